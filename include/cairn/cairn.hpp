@@ -1,0 +1,174 @@
+// The Cairn client library. It installs no signal handler, never calls MPI, and never commits in a
+// destructor. Store, Run and Version are cheap to copy and safe to use from many threads.
+#pragma once
+
+#include <cairn/error.hpp>
+#include <cairn/types.hpp>
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+namespace cairn {
+
+namespace client {
+class Session;
+class RunHandle;
+class VersionReader;
+class Writer;
+}  // namespace client
+
+struct StoreOptions {
+  std::string config;  ///< The path of client.toml. If empty, $CAIRN_CONFIG.
+  /// How long a call keeps trying while the store does not answer. Waiting for room or for other
+  /// ranks does not count: WriteOptions bounds those.
+  Millis timeout = std::chrono::seconds(60);
+  std::size_t memory_bytes = std::size_t{64} << 20;  ///< For data on its way out, keys apart.
+  bool compress = true;
+};
+
+/// A committed version. Reads return exactly its bytes, from whichever tier has them.
+class CAIRN_API Version {
+ public:
+  const VersionInfo& info() const;
+  VersionId id() const { return info().version; }
+
+  /// Empty only if the version surely has no such key.
+  std::optional<BlockInfo> stat(std::string_view key) const;
+  /// Visits the blocks whose keys start with `prefix`, in byte order, in bounded memory.
+  void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
+
+  /// Throws NotFound for a missing key, and Invalid for a range past the block's end.
+  void get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const;
+  std::vector<std::byte> get(std::string_view key) const;
+  /// Fills `cell`, a number or plain struct, from the byte `offset`.
+  template <class T, class = std::enable_if_t<std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>>>
+  void get(std::string_view key, std::uint64_t offset, T& cell) const {
+    get(key, offset, &cell, sizeof cell);
+  }
+  /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
+  void get_many(const std::vector<ReadRequest>& requests) const;
+  /// Passes a range to `sink` in order, in bounded memory. No `size` means up to the block's end.
+  void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
+              const std::function<void(const void*, std::size_t)>& sink) const;
+
+ private:
+  friend class Run;
+  explicit Version(std::shared_ptr<client::VersionReader> reader) : reader_(std::move(reader)) {}
+  std::shared_ptr<client::VersionReader> reader_;
+};
+
+/// A commit in progress. Dropping it does not cancel the commit, which goes on while the Store lives.
+class CAIRN_API Commit {
+ public:
+  /// Returns when the version is committed, or throws Aborted, BufferFull or OutcomeUnknown.
+  WriteStats wait() const;
+  /// Whether wait would now return or throw at once, after waiting up to `limit` for that.
+  bool ready(Millis limit = Millis(0)) const;
+
+ private:
+  friend class Transaction;
+  explicit Commit(std::shared_ptr<client::Writer> writer) : writer_(std::move(writer)) {}
+  std::shared_ptr<client::Writer> writer_;
+};
+
+/// One rank's part of an open version. One thread at a time may use it, abort and stats apart.
+/// Destroying it before a commit aborts the version.
+class CAIRN_API Transaction {
+ public:
+  Transaction(Transaction&&) noexcept = default;
+  Transaction& operator=(Transaction&& other) noexcept;
+  ~Transaction();
+
+  /// The memory is reusable on return. Blocks while the memory budget is used up.
+  void put(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
+  /// Puts a contiguous container, such as a vector or string, with its element type.
+  template <class Values, class T = typename Values::value_type>
+  void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
+    static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
+    put(key, values.data(), values.size() * sizeof(T), Layout{type_of<T>(), std::move(shape)});
+  }
+  /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned.
+  void put_borrowed(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
+  /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it.
+  void put_stream(std::string_view key,
+                  const std::function<std::size_t(void* into, std::size_t capacity)>& source,
+                  const Layout& layout = {});
+
+  /// Returns when every rank has finished and the version is saved.
+  WriteStats commit() { return commit_async().wait(); }
+  Commit commit_async();
+  /// Aborts the version for all ranks. Throws Refused if it has already committed.
+  void abort(std::string_view reason = "aborted by the application");
+  WriteStats stats() const;
+
+ private:
+  friend class Run;
+  explicit Transaction(std::shared_ptr<client::Writer> writer) : writer_(std::move(writer)) {}
+  std::shared_ptr<client::Writer> writer_;
+};
+
+/// One simulation's series of versions. After begin or restart, the job counts as a live writer of the
+/// run for as long as this object or a copy exists.
+class CAIRN_API Run {
+ public:
+  const std::string& name() const;
+
+  /// Throws Refused if the ID is not above the newest, or another job has the run.
+  Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
+  /// Claims the run and opens its newest fit version, the same for all ranks of the job. Empty only if
+  /// there surely is none.
+  std::optional<Version> restart(const Participant& me = {}) const;
+
+  /// Empty only if there surely is none.
+  std::optional<VersionId> newest() const;
+  std::optional<VersionId> newest_fit() const;
+  /// Throws NotFound unless the version is committed.
+  Version open(VersionId version) const;
+  /// The lowest committed version above `after` (any, if none is given). Empty if `limit` passed first.
+  std::optional<VersionId> wait_next(std::optional<VersionId> after, Millis limit) const;
+  /// Every ID's latest attempt, in ID order. Throws NotFound if the run was never written.
+  std::vector<VersionInfo> versions() const;
+
+  /// How the job's attempt ended (its latest, if none is given); State::open or finished if it has not.
+  /// Throws NotFound if the store never admitted it.
+  VersionInfo outcome(VersionId version, const std::string& job,
+                      std::optional<std::uint32_t> attempt = {}) const;
+  /// Aborts an open version. Throws Refused if it has committed.
+  void abort(VersionId version, std::string_view reason = "aborted on request") const;
+  void mark(VersionId version, const Marks& marks) const;
+
+  /// Whether the version is persisted, after waiting up to `limit` for that.
+  bool persist(VersionId version, Millis limit = Millis::max()) const;
+  /// Throws Refused unless the version is persisted.
+  void evict(VersionId version) const;
+  /// Brings an evicted version back. Throws BufferFull if unpersisted data leaves it no room.
+  void stage(VersionId version) const;
+  /// Checks every checksum of the version in both tiers. Damage in the buffer is then repaired.
+  VerifyReport verify(VersionId version) const;
+
+ private:
+  friend class Store;
+  explicit Run(std::shared_ptr<client::RunHandle> handle) : handle_(std::move(handle)) {}
+  std::shared_ptr<client::RunHandle> handle_;
+};
+
+/// A client of one cluster. A process may hold many. It must not be used across fork.
+class CAIRN_API Store {
+ public:
+  /// Reads the configuration. Connections are made when they are first needed.
+  static Store connect(const StoreOptions& options = {});
+
+  Run run(const std::string& name) const;
+  std::vector<std::string> runs() const;
+  /// Asks every node once. Nodes that do not answer within a second or two are shown as unreachable.
+  ClusterStatus status() const;
+  /// Accepts a loss beyond what the buffer survives, and continues from what is left and the archive.
+  RecoverReport recover() const;
+
+ private:
+  explicit Store(std::shared_ptr<client::Session> session) : session_(std::move(session)) {}
+  std::shared_ptr<client::Session> session_;
+};
+
+}  // namespace cairn

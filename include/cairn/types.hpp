@@ -1,0 +1,151 @@
+// The plain values that the API takes and returns.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+namespace cairn {
+
+using VersionId = std::uint64_t;
+using Millis = std::chrono::milliseconds;
+using Attributes = std::map<std::string, std::string>;
+
+enum class Type : std::uint8_t { bytes, i8, u8, i16, u16, i32, u32, i64, u64, f32, f64 };
+
+constexpr std::size_t size_of(Type type) {
+  constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8};
+  return sizes[static_cast<std::size_t>(type)];
+}
+
+/// The element type for T; bytes for anything but a plain number.
+template <class T>
+constexpr Type type_of() {
+  if constexpr (std::is_same_v<T, float>) return Type::f32;
+  if constexpr (std::is_same_v<T, double>) return Type::f64;
+  if constexpr (std::is_integral_v<T> && !std::is_same_v<T, char> && sizeof(T) <= 8) {
+    constexpr int width = sizeof(T) == 8 ? 3 : sizeof(T) / 2;
+    return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
+  }
+  return Type::bytes;
+}
+
+/// How a block's bytes are to be read. The last dimension varies fastest. An empty shape is a flat list.
+struct Layout {
+  Type type = Type::bytes;
+  std::vector<std::uint64_t> shape;
+};
+
+struct BlockInfo {
+  std::string key;
+  std::uint64_t size = 0;
+  Layout layout;
+};
+
+/// One rank of one job. All ranks of a version give the same ranks, job and attempt.
+struct Participant {
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  std::string job;            ///< Required with several ranks. If empty, the Store's own random token.
+  std::uint32_t attempt = 0;  ///< Raise it to write an aborted ID again.
+  bool take_over = false;     ///< Claim the run even while another job has a live writer.
+};
+
+enum class WhenFull : std::uint8_t { wait, refuse };
+
+struct WriteOptions {
+  Millis deadline = std::chrono::seconds(60);  ///< How long any rank may go without progress.
+  WhenFull when_full = WhenFull::wait;
+  Millis room_wait = std::chrono::hours(1);  ///< How long the version may wait for room, in all.
+  Attributes attributes;                     ///< Rank 0's are kept.
+};
+
+struct WriteStats {
+  std::uint64_t bytes = 0;                         ///< What this rank put.
+  std::uint64_t stored_bytes = 0;                  ///< The same after compression, without parity.
+  std::chrono::nanoseconds room_wait{0};           ///< Time that this rank was held back for room.
+  std::chrono::system_clock::time_point finished;  ///< When all of this rank's shards were durable.
+};
+
+enum class State : std::uint8_t { open, finished, committed, persisted, aborted, lost };
+
+constexpr const char* name_of(State state) {
+  constexpr const char* names[] = {"open", "finished", "committed", "persisted", "aborted", "lost"};
+  return names[static_cast<std::size_t>(state)];
+}
+
+struct VersionInfo {
+  VersionId version = 0;
+  State state = State::open;
+  bool buffered = false;  ///< Wholly in the buffer. Filled in only by Run::versions.
+  bool unfit = false;
+  bool pinned = false;
+  std::uint64_t bytes = 0;
+  std::uint64_t stored_bytes = 0;  ///< Compressed data and index, without parity: its size in the archive.
+  std::uint64_t blocks = 0;
+  std::uint32_t ranks = 0;
+  std::string job;
+  std::uint32_t attempt = 0;
+  Attributes attributes;
+  std::string reason;  ///< Why it was aborted or lost, or which ranks an open version waits for.
+};
+
+/// One read of Version::get_many: `size` bytes from `offset` of the block, into `into`.
+struct ReadRequest {
+  std::string key;
+  std::uint64_t offset = 0;
+  void* into = nullptr;
+  std::size_t size = 0;
+};
+
+struct Marks {
+  std::optional<bool> unfit;
+  std::optional<bool> pinned;
+};
+
+struct VerifyReport {
+  std::uint64_t segments = 0;
+  std::uint64_t bad_shards = 0;            ///< Damaged in the buffer, or missing though not yet persisted.
+  std::uint64_t bad_archive_segments = 0;  ///< Damaged or missing in the archive, though persisted.
+  std::uint64_t unreadable_segments = 0;   ///< With no good copy in either tier.
+};
+
+struct NodeStatus {
+  std::uint32_t node = 0;
+  std::string address;
+  bool reachable = false;
+  bool serving = false;
+  std::string problem;          ///< Why it is not serving.
+  bool needs_operator = false;  ///< The problem will not pass by itself.
+  bool catalog_member = false;
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t unpersisted_bytes = 0;
+  std::uint64_t archive_bytes_read = 0;
+  std::uint64_t archive_bytes_written = 0;
+  std::uint64_t archive_reads = 0;
+};
+
+struct ClusterStatus {
+  bool healthy = false;  ///< Every node serves, the catalog is at full strength, nothing awaits repair.
+  std::optional<std::uint32_t> coordinator;
+  std::vector<NodeStatus> nodes;
+  std::vector<std::string> problems;  ///< Why it is not healthy, and trouble with the archive.
+  std::uint64_t open_versions = 0;
+  std::uint64_t unpersisted_versions = 0;
+  std::uint64_t drain_backlog_bytes = 0;
+  std::uint64_t versions_awaiting_repair = 0;
+};
+
+struct RecoverReport {
+  bool rebuilt_catalog = false;
+  std::uint64_t kept_versions = 0;
+  std::vector<std::pair<std::string, VersionId>> lost;  ///< Newly marked: run and version.
+};
+
+}  // namespace cairn

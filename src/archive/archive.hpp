@@ -1,0 +1,57 @@
+// Slow, durable storage of immutable objects: S3, or a directory on a parallel file system.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "base/config.hpp"
+
+namespace cairn::archive {
+
+/// Bounds one operation, its retries included.
+struct Patience {
+  Millis without_progress = 20s;  ///< A slow transfer that keeps moving is never cut.
+  std::stop_token stop;
+};
+
+struct Counters {
+  std::atomic<std::uint64_t> bytes_read = 0;
+  std::atomic<std::uint64_t> bytes_written = 0;
+  std::atomic<std::uint64_t> reads = 0;
+};
+
+/// All methods block, and are safe on many threads. They retry what may pass, then throw Unavailable, or
+/// Refused for bad credentials or a missing bucket or directory. Absence is reported only when the
+/// archive itself said that this object is not there. Names are made of [a-z0-9._-] and slashes.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  /// Stores `parts` end to end, all or nothing, and returns when the object is surely whole and durable.
+  /// A name is only ever given the same bytes.
+  virtual void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) = 0;
+  /// Stores a small object unless the name exists. Returns what the name then holds, read back.
+  virtual std::string create(const std::string& name, const std::string& bytes, const Patience& patience) = 0;
+
+  virtual std::optional<std::string> get(const std::string& name, const Patience& patience) = 0;
+  /// Exactly that range. Throws Corrupt if the object is too short for it.
+  virtual std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
+                                          const Patience& patience) = 0;
+  virtual std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) = 0;
+  /// Names in order. A listing may omit objects, so it never proves absence.
+  virtual std::vector<std::string> list(const std::string& prefix, const Patience& patience) = 0;
+  /// Removing what is not there succeeds.
+  virtual void remove(const std::string& name, const Patience& patience) = 0;
+
+  Counters counters;
+};
+
+/// Makes no request. Throws Invalid for a bad URL or missing credentials.
+std::unique_ptr<Archive> open(const ArchiveConfig& config);
+
+}  // namespace cairn::archive

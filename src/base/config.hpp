@@ -1,0 +1,62 @@
+// The configuration files: cluster.toml for nodes, and its subset client.toml.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/limits.hpp"
+
+namespace cairn {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+/// "host:port", with brackets around an IPv6 host.
+std::string to_string(const Address& address);
+
+struct ClientConfig {
+  std::string secret;
+  std::vector<Address> nodes;  ///< By node number.
+};
+
+struct NodeConfig {
+  Address address;
+  std::uint16_t catalog_peer_port = 0;
+  std::uint16_t catalog_client_port = 0;
+  std::filesystem::path folder;  ///< Absolute once loaded.
+  std::uint64_t capacity_bytes = 0;
+};
+
+struct ArchiveConfig {
+  std::string url;  ///< "s3://bucket/prefix", or the absolute path of a directory.
+  // For S3. What is left empty comes from the AWS_* variables and ~/.aws, as for other S3 tools.
+  std::string endpoint;
+  std::string region;
+  std::string access_key;
+  std::string secret_key;
+  std::string ca_file;
+};
+
+struct ClusterConfig {
+  std::string secret;
+  std::vector<NodeConfig> nodes;  ///< By node number.
+  ArchiveConfig archive;
+  std::uint64_t node_memory_bytes = 512 * MiB;
+  Millis lease = 10s;          ///< How long a writer may be silent.
+  Millis replace_after = 30s;  ///< How long a node may be dead before others take its places.
+  std::uint64_t scrub_bytes_per_s = 32 * MiB;
+
+  ClientConfig for_clients() const;
+};
+
+/// These throw Invalid, naming the file and the line. A cluster's file also serves as a client's.
+ClientConfig load_client_config(const std::filesystem::path& file);
+ClusterConfig load_cluster_config(const std::filesystem::path& file);
+
+}  // namespace cairn

@@ -1,0 +1,39 @@
+// Every limit that input can meet. docs/limits.md lists them for users.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace cairn {
+
+constexpr std::size_t KiB = std::size_t{1} << 10;
+constexpr std::size_t MiB = std::size_t{1} << 20;
+constexpr std::size_t GiB = std::size_t{1} << 30;
+
+namespace limits {
+
+constexpr std::size_t run_name_bytes = 255;
+constexpr std::size_t job_token_bytes = 255;
+constexpr std::size_t key_bytes = 8 * KiB;
+constexpr std::size_t dimensions = 8;
+constexpr std::size_t attribute_bytes = 4 * KiB;  ///< Names and values of one version together.
+constexpr std::size_t reason_bytes = 2 * KiB;
+constexpr std::uint32_t ranks = 1U << 20;
+constexpr std::size_t open_versions = 1024;  ///< In the whole cluster.
+constexpr std::size_t min_client_memory_bytes = 8 * MiB;
+
+constexpr std::uint32_t min_nodes = 4;
+constexpr std::uint32_t nodes = 1024;
+constexpr std::size_t min_node_capacity_bytes = 1 * MiB;
+
+constexpr std::size_t frame_bytes = 256 * KiB;  ///< Before compression.
+constexpr std::size_t segment_bytes = 8 * MiB;
+constexpr std::size_t pack_bytes = 64 * MiB;  ///< One object in the archive.
+constexpr std::uint32_t data_shards = 14;
+constexpr std::uint32_t parity_shards = 2;
+
+constexpr std::size_t message_head_bytes = 16 * MiB;
+constexpr std::size_t message_body_bytes = 16 * MiB;
+
+}  // namespace limits
+}  // namespace cairn

@@ -1,0 +1,71 @@
+// A frame: up to limits::frame_bytes of a block, or of several small ones, compressed and checksummed
+// alone. It describes itself, so a segment is just its frames end to end.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include <array>
+#include <memory>
+
+#include "format/segment.hpp"
+
+namespace cairn::format {
+
+/// What the codec may assume about a frame's bytes: rows and planes of elements, of which the last may
+/// be partial. A wrong hint costs only compression.
+struct FrameHint {
+  Type type = Type::bytes;
+  std::uint32_t row_elements = 0;  ///< 0 if there are no rows.
+  std::uint32_t plane_rows = 0;    ///< 0 if there are no planes.
+};
+
+/// How to cut a block: every frame but the last takes `frame_bytes`, at most limits::frame_bytes.
+struct FramePlan {
+  std::uint32_t frame_bytes = 0;
+  FrameHint hint;
+};
+
+FramePlan plan_frames(const Layout& layout);
+
+/// How much CPU time to spend. The writer lowers it when the CPU, not the link, is the limit.
+enum class Effort : std::uint8_t { none, fast, best };
+
+/// A stored frame is at most this much longer than its raw bytes.
+constexpr std::size_t frame_overhead_bytes = 32;
+
+/// Binds a frame's checksum to its place, so that stale or misplaced bytes never pass.
+constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offset) {
+  return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
+}
+
+/// Keeps scratch memory, and what recent frames taught it. For one thread at a time.
+class FrameEncoder {
+ public:
+  FrameEncoder();
+  ~FrameEncoder();
+
+  /// Returns the stored length. `raw` is not empty and may lie at any alignment. `out` has room for
+  /// raw.size() + frame_overhead_bytes.
+  std::size_t encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed, ByteSpan out);
+
+ private:
+  struct Scratch;
+  std::unique_ptr<Scratch> scratch_;
+};
+
+struct FrameSizes {
+  std::uint32_t stored = 0;
+  std::uint32_t raw = 0;
+};
+
+/// Checks the frame at the start of `bytes` against its checksum. Throws Corrupt.
+FrameSizes check_frame(ByteView bytes, std::uint32_t seed);
+/// Checks every frame of a segment's range, which starts and ends on frame boundaries. Throws Corrupt.
+void check_frames(ByteView bytes, const SegmentId& segment, std::uint32_t offset);
+/// The sizes of the frame at the start of `bytes`, with no look at its checksum. Throws Corrupt.
+FrameSizes frame_sizes(ByteView bytes);
+/// Decodes the checked frame at the start of `bytes`. `out` has its raw size, at any alignment. Safe on
+/// any input and any thread. Throws Corrupt, or Refused for a codec from a newer format.
+void decode_frame(ByteView bytes, ByteSpan out);
+
+}  // namespace cairn::format

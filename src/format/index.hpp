@@ -1,0 +1,71 @@
+// A version's index: an immutable tree of pages that maps keys to values. Each page is one frame.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "format/segment.hpp"
+#include "format/sorted_run.hpp"
+
+namespace cairn::format {
+
+constexpr std::size_t index_key_bytes = limits::key_bytes + 16;
+constexpr std::size_t index_value_bytes = 32 * KiB;
+
+/// A page, and the lowest key below it.
+struct PageLink {
+  std::string first_key;
+  FrameRef page;
+  std::uint8_t height = 0;  ///< 0 for a leaf.
+};
+
+/// Stores a page's raw bytes, at most limits::frame_bytes, as a frame.
+using PageSink = std::function<FrameRef(ByteView page)>;
+
+/// Builds the pages for one range of keys, in bounded memory. Several nodes build a range each.
+class IndexBuilder {
+ public:
+  explicit IndexBuilder(PageSink sink);
+  ~IndexBuilder();
+
+  /// Keys rise strictly.
+  void add(std::string_view key, std::string_view value);
+  /// Stores what is left, and returns a few links (at most about a page of them) that cover the range.
+  std::vector<PageLink> finish();
+
+ private:
+  struct Levels;
+  std::unique_ptr<Levels> levels_;
+};
+
+/// Joins the links of all ranges, in key order and of any heights, and returns the root. There must be
+/// at least one link. A lone link is the root itself.
+FrameRef join_index(const std::vector<PageLink>& links, const PageSink& sink);
+
+/// A parsed page, immutable and safe to share between threads.
+class Page;
+/// Throws Corrupt, or Refused for a newer format.
+std::shared_ptr<const Page> parse_page(ByteView raw);
+std::size_t memory_of(const Page& page);
+
+/// Fetches and parses a page, probably through a cache.
+using PageSource = std::function<std::shared_ptr<const Page>(const FrameRef&)>;
+
+/// Safe to use from many threads if the source is. Passes on whatever the source throws.
+class IndexReader {
+ public:
+  IndexReader(FrameRef root, PageSource source) : root_(root), source_(std::move(source)) {}
+
+  std::optional<std::string> find(std::string_view key) const;
+  /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
+  /// end. The reader must outlive the cursor.
+  std::unique_ptr<Cursor> scan(std::string from, std::string to) const;
+  /// Visits the place of every page, without reading the leaves below the root.
+  void visit_pages(const std::function<void(const FrameRef&)>& visit) const;
+
+ private:
+  FrameRef root_;
+  PageSource source_;
+};
+
+}  // namespace cairn::format

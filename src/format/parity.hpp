@@ -1,0 +1,21 @@
+// Reed-Solomon coding of a segment into k data and 2 parity shards.
+#pragma once
+
+#include <vector>
+
+#include "format/segment.hpp"
+
+namespace cairn::format {
+
+/// How much longer than its segment the buffer given to cut must be, at most.
+constexpr std::size_t cut_padding_bytes = 64 * limits::data_shards;
+
+/// Cuts the segment at the start of `bytes` into its shards, without headers. The data shards are slices
+/// of `bytes`, which is zeroed from the segment's end to data_shards() * shard_bytes().
+std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes);
+
+/// `shards` has k + 2 entries: the same range of each shard, or empty where it is missing. Returns that
+/// range of shard `wanted`. At least k entries must be present.
+Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted);
+
+}  // namespace cairn::format

@@ -1,0 +1,97 @@
+// How segments and their shards are named, and where they lie.
+#pragma once
+
+#include <bit>
+#include <compare>
+#include <cstdint>
+
+#include "base/buffer.hpp"
+#include "base/ids.hpp"
+#include "base/limits.hpp"
+
+namespace cairn::format {
+
+/// A pack is a run of one writer's segments, and one object in the archive.
+struct PackId {
+  TxnId txn = TxnId::none;
+  std::uint32_t rank = 0;   ///< index_rank for the segments of an index.
+  std::uint32_t nonce = 0;  ///< Random for each writer.
+  std::uint32_t number = 0;
+
+  auto operator<=>(const PackId&) const = default;
+};
+
+constexpr std::uint32_t index_rank = limits::ranks;
+
+/// A segment's ID is also its place in the archive.
+struct SegmentId {
+  PackId pack;
+  std::uint32_t offset = 0;
+
+  auto operator<=>(const SegmentId&) const = default;
+};
+
+constexpr std::uint64_t hash_of(const PackId& pack) {
+  return mix(mix(mix(number_of(pack.txn)) + ((std::uint64_t{pack.rank} << 32) | pack.nonce)) + pack.number);
+}
+constexpr std::uint64_t hash_of(const SegmentId& id) { return mix(hash_of(id.pack) + id.offset); }
+
+/// The slots of a placement group that hold a segment's shards, one each.
+struct Placement {
+  std::uint16_t group = 0;
+  std::uint16_t slots = 0;  ///< A bit for each slot.
+
+  constexpr std::uint32_t shards() const { return std::popcount(slots); }
+  constexpr std::uint32_t data_shards() const { return shards() - limits::parity_shards; }
+  auto operator<=>(const Placement&) const = default;
+};
+
+/// All that is needed to find a segment in either tier.
+struct SegmentRef {
+  SegmentId id;
+  std::uint32_t length = 0;
+  Placement placement;
+
+  /// Must hold before anything else is asked of a reference that was read or received.
+  constexpr bool valid() const {
+    return length > 0 && length <= limits::segment_bytes && placement.shards() > limits::parity_shards &&
+           id.offset <= limits::pack_bytes - length;
+  }
+  /// Data shard I is the segment's bytes from I times this, padded with zeros. Parity shards are as long.
+  constexpr std::uint32_t shard_bytes() const {
+    return round_up(divide_up(length, placement.data_shards()), 64);
+  }
+  /// The slot that holds a shard. Segments start at different slots, so parity is spread evenly.
+  constexpr std::uint32_t slot_of(std::uint32_t shard) const {
+    std::uint32_t rest = placement.slots;
+    for (auto skip = (hash_of(id) % placement.shards() + shard) % placement.shards(); skip > 0; --skip) {
+      rest &= rest - 1;
+    }
+    return std::countr_zero(rest);
+  }
+  auto operator<=>(const SegmentRef&) const = default;
+};
+
+/// The index of a whole segment that was staged from the archive. It has no parity.
+constexpr std::uint8_t staged_copy = 255;
+
+struct ShardId {
+  SegmentId segment;
+  std::uint8_t index = 0;
+
+  auto operator<=>(const ShardId&) const = default;
+};
+
+/// One frame's stored bytes.
+struct FrameRef {
+  SegmentRef segment;
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+
+  constexpr bool valid() const {
+    return segment.valid() && length > 0 && length <= segment.length && offset <= segment.length - length;
+  }
+  auto operator<=>(const FrameRef&) const = default;
+};
+
+}  // namespace cairn::format

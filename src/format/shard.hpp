@@ -1,0 +1,34 @@
+// A shard as it is sent and stored: a header that names and checksums it, then its bytes.
+#pragma once
+
+#include <vector>
+
+#include "format/segment.hpp"
+
+namespace cairn::format {
+
+constexpr std::size_t shard_header_bytes = 64;
+
+struct ShardHeader {
+  ShardId id;
+  std::uint32_t length = 0;    ///< Of the bytes after the header.
+  std::uint32_t checksum = 0;  ///< Of those bytes, seeded by the ID.
+};
+
+/// Writes the header for `bytes` into the first shard_header_bytes of `out`.
+void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out);
+/// Checks only the header, at the start of `record`. Throws Corrupt, or Refused for a newer format.
+ShardHeader read_shard_header(ByteView record);
+/// Checks that `record` is exactly one header and its bytes. Throws as above.
+ShardHeader check_shard(ByteView record);
+
+/// The disk bytes that a node spends on a shard of this length.
+constexpr std::uint64_t disk_bytes(std::uint64_t length) {
+  return round_up(shard_header_bytes + length, page_bytes);
+}
+/// The disk bytes that all nodes together spend on a segment.
+constexpr std::uint64_t footprint_of(const SegmentRef& segment) {
+  return segment.placement.shards() * disk_bytes(segment.shard_bytes());
+}
+
+}  // namespace cairn::format

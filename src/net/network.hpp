@@ -1,0 +1,101 @@
+// Authenticated connections that carry calls, replies and one-way notices.
+//
+// Callbacks run on the network's threads, never inside the call that registered them, and must not block.
+// One connection's callbacks run one at a time, in the order of its messages. Every method is safe to call
+// from any thread, callbacks included.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.hpp"
+#include "base/config.hpp"
+#include "base/result.hpp"
+
+namespace cairn::net {
+
+struct Outgoing {
+  std::uint16_t type = 0;
+  std::string head;
+  std::vector<Buffer> body;  ///< Sent end to end without a copy, and released once sent.
+};
+
+struct Incoming {
+  std::uint16_t type = 0;
+  std::string head;
+  Buffer body;  ///< From Buffer::allocate, so it can go to disk as it is.
+};
+
+/// The client at the other end of an accepted connection. Sending to a closed one does nothing.
+class Peer {
+ public:
+  virtual ~Peer() = default;
+  /// Unique in this process.
+  virtual std::uint64_t id() const = 0;
+  virtual void notify(Outgoing notice) = 0;
+};
+
+/// Answers one call, from any thread. Only the first answer counts. If every copy is dropped without
+/// one, the caller gets Unavailable. For a notice it does nothing.
+using Respond = std::function<void(Result<Outgoing>)>;
+
+struct ServerHooks {
+  /// An exception from it becomes the call's failure.
+  std::function<void(const std::shared_ptr<Peer>&, Incoming, Respond)> on_message;
+  /// After the connection's last on_message.
+  std::function<void(std::uint64_t peer)> on_close;
+  /// Bounds the received bodies that are still referenced. A connection with a body that does not fit is
+  /// not read until it does. Messages without a body never wait.
+  std::size_t body_budget_bytes = 256 * MiB;
+};
+
+/// A connection to one server, made when first needed and made again after a failure. Dropping the last
+/// reference closes it, after sending what is queued if it can, and fails its calls.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+
+  /// Calls `done` exactly once: with the reply, the server's failure, Refused for a wrong secret or
+  /// protocol version, or Unavailable on a broken connection, a timeout or a cancel. Nothing is resent.
+  /// Returns a ticket for cancel.
+  virtual std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) = 0;
+  /// Fails the call, and frees its request unless the socket has already taken a part of it.
+  virtual void cancel(std::uint64_t ticket) = 0;
+  /// May be lost. It is dropped if many are already queued.
+  virtual void notify(Outgoing notice) = 0;
+
+  /// How long calls have been outstanding with no byte from the server; zero if there are none. A server
+  /// sends a sign of life every 100 ms while it is receiving, holding back or working on a call, so a long
+  /// silence means that it is paused or cut off, not that it is busy.
+  virtual Millis silence() const = 0;
+};
+
+struct ChannelHooks {
+  std::function<void(Incoming)> on_notice;
+  /// A connection broke, or could not be made.
+  std::function<void(const Status&)> on_broken;
+};
+
+class Network {
+ public:
+  /// The threads block all signals, and no socket raises SIGPIPE or passes to a child process.
+  Network(std::string secret, unsigned threads);
+  /// Calls stop.
+  ~Network();
+
+  /// Returns the port, which is chosen if the address gives 0. Throws IoError.
+  std::uint16_t listen(const Address& address, ServerHooks hooks);
+  /// The channel may outlive the network; its calls then fail at once, on the caller's thread.
+  std::shared_ptr<Channel> connect(const Address& address, ChannelHooks hooks = {});
+  /// Runs `work` on a network thread after `delay`, unless the network stops first.
+  void schedule(Millis delay, std::function<void()> work);
+  /// Closes everything, fails outstanding calls and joins the threads. Not for use in a callback.
+  void stop();
+
+ private:
+  struct Impl;
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace cairn::net

@@ -1,0 +1,98 @@
+// Typed messages over the network. A message is a plain struct with `static constexpr std::uint16_t type`
+// and, if it is a call, `using Reply`.
+#pragma once
+
+#include <future>
+#include <unordered_map>
+
+#include "base/serial.hpp"
+#include "net/network.hpp"
+
+namespace cairn::net {
+
+/// The Reply of a call that is answered with a body alone is Buffer.
+template <class Message>
+using ReplyOf = typename Message::Reply;
+
+template <class Message>
+Outgoing pack(const Message& message, std::vector<Buffer> body = {}) {
+  return {Message::type, serial::encode(message), std::move(body)};
+}
+
+template <class Request>
+std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
+                   std::vector<Buffer> body = {}) {
+  return channel.call(pack(request, std::move(body)), timeout,
+                      [done = std::move(done)](Result<Incoming> got) {
+                        if (!got.ok()) return done(got.failure());
+                        if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
+                          done(std::move(got.value().body));
+                        } else {
+                          done(attempt([&] { return serial::decode<ReplyOf<Request>>(got.value().head); }));
+                        }
+                      });
+}
+
+/// Starts a call whose result a thread outside the network will wait for.
+template <class Request>
+std::future<Result<ReplyOf<Request>>> start(Channel& channel, const Request& request, Millis timeout,
+                                            std::vector<Buffer> body = {}) {
+  auto promise = std::make_shared<std::promise<Result<ReplyOf<Request>>>>();
+  auto future = promise->get_future();
+  call(
+      channel, request, timeout, [promise](auto result) { promise->set_value(std::move(result)); },
+      std::move(body));
+  return future;
+}
+
+/// A received call, apart from its head.
+template <class Request>
+struct Call {
+  Buffer body;
+  Callback<ReplyOf<Request>> reply;
+};
+
+/// Passes each message to the handler for its type. Register all handlers before listening.
+class Router {
+ public:
+  template <class Request>
+  void on_call(std::function<void(Request, Call<Request>)> handler) {
+    handlers_[Request::type] = [handler](const std::shared_ptr<Peer>&, Incoming in, Respond respond) {
+      auto reply = [respond = std::move(respond)](Result<ReplyOf<Request>> result) {
+        if (!result.ok()) return respond(result.failure());
+        if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
+          respond(Outgoing{Request::type, {}, {std::move(result.value())}});
+        } else {
+          respond(Outgoing{Request::type, serial::encode(result.value()), {}});
+        }
+      };
+      handler(parse<Request>(in), {std::move(in.body), std::move(reply)});
+    };
+  }
+
+  template <class Notice>
+  void on_notice(std::function<void(Notice, const std::shared_ptr<Peer>&)> handler) {
+    handlers_[Notice::type] = [handler](const std::shared_ptr<Peer>& peer, const Incoming& in,
+                                        const Respond&) { handler(parse<Notice>(in), peer); };
+  }
+
+  /// For ServerHooks::on_message.
+  void route(const std::shared_ptr<Peer>& peer, Incoming in, Respond respond) const {
+    const auto found = handlers_.find(in.type);
+    if (found == handlers_.end()) fail(Errc::invalid, "unknown message type {}", in.type);
+    found->second(peer, std::move(in), std::move(respond));
+  }
+
+ private:
+  template <class Message>
+  static Message parse(const Incoming& in) {
+    auto message = attempt([&] { return serial::decode<Message>(in.head); });
+    if (!message.ok())
+      fail(Errc::invalid, "malformed message of type {}: {}", in.type, message.failure().message);
+    return std::move(message.value());
+  }
+
+  std::unordered_map<std::uint16_t, decltype(ServerHooks::on_message)> handlers_;
+};
+
+}  // namespace cairn::net

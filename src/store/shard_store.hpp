@@ -1,0 +1,75 @@
+// A node's disk: immutable shards, appended to a few large files for each transaction.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "base/priority.hpp"
+#include "base/result.hpp"
+#include "format/shard.hpp"
+
+namespace cairn::store {
+
+struct StoreOptions {
+  std::filesystem::path folder;
+  std::uint64_t capacity_bytes = 0;  ///< The files in the folder never take more.
+  std::uint64_t scrub_bytes_per_s = 0;
+};
+
+struct TxnUsage {
+  TxnId txn = TxnId::none;
+  std::uint64_t shard_bytes = 0;   ///< Lengths of its data and parity shards, without headers.
+  std::uint64_t staged_bytes = 0;  ///< Lengths of its staged copies.
+  bool trimmed = false;            ///< Eviction took some of its data or parity shards. Survives a restart.
+  bool evictable = false;
+};
+
+struct Usage {
+  std::uint64_t capacity_bytes = 0;  ///< Less than configured if the file system has less to give.
+  std::uint64_t used_bytes = 0;
+  std::uint64_t pinned_bytes = 0;  ///< The used bytes that may not be evicted.
+  std::uint64_t damage = 0;        ///< Rises whenever a shard is found bad and forgotten.
+  std::string disk_failure;        ///< Set for good after a failed sync or write, a full disk apart.
+  std::vector<TxnUsage> txns;
+};
+
+/// Safe on many threads. No method but the constructor, drop and the destructor waits for the disk.
+/// Callbacks run on the store's threads or the caller's, with no lock held, and must not block.
+class ShardStore {
+ public:
+  /// Finds the shards that earlier runs left, ignoring torn ones.
+  explicit ShardStore(StoreOptions options);
+  ~ShardStore();
+
+  /// `record` is a shard header and its bytes, from Buffer::allocate. Succeeds once the shard would
+  /// survive a power cut; also if it is already held. Makes room by evicting, a file at a time. Fails with
+  /// Corrupt for a bad record, BufferFull if no room can be made (a full file system included), IoError
+  /// if the disk has failed. A staged copy is always evictable, is not synced, and never evicts its own
+  /// transaction's staged copies.
+  void put(Buffer record, Priority priority, Callback<Done> done);
+
+  /// A range of a shard's bytes. With `verify`, the whole shard is checked first. Fails with NotFound,
+  /// Invalid for a range past the end, or Corrupt, after which the shard is forgotten and can be put again.
+  /// A read that races eviction gets the right bytes or NotFound.
+  void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+            Priority priority, Callback<Buffer> done);
+
+  bool holds(const format::ShardId& id) const;
+  /// The transaction's durable data and parity shards.
+  std::vector<format::ShardId> inventory(TxnId txn) const;
+  /// Cheap enough to call many times a second.
+  Usage usage() const;
+
+  /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
+  /// Forgotten at a restart, and when the transaction's last shard goes.
+  void allow_eviction(TxnId txn, std::uint64_t age);
+  /// Deletes all that it holds of the transaction. Puts in flight may succeed or fail.
+  void drop(TxnId txn);
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace cairn::store
