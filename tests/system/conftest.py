@@ -1,0 +1,59 @@
+"""Fixtures that give a test clusters of its own. Programs come from $CAIRN_BUILD/bin."""
+
+import shutil
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+from faults.cluster import Cluster  # noqa: E402
+
+
+def clean_up(cluster: Cluster) -> list[str]:
+    """Stops the cluster and deletes its data, but not its logs. Returns the crashes in those."""
+    cluster.close()
+    for log in sorted(cluster.dir.glob("logs/*")):  # pytest shows this only if the test failed.
+        print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-15:], sep="\n")
+    for entry in cluster.dir.glob("*/"):
+        if entry.name != "logs":
+            shutil.rmtree(entry, ignore_errors=True)
+    return cluster.crashes()
+
+
+@pytest.fixture
+def start(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """start(*flags) runs `cairn up` with those flags in a new folder."""
+    clusters: list[Cluster] = []
+
+    def start_one(*flags: object) -> Cluster:
+        clusters.append(Cluster(tmp_path / f"cluster-{len(clusters)}"))
+        clusters[-1].up(*flags)
+        return clusters[-1]
+
+    yield start_one
+    crashes = [crash for cluster in clusters for crash in clean_up(cluster)]
+    for file in tmp_path.iterdir():
+        if file.is_file():
+            file.unlink()
+    assert not crashes, "\n".join(crashes)
+
+
+@pytest.fixture
+def cluster(start: Callable[..., Cluster]) -> Cluster:
+    """Six nodes with room to spare, which the test may break."""
+    return start("--nodes", 6, "--capacity", "768MiB")
+
+
+@pytest.fixture(scope="session")
+def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """One cluster for each pytest process, for tests that break nothing and use a run of their own."""
+    cluster = Cluster(tmp_path_factory.mktemp("shared") / "cluster")
+    try:
+        cluster.up("--nodes", 5, "--capacity", "1GiB")
+        yield cluster
+    finally:
+        crashes = clean_up(cluster)
+    assert not crashes, "\n".join(crashes)

@@ -1,0 +1,193 @@
+"""A cluster on this machine, driven as a user would: by the command line and the files in its folder."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+ROOT = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("CAIRN_BUILD", ROOT / "build")).resolve() / "bin"
+PATIENCE_S = 180.0  # Enough for two busy cores under a sanitizer.
+CRASH = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|runtime error:|broken invariant|terminate called")
+
+
+def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S) -> T:
+    """Returns the first true value of `condition`."""
+    end = time.monotonic() + limit_s
+    while not (value := condition()):
+        if time.monotonic() > end:
+            raise TimeoutError(f"waited {limit_s:.0f} s for {what}")
+        time.sleep(0.1)
+    return value
+
+
+def group_alive(group: int) -> bool:
+    """Whether any thread of the process group still runs. Zombies hold no file or port."""
+    for entry in os.scandir("/proc"):
+        if entry.name.isdigit():
+            with contextlib.suppress(OSError):
+                if os.getpgid(int(entry.name)) == group:
+                    fields = Path(entry.path, "stat").read_text().rpartition(")")[2].split()
+                    if fields[0] != "Z" or int(fields[17]) > 1:
+                        return True
+    return False
+
+
+def copy_tree(source: Path, target: Path) -> None:
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+class Command:
+    """A running program. `out` and `err` are filled in by finish."""
+
+    def __init__(self, argv: list[str], env: dict[str, str]):
+        self.argv = argv
+        self.process = subprocess.Popen(
+            argv, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self.out = b""
+        self.err = ""
+
+    @property
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    @property
+    def code(self) -> int:
+        return self.process.returncode
+
+    @property
+    def text(self) -> str:
+        return self.out.decode()
+
+    def finish(self, code: int | None = 0, limit_s: float = 2 * PATIENCE_S) -> "Command":
+        """Waits for the end, and demands that exit code unless it is None."""
+        self.out, err = self.process.communicate(timeout=limit_s)
+        self.err = err.decode(errors="replace")
+        if code not in (None, self.code) or CRASH.search(self.err):
+            raise AssertionError(f"{' '.join(self.argv)[:500]} exited {self.code}, not {code}:\n"
+                                 f"{self.err}{self.out[-4000:].decode(errors='replace')}")
+        return self
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Cluster:
+    """Wherever a node's number is asked for, "archive" means the object service."""
+
+    def __init__(self, folder: Path):
+        self.dir = folder
+        self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml")}
+        self.commands: list[Command] = []
+
+    def spawn(self, *args: object, program: str = "cairn") -> Command:
+        """Starts a command, which close kills if it still runs."""
+        self.commands = [command for command in self.commands if command.running]
+        command = Command([str(BIN / program), *map(str, args)], self.env)
+        self.commands.append(command)
+        return command
+
+    def run(self, *args: object, code: int | None = 0, program: str = "cairn") -> Command:
+        return self.spawn(*args, program=program).finish(code)
+
+    def json(self, *args: object) -> Any:
+        return json.loads(self.run(*args, "--json").out)
+
+    def up(self, *flags: object, code: int | None = 0) -> Command:
+        """Starts whatever is not running."""
+        return self.run("up", self.dir, *flags, code=code)
+
+    def down(self) -> None:
+        self.run("down", self.dir)
+
+    def status(self) -> dict[str, Any]:
+        """Empty if the command had no answer."""
+        return dict(json.loads(self.run("status", "--json", code=None).out or "{}"))
+
+    def wait_healthy(self) -> None:
+        try:
+            wait_for("a healthy cluster", lambda: self.status().get("healthy"))
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}: {self.status()}") from None
+
+    def coordinator(self) -> int:
+        found = wait_for("a coordinator", lambda: {self.status().get("coordinator")} - {None})
+        return int(str(found.pop()))
+
+    def node_dir(self, node: int) -> Path:
+        return self.dir / f"node-{node}"
+
+    def pid_file(self, node: int | str) -> Path:
+        return self.dir / (f"node-{node}.pid" if isinstance(node, int) else f"{node}.pid")
+
+    def group(self, node: int | str) -> int:
+        return int(self.pid_file(node).read_text())
+
+    def kill(self, *nodes: int | str) -> None:
+        """Kills them all at once, with their catalog members, and waits until they are gone."""
+        groups = [self.group(node) for node in nodes]
+        for group in groups:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGKILL)
+        wait_for("killed processes to end", lambda: not any(map(group_alive, groups)))
+        for node in nodes:
+            self.pid_file(node).unlink(missing_ok=True)
+
+    @contextlib.contextmanager
+    def paused(self, *nodes: int | str) -> Iterator[None]:
+        groups = [self.group(node) for node in nodes]
+        try:
+            for group in groups:
+                os.killpg(group, signal.SIGSTOP)
+            yield
+        finally:
+            for group in groups:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(group, signal.SIGCONT)
+
+    def wipe(self, *nodes: int) -> None:
+        """Kills them and loses their disks."""
+        self.kill(*(node for node in nodes if self.pid_file(node).exists()))
+        for node in nodes:
+            shutil.rmtree(self.node_dir(node))
+
+    def snapshot(self, node: int) -> Path:
+        """Copies the node's disk as a crash would leave it, pausing the node meanwhile."""
+        copy = self.dir / f"snapshot-{node}"
+        shutil.rmtree(copy, ignore_errors=True)
+        with self.paused(node):
+            # A system call that was under way may still remove a file while the copy starts.
+            time.sleep(0.2)
+            copy_tree(self.node_dir(node), copy)
+        return copy
+
+    def roll_back(self, node: int, snapshot: Path) -> None:
+        """Kills the node and gives it the old disk."""
+        self.wipe(node)
+        snapshot.rename(self.node_dir(node))
+
+    def crashes(self) -> list[str]:
+        """Every sanitizer report and broken invariant in the logs, with the lines that follow it."""
+        found = []
+        for log in sorted(self.dir.glob("logs/*")):
+            text = log.read_text(errors="replace")
+            if match := CRASH.search(text):
+                found.append(f"{log}: {text[match.start():match.start() + 4000]}")
+        return found
+
+    def close(self) -> None:
+        """Ends every process, whatever state the cluster is in."""
+        for command in self.commands:
+            command.kill()
+        names = [file.stem.removeprefix("node-") for file in self.dir.glob("*.pid")]
+        self.kill(*(int(name) if name.isdigit() else name for name in names))
