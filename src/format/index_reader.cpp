@@ -1,0 +1,113 @@
+// Every step down checks the page against its link: the height, the first key, and that it ends before
+// the next link's key. So no damaged tree can loop, show a page twice, or give keys out of order.
+#include "format/index.hpp"
+#include "format/page.hpp"
+
+namespace cairn::format {
+namespace {
+
+/// A page being walked, and the key before which it must end.
+struct Visit {
+  std::shared_ptr<const Page> page;
+  std::optional<std::string> end;
+  Page::Position at;
+};
+
+Visit open_root(const PageSource& source, const FrameRef& root, std::string_view key) {
+  if (!root.valid()) fail(Errc::corrupt, "an index's root names no valid frame");
+  Visit visit{source(root)};
+  visit.at = visit.page->floor(key);
+  return visit;
+}
+
+/// Goes down the link that `parent` is at, to the floor of `key`.
+Visit open_child(const PageSource& source, const Visit& parent, std::string_view key) {
+  const Child child = decode_child(parent.at.value());
+  Page::Position after = parent.at;
+  Visit visit{source(child.page), after.next() ? std::string(after.key()) : parent.end};
+  if (visit.page->height() != child.height || visit.page->first_key() != parent.at.key() ||
+      (visit.end && visit.page->last_key() >= *visit.end)) {
+    fail(Errc::corrupt, "an index page is not the one that its link describes");
+  }
+  visit.at = visit.page->floor(key);
+  return visit;
+}
+
+class ScanCursor final : public Cursor {
+ public:
+  ScanCursor(const PageSource& source, const FrameRef& root, std::string from, std::string to)
+      : source_(source), root_(root), from_(std::move(from)), to_(std::move(to)) {}
+
+  /// If the source throws, the next call tries the same page again.
+  bool next() override {
+    if (!started_) {
+      if (!beyond(from_)) path_.push_back(open_root(source_, root_, from_));
+      started_ = true;
+    } else if (at_entry_) {
+      step();
+    }
+    at_entry_ = false;
+    while (!path_.empty() && !beyond(key())) {
+      if (path_.back().page->height() > 0) {
+        path_.push_back(open_child(source_, path_.back(), from_));
+      } else if (key() < from_) {
+        step();
+      } else {
+        from_.clear();
+        at_entry_ = true;
+        break;
+      }
+    }
+    return at_entry_;
+  }
+  std::string_view key() const override { return path_.back().at.key(); }
+  std::string_view value() const override { return path_.back().at.value(); }
+
+ private:
+  bool beyond(std::string_view key) const { return !to_.empty() && key >= to_; }
+
+  void step() {
+    while (!path_.empty() && !path_.back().at.next()) path_.pop_back();
+  }
+
+  const PageSource& source_;
+  FrameRef root_;
+  std::string from_;
+  std::string to_;
+  bool started_ = false;
+  bool at_entry_ = false;
+  std::vector<Visit> path_;
+};
+
+void visit_below(const PageSource& source, Visit parent, const std::function<void(const FrameRef&)>& visit) {
+  if (parent.page->height() == 0) return;
+  do {
+    const Child child = decode_child(parent.at.value());
+    visit(child.page);
+    if (child.height > 0) visit_below(source, open_child(source, parent, {}), visit);
+  } while (parent.at.next());
+}
+
+}  // namespace
+
+std::optional<std::string> IndexReader::find(std::string_view key) const {
+  Visit visit = open_root(source_, root_, key);
+  while (visit.page->height() > 0) {
+    if (key < visit.at.key()) return std::nullopt;
+    visit = open_child(source_, visit, key);
+  }
+  if (visit.at.key() != key) return std::nullopt;
+  return std::string(visit.at.value());
+}
+
+std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
+  return std::make_unique<ScanCursor>(source_, root_, std::move(from), std::move(to));
+}
+
+void IndexReader::visit_pages(const std::function<void(const FrameRef&)>& visit) const {
+  Visit root = open_root(source_, root_, {});
+  visit(root_);
+  visit_below(source_, std::move(root), visit);
+}
+
+}  // namespace cairn::format

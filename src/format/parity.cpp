@@ -1,0 +1,97 @@
+#include "format/parity.hpp"
+
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/result.hpp"
+
+namespace cairn::format {
+namespace {
+
+constexpr int most_data = limits::data_shards;
+constexpr int parity = limits::parity_shards;
+constexpr int table_bytes = 32;  ///< ISA-L's expansion of one coefficient.
+
+/// The Cauchy code for one k. Row I of the matrix makes shard I from the data shards.
+struct Code {
+  std::array<unsigned char, (most_data + parity) * most_data> matrix{};
+  std::array<unsigned char, parity * most_data * table_bytes> parity_tables{};
+};
+
+/// Mutable only because ISA-L's signatures lack const.
+Code& code_for(int k) {
+  static auto codes = [] {
+    std::array<Code, most_data + 1> all;
+    for (int data = 1; data <= most_data; ++data) {
+      gf_gen_cauchy1_matrix(all[data].matrix.data(), data + parity, data);
+      ec_init_tables(data, parity, &all[data].matrix[data * data], all[data].parity_tables.data());
+    }
+    return all;
+  }();
+  require(k >= 1 && k <= most_data, "a segment has 1 to 14 data shards");
+  return codes[k];
+}
+
+unsigned char* address_of(const Buffer& buffer) { return reinterpret_cast<unsigned char*>(buffer.data()); }
+
+}  // namespace
+
+std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes) {
+  require(segment.valid(), "a segment to cut is valid");
+  const int k = static_cast<int>(segment.placement.data_shards());
+  const std::size_t size = segment.shard_bytes();
+  require(bytes.size() >= k * size, "a segment's buffer has room for its padding");
+  std::fill(bytes.data() + segment.length, bytes.data() + k * size, std::byte{0});
+
+  std::vector<Buffer> shards;
+  shards.reserve(k + parity);
+  std::array<unsigned char*, most_data + parity> addresses{};
+  for (int i = 0; i < k + parity; ++i) {
+    shards.push_back(i < k ? bytes.slice(i * size, size) : Buffer::allocate(size));
+    addresses[i] = address_of(shards.back());
+  }
+  ec_encode_data(static_cast<int>(size), k, parity, code_for(k).parity_tables.data(), addresses.data(),
+                 &addresses[k]);
+  return shards;
+}
+
+Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
+  const int k = static_cast<int>(shards.size()) - parity;
+  const auto& matrix = code_for(k).matrix;
+  require(wanted < shards.size(), "the wanted shard is one of the segment's");
+  if (!shards[wanted].empty()) return shards[wanted];
+
+  // The rows of the first k shards that are present. Their inverse gives the data shards back.
+  std::array<unsigned char, most_data * most_data> rows{};
+  std::array<unsigned char*, most_data> sources{};
+  std::size_t size = 0;
+  int found = 0;
+  for (int i = 0; i < k + parity && found < k; ++i) {
+    if (shards[i].empty()) continue;
+    if (found > 0 && shards[i].size() != size) fail(Errc::corrupt, "a segment's shards differ in length");
+    size = shards[i].size();
+    std::copy_n(&matrix[i * k], k, &rows[found * k]);
+    sources[found++] = address_of(shards[i]);
+  }
+  if (found < k) fail(Errc::invalid, "a rebuild needs {} shards and was given {}", k, found);
+  std::array<unsigned char, most_data * most_data> inverse{};
+  require(gf_invert_matrix(rows.data(), inverse.data(), k) == 0,
+          "any k rows of a Cauchy code are independent");
+
+  std::array<unsigned char, most_data> weights{};
+  for (int source = 0; source < k; ++source) {
+    for (int data = 0; data < k; ++data) {
+      weights[source] ^= gf_mul(matrix[wanted * k + data], inverse[data * k + source]);
+    }
+  }
+  std::array<unsigned char, most_data * table_bytes> tables{};
+  ec_init_tables(k, 1, weights.data(), tables.data());
+  Buffer rebuilt = Buffer::allocate(size);
+  unsigned char* target = address_of(rebuilt);
+  ec_encode_data(static_cast<int>(size), k, 1, tables.data(), sources.data(), &target);
+  return rebuilt;
+}
+
+}  // namespace cairn::format

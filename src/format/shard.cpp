@@ -1,0 +1,65 @@
+#include "format/shard.hpp"
+
+#include <algorithm>
+
+#include "base/result.hpp"
+#include "format/checksum.hpp"
+#include "format/fixed.hpp"
+
+namespace cairn::format {
+namespace {
+
+constexpr std::uint32_t magic = 0x44485343;  // "CSHD"
+constexpr std::uint8_t version = 1;
+
+// Every version keeps the magic, the version and the header's checksum in these places, so that damage
+// is never mistaken for a newer format.
+constexpr std::size_t version_at = 4;
+constexpr std::size_t index_at = 5;
+constexpr std::size_t id_at = 8;
+constexpr std::size_t length_at = id_at + segment_id_bytes;
+constexpr std::size_t header_checksum_at = shard_header_bytes - 4;
+
+std::uint32_t checksum_of(const ShardId& id, ByteView bytes) {
+  return checksum(bytes, static_cast<std::uint32_t>(mix(hash_of(id.segment) + id.index)));
+}
+
+}  // namespace
+
+void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out) {
+  require(out.size() >= shard_header_bytes, "there is room for a shard's header");
+  require(bytes.size() <= limits::segment_bytes, "a shard is no longer than a segment");
+  std::fill_n(out.data(), shard_header_bytes, std::byte{0});
+  store_fields(out.data(), magic, version, id.index);
+  store_id(&out[id_at], id.segment);
+  store_fields(&out[length_at], static_cast<std::uint32_t>(bytes.size()), checksum_of(id, bytes));
+  store(&out[header_checksum_at], checksum(out.first(header_checksum_at)));
+}
+
+ShardHeader read_shard_header(ByteView record) {
+  if (record.size() < shard_header_bytes) fail(Errc::corrupt, "a shard's header is cut short");
+  if (load<std::uint32_t>(record.data()) != magic ||
+      load<std::uint32_t>(&record[header_checksum_at]) != checksum(record.first(header_checksum_at))) {
+    fail(Errc::corrupt, "a shard's header fails its checksum");
+  }
+  check_version("a shard", load<std::uint8_t>(&record[version_at]), version);
+  ShardHeader header;
+  header.id = {load_id(&record[id_at]), load<std::uint8_t>(&record[index_at])};
+  load_fields(&record[length_at], header.length, header.checksum);
+  if (header.length > limits::segment_bytes) {
+    fail(Errc::corrupt, "a shard claims {} bytes, more than any segment has", header.length);
+  }
+  return header;
+}
+
+ShardHeader check_shard(ByteView record) {
+  const ShardHeader header = read_shard_header(record);
+  const ByteView bytes = record.subspan(shard_header_bytes);
+  if (bytes.size() != header.length) {
+    fail(Errc::corrupt, "a shard has {} bytes where its header says {}", bytes.size(), header.length);
+  }
+  if (checksum_of(header.id, bytes) != header.checksum) fail(Errc::corrupt, "a shard fails its checksum");
+  return header;
+}
+
+}  // namespace cairn::format
