@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -19,6 +20,8 @@ struct Address {
 
 /// "host:port", with brackets around an IPv6 host.
 std::string to_string(const Address& address);
+/// The reverse. Without a port, it is `default_port`, unless that is 0. Throws Invalid.
+Address parse_address(std::string_view text, std::uint16_t default_port = 0);
 
 struct ClientConfig {
   std::string secret;
@@ -58,5 +61,12 @@ struct ClusterConfig {
 /// These throw Invalid, naming the file and the line. A cluster's file also serves as a client's.
 ClientConfig load_client_config(const std::filesystem::path& file);
 ClusterConfig load_cluster_config(const std::filesystem::path& file);
+
+/// Commented text that loads as `config`. It holds the secrets, so keep it from other users.
+std::string to_toml(const ClientConfig& config);
+std::string to_toml(const ClusterConfig& config);
+
+/// The least `lease` and `replace_after`.
+constexpr Millis shortest_silence = 100ms;
 
 }  // namespace cairn

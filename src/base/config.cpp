@@ -1,0 +1,221 @@
+#include "base/config.hpp"
+
+#include <charconv>
+#include <set>
+
+#include "base/config_table.hpp"
+#include "base/result.hpp"
+#include "base/units.hpp"
+
+namespace cairn {
+namespace {
+
+constexpr std::size_t min_secret_bytes = 16;
+constexpr std::uint64_t min_node_memory_bytes = 32 * MiB;
+
+void check_node_count(const ConfigTable& table, std::string_view key, std::size_t count) {
+  if (count >= limits::min_nodes && count <= limits::nodes) return;
+  table.reject(key,
+               fmt::format("a cluster has {} to {} nodes, not {}", limits::min_nodes, limits::nodes, count));
+}
+
+std::uint64_t read_size(const ConfigTable& table, std::string_view key, std::uint64_t least,
+                        std::optional<std::uint64_t> fallback = {}) {
+  const std::uint64_t bytes = table.size(key, fallback);
+  if (bytes < least) table.reject(key, "must be at least " + format_size(least));
+  return bytes;
+}
+
+Millis read_silence(const ConfigTable& table, std::string_view key, Millis fallback) {
+  const Millis duration = table.duration(key, fallback);
+  if (duration < shortest_silence) table.reject(key, "must be at least " + format_duration(shortest_silence));
+  return duration;
+}
+
+std::uint16_t read_port(const ConfigTable& table, std::string_view key, std::uint64_t fallback) {
+  const std::uint64_t port = table.number(key, fallback);
+  if (port == 0 || port > 65535) table.reject(key, fmt::format("a port is from 1 to 65535, not {}", port));
+  return static_cast<std::uint16_t>(port);
+}
+
+NodeConfig read_node(const ConfigTable& table) {
+  table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "folder", "capacity"});
+  NodeConfig node;
+  table.each_text("address",
+                  [&](const std::string&) { node.address = parse_address(table.text("address")); });
+  node.catalog_peer_port = read_port(table, "catalog_peer_port", node.address.port + 1);
+  node.catalog_client_port = read_port(table, "catalog_client_port", node.address.port + 2);
+  node.folder = table.path("folder");
+  node.capacity_bytes = read_size(table, "capacity", limits::min_node_capacity_bytes);
+  return node;
+}
+
+std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
+  std::vector<NodeConfig> nodes;
+  std::set<Address> ports;
+  std::set<std::pair<std::string, std::filesystem::path>> folders;
+  for (const ConfigTable& table : top.tables("node")) {
+    const NodeConfig& node = nodes.emplace_back(read_node(table));
+    const auto claim = [&](std::string_view key, std::uint16_t port) {
+      const Address address{node.address.host, port};
+      if (!ports.insert(address).second) table.reject(key, to_string(address) + " is used twice");
+    };
+    claim("address", node.address.port);
+    claim("catalog_peer_port", node.catalog_peer_port);
+    claim("catalog_client_port", node.catalog_client_port);
+    if (!folders.emplace(node.address.host, (node.folder / "").lexically_normal()).second) {
+      table.reject("folder", "another node on this host has the same folder");
+    }
+  }
+  check_node_count(top, "node", nodes.size());
+  return nodes;
+}
+
+ArchiveConfig read_archive(const ConfigTable& table) {
+  table.allow_only({"url", "endpoint", "region", "access_key", "secret_key", "ca_file"});
+  ArchiveConfig archive{.url = table.text("url"),
+                        .endpoint = table.text("endpoint", ""),
+                        .region = table.text("region", ""),
+                        .access_key = table.text("access_key", ""),
+                        .secret_key = table.text("secret_key", "")};
+  if (archive.url.find("://") == std::string::npos) {
+    archive.url = table.path("url");
+  } else if (!archive.url.starts_with("s3://") || archive.url == "s3://") {
+    table.reject("url", "must be s3://BUCKET/PREFIX or the path of a directory");
+  }
+  if (archive.access_key.empty() != archive.secret_key.empty()) {
+    table.reject(archive.access_key.empty() ? "secret_key" : "access_key",
+                 "give both access_key and secret_key, or neither");
+  }
+  if (table.has("ca_file")) archive.ca_file = table.path("ca_file");
+  return archive;
+}
+
+ClusterConfig read_cluster(const ConfigTable& top) {
+  top.allow_only(
+      {"format", "secret", "node_memory", "lease", "replace_after", "scrub_rate", "archive", "node"});
+  ClusterConfig config;
+  config.secret = top.text("secret");
+  if (config.secret.size() < min_secret_bytes) {
+    top.reject("secret", fmt::format("must have at least {} characters", min_secret_bytes));
+  }
+  config.node_memory_bytes = read_size(top, "node_memory", min_node_memory_bytes, config.node_memory_bytes);
+  config.lease = read_silence(top, "lease", config.lease);
+  config.replace_after = read_silence(top, "replace_after", config.replace_after);
+  config.scrub_bytes_per_s = top.rate("scrub_rate", config.scrub_bytes_per_s);
+  if (config.scrub_bytes_per_s == 0) top.reject("scrub_rate", "must be above zero");
+  config.archive = read_archive(top.table("archive"));
+  config.nodes = read_nodes(top);
+  return config;
+}
+
+/// In the largest unit that loses nothing.
+std::string exact_size(std::uint64_t bytes) {
+  const char* unit = "B";
+  for (const char* larger : {"KiB", "MiB", "GiB", "TiB"}) {
+    if (bytes == 0 || bytes % 1024 != 0) break;
+    bytes /= 1024;
+    unit = larger;
+  }
+  return fmt::format("{}{}", bytes, unit);
+}
+
+}  // namespace
+
+std::string to_string(const Address& address) {
+  if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+Address parse_address(std::string_view text, std::uint16_t default_port) {
+  const bool bracketed = text.starts_with('[') && text.find(']') != std::string_view::npos;
+  const std::size_t host_end = bracketed ? text.find(']') + 1 : std::min(text.find(':'), text.size());
+  Address address{std::string(bracketed ? text.substr(1, host_end - 2) : text.substr(0, host_end)),
+                  default_port};
+  bool valid = !address.host.empty() && std::ranges::all_of(address.host, [](unsigned char c) {
+    return std::isalnum(c) != 0 ||
+           std::string_view(".-_:%").find(static_cast<char>(c)) != std::string_view::npos;
+  });
+  if (const std::string_view rest = text.substr(host_end); !rest.empty()) {
+    const auto [end, error] = std::from_chars(rest.begin() + 1, rest.end(), address.port);
+    valid = valid && rest[0] == ':' && error == std::errc() && end == rest.end();
+  }
+  if (!valid || address.port == 0) {
+    fail(Errc::invalid, "'{}' is not an address, such as buffer1:7420 or [fd00::1]:7420", text);
+  }
+  return address;
+}
+
+ClientConfig ClusterConfig::for_clients() const {
+  ClientConfig config{.secret = secret};
+  for (const NodeConfig& node : nodes) config.nodes.push_back(node.address);
+  return config;
+}
+
+ClientConfig load_client_config(const std::filesystem::path& file) {
+  const ConfigTable top = ConfigTable::load(file);
+  if (top.has("archive")) return read_cluster(top).for_clients();
+  top.allow_only({"format", "secret", "nodes"});
+  ClientConfig config{.secret = top.text("secret")};
+  if (config.secret.empty()) top.reject("secret", "must not be empty");
+  std::set<Address> seen;
+  top.each_text("nodes", [&](const std::string& text) {
+    config.nodes.push_back(parse_address(text));
+    if (!seen.insert(config.nodes.back()).second) fail(Errc::invalid, "{} is listed twice", text);
+  });
+  check_node_count(top, "nodes", config.nodes.size());
+  return config;
+}
+
+ClusterConfig load_cluster_config(const std::filesystem::path& file) {
+  const ConfigTable top = ConfigTable::load(file);
+  if (top.has("nodes") && !top.has("archive"))
+    top.reject("nodes", "this is a client's file; use cluster.toml");
+  return read_cluster(top);
+}
+
+std::string to_toml(const ClientConfig& config) {
+  std::string text = fmt::format(
+      "# What a Cairn client needs. Whoever can read this file can read and write every run.\n"
+      "format = {}\nsecret = {}\n\n# Every node, in the order of cluster.toml.\nnodes = [\n",
+      config_format, toml_string(config.secret));
+  for (const Address& address : config.nodes) text += fmt::format("  {},\n", toml_string(to_string(address)));
+  return text + "]\n";
+}
+
+std::string to_toml(const ClusterConfig& config) {
+  std::string text = fmt::format(
+      "# A Cairn cluster. Every node needs the same copy. Relative paths start at this file's folder.\n"
+      "format = {}\nsecret = {}\n\n"
+      "# The memory that each node may use for data.\nnode_memory = \"{}\"\n"
+      "# How long a writer may be silent before its version is aborted.\nlease = \"{}\"\n"
+      "# How long a node may be dead before others take its places.\nreplace_after = \"{}\"\n"
+      "# How fast each node rereads its disk to find damage.\nscrub_rate = \"{}/s\"\n\n"
+      "# The url is s3://BUCKET/PREFIX, or a directory that all nodes share. For S3, any of endpoint, "
+      "region,\n"
+      "# access_key, secret_key and ca_file that is left out comes from the AWS_* variables and ~/.aws.\n"
+      "[archive]\n",
+      config_format, toml_string(config.secret), exact_size(config.node_memory_bytes),
+      format_duration(config.lease), format_duration(config.replace_after),
+      exact_size(config.scrub_bytes_per_s));
+  const auto add = [&](std::string_view key, const std::string& value) {
+    if (!value.empty()) text += fmt::format("{} = {}\n", key, toml_string(value));
+  };
+  add("url", config.archive.url);
+  add("endpoint", config.archive.endpoint);
+  add("region", config.archive.region);
+  add("access_key", config.archive.access_key);
+  add("secret_key", config.archive.secret_key);
+  add("ca_file", config.archive.ca_file);
+  text += "\n# A node's number is its position here, from 0. Its capacity is disk bytes, parity included.";
+  for (const NodeConfig& node : config.nodes) {
+    text += fmt::format(
+        "\n[[node]]\naddress = {}\ncatalog_peer_port = {}\ncatalog_client_port = {}\nfolder = {}\n"
+        "capacity = \"{}\"\n",
+        toml_string(to_string(node.address)), node.catalog_peer_port, node.catalog_client_port,
+        toml_string(node.folder.string()), exact_size(node.capacity_bytes));
+  }
+  return text;
+}
+
+}  // namespace cairn

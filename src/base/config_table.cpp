@@ -1,0 +1,164 @@
+#include "base/config_table.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "base/limits.hpp"
+#include "base/result.hpp"
+#include "base/units.hpp"
+
+namespace cairn {
+namespace {
+
+std::string read_text(const std::filesystem::path& file) {
+  constexpr std::size_t most_bytes = 4 * MiB;
+  std::ifstream in(file, std::ios::binary);
+  std::string text;
+  for (char chunk[16 * KiB]; in && text.size() <= most_bytes; text.append(chunk, in.gcount())) {
+    in.read(chunk, sizeof chunk);
+  }
+  if (text.size() > most_bytes) fail(Errc::invalid, "{} is too large to be a configuration", file.string());
+  if (!in.eof()) fail(Errc::invalid, "cannot read {}: {}", file.string(), std::strerror(errno));
+  return text;
+}
+
+}  // namespace
+
+struct ConfigTable::Place {
+  std::filesystem::path file;
+  std::shared_ptr<const toml::table> root;
+  const toml::table* table;
+
+  [[noreturn]] void reject(const toml::node& node, std::string_view key, std::string_view problem) const {
+    fail(Errc::invalid, "{}: line {}: {}: {}", file.string(), node.source().begin.line, key, problem);
+  }
+
+  const toml::node& required(std::string_view key) const {
+    const toml::node* node = table->get(key);
+    if (node == nullptr && table == root.get()) fail(Errc::invalid, "{}: {} is missing", file.string(), key);
+    if (node == nullptr) reject(*table, key, "missing from this table");
+    return *node;
+  }
+
+  const std::string& text(const toml::node& node, std::string_view key) const {
+    if (!node.is_string()) reject(node, key, "must be text in quotes");
+    const std::string& value = node.as_string()->get();
+    if (value.find('\0') != std::string::npos) reject(node, key, "must not hold a zero byte");
+    return value;
+  }
+
+  ConfigTable child(const toml::table* inner) const {
+    return ConfigTable(std::make_shared<Place>(Place{file, root, inner}));
+  }
+};
+
+ConfigTable ConfigTable::load(const std::filesystem::path& file) {
+  std::shared_ptr<const toml::table> root;
+  try {
+    root = std::make_shared<toml::table>(toml::parse(read_text(file)));
+  } catch (const toml::parse_error& error) {
+    fail(Errc::invalid, "{}: line {}: not valid TOML, which is UTF-8 with text in quotes: {}", file.string(),
+         error.source().begin.line, error.description());
+  }
+  ConfigTable top(std::make_shared<Place>(Place{file, root, root.get()}));
+  if (top.number("format", config_format) > config_format) {
+    top.reject("format", fmt::format("written for a newer Cairn; this one reads format {}", config_format));
+  }
+  return top;
+}
+
+void ConfigTable::allow_only(std::initializer_list<std::string_view> keys) const {
+  for (const auto& [key, node] : *place_->table) {
+    if (std::ranges::find(keys, key.str()) != keys.end()) continue;
+    reject(key.str(), fmt::format("unknown key; the keys here are {}", fmt::join(keys, ", ")));
+  }
+}
+
+bool ConfigTable::has(std::string_view key) const { return place_->table->contains(key); }
+
+std::string ConfigTable::text(std::string_view key, const std::optional<std::string>& fallback) const {
+  return fallback && !has(key) ? *fallback : place_->text(place_->required(key), key);
+}
+
+std::filesystem::path ConfigTable::path(std::string_view key) const {
+  const std::string value = text(key);
+  if (value.empty()) reject(key, "must not be empty");
+  if (value.starts_with('~')) reject(key, "~ is not expanded; write the whole path");
+  return std::filesystem::absolute(place_->file).parent_path() / value;
+}
+
+template <class T, class Parse>
+T ConfigTable::quantity(std::string_view key, std::optional<T> fallback, Parse parse) const {
+  if (fallback && !has(key)) return *fallback;
+  const toml::node& node = place_->required(key);
+  const std::string written = node.is_integer()          ? std::to_string(node.as_integer()->get())
+                              : node.is_floating_point() ? fmt::to_string(node.as_floating_point()->get())
+                                                         : place_->text(node, key);
+  try {
+    return parse(written);
+  } catch (const Invalid& error) {
+    reject(key, error.what());
+  }
+}
+
+std::uint64_t ConfigTable::number(std::string_view key, std::optional<std::uint64_t> fallback) const {
+  return quantity(key, fallback, [](std::string_view written) { return parse_unsigned(written, "it"); });
+}
+
+std::uint64_t ConfigTable::size(std::string_view key, std::optional<std::uint64_t> fallback) const {
+  return quantity(key, fallback, parse_size);
+}
+
+std::uint64_t ConfigTable::rate(std::string_view key, std::optional<std::uint64_t> fallback) const {
+  return quantity(key, fallback, parse_rate);
+}
+
+Millis ConfigTable::duration(std::string_view key, std::optional<Millis> fallback) const {
+  return quantity(key, fallback, parse_duration);
+}
+
+ConfigTable ConfigTable::table(std::string_view key) const {
+  const toml::table* inner = place_->required(key).as_table();
+  if (inner == nullptr) reject(key, fmt::format("must be a table, headed [{}]", key));
+  return place_->child(inner);
+}
+
+std::vector<ConfigTable> ConfigTable::tables(std::string_view key) const {
+  const toml::node& node = place_->required(key);
+  if (!node.is_array_of_tables()) reject(key, fmt::format("must be tables, each headed [[{}]]", key));
+  std::vector<ConfigTable> inner;
+  for (const toml::node& element : *node.as_array()) inner.push_back(place_->child(element.as_table()));
+  return inner;
+}
+
+void ConfigTable::each_text(std::string_view key,
+                            const std::function<void(const std::string&)>& visit) const {
+  const auto visit_one = [&](const toml::node& element) {
+    const std::string& value = place_->text(element, key);
+    try {
+      visit(value);
+    } catch (const Invalid& error) {
+      place_->reject(element, key, error.what());
+    }
+  };
+  const toml::node& node = place_->required(key);
+  if (!node.is_array()) return visit_one(node);
+  for (const toml::node& element : *node.as_array()) visit_one(element);
+}
+
+void ConfigTable::reject(std::string_view key, std::string_view problem) const {
+  const toml::node* node = place_->table->get(key);
+  place_->reject(node != nullptr ? *node : *place_->table, key, problem);
+}
+
+std::string toml_string(std::string_view text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+}  // namespace cairn
