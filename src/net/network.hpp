@@ -33,6 +33,7 @@ class Peer {
   virtual ~Peer() = default;
   /// Unique in this process.
   virtual std::uint64_t id() const = 0;
+  /// It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
 };
 
@@ -58,11 +59,12 @@ class Channel {
 
   /// Calls `done` exactly once: with the reply, the server's failure, Refused for a wrong secret or
   /// protocol version, or Unavailable on a broken connection, a timeout or a cancel. Nothing is resent.
-  /// Returns a ticket for cancel.
+  /// A request or reply over the size limits gives Invalid. A timeout is noticed within 100 ms. `done` must
+  /// not throw. Returns a ticket for cancel.
   virtual std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) = 0;
   /// Fails the call, and frees its request unless the socket has already taken a part of it.
   virtual void cancel(std::uint64_t ticket) = 0;
-  /// May be lost. It is dropped if many are already queued.
+  /// May be lost. It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
 
   /// How long calls have been outstanding with no byte from the server; zero if there are none. A server
@@ -72,14 +74,16 @@ class Channel {
 };
 
 struct ChannelHooks {
+  /// An exception from it breaks the connection.
   std::function<void(Incoming)> on_notice;
-  /// A connection broke, or could not be made.
+  /// A connection broke, or could not be made. Not called for a dropped channel or a stopping network.
   std::function<void(const Status&)> on_broken;
 };
 
 class Network {
  public:
-  /// The threads block all signals, and no socket raises SIGPIPE or passes to a child process.
+  /// The threads block all signals but their own faults. No socket raises SIGPIPE or passes to a child
+  /// process.
   Network(std::string secret, unsigned threads);
   /// Calls stop.
   ~Network();

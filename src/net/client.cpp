@@ -1,0 +1,233 @@
+// The end that calls: a channel, and the connections that it makes one after another.
+#include "net/client.hpp"
+
+#include <map>
+
+#include "base/serial.hpp"
+#include "net/connection.hpp"
+#include "net/tcp.hpp"
+
+namespace cairn::net {
+namespace {
+
+/// Since when a channel's calls have gone without a byte from the server. Safe for many threads.
+class Silence {
+ public:
+  void call_made(Millis now) {
+    const std::lock_guard lock(mutex_);
+    if (calls_++ == 0) since_ = now;
+  }
+  void call_ended() {
+    const std::lock_guard lock(mutex_);
+    --calls_;
+  }
+  void heard(Millis now) {
+    const std::lock_guard lock(mutex_);
+    since_ = now;
+  }
+  Millis at(Millis now) const {
+    const std::lock_guard lock(mutex_);
+    return calls_ == 0 ? 0ms : std::max(0ms, now - since_);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::size_t calls_ = 0;
+  Millis since_{};
+};
+
+class ClientConnection;
+
+/// What a channel shares with its connections, which may outlive it.
+struct Link {
+  const std::shared_ptr<Loop> loop;
+  const std::string secret;
+  const Address address;
+  const ChannelHooks hooks;
+  Silence silence;
+  std::atomic<bool> dropped = false;
+  std::weak_ptr<ClientConnection> current;  ///< Used on the loop's thread only.
+
+  Status problem(Errc code, std::string_view what) const {
+    return failure(code, "{}: {}", to_string(address), what);
+  }
+
+  void answer(const Callback<Incoming>& done, Result<Incoming> result) noexcept {
+    silence.call_ended();
+    done(std::move(result));
+  }
+};
+
+struct PendingCall {
+  Millis timeout;
+  Instant deadline;
+  Callback<Incoming> done;
+};
+
+class ClientConnection final : public Connection {
+ public:
+  explicit ClientConnection(const std::shared_ptr<Link>& link)
+      : Connection(link->loop, Role::client, link->secret), link_(link) {}
+
+  /// The link's connection, which is made if it has none.
+  static std::shared_ptr<ClientConnection> of(const std::shared_ptr<Link>& link) {
+    auto connection = link->current.lock();
+    if (connection) return connection;
+    link->current = connection = std::make_shared<ClientConnection>(link);
+    connection->start();
+    return connection;
+  }
+
+  void call(std::uint64_t ticket, Outgoing request, PendingCall pending) {
+    send(Kind::call, ticket, std::move(request));
+    calls_.emplace(ticket, std::move(pending));
+  }
+
+  void abandon(std::uint64_t ticket, std::string_view why) {
+    withdraw(ticket);
+    answer(ticket, link_->problem(Errc::unavailable, why));
+  }
+
+  void drop() { finish({Errc::unavailable, "the channel was closed"}); }
+
+ private:
+  void start() {
+    begin();
+    dialing_ = dial(*loop(), link_->address, [this](Result<std::unique_ptr<Stream>> stream) {
+      const auto self = shared_from_this();
+      dialing_.reset();
+      if (!stream.ok()) return close(stream.failure());
+      attach(std::move(stream.value()));
+    });
+  }
+
+  void on_message(Message message) override {
+    switch (message.kind) {
+      case Kind::pulse:
+        return;
+      case Kind::reply:
+        return answer(message.call, std::move(message.content));
+      case Kind::failure:
+        return answer(message.call, serial::decode<Status>(message.content.head));
+      case Kind::notice:
+        if (link_->hooks.on_notice && !link_->dropped) link_->hooks.on_notice(std::move(message.content));
+        return;
+      default:
+        fail(Errc::invalid, "a server cannot send a message of kind {}", static_cast<int>(message.kind));
+    }
+  }
+
+  void on_body_needed(std::size_t bytes) override { give_body(Buffer::allocate(bytes)); }
+
+  void on_bytes_heard() override {
+    quiet_since_ = loop()->awake();
+    link_->silence.heard(quiet_since_);
+    unacknowledged_ = !trusted();
+  }
+
+  void on_message_queued() override {
+    if (!unacknowledged_ && calls_.empty()) quiet_since_ = loop()->awake();
+    unacknowledged_ = true;
+  }
+
+  bool on_tick() override {
+    expire_calls();
+    const bool expecting = unacknowledged_ || !calls_.empty() || !outbox().empty();
+    if (!attached() && age() >= tuning::connect_timeout) {
+      close(
+          failure(Errc::unavailable, "cannot connect: no answer in {} ms", tuning::connect_timeout.count()));
+    } else if (expecting && loop()->awake() - quiet_since_ >= tuning::patience) {
+      close(failure(Errc::unavailable, "the server has been silent for {} ms", tuning::patience.count()));
+    }
+    return expecting;
+  }
+
+  void on_ended(const Status& why) override {
+    link_->current.reset();
+    // Whatever else went wrong belongs to the connection, and says nothing about any one call.
+    const bool refused = why.code == Errc::refused && !trusted();
+    const Status status = link_->problem(refused ? Errc::refused : Errc::unavailable, why.message);
+    while (!calls_.empty()) answer(calls_.begin()->first, status);
+    if (link_->hooks.on_broken && !link_->dropped && !loop()->stopping()) link_->hooks.on_broken(status);
+  }
+
+  void on_closed() override { dialing_.reset(); }
+
+  void answer(std::uint64_t ticket, Result<Incoming> result) {
+    if (const auto call = calls_.extract(ticket)) link_->answer(call.mapped().done, std::move(result));
+  }
+
+  void expire_calls() {
+    const Instant now = Clock::now();
+    for (auto next = calls_.begin(); next != calls_.end();) {
+      const auto& [ticket, call] = *next++;
+      if (call.deadline <= now) abandon(ticket, fmt::format("no reply in {} ms", call.timeout.count()));
+    }
+  }
+
+  const std::shared_ptr<Link> link_;
+  std::shared_ptr<void> dialing_;
+  std::map<std::uint64_t, PendingCall> calls_;
+  /// Something has been sent since the server was last heard. Unlike the channel's silence, this covers
+  /// notices and outlasts calls that time out, so a dead connection is found however it is used.
+  bool unacknowledged_ = false;
+  Millis quiet_since_{};
+};
+
+/// Hands each request to the loop's thread, so no callback ever runs inside another's call.
+class LoopChannel final : public Channel {
+ public:
+  explicit LoopChannel(std::shared_ptr<Link> link) : link_(std::move(link)) {}
+
+  ~LoopChannel() override {
+    link_->dropped = true;
+    link_->loop->post([link = link_] {
+      if (const auto connection = link->current.lock()) connection->drop();
+    });
+  }
+
+  std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) override {
+    const std::uint64_t ticket = ++last_ticket_;
+    const auto link = link_;  // `done` may drop this channel before post returns.
+    const auto pending = std::make_shared<PendingCall>(timeout, after(timeout), std::move(done));
+    link->silence.call_made(link->loop->awake());
+    const bool posted = link->loop->post([link, ticket, pending, request = std::move(request)]() mutable {
+      PendingCall call = std::move(*pending);
+      if (Status sizes = check_sizes(request); !sizes.ok()) return link->answer(call.done, std::move(sizes));
+      ClientConnection::of(link)->call(ticket, std::move(request), std::move(call));
+    });
+    if (!posted) link->answer(pending->done, link->problem(Errc::unavailable, "the network has stopped"));
+    return ticket;
+  }
+
+  void cancel(std::uint64_t ticket) override {
+    if (ticket == 0) return;
+    link_->loop->post([link = link_, ticket] {
+      if (const auto connection = link->current.lock()) connection->abandon(ticket, "the call was cancelled");
+    });
+  }
+
+  void notify(Outgoing notice) override {
+    if (const Status sizes = check_sizes(notice); !sizes.ok()) raise(sizes);
+    const auto link = link_;
+    link->loop->post([link, notice = std::move(notice)]() mutable {
+      ClientConnection::of(link)->notify(std::move(notice));
+    });
+  }
+
+  Millis silence() const override { return link_->silence.at(link_->loop->awake()); }
+
+ private:
+  const std::shared_ptr<Link> link_;
+  std::atomic<std::uint64_t> last_ticket_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<Channel> make_channel(std::shared_ptr<Loop> loop, std::string secret, Address address,
+                                      ChannelHooks hooks) {
+  return std::make_shared<LoopChannel>(
+      std::make_shared<Link>(std::move(loop), std::move(secret), std::move(address), std::move(hooks)));
+}
+
+}  // namespace cairn::net

@@ -1,0 +1,223 @@
+#include "net/connection.hpp"
+
+#include "base/serial.hpp"
+
+namespace cairn::net {
+namespace {
+
+/// Each read fills what the current message lacks, and then a buffer of this size on the stack.
+constexpr std::size_t read_ahead_bytes = 4 * KiB;
+
+/// How much one connection may read or write before the others on its thread get to.
+class Turn {
+ public:
+  bool over() const { return spent_ >= 1 * MiB; }
+  void spend(std::size_t bytes) { spent_ += std::max(bytes, 64 * KiB); }
+
+ private:
+  std::size_t spent_ = 0;
+};
+
+}  // namespace
+
+Connection::Connection(std::shared_ptr<Loop> loop, Role role, std::string secret)
+    : loop_(std::move(loop)), role_(role), handshake_(std::make_unique<Handshake>(role, std::move(secret))) {}
+
+void Connection::begin() {
+  loop_->adopt(shared_from_this());
+  loop_->watch(*this);
+  begun_at_ = read_at_ = written_at_ = loop_->awake();
+}
+
+void Connection::attach(std::unique_ptr<Stream> stream) {
+  stream_ = std::move(stream);
+  if (role_ == Role::client) greetings_.push(Kind::handshake, 0, {.head = handshake_->hello()});
+  flush();
+}
+
+bool Connection::tick() {
+  if (open()) return on_tick();
+  if (state_ == State::closing && write_stall() > tuning::patience) close({});
+  return state_ == State::closing;
+}
+
+// Reading.
+
+void Connection::read() {
+  std::array<std::byte, read_ahead_bytes> ahead;
+  for (Turn turn; wants_bytes() && !turn.over();) {
+    const ByteSpan gap = wants_messages() ? inbox_.gap() : ByteSpan();
+    auto got = stream_->read(gap, ahead);
+    if (!got.ok()) return close(got.failure());
+    const std::size_t bytes = got.value();
+    if (bytes == 0) break;
+    read_at_ = loop_->awake();
+    loop_->watch(*this);
+    if (open()) on_bytes_heard();
+    const std::size_t placed = std::min(bytes, gap.size());
+    digest(placed, ByteView(ahead).first(bytes - placed));
+    if (bytes < gap.size() + ahead.size()) break;
+    turn.spend(bytes);
+  }
+  await_bytes();
+}
+
+void Connection::await_bytes() {
+  if (!wants_bytes() || std::exchange(awaiting_bytes_, true)) return;
+  read_at_ = loop_->awake();
+  stream_->when_readable([self = shared_from_this()] {
+    self->awaiting_bytes_ = false;
+    self->read();
+  });
+}
+
+void Connection::digest(std::size_t placed, ByteView more) {
+  if (!wants_messages()) return;
+  digesting_ = true;
+  try {
+    inbox_.filled(placed);
+    while (wants_messages()) {
+      if (inbox_.stage() == Inbox::Stage::complete) {
+        dispatch(inbox_.take());
+      } else if (inbox_.stage() == Inbox::Stage::needs_body) {
+        on_body_needed(inbox_.body_bytes());
+        if (inbox_.stage() != Inbox::Stage::needs_body) continue;
+        unparsed_ = text_of(more);
+        break;
+      } else if (more.empty()) {
+        break;
+      } else {
+        more = inbox_.copy_in(more);
+      }
+    }
+  } catch (...) {
+    reject(current_failure());
+  }
+  digesting_ = false;
+}
+
+void Connection::give_body(Buffer body) {
+  if (!open()) return;
+  inbox_.give_body(std::move(body));
+  if (digesting_) return;
+  std::string unparsed;
+  unparsed.swap(unparsed_);
+  digest(0, bytes_of(unparsed));
+  await_bytes();
+}
+
+void Connection::dispatch(Message message) {
+  if (message.kind == Kind::goodbye) return close(serial::decode<Status>(message.content.head));
+  if (!trusted_) return shake_hands(message.content.head);
+  on_message(std::move(message));
+}
+
+void Connection::shake_hands(std::string_view head) {
+  if (auto answer = handshake_->receive(head))
+    greetings_.push(Kind::handshake, 0, {.head = std::move(*answer)});
+  flush_soon();
+  if (!handshake_->done()) return;
+  handshake_.reset();
+  trusted_ = true;
+  inbox_.trust();
+}
+
+// Writing.
+
+void Connection::notify(Outgoing notice) {
+  const auto crowded = [&] { return outbox_.notice_bytes() >= tuning::queued_notice_bytes; };
+  if (crowded() && !awaiting_room_) flush();
+  if (!crowded()) send(Kind::notice, 0, std::move(notice));
+}
+
+void Connection::send(Kind kind, std::uint64_t call, Outgoing message) {
+  if (!open()) return;
+  loop_->watch(*this);
+  if (outbox_.empty()) written_at_ = loop_->awake();
+  outbox_.push(kind, call, std::move(message));
+  on_message_queued();
+  flush_soon();
+}
+
+Outbox* Connection::next_to_write() {
+  if (!greetings_.empty()) return &greetings_;
+  return handshake_ || outbox_.empty() ? nullptr : &outbox_;
+}
+
+// The work that is posted already runs first, so all the messages that it sends share one write.
+void Connection::flush_soon() {
+  if (awaiting_room_ || std::exchange(flush_posted_, true)) return;
+  loop_->post([self = shared_from_this()] {
+    self->flush_posted_ = false;
+    self->flush();
+  });
+}
+
+void Connection::flush() {
+  if (!stream_) return;
+  std::array<ByteView, Stream::most_pieces> pieces;
+  Outbox* queue = next_to_write();
+  for (Turn turn; queue != nullptr && !turn.over(); queue = next_to_write()) {
+    auto sent = stream_->write(queue->gather(pieces));
+    if (!sent.ok()) {
+      read();  // The peer's last messages may be waiting, with a better reason among them.
+      return close(sent.failure());
+    }
+    if (sent.value() == 0) break;
+    written_at_ = loop_->awake();
+    queue->written(sent.value());
+    turn.spend(sent.value());
+  }
+  if (queue != nullptr) await_room();
+  // Closing with bytes unread would reset the connection and lose what was just written, so the peer is
+  // left to close first.
+  if (queue == nullptr && !wants_messages()) stream_->end_writing();
+  await_bytes();
+}
+
+void Connection::await_room() {
+  if (std::exchange(awaiting_room_, true)) return;
+  stream_->when_writable([self = shared_from_this()] {
+    self->awaiting_room_ = false;
+    self->flush();
+  });
+}
+
+// Ending.
+
+void Connection::close(const Status& why) {
+  const auto self = shared_from_this();
+  const State before = std::exchange(state_, State::closed);
+  stream_.reset();
+  handshake_.reset();
+  inbox_ = {};
+  outbox_ = {};
+  loop_->release(*this);
+  on_closed();
+  if (before == State::open) on_ended(why);
+}
+
+void Connection::finish(const Status& why) {
+  if (!open()) return;
+  state_ = State::closing;
+  if (trusted_) inbox_ = {};
+  loop_->watch(*this);
+  written_at_ = loop_->awake();
+  flush_soon();
+  on_ended(why);
+}
+
+void Connection::reject(const Status& why) {
+  if (!open()) return close(why);
+  handshake_.reset();
+  outbox_.withdraw_all();
+  outbox_.push(Kind::goodbye, 0, {.head = serial::encode(why)});
+  finish(why);
+}
+
+void Connection::stop() {
+  flush();
+  close({Errc::unavailable, "the network has stopped"});
+}
+
+}  // namespace cairn::net

@@ -1,0 +1,102 @@
+// What both ends of a connection do: shake hands, move messages through a stream, and close.
+#pragma once
+
+#include "net/handshake.hpp"
+#include "net/inbox.hpp"
+#include "net/loop.hpp"
+#include "net/outbox.hpp"
+#include "net/stream.hpp"
+
+namespace cairn::net {
+
+/// Lives on one loop's thread, from begin until its stream closes. It is never reopened.
+class Connection : public Resident, public std::enable_shared_from_this<Connection> {
+ public:
+  /// Queues a notice, unless too many are queued already.
+  void notify(Outgoing notice);
+  /// Whether on_ended has yet to be called.
+  bool open() const { return state_ == State::open; }
+
+  void stop() final;
+  bool tick() final;
+
+ protected:
+  Connection(std::shared_ptr<Loop> loop, Role role, std::string secret);
+
+  /// A message from a peer that has proved the secret. An exception rejects the peer.
+  virtual void on_message(Message message) = 0;
+  /// The message being read needs a buffer. Nothing more is read until give_body, now or later.
+  virtual void on_body_needed(std::size_t bytes) = 0;
+  virtual void on_bytes_heard() = 0;
+  virtual void on_message_queued() = 0;
+  /// Returns whether more ticks are needed. Any traffic starts them again.
+  virtual bool on_tick() = 0;
+  /// Called once, after the last of the others.
+  virtual void on_ended(const Status& why) = 0;
+  /// The stream is gone, or is no longer wanted. This comes later than on_ended after finish or reject.
+  virtual void on_closed() {}
+  /// Whether to leave the stream unread until more has been written.
+  virtual bool backlogged() const { return false; }
+
+  /// Moves onto the loop. Messages may be queued from now on; they leave after the handshake.
+  void begin();
+  void attach(std::unique_ptr<Stream> stream);
+  void send(Kind kind, std::uint64_t call, Outgoing message);
+  void withdraw(std::uint64_t call) { outbox_.withdraw(call); }
+  void give_body(Buffer body);
+  /// Writes as much as the stream takes. Not for use inside on_message.
+  void flush();
+
+  /// Ends at once.
+  void close(const Status& why);
+  /// Ends, but still sends what is queued for as long as the peer takes it.
+  void finish(const Status& why);
+  /// Ends, and sends `why` in place of what is queued.
+  void reject(const Status& why);
+
+  const std::shared_ptr<Loop>& loop() const { return loop_; }
+  const Outbox& outbox() const { return outbox_; }
+  bool attached() const { return stream_ != nullptr; }
+  bool trusted() const { return trusted_; }
+  bool receiving() const { return inbox_.midway(); }
+  /// Whether it is this end that keeps bytes from arriving.
+  bool holding_back() const { return inbox_.stage() == Inbox::Stage::needs_body || backlogged(); }
+  Millis age() const { return loop_->awake() - begun_at_; }
+  /// The time since a byte arrived or this end stopped holding back.
+  Millis read_stall() const { return loop_->awake() - read_at_; }
+  /// The time since a byte left or the queue began to fill.
+  Millis write_stall() const { return loop_->awake() - written_at_; }
+
+ private:
+  enum class State : std::uint8_t { open, closing, closed };
+
+  bool wants_messages() const { return open() || handshake_; }
+  bool wants_bytes() const { return stream_ && !(open() && holding_back()); }
+  void read();
+  void await_bytes();
+  void digest(std::size_t placed, ByteView more);
+  void dispatch(Message message);
+  void shake_hands(std::string_view head);
+
+  Outbox* next_to_write();
+  void flush_soon();
+  void await_room();
+
+  const std::shared_ptr<Loop> loop_;
+  const Role role_;
+  State state_ = State::open;
+  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<Handshake> handshake_;  ///< Only while it is under way.
+  Inbox inbox_;
+  std::string unparsed_;  ///< What was read past a message that waits for its buffer.
+  Outbox greetings_;      ///< The handshake, which goes ahead of the outbox.
+  Outbox outbox_;
+  Millis begun_at_{}, read_at_{}, written_at_{};  ///< On the loop's awake clock.
+  bool trusted_ = false;
+  bool digesting_ = false;
+  bool awaiting_bytes_ = false;
+  bool awaiting_room_ = false;
+  bool flush_posted_ = false;
+};
+
+}  // namespace cairn::net

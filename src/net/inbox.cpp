@@ -1,0 +1,61 @@
+#include "net/inbox.hpp"
+
+namespace cairn::net {
+
+ByteSpan Inbox::gap() {
+  switch (stage_) {
+    case Stage::header:
+      return ByteSpan(header_bytes_).subspan(filled_);
+    case Stage::head:
+      return std::as_writable_bytes(std::span(content_.head)).subspan(filled_);
+    case Stage::body:
+      return content_.body.span().subspan(filled_);
+    default:
+      return {};
+  }
+}
+
+void Inbox::filled(std::size_t bytes) {
+  filled_ += bytes;
+  if (bytes == 0 || !gap().empty()) return;
+  filled_ = 0;
+  if (stage_ == Stage::header) return finish_header();
+  if (stage_ == Stage::head) return finish_head();
+  stage_ = Stage::complete;
+}
+
+ByteView Inbox::copy_in(ByteView bytes) {
+  const ByteSpan target = gap();
+  const std::size_t size = std::min(target.size(), bytes.size());
+  std::copy_n(bytes.begin(), size, target.begin());
+  filled(size);
+  return bytes.subspan(size);
+}
+
+void Inbox::finish_header() {
+  header_ = parse_header(header_bytes_, trusted_);
+  content_.type = header_.type;
+  content_.head.resize(header_.head_bytes);
+  stage_ = Stage::head;
+  if (header_.head_bytes == 0) finish_head();
+}
+
+void Inbox::finish_head() {
+  if (wire_checksum(bytes_of(content_.head)) != header_.head_checksum)
+    fail(Errc::invalid, "a message's head failed its checksum");
+  stage_ = header_.body_bytes == 0 ? Stage::complete : Stage::needs_body;
+}
+
+void Inbox::give_body(Buffer body) {
+  require(stage_ == Stage::needs_body && body.size() == body_bytes(), "a body is given as it was asked for");
+  content_.body = std::move(body);
+  stage_ = Stage::body;
+}
+
+Message Inbox::take() {
+  require(stage_ == Stage::complete, "only a whole message is taken");
+  stage_ = Stage::header;
+  return {header_.kind, header_.call, std::exchange(content_, {})};
+}
+
+}  // namespace cairn::net

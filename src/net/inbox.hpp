@@ -1,0 +1,52 @@
+#pragma once
+
+#include "net/network.hpp"
+#include "net/wire.hpp"
+
+namespace cairn::net {
+
+struct Message {
+  Kind kind;
+  std::uint64_t call;
+  Incoming content;
+};
+
+/// Puts messages together from a stream of bytes, one at a time, with no I/O. It shows where the next
+/// bytes belong, so that a socket can be read straight into place.
+class Inbox {
+ public:
+  enum class Stage : std::uint8_t { header, head, needs_body, body, complete };
+
+  Stage stage() const { return stage_; }
+  /// Whether a message has begun to arrive.
+  bool midway() const { return stage_ != Stage::header || filled_ != 0; }
+  /// Lifts the limits on strangers.
+  void trust() { trusted_ = true; }
+
+  /// Where the next bytes go. Empty at needs_body and complete.
+  ByteSpan gap();
+  /// Notes that the front of the gap has been written. Throws Invalid, which ends the inbox's use.
+  void filled(std::size_t bytes);
+  /// Copies the front of `bytes` into the gap, and returns the rest. Throws as filled does.
+  ByteView copy_in(ByteView bytes);
+
+  /// At needs_body: the size of the buffer that give_body must get.
+  std::size_t body_bytes() const { return header_.body_bytes; }
+  void give_body(Buffer body);
+
+  /// At complete.
+  Message take();
+
+ private:
+  void finish_header();
+  void finish_head();
+
+  Stage stage_ = Stage::header;
+  bool trusted_ = false;
+  std::size_t filled_ = 0;  ///< Of the current stage.
+  HeaderBytes header_bytes_{};
+  Header header_;
+  Incoming content_;
+};
+
+}  // namespace cairn::net

@@ -1,0 +1,136 @@
+#include "net/loop.hpp"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include <csignal>
+
+#include "base/result.hpp"
+
+namespace cairn::net {
+namespace {
+
+namespace asio = boost::asio;
+
+thread_local const Loop* current_loop = nullptr;
+
+/// Threads started in its scope inherit a mask that leaves signals to the application's own threads.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t blocked;
+    sigfillset(&blocked);
+    // A fault can go only to the thread that caused it; blocking it would just lose the crash report.
+    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
+    pthread_sigmask(SIG_SETMASK, &blocked, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace
+
+Loop::Loop() : context_(std::make_unique<asio::io_context>()) {
+  // The first timer makes Asio open its own descriptors, which must not be left until they have run out.
+  const asio::steady_timer first(*context_);
+  const SignalsBlocked blocked;
+  thread_ = std::thread([this] {
+    pthread_setname_np(pthread_self(), "cairn-net");
+    current_loop = this;
+    const auto busy = asio::make_work_guard(*context_);
+    context_->run();
+  });
+}
+
+Loop::~Loop() {
+  request_stop();
+  join();
+}
+
+bool Loop::post(Work work) {
+  const std::lock_guard lock(posting_);
+  if (stopping_) return false;
+  asio::post(*context_, std::move(work));
+  return true;
+}
+
+void Loop::schedule(Millis delay, Work work) {
+  post([this, due = after(delay), work = std::move(work)]() mutable {
+    run_after(until(due), std::move(work));
+  });
+}
+
+bool Loop::is_current() const { return current_loop == this; }
+
+void Loop::request_stop() {
+  const std::lock_guard lock(posting_);
+  if (stopping_.exchange(true)) return;
+  asio::post(*context_, [this] {
+    stop_residents();
+    context_->stop();
+  });
+}
+
+void Loop::join() {
+  if (thread_.joinable()) thread_.join();
+  context_.reset();
+}
+
+void Loop::adopt(std::shared_ptr<Resident> resident) {
+  Resident* key = resident.get();
+  residents_.emplace(key, std::move(resident));
+}
+
+void Loop::release(Resident& resident) { residents_.erase(&resident); }
+
+void Loop::watch(Resident& resident) {
+  if (resident.watched_) return;
+  const auto found = residents_.find(&resident);
+  if (found == residents_.end()) return;
+  resident.watched_ = true;
+  watched_.push_back(found->second);
+  if (std::exchange(ticking_, true)) return;
+  clock_.tick();
+  run_after(tuning::tick, [this] { tick(); });
+}
+
+void Loop::run_after(Millis delay, Work work) {
+  auto timer = std::make_shared<asio::steady_timer>(*context_, delay);
+  timer->async_wait([timer, work = std::move(work)](boost::system::error_code) { work(); });
+}
+
+void Loop::tick() {
+  clock_.tick();
+  for (const auto& resident : std::exchange(watched_, {})) {
+    resident->watched_ = false;
+    if (resident->tick()) watch(*resident);
+  }
+  ticking_ = !watched_.empty();
+  if (ticking_) run_after(tuning::tick, [this] { tick(); });
+}
+
+void Loop::stop_residents() {
+  for (const auto& [key, resident] : std::exchange(residents_, {})) resident->stop();
+  watched_.clear();
+}
+
+Loops::Loops(unsigned count) {
+  for (unsigned i = 0; i < std::max(count, 1U); ++i) loops_.push_back(std::make_shared<Loop>());
+}
+
+void Loops::stop() {
+  for (const auto& loop : loops_) {
+    require(!loop->is_current(), "a network is not stopped from its own callback");
+    loop->request_stop();
+  }
+  const std::lock_guard lock(joining_);
+  for (const auto& loop : loops_) loop->join();
+}
+
+}  // namespace cairn::net

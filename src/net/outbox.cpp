@@ -1,0 +1,71 @@
+#include "net/outbox.hpp"
+
+namespace cairn::net {
+namespace {
+
+std::size_t body_bytes_of(const Outgoing& message) {
+  std::size_t bytes = 0;
+  for (const Buffer& part : message.body) bytes += part.size();
+  return bytes;
+}
+
+}  // namespace
+
+Status check_sizes(const Outgoing& message) {
+  return check_sizes(message.head.size(), body_bytes_of(message));
+}
+
+void Outbox::push(Kind kind, std::uint64_t call, Outgoing message) {
+  const Header header{.kind = kind,
+                      .type = message.type,
+                      .call = call,
+                      .head_bytes = static_cast<std::uint32_t>(message.head.size()),
+                      .body_bytes = static_cast<std::uint32_t>(body_bytes_of(message)),
+                      .head_checksum = wire_checksum(bytes_of(message.head))};
+  const std::size_t bytes = sizeof(HeaderBytes) + header.head_bytes + header.body_bytes;
+  queue_.push_back({kind, call, bytes, encode_header(header), std::move(message)});
+  bytes_ += bytes;
+  if (kind == Kind::notice) notice_bytes_ += bytes;
+}
+
+void Outbox::withdraw(std::uint64_t call) {
+  const auto found =
+      std::find_if(first_untouched(), queue_.end(), [&](const Entry& entry) { return entry.call == call; });
+  if (found != queue_.end()) erase(found);
+}
+
+void Outbox::withdraw_all() {
+  for (auto entry = first_untouched(); entry != queue_.end();) entry = erase(entry);
+}
+
+std::span<const ByteView> Outbox::gather(std::span<ByteView> pieces) const {
+  std::size_t count = 0;
+  std::size_t skip = written_;
+  const auto add = [&](ByteView piece) {
+    const std::size_t skipped = std::min(skip, piece.size());
+    skip -= skipped;
+    if (skipped < piece.size() && count < pieces.size()) pieces[count++] = piece.subspan(skipped);
+  };
+  for (auto entry = queue_.begin(); entry != queue_.end() && count < pieces.size(); ++entry) {
+    add(entry->header);
+    add(bytes_of(entry->message.head));
+    for (const Buffer& part : entry->message.body) add(part);
+  }
+  return pieces.first(count);
+}
+
+void Outbox::written(std::size_t bytes) {
+  written_ += bytes;
+  while (!queue_.empty() && written_ >= queue_.front().bytes) {
+    written_ -= queue_.front().bytes;
+    erase(queue_.begin());
+  }
+}
+
+Outbox::Position Outbox::erase(Position entry) {
+  bytes_ -= entry->bytes;
+  if (entry->kind == Kind::notice) notice_bytes_ -= entry->bytes;
+  return queue_.erase(entry);
+}
+
+}  // namespace cairn::net

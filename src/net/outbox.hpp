@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "net/network.hpp"
+#include "net/wire.hpp"
+
+namespace cairn::net {
+
+/// Invalid if the message is too large to send.
+Status check_sizes(const Outgoing& message);
+
+/// The messages that a connection has yet to write, with no I/O. It holds no memory while empty.
+class Outbox {
+ public:
+  bool empty() const { return queue_.empty(); }
+  /// The sizes of the queued messages, and of the notices among them.
+  std::size_t bytes() const { return bytes_; }
+  std::size_t notice_bytes() const { return notice_bytes_; }
+
+  /// The message must have passed check_sizes.
+  void push(Kind kind, std::uint64_t call, Outgoing message);
+  /// Drops a call's message, unless a part of it has been written.
+  void withdraw(std::uint64_t call);
+  /// Drops every message of which no part has been written.
+  void withdraw_all();
+
+  /// Fills the front of `pieces` with the bytes to write next, and returns that front.
+  std::span<const ByteView> gather(std::span<ByteView> pieces) const;
+  /// Notes that this many of the gathered bytes have been written.
+  void written(std::size_t bytes);
+
+ private:
+  struct Entry {
+    Kind kind;
+    std::uint64_t call;
+    std::size_t bytes;
+    HeaderBytes header;
+    Outgoing message;
+  };
+  using Position = std::list<Entry>::iterator;
+
+  Position first_untouched() { return std::next(queue_.begin(), written_ == 0 ? 0 : 1); }
+  Position erase(Position entry);
+
+  std::list<Entry> queue_;
+  std::size_t written_ = 0;  ///< Of the first entry.
+  std::size_t bytes_ = 0;
+  std::size_t notice_bytes_ = 0;
+};
+
+}  // namespace cairn::net

@@ -1,0 +1,189 @@
+// The end that answers: one connection for each accepted stream.
+#include "net/server.hpp"
+
+#include "base/budget.hpp"
+#include "base/serial.hpp"
+#include "net/connection.hpp"
+
+namespace cairn::net {
+namespace {
+
+struct Server {
+  const std::string secret;
+  const ServerHooks hooks;
+  Budget budget{hooks.body_budget_bytes};
+};
+
+class ServerConnection;
+
+/// Reaches a connection from any thread, without keeping it alive.
+class Handle final : public Peer {
+ public:
+  Handle(std::shared_ptr<Loop> loop, std::weak_ptr<ServerConnection> connection)
+      : loop_(std::move(loop)), connection_(std::move(connection)) {}
+
+  std::uint64_t id() const override { return id_; }
+  void notify(Outgoing notice) override;
+  void answer(std::uint64_t call, Result<Outgoing> result) const;
+  void grant(std::size_t bytes, Budget::Share share) const;
+
+ private:
+  template <class Work>
+  void post(Work work) const {
+    const auto loop = loop_;  // The work may drop this handle before post returns.
+    loop->post([weak = connection_, work = std::move(work)]() mutable {
+      if (const auto connection = weak.lock()) work(*connection);
+    });
+  }
+
+  static inline std::atomic<std::uint64_t> last_id = 0;
+  const std::uint64_t id_ = ++last_id;
+  const std::shared_ptr<Loop> loop_;
+  const std::weak_ptr<ServerConnection> connection_;
+};
+
+/// Shared by the copies of one Respond, to see that its call is answered exactly once.
+class Answer {
+ public:
+  Answer(std::shared_ptr<Handle> handle, std::uint64_t call) : handle_(std::move(handle)), call_(call) {}
+  ~Answer() {
+    if (!given_) give(Status{Errc::unavailable, "the server dropped the call without an answer"});
+  }
+
+  void give(Result<Outgoing> result) {
+    if (!given_.exchange(true)) handle_->answer(call_, std::move(result));
+  }
+
+ private:
+  const std::shared_ptr<Handle> handle_;
+  const std::uint64_t call_;
+  std::atomic<bool> given_ = false;
+};
+
+class ServerConnection final : public Connection {
+ public:
+  ServerConnection(std::shared_ptr<Loop> loop, const std::shared_ptr<Server>& server)
+      : Connection(std::move(loop), Role::server, server->secret), server_(server) {}
+
+  void start(std::unique_ptr<Stream> stream) {
+    handle_ =
+        std::make_shared<Handle>(loop(), std::static_pointer_cast<ServerConnection>(shared_from_this()));
+    begin();
+    attach(std::move(stream));
+  }
+
+  void answer(std::uint64_t call, Result<Outgoing> result) {
+    --unanswered_;
+    Kind kind = result.ok() ? Kind::reply : Kind::failure;
+    Outgoing message =
+        result.ok() ? std::move(result.value()) : Outgoing{0, serial::encode(result.failure())};
+    if (const Status sizes = check_sizes(message); !sizes.ok()) {
+      kind = Kind::failure;
+      message = {0, serial::encode(sizes)};
+    }
+    send(kind, call, std::move(message));
+  }
+
+  /// Whether a grant that comes now comes from inside this connection's own request for it.
+  bool asking() const { return asking_; }
+
+  void grant(std::size_t bytes, Budget::Share share) {
+    if (!open()) return;
+    auto body = attempt([&] { return Buffer::allocate(bytes).holding(std::move(share)); });
+    if (!body.ok()) return reject(body.failure());
+    give_body(std::move(body.value()));
+  }
+
+ private:
+  void on_message(Message message) override {
+    Respond respond = [](const Result<Outgoing>&) {};
+    if (message.kind == Kind::call) {
+      ++unanswered_;
+      respond = [answer = std::make_shared<Answer>(handle_, message.call)](Result<Outgoing> result) {
+        answer->give(std::move(result));
+      };
+    } else if (message.kind != Kind::notice) {
+      fail(Errc::invalid, "a client cannot send a message of kind {}", static_cast<int>(message.kind));
+    }
+    try {
+      server_->hooks.on_message(handle_, std::move(message.content), respond);
+    } catch (...) {
+      respond(current_failure());
+    }
+  }
+
+  void on_body_needed(std::size_t bytes) override {
+    asking_ = true;
+    server_->budget.acquire(round_up(bytes, page_bytes), [handle = handle_, bytes](Budget::Share share) {
+      handle->grant(bytes, std::move(share));
+    });
+    asking_ = false;
+  }
+
+  void on_bytes_heard() override { owes_sign_of_life_ = trusted(); }
+  void on_message_queued() override { owes_sign_of_life_ = false; }
+  bool backlogged() const override { return outbox().bytes() >= tuning::queued_reply_bytes; }
+
+  bool on_tick() override {
+    if (const char* fault = stalled()) {
+      reject(failure(Errc::unavailable, "the client {} for {} ms", fault, tuning::patience.count()));
+      return true;
+    }
+    if (!trusted() || !outbox().empty()) return true;
+    if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving()) return false;
+    send(Kind::pulse, 0, {});
+    return true;
+  }
+
+  /// What the client has failed to do for too long, if anything.
+  const char* stalled() {
+    if (!trusted()) return age() >= tuning::patience ? "left the handshake unfinished" : nullptr;
+    if (receiving() && !holding_back() && read_stall() >= tuning::patience)
+      return "left a message unfinished";
+    const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };
+    // A socket reports room only once it has plenty, which a slow link can take long to make.
+    if (unread()) flush();
+    return unread() ? "read nothing" : nullptr;
+  }
+
+  void on_ended(const Status&) override {
+    if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id());
+  }
+
+  const std::shared_ptr<Server> server_;
+  std::shared_ptr<Handle> handle_;
+  std::size_t unanswered_ = 0;
+  bool owes_sign_of_life_ = false;
+  bool asking_ = false;
+};
+
+void Handle::notify(Outgoing notice) {
+  if (const Status sizes = check_sizes(notice); !sizes.ok()) raise(sizes);
+  post([notice = std::move(notice)](ServerConnection& to) mutable { to.notify(std::move(notice)); });
+}
+
+void Handle::answer(std::uint64_t call, Result<Outgoing> result) const {
+  post([call, result = std::move(result)](ServerConnection& to) mutable {
+    to.answer(call, std::move(result));
+  });
+}
+
+void Handle::grant(std::size_t bytes, Budget::Share share) const {
+  if (loop_->is_current()) {
+    const auto connection = connection_.lock();
+    if (connection && connection->asking()) return connection->grant(bytes, std::move(share));
+  }
+  post(
+      [bytes, share = std::move(share)](ServerConnection& to) mutable { to.grant(bytes, std::move(share)); });
+}
+
+}  // namespace
+
+OnAccept make_server(std::string secret, ServerHooks hooks) {
+  return [server = std::make_shared<Server>(std::move(secret), std::move(hooks))](
+             const std::shared_ptr<Loop>& loop, std::unique_ptr<Stream> stream) {
+    std::make_shared<ServerConnection>(loop, server)->start(std::move(stream));
+  };
+}
+
+}  // namespace cairn::net

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace cairn::net {
+
+/// A two-way stream of bytes that never blocks, used on one loop's thread. Destroying it closes it.
+/// Connections know nothing else about their transport, so an encrypting stream can wrap a plain one.
+class Stream {
+ public:
+  static constexpr std::size_t most_pieces = 256;
+
+  virtual ~Stream() = default;
+
+  /// These return the number of bytes moved, which is zero if none can be moved yet, or Unavailable once
+  /// the stream has ended. A read fills `first` before `second`.
+  virtual Result<std::size_t> read(ByteSpan first, ByteSpan second) = 0;
+  virtual Result<std::size_t> write(std::span<const ByteView> pieces) = 0;
+
+  /// These call `ready` once, never from inside this call, as soon as the operation would make progress
+  /// or fail. It may be called after the stream is destroyed.
+  virtual void when_readable(std::function<void()> ready) = 0;
+  virtual void when_writable(std::function<void()> ready) = 0;
+
+  /// The other end sees the end of the stream after the bytes written so far.
+  virtual void end_writing() = 0;
+};
+
+}  // namespace cairn::net

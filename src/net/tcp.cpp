@@ -1,0 +1,236 @@
+#include "net/tcp.hpp"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+
+namespace cairn::net {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+// Asio cannot ask for close-on-exec when it makes a socket, so sockets are made here and handed to it.
+constexpr int socket_flags = SOCK_CLOEXEC | SOCK_NONBLOCK;
+
+error_code last_error() { return {errno, boost::system::system_category()}; }
+
+void set_option(int socket, int level, int option, int value) {
+  ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+/// A socket that Asio does not own yet.
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  /// With SO_REUSEADDR on both, a node can restart even if an outgoing socket has taken its port.
+  explicit Descriptor(const tcp& protocol)
+      : number_(::socket(protocol.family(), SOCK_STREAM | socket_flags, 0)) {
+    if (number_ >= 0) set_option(number_, SOL_SOCKET, SO_REUSEADDR, 1);
+  }
+  Descriptor(const Descriptor&) = delete;
+  ~Descriptor() {
+    if (number_ >= 0) ::close(number_);
+  }
+
+  int number() const { return number_; }
+
+  template <class Socket>
+  error_code hand_to(Socket& socket, const tcp& protocol) {
+    if (number_ < 0) return last_error();
+    error_code error;
+    if (!socket.assign(protocol, number_, error)) number_ = -1;
+    return error;
+  }
+
+ private:
+  int number_;
+};
+
+class TcpStream final : public Stream {
+ public:
+  explicit TcpStream(tcp::socket socket) : socket_(std::move(socket)) {
+    constexpr int probes = 3;
+    const int number = socket_.native_handle();
+    set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(number, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(number, IPPROTO_TCP, TCP_KEEPIDLE, tuning::keepalive.count());
+    set_option(number, IPPROTO_TCP, TCP_KEEPINTVL, tuning::keepalive.count() / probes);
+    set_option(number, IPPROTO_TCP, TCP_KEEPCNT, probes);
+  }
+
+  Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
+    std::array<iovec, 2> parts{{{first.data(), first.size()}, {second.data(), second.size()}}};
+    msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    const ssize_t moved = ::recvmsg(socket_.native_handle(), &message, 0);
+    if (moved == 0) return Status{Errc::unavailable, "the connection was closed"};
+    return outcome(moved);
+  }
+
+  Result<std::size_t> write(std::span<const ByteView> pieces) override {
+    std::array<iovec, most_pieces> parts;
+    const std::size_t count = std::min(pieces.size(), parts.size());
+    for (std::size_t i = 0; i < count; ++i)
+      parts[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
+    return outcome(::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
+  }
+
+  void when_readable(std::function<void()> ready) override { wait(tcp::socket::wait_read, std::move(ready)); }
+  void when_writable(std::function<void()> ready) override {
+    wait(tcp::socket::wait_write, std::move(ready));
+  }
+  void end_writing() override { ::shutdown(socket_.native_handle(), SHUT_WR); }
+
+ private:
+  static Result<std::size_t> outcome(ssize_t moved) {
+    if (moved >= 0) return static_cast<std::size_t>(moved);
+    if (errno == EAGAIN || errno == EINTR) return std::size_t{0};
+    return Status{Errc::unavailable, last_error().message()};
+  }
+
+  void wait(tcp::socket::wait_type what, std::function<void()> ready) {
+    socket_.async_wait(what, [ready = std::move(ready)](error_code) { ready(); });
+  }
+
+  tcp::socket socket_;
+};
+
+/// Its handlers hold it weakly, so dropping it cancels whatever it is waiting for.
+class Dialer : public std::enable_shared_from_this<Dialer> {
+ public:
+  Dialer(asio::io_context& context, Callback<std::unique_ptr<Stream>> done)
+      : resolver_(context), socket_(context), done_(std::move(done)) {}
+
+  void start(const Address& address) {
+    error_code not_numeric;
+    const auto numeric = asio::ip::make_address(address.host, not_numeric);
+    if (!not_numeric) {
+      untried_.emplace_back(numeric, address.port);
+      return try_next({});
+    }
+    resolver_.async_resolve(
+        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+        [weak = weak_from_this()](error_code error, const tcp::resolver::results_type& found) {
+          const auto self = weak.lock();
+          if (!self) return;
+          self->untried_.assign(found.begin(), found.end());
+          self->try_next(error);
+        });
+  }
+
+ private:
+  void try_next(error_code previous) {
+    if (untried_.empty()) return done_(failure(Errc::unavailable, "cannot connect: {}", previous.message()));
+    const tcp::endpoint endpoint = untried_.front();
+    untried_.erase(untried_.begin());
+    const auto tried = [weak = weak_from_this()](error_code error) {
+      const auto self = weak.lock();
+      if (!self) return;
+      if (error) return self->try_next(error);
+      self->done_(std::unique_ptr<Stream>(std::make_unique<TcpStream>(std::move(self->socket_))));
+    };
+    socket_ = tcp::socket(socket_.get_executor());
+    if (const error_code error = Descriptor(endpoint.protocol()).hand_to(socket_, endpoint.protocol()))
+      return asio::post(socket_.get_executor(), [tried, error] { tried(error); });
+    socket_.async_connect(endpoint, tried);
+  }
+
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  std::vector<tcp::endpoint> untried_;
+  Callback<std::unique_ptr<Stream>> done_;
+};
+
+class Listener final : public Resident, public std::enable_shared_from_this<Listener> {
+ public:
+  Listener(Loop& loop, Loops& loops, const tcp& protocol, OnAccept on_accept)
+      : loop_(loop), loops_(loops), protocol_(protocol), on_accept_(std::move(on_accept)) {}
+
+  void start(Descriptor& listening) {
+    require(!listening.hand_to(acceptor_.emplace(loop_.context()), protocol_),
+            "epoll takes a listening socket");
+    loop_.adopt(shared_from_this());
+    accept();
+  }
+
+  void stop() override { acceptor_.reset(); }
+  bool tick() override {
+    accept();
+    return false;
+  }
+
+ private:
+  void accept() {
+    constexpr int most_in_a_turn = 64;
+    if (!acceptor_) return;
+    for (int count = 0; count < most_in_a_turn; ++count) {
+      const int number = ::accept4(acceptor_->native_handle(), nullptr, nullptr, socket_flags);
+      if (number < 0 && errno == EAGAIN) break;
+      // Out of descriptors, most likely. Clients wait in the backlog until the next tick.
+      if (number < 0) return loop_.watch(*this);
+      hand_over(std::make_shared<Descriptor>(number));
+    }
+    acceptor_->async_wait(tcp::acceptor::wait_read,
+                          [self = shared_from_this()](error_code) { self->accept(); });
+  }
+
+  void hand_over(const std::shared_ptr<Descriptor>& accepted) {
+    // Only servers set this: a client that is held back may rightly see no room for longer.
+    set_option(accepted->number(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
+    const auto& target = loops_.next();
+    target->post([target, accepted, protocol = protocol_, on_accept = on_accept_] {
+      tcp::socket socket(target->context());
+      if (!accepted->hand_to(socket, protocol))
+        on_accept(target, std::make_unique<TcpStream>(std::move(socket)));
+    });
+  }
+
+  Loop& loop_;
+  Loops& loops_;
+  tcp protocol_;
+  OnAccept on_accept_;
+  std::optional<tcp::acceptor> acceptor_;
+};
+
+tcp::endpoint resolve_now(const Address& address) {
+  asio::io_context context;
+  error_code error;
+  const auto found =
+      tcp::resolver(context).resolve(address.host, std::to_string(address.port),
+                                     tcp::resolver::passive | tcp::resolver::numeric_service, error);
+  if (error) fail(Errc::io, "cannot listen on {}: {}", to_string(address), error.message());
+  return *found.begin();
+}
+
+}  // namespace
+
+std::shared_ptr<void> dial(Loop& loop, const Address& address, Callback<std::unique_ptr<Stream>> done) {
+  auto dialer = std::make_shared<Dialer>(loop.context(), std::move(done));
+  dialer->start(address);
+  return dialer;
+}
+
+std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept) {
+  constexpr int backlog = 65535;  // The kernel lowers it to net.core.somaxconn.
+  const std::string what = "cannot listen on " + to_string(address);
+  tcp::endpoint endpoint = resolve_now(address);
+  const auto listening = std::make_shared<Descriptor>(endpoint.protocol());
+  const int number = listening->number();
+  auto size = static_cast<socklen_t>(endpoint.size());
+  if (number < 0 || ::bind(number, endpoint.data(), size) != 0 || ::listen(number, backlog) != 0 ||
+      ::getsockname(number, endpoint.data(), &size) != 0)
+    fail_errno(what);
+
+  Loop& loop = *loops.next();
+  const auto listener = std::make_shared<Listener>(loop, loops, endpoint.protocol(), std::move(on_accept));
+  if (!loop.post([listener, listening] { listener->start(*listening); }))
+    fail(Errc::io, "{}: the network has stopped", what);
+  return endpoint.port();
+}
+
+}  // namespace cairn::net

@@ -1,0 +1,80 @@
+#include "net/wire.hpp"
+
+#include <isa-l/crc.h>
+
+#include <bit>
+
+#include "base/limits.hpp"
+
+namespace cairn::net {
+namespace {
+
+constexpr std::array<char, 4> magic = {'C', 'R', 'N', 'W'};
+
+struct Layout {
+  std::array<char, 4> magic;
+  Kind kind;
+  std::uint8_t reserved;
+  std::uint16_t type;
+  std::uint64_t call;
+  std::uint32_t head_bytes;
+  std::uint32_t body_bytes;
+  std::uint32_t head_checksum;
+  std::uint32_t checksum;
+};
+static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<Layout>);
+
+std::uint32_t checksum_of(const Layout& layout) {
+  return wire_checksum(std::as_bytes(std::span(&layout, 1)).first(offsetof(Layout, checksum)));
+}
+
+bool may_have_body(Kind kind) { return kind == Kind::call || kind == Kind::reply || kind == Kind::notice; }
+
+}  // namespace
+
+std::uint32_t wire_checksum(ByteView bytes) {
+  // ISA-L only reads through this pointer.
+  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);
+}
+
+Status check_sizes(std::size_t head_bytes, std::size_t body_bytes) {
+  if (head_bytes > limits::message_head_bytes)
+    return failure(Errc::invalid, "a message's head of {} bytes is over the limit of {}", head_bytes,
+                   limits::message_head_bytes);
+  if (body_bytes > limits::message_body_bytes)
+    return failure(Errc::invalid, "a message's body of {} bytes is over the limit of {}", body_bytes,
+                   limits::message_body_bytes);
+  return {};
+}
+
+HeaderBytes encode_header(const Header& header) {
+  Layout layout{.magic = magic,
+                .kind = header.kind,
+                .type = header.type,
+                .call = header.call,
+                .head_bytes = header.head_bytes,
+                .body_bytes = header.body_bytes,
+                .head_checksum = header.head_checksum};
+  layout.checksum = checksum_of(layout);
+  return std::bit_cast<HeaderBytes>(layout);
+}
+
+Header parse_header(const HeaderBytes& bytes, bool trusted) {
+  const auto layout = std::bit_cast<Layout>(bytes);
+  if (layout.magic != magic) fail(Errc::invalid, "the bytes received are not in Cairn's protocol");
+  if (layout.checksum != checksum_of(layout)) fail(Errc::invalid, "a message's header failed its checksum");
+  if (layout.kind < Kind::handshake || layout.kind > Kind::notice || layout.reserved != 0)
+    fail(Errc::invalid, "a message is of an unknown kind");
+  if (const Status sizes = check_sizes(layout.head_bytes, layout.body_bytes); !sizes.ok()) raise(sizes);
+  if (layout.body_bytes != 0 && !may_have_body(layout.kind))
+    fail(Errc::invalid, "a message of kind {} cannot have a body", static_cast<int>(layout.kind));
+  if (!trusted && layout.kind != Kind::handshake && layout.kind != Kind::goodbye)
+    fail(Errc::invalid, "a message came before the handshake was complete");
+  if (!trusted && layout.head_bytes > stranger_head_bytes)
+    fail(Errc::invalid, "a handshake of {} bytes is over the limit of {}", layout.head_bytes,
+         stranger_head_bytes);
+  return {layout.kind, layout.type, layout.call, layout.head_bytes, layout.body_bytes, layout.head_checksum};
+}
+
+}  // namespace cairn::net

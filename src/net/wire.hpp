@@ -1,0 +1,47 @@
+// The header that starts every message. docs/formats/wire.md has the layout.
+#pragma once
+
+#include <array>
+
+#include "base/buffer.hpp"
+#include "base/result.hpp"
+
+namespace cairn::net {
+
+enum class Kind : std::uint8_t {
+  handshake = 1,
+  goodbye = 2,  ///< The head is a Status that says why the sender is closing.
+  pulse = 3,    ///< A server's sign of life.
+  call = 4,
+  reply = 5,
+  failure = 6,  ///< Answers a call. The head is a Status.
+  notice = 7,
+};
+
+struct Header {
+  Kind kind = Kind::pulse;
+  std::uint16_t type = 0;
+  std::uint64_t call = 0;  ///< Pairs an answer with its call. Zero in other messages.
+  std::uint32_t head_bytes = 0;
+  std::uint32_t body_bytes = 0;
+  std::uint32_t head_checksum = 0;
+
+  bool operator==(const Header&) const = default;
+};
+
+using HeaderBytes = std::array<std::byte, 32>;
+
+/// The largest head that may come from a peer that has not yet proved the secret.
+constexpr std::size_t stranger_head_bytes = 512;
+
+std::uint32_t wire_checksum(ByteView bytes);
+
+/// Invalid if a message of these sizes may not be sent.
+Status check_sizes(std::size_t head_bytes, std::size_t body_bytes);
+
+HeaderBytes encode_header(const Header& header);
+
+/// Throws Invalid. Unless the peer is `trusted`, only a small handshake or goodbye passes.
+Header parse_header(const HeaderBytes& bytes, bool trusted);
+
+}  // namespace cairn::net
