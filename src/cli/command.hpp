@@ -1,0 +1,74 @@
+// How a command describes itself and reads its arguments. Only main.cpp knows the parser.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "base/result.hpp"
+
+namespace cairn::cli {
+
+/// What the user typed, by parameter name: "RUN", "--rank". A malformed value throws Invalid.
+class Arguments {
+ public:
+  explicit Arguments(std::map<std::string, std::vector<std::string>> values) : values_(std::move(values)) {}
+
+  bool has(const std::string& name) const { return !all(name).empty(); }
+  const std::vector<std::string>& all(const std::string& name) const;
+
+  std::optional<std::string> text(const std::string& name) const;
+  std::optional<std::uint64_t> number(const std::string& name) const;
+  std::optional<std::uint32_t> small_number(const std::string& name) const;
+  std::optional<std::uint64_t> size(const std::string& name) const;
+  std::optional<std::uint64_t> rate(const std::string& name) const;
+  std::optional<Millis> duration(const std::string& name, Millis least = 0ms) const;
+
+  /// Every command takes --timeout and --config.
+  std::optional<Millis> timeout() const { return duration("--timeout"); }
+  /// From --config, or else $CAIRN_CONFIG. Throws Invalid if neither is there.
+  std::string config_file() const;
+
+ private:
+  std::map<std::string, std::vector<std::string>> values_;
+};
+
+struct Parameter {
+  /// As in a manual page: "RUN", "[RUN]", "[FILE]...", "--json", "--rank R" or "--attr PAIR...".
+  std::string usage;
+  std::string help;
+};
+
+struct Command {
+  std::string name;
+  std::string summary;
+  std::vector<Parameter> parameters;
+  std::vector<std::string> examples;
+  /// Returning is success. A cairn::Error sets the exit code.
+  void (*run)(const Arguments&);
+};
+
+int exit_code(Errc code);
+
+Command up_command();
+Command down_command();
+Command init_command();
+Command node_command();
+Command put_command();
+Command outcome_command();
+Command get_command();
+Command newest_command();
+Command ls_command();
+Command persist_command();
+Command evict_command();
+Command stage_command();
+Command abort_command();
+Command mark_command();
+Command verify_command();
+Command watch_command();
+Command recover_command();
+Command status_command();
+
+}  // namespace cairn::cli

@@ -1,0 +1,38 @@
+#include <unistd.h>
+
+#include "cli/output.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+void get(const Arguments& arguments) {
+  const std::uint64_t offset = arguments.size("--offset").value_or(0);
+  const auto length = arguments.size("--length");
+  const Target target = find_target(arguments);
+  std::optional<Progress> progress(std::in_place, "reading " + target.label(), length);
+  const Version version = target.run.open(target.version);
+  if (isatty(STDOUT_FILENO) != 0) progress.reset();
+  version.stream(*arguments.text("KEY"), offset, length, [&](const void* data, std::size_t size) {
+    write_out({static_cast<const char*>(data), size});
+    if (progress) progress->add(size);
+  });
+}
+
+}  // namespace
+
+Command get_command() {
+  return {"get",
+          "Write a block's bytes to standard output",
+          {run_parameter,
+           version_parameter,
+           {"KEY", "The block's key"},
+           {"--offset BYTES", "Where to start [0]"},
+           {"--length BYTES", "How much to read [up to the block's end]"}},
+          {"cairn get supernova newest density > rho.bin",
+           "cairn get supernova 7 density --offset 4KiB --length 8 | od -t f8"},
+          get};
+}
+
+}  // namespace cairn::cli

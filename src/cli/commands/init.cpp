@@ -1,0 +1,86 @@
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <set>
+
+#include "cli/output.hpp"
+#include "cli/setup.hpp"
+
+namespace cairn::cli {
+namespace {
+
+std::vector<std::string> hosts_of(const Arguments& arguments) {
+  std::vector<std::string> hosts;
+  for (const std::string& list : arguments.all("--hosts")) {
+    std::vector<std::string> words;
+    boost::split(words, list, boost::is_any_of(", \t\r\n"));
+    std::ranges::copy_if(words, std::back_inserter(hosts),
+                         [](const std::string& word) { return !word.empty(); });
+  }
+  return hosts;
+}
+
+std::vector<NodeConfig> nodes_of(const Arguments& arguments) {
+  const std::vector<std::string> hosts = hosts_of(arguments);
+  const std::uint64_t capacity = node_capacity(*arguments.size("--capacity"), hosts.size());
+  const std::uint64_t port = arguments.number("--port").value_or(7420);
+  if (port == 0 || port > 65535) fail(Errc::invalid, "--port must be from 1 to 65535");
+  const std::filesystem::path folder = *arguments.text("--folder");
+  if (!folder.is_absolute()) fail(Errc::invalid, "--folder is a path on every host, so it must start with /");
+
+  std::vector<NodeConfig> nodes;
+  std::set<Address> taken;
+  for (const std::string& host : hosts) {
+    const Address address = parse_address(host, port);
+    nodes.push_back(new_node(address, folder / fmt::format("node-{}", nodes.size()), capacity));
+    for (std::uint32_t i = 0; i < ports_per_node; ++i) {
+      if (taken.insert({address.host, static_cast<std::uint16_t>(address.port + i)}).second) continue;
+      fail(Errc::invalid, "two nodes on {} would share a port; write them as HOST:PORT, {} ports apart",
+           address.host, ports_per_node);
+    }
+  }
+  return nodes;
+}
+
+void init(const Arguments& arguments) {
+  for (const char* flag : {"--hosts", "--folder", "--capacity", "--archive"}) {
+    if (!arguments.has(flag)) fail(Errc::invalid, "{} is required; see cairn init --help", flag);
+  }
+  ClusterConfig config = new_cluster(arguments);
+  config.nodes = nodes_of(arguments);
+  const std::filesystem::path folder = arguments.text("DIR").value_or(".");
+  for (const char* name : {"cluster.toml", "client.toml"}) {
+    if (!exists(folder / name)) continue;
+    fail(Errc::refused, "{} exists, and its secret would be lost; choose another folder",
+         (folder / name).string());
+  }
+  make_folder(folder);
+  const bool unused = prepare_archive(config.archive, arguments.timeout().value_or(20s));
+  write_configs(folder, config);
+
+  print_line("Wrote cluster.toml and client.toml in {}. Both hold the cluster's secret.",
+             printable(folder.string()));
+  print_line("Copy cluster.toml to each host, and run there: cairn node --config cluster.toml");
+  print_line("Give client.toml to users, who name it in CAIRN_CONFIG.");
+  if (!unused)
+    print_line("The archive holds an earlier cluster's data. When the nodes run: cairn recover --yes");
+}
+
+}  // namespace
+
+Command init_command() {
+  return {"init",
+          "Write the configuration of a cluster on real hosts, and prepare its archive",
+          with_setup_parameters(
+              {{"[DIR]", "Where to write cluster.toml and client.toml [.]"},
+               {"--hosts LIST...", "At least 4 of HOST or HOST:PORT, between commas, spaces or lines"},
+               {"--port PORT", "A node listens on this port and the next two [7420]"},
+               {"--folder PATH", "On each host's fast disk; node I stores in PATH/node-I"},
+               {"--capacity SIZE", "The whole buffer's disk bytes, parity included"},
+               {"--archive URL", "s3://BUCKET/PREFIX, or a directory that all nodes share"},
+               {"--timeout TIME", "How long to wait while the archive does not answer [20s]"}}),
+          {"cairn init /etc/cairn --hosts b1,b2,b3,b4,b5,b6 --folder /nvme/cairn \\",
+           "    --capacity 12TB --archive /lustre/cairn"},
+          init};
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,46 @@
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+void mark(const Arguments& arguments) {
+  // Each mark may be written as a word or as a flag.
+  std::vector<std::string> words = arguments.all("MARK");
+  for (const std::string word : {"unfit", "fit", "pinned", "unpinned"}) {
+    if (arguments.has("--" + word)) words.push_back(word);
+  }
+  if (words.empty()) fail(Errc::invalid, "name a mark: unfit, fit, pinned or unpinned");
+  Marks marks;
+  for (const std::string& word : words) {
+    const bool fitness = word == "unfit" || word == "fit";
+    if (!fitness && word != "pinned" && word != "unpinned") {
+      fail(Errc::invalid, "'{}' is not a mark: unfit, fit, pinned or unpinned", word);
+    }
+    std::optional<bool>& mark = fitness ? marks.unfit : marks.pinned;
+    const bool value = word == "unfit" || word == "pinned";
+    if (mark == !value) fail(Errc::invalid, "'{}' contradicts another mark", word);
+    mark = value;
+  }
+  const Target target = find_target(arguments);
+  const Progress progress("marking " + target.label());
+  target.run.mark(target.version, marks);
+}
+
+}  // namespace
+
+Command mark_command() {
+  return {"mark",
+          "Mark a version unfit or pinned, or take a mark off",
+          {run_parameter,
+           version_parameter,
+           {"[MARK]...", "Any of the four flags below, without its dashes"},
+           {"--unfit", "Restarts skip it; it stays readable"},
+           {"--fit", "Restarts may use it again"},
+           {"--pinned", "It is to be kept"},
+           {"--unpinned", "It is no longer pinned"}},
+          {"cairn mark supernova newest unfit", "cairn mark supernova 7 --pinned"},
+          mark};
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,21 @@
+#include "cli/output.hpp"
+#include "cli/target.hpp"
+
+namespace cairn::cli {
+namespace {
+
+void newest(const Arguments& arguments) {
+  print_line("{}", find_newest(connect(arguments).run(*arguments.text("RUN")), arguments.has("--fit")));
+}
+
+}  // namespace
+
+Command newest_command() {
+  return {"newest",
+          "Print the ID of the newest committed version",
+          {run_parameter, {"--fit", "Skip versions that are marked unfit"}},
+          {"cairn newest supernova"},
+          newest};
+}
+
+}  // namespace cairn::cli

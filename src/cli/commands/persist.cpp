@@ -1,0 +1,27 @@
+#include "base/units.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+void persist(const Arguments& arguments) {
+  const Millis limit = arguments.timeout().value_or(Millis::max());
+  const Target target = find_target(arguments);
+  const Progress progress("persisting " + target.label());
+  if (target.run.persist(target.version, limit)) return;
+  fail(Errc::unavailable, "{} is not persisted after {}; cairn status shows the drain's backlog",
+       target.label(), format_duration(limit));
+}
+
+}  // namespace
+
+Command persist_command() {
+  return {"persist",
+          "Wait until a version is in the archive",
+          {run_parameter, version_parameter, {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
+          {"cairn persist supernova newest --timeout 30m"},
+          persist};
+}
+
+}  // namespace cairn::cli

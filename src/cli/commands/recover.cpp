@@ -1,0 +1,46 @@
+#include "cli/json.hpp"
+#include "cli/output.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+void recover(const Arguments& arguments) {
+  if (!arguments.has("--yes")) {
+    fail(Errc::invalid,
+         "recover gives up, for good, every version that neither the running nodes nor the archive can "
+         "supply. "
+         "First bring back every node that can return, then add --yes");
+  }
+  const TimeLimit limit(arguments.timeout(), "the recovery has not finished; it is safe to run it again");
+  const Store store = connect(arguments);
+  const RecoverReport report = with_progress("recovering", [&] { return store.recover(); });
+
+  if (arguments.has("--json")) {
+    Json lost = Json::array();
+    for (const auto& [run, version] : report.lost) lost.push_back({{"run", run}, {"version", version}});
+    return print_json({{"rebuilt_catalog", report.rebuilt_catalog},
+                       {"kept_versions", report.kept_versions},
+                       {"lost", lost}});
+  }
+  if (!report.rebuilt_catalog && report.lost.empty()) return print_line("Nothing to recover.");
+  for (const auto& [run, version] : report.lost)
+    print_line("lost: version {} of {}", version, printable(run));
+  print_line("{}Versions kept: {}. Versions lost: {}.", report.rebuilt_catalog ? "Rebuilt the catalog. " : "",
+             report.kept_versions, report.lost.size());
+}
+
+}  // namespace
+
+Command recover_command() {
+  return {"recover",
+          "Accept a loss, and continue from what is left and the archive",
+          {{"--yes", "Agree that versions which cannot be read are lost"},
+           json_parameter,
+           {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
+          {"cairn recover --yes"},
+          recover};
+}
+
+}  // namespace cairn::cli

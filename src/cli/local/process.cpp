@@ -1,0 +1,204 @@
+#include "cli/local/process.hpp"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "base/file.hpp"
+#include "base/result.hpp"
+
+namespace cairn::cli::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Empty if the process has gone or is not ours to see.
+std::string read_proc(pid_t pid, std::string_view file) {
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/{}", pid, file)).rdbuf();
+  return text.str();
+}
+
+enum class Life { gone, exiting, paused, active };
+
+Life life_of(pid_t pid) {
+  const std::string stat = read_proc(pid, "stat");
+  std::istringstream rest(stat.substr(stat.rfind(')') + 1));
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(rest), {}};
+  constexpr std::size_t state = 0, threads = 17, memory = 20;  // From proc(5), after the name.
+  if (fields.size() <= memory) return Life::gone;
+  // The first thread is a zombie while the others are still closing the files.
+  if ((fields[state] == "Z" || fields[state] == "X") && std::stoi(fields[threads]) <= 1) return Life::gone;
+  if (fields[memory] == "0") return Life::exiting;
+  return fields[state] == "T" ? Life::paused : Life::active;
+}
+
+std::vector<pid_t> members_of(pid_t group) {
+  std::vector<pid_t> members;
+  if (kill(-group, 0) != 0) return members;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    if (pid > 0 && getpgid(pid) == group && life_of(pid) != Life::gone) members.push_back(pid);
+  }
+  return members;
+}
+
+template <class Condition>
+bool wait_until(Instant deadline, Condition holds) {
+  for (; !holds(); std::this_thread::sleep_for(10ms)) {
+    if (Clock::now() >= deadline) return false;
+  }
+  return true;
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
+void inherit_other_variables(std::vector<std::string>& variables) {
+  const auto name_of = [](std::string_view variable) {
+    return std::string(variable.substr(0, variable.find('=')));
+  };
+  std::set<std::string> names;
+  for (const std::string& variable : variables) names.insert(name_of(variable));
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!names.contains(name_of(*variable))) variables.emplace_back(*variable);
+  }
+}
+
+pid_t spawn_detached(std::vector<std::string> words, std::vector<std::string> variables,
+                     const Descriptor& log) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, log.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, log.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  pid_t child = 0;
+  const int error = posix_spawn(&child, words[0].c_str(), &files, &attributes, pointers_to(words).data(),
+                                pointers_to(variables).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) fail(Errc::io, "cannot start {}: {}", words[0], std::strerror(error));
+  return child;
+}
+
+/// The last lines that were written from `start` on.
+std::string tail_of(const fs::path& log, std::uintmax_t start) {
+  constexpr std::uintmax_t most_bytes = 2000;
+  const std::uintmax_t size = fs::file_size(log);
+  const std::uintmax_t from = std::max(start, size - std::min(size, most_bytes));
+  std::string text(most_bytes, '\0');
+  text.resize(read_at(open_file(log, O_RDONLY), std::as_writable_bytes(std::span(text)), from));
+  if (from > start) text.erase(0, text.find('\n') + 1);
+  if (text.ends_with('\n')) text.pop_back();
+  return text;
+}
+
+}  // namespace
+
+Process::Process(const fs::path& dir, const std::string& name)
+    : name_(name), pid_file_(dir / (name + ".pid")), log_file_(dir / "logs" / (name + ".log")) {
+  struct stat folder{};
+  if (stat(dir.c_str(), &folder) != 0) fail_errno(dir.string());
+  marker_ = fmt::format("CAIRN_LOCAL_PROCESS={}:{}:{}", folder.st_dev, folder.st_ino, name);
+}
+
+std::optional<pid_t> Process::recorded_group() const {
+  pid_t group = 0;
+  std::ifstream(pid_file_) >> group;
+  return group > 1 ? std::optional(group) : std::nullopt;
+}
+
+bool Process::is_ours(pid_t pid) const {
+  // The kernel shows a new process's environment only a moment after the spawn returns.
+  if (pid == child_) return life_of(pid) > Life::exiting;
+  return ('\0' + read_proc(pid, "environ")).find('\0' + marker_ + '\0') != std::string::npos;
+}
+
+bool Process::running() const {
+  const auto group = recorded_group();
+  return group && is_ours(*group);
+}
+
+bool Process::paused() const { return running() && life_of(*recorded_group()) == Life::paused; }
+
+void Process::start(const std::string& program, std::vector<std::string> arguments,
+                    std::vector<std::string> variables) {
+  stop({*this}, 0ms);
+  fs::create_directories(log_file_.parent_path());
+  const Descriptor log = open_file(log_file_, O_WRONLY | O_CREAT | O_APPEND);
+  log_start_ = fs::file_size(log_file_);
+  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe").parent_path() / program);
+  variables.push_back(marker_);
+  inherit_other_variables(variables);
+  child_ = spawn_detached(std::move(arguments), std::move(variables), log);
+  try {
+    write_file_durably(pid_file_, fmt::format("{}\n", child_));
+  } catch (...) {
+    kill(-child_, SIGKILL);  // Nothing could find it later.
+    throw;
+  }
+}
+
+void Process::check_alive() const {
+  siginfo_t end{};
+  if (!started_here() || waitid(P_PID, child_, &end, WEXITED | WNOHANG | WNOWAIT) != 0 || end.si_pid == 0)
+    return;
+  fail(Errc::io, "{} {} {}. The end of {}:\n{}", name_,
+       end.si_code == CLD_EXITED ? "exited with code" : "was ended by signal", end.si_status,
+       log_file_.string(), tail_of(log_file_, log_start_));
+}
+
+void stop(const std::vector<Process>& processes, Millis grace) {
+  std::vector<pid_t> ours;
+  std::vector<pid_t> ending;  // With those that are already exiting, and can no longer say whose they are.
+  for (const Process& process : processes) {
+    const auto group = process.recorded_group();
+    if (!group) continue;
+    const std::vector<pid_t> members = members_of(*group);
+    if (std::ranges::any_of(members, [&](pid_t pid) { return process.is_ours(pid); })) {
+      ours.push_back(*group);
+    } else if (std::ranges::any_of(members, [](pid_t pid) { return life_of(pid) > Life::exiting; })) {
+      continue;
+    }
+    ending.push_back(*group);
+  }
+  // A leader stops its own children.
+  for (const pid_t group : ours) {
+    if (getpgid(group) == group) kill(group, SIGTERM);
+    kill(-group, SIGCONT);
+  }
+  wait_until(after(grace),
+             [&] { return std::ranges::all_of(ours, [](pid_t pid) { return life_of(pid) == Life::gone; }); });
+  for (const pid_t group : ours) kill(-group, SIGKILL);
+  for (const pid_t group : ending) {
+    if (wait_until(after(2min), [&] { return members_of(group).empty(); })) continue;
+    fail(Errc::unavailable, "process group {} does not end; its disk may be stuck", group);
+  }
+  for (const Process& process : processes) fs::remove(process.pid_file_);
+}
+
+}  // namespace cairn::cli::local

@@ -1,0 +1,138 @@
+#include "cli/local/settings.hpp"
+
+#include "base/config_table.hpp"
+#include "base/units.hpp"
+#include "cli/local/ports.hpp"
+#include "cli/setup.hpp"
+
+namespace cairn::cli::local {
+namespace {
+
+constexpr std::uint64_t default_nodes = 6;
+constexpr std::uint64_t default_capacity_bytes = 4 * GiB;
+constexpr const char* loopback = "127.0.0.1";
+
+/// Nodes that stay keep their ports. Folders are relative, so that the cluster's folder can move.
+void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes) {
+  const std::uint64_t capacity = node_capacity(total_bytes, count);
+  const std::size_t kept = std::min(count, config.nodes.size());
+  std::uint16_t port = count > kept ? claim_ports((count - kept) * ports_per_node) : 0;
+  config.nodes.resize(count);
+  for (NodeId node = 0; node < count; ++node) {
+    const Address address = node < kept ? config.nodes[node].address
+                                        : Address{loopback, std::exchange(port, port + ports_per_node)};
+    config.nodes[node] = new_node(address, Folder::node_name(node), capacity);
+  }
+}
+
+void save_throttle(const Folder& folder, const Throttle& throttle) {
+  write_file_durably(folder.throttle_file(),
+                     fmt::format("# How the local object service imitates slow storage. Read by `cairn up`.\n"
+                                 "format = {}\nrate = \"{}B/s\"\nlatency = \"{}\"\n",
+                                 config_format, throttle.bytes_per_s, format_duration(throttle.latency)));
+}
+
+Settings load_settings(const Folder& folder) {
+  Settings settings{load_cluster_config(folder.cluster_file())};
+  if (!exists(folder.throttle_file())) return settings;
+  const ConfigTable table = ConfigTable::load(folder.throttle_file());
+  table.allow_only({"format", "rate", "latency"});
+  settings.throttle = {table.rate("rate"), table.duration("latency")};
+  return settings;
+}
+
+void refuse_fixed_changes(const Folder& folder, const Settings& settings, const Request& request) {
+  const auto keep = [&](std::string_view flag, const std::string& wanted, const std::string& current) {
+    if (wanted.empty() || wanted == current) return;
+    fail(Errc::refused, "the cluster in {} has {} '{}', which cairn up does not change; leave the flag out",
+         folder.path().string(), flag, current);
+  };
+  const auto text = [](std::optional<Millis> duration) { return duration ? format_duration(*duration) : ""; };
+  const ClusterConfig& config = settings.config;
+  keep("--lease", text(request.lease), text(config.lease));
+  keep("--replace-after", text(request.replace_after), text(config.replace_after));
+  keep("--archive", request.fresh.archive.url, config.archive.url);
+  keep("--archive-endpoint", request.fresh.archive.endpoint, config.archive.endpoint);
+  keep("--archive-region", request.fresh.archive.region, config.archive.region);
+  if (settings.throttle) {
+    keep("--archive-latency", text(request.archive_latency), text(settings.throttle->latency));
+  } else if (request.archive_bytes_per_s || request.archive_latency) {
+    fail(Errc::refused, "the cluster in {} has an outside archive, which cannot be throttled",
+         folder.path().string());
+  }
+}
+
+void resize(const Folder& folder, ClusterConfig& config, const Request& request) {
+  std::uint64_t current_bytes = 0;
+  for (const NodeConfig& node : config.nodes) current_bytes += node.capacity_bytes;
+  const std::uint64_t count = request.nodes.value_or(config.nodes.size());
+  const std::uint64_t total_bytes = request.capacity_bytes.value_or(current_bytes);
+  const std::uint64_t each = node_capacity(total_bytes, count);
+  if (count == config.nodes.size() && each == current_bytes / count) return;
+  if (folder.holds_node_data()) {
+    fail(
+        Errc::refused,
+        "the cluster in {} has {} nodes and {} in all; --nodes and --capacity can change only when no node's "
+        "folder is left",
+        folder.path().string(), config.nodes.size(), format_size(current_bytes));
+  }
+  stop(folder.recorded_nodes(), 0ms);
+  set_nodes(config, count, total_bytes);
+  write_configs(folder.path(), config);
+}
+
+}  // namespace
+
+Request::Request(const Arguments& arguments)
+    : fresh(new_cluster(arguments)),
+      nodes(arguments.number("--nodes")),
+      capacity_bytes(arguments.size("--capacity")),
+      archive_bytes_per_s(arguments.rate("--archive-rate")),
+      archive_latency(arguments.duration("--archive-latency")),
+      lease(arguments.duration("--lease")),
+      replace_after(arguments.duration("--replace-after")) {
+  node_capacity(capacity_bytes.value_or(default_capacity_bytes), nodes.value_or(limits::min_nodes));
+  if (archive_bytes_per_s == 0U) fail(Errc::invalid, "--archive-rate must be above zero");
+  if (!fresh.archive.url.empty() && (archive_bytes_per_s || archive_latency)) {
+    fail(Errc::invalid,
+         "--archive-rate and --archive-latency are for the local object service, not --archive");
+  }
+}
+
+Settings new_settings(const Request& request) {
+  Settings settings{request.fresh};
+  set_nodes(settings.config, request.nodes.value_or(default_nodes),
+            request.capacity_bytes.value_or(default_capacity_bytes));
+  if (!settings.config.archive.url.empty()) return settings;
+  settings.config.archive = {.url = fmt::format("s3://{}", bucket),
+                             .endpoint = "http://" + to_string({loopback, claim_ports(1)}),
+                             .region = "us-east-1",
+                             .access_key = random_token(10),
+                             .secret_key = random_token(20)};
+  const Throttle usual;
+  settings.throttle = {request.archive_bytes_per_s.value_or(usual.bytes_per_s),
+                       request.archive_latency.value_or(usual.latency)};
+  return settings;
+}
+
+void save_settings(const Folder& folder, const Settings& settings) {
+  std::filesystem::remove(folder.throttle_file());
+  if (settings.throttle) save_throttle(folder, *settings.throttle);
+  write_configs(folder.path(), settings.config);
+}
+
+Settings update_settings(const Folder& folder, const Request& request) {
+  Settings settings = load_settings(folder);
+  refuse_fixed_changes(folder, settings, request);
+  resize(folder, settings.config, request);
+  if (request.archive_bytes_per_s && request.archive_bytes_per_s != settings.throttle->bytes_per_s) {
+    stop({folder.object_service()});
+    settings.throttle->bytes_per_s = *request.archive_bytes_per_s;
+    save_throttle(folder, *settings.throttle);
+  }
+  if (!exists(folder.client_file()))
+    write_file_durably(folder.client_file(), to_toml(settings.config.for_clients()));
+  return settings;
+}
+
+}  // namespace cairn::cli::local

@@ -1,0 +1,143 @@
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/bench.hpp"
+#include "cli/command.hpp"
+#include "cli/output.hpp"
+
+namespace cairn::cli {
+namespace {
+
+constexpr const char* overview = R"(Examples:
+  cairn up /tmp/cluster && export CAIRN_CONFIG=/tmp/cluster/client.toml
+  cairn put supernova 1 density=rho.bin
+  cairn get supernova newest density > copy.bin
+  cairn down /tmp/cluster
+
+Every command takes --config and --timeout, before or after its name, and --help.
+Exit codes: 2 bad input, 3 not found, 4 aborted, 5 buffer full, 6 unavailable or outcome
+unknown, 7 refused, 1 anything else.)";
+
+/// Returns the name by which the command asks for the parameter, and the parser's option.
+std::pair<std::string, const CLI::Option*> declare(CLI::App& app, const Parameter& parameter) {
+  std::string usage = parameter.usage;
+  const bool repeated = usage.ends_with("...");
+  if (repeated) usage.resize(usage.size() - 3);
+  const bool named = usage.starts_with("--");
+  const bool optional = usage.starts_with('[');
+  const std::size_t space = usage.find(' ');
+  const std::string name = optional ? usage.substr(1, usage.size() - 2) : usage.substr(0, space);
+
+  if (named && space == std::string::npos) {
+    return {name, app.add_flag(name)->description(parameter.help)->disable_flag_override()};
+  }
+  CLI::Option* option = app.add_option(name)->description(parameter.help)->take_last();
+  option->option_text(named ? usage.substr(space + 1) : " ");
+  if (!named) option->required(!optional)->multi_option_policy(CLI::MultiOptionPolicy::Throw);
+  if (!named && repeated) option->expected(1, -1)->allow_extra_args();
+  if (repeated) option->take_all();
+  return {name, option};
+}
+
+void declare(CLI::App& app, Command command) {
+  CLI::App& parser = *app.add_subcommand(command.name, command.summary);
+  command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
+  if (std::ranges::none_of(command.parameters,
+                           [](auto& own) { return own.usage.starts_with("--timeout "); })) {
+    command.parameters.push_back(
+        {"--timeout TIME", "How long to wait while the store does not answer [60s]"});
+  }
+  std::map<std::string, const CLI::Option*> options;
+  for (const Parameter& parameter : command.parameters) options.insert(declare(parser, parameter));
+
+  std::string footer = "Examples:";
+  for (const std::string& example : command.examples) footer += "\n  " + example;
+  parser.footer(footer);
+  parser.callback([options, run = command.run] {
+    std::map<std::string, std::vector<std::string>> values;
+    for (const auto& [name, option] : options) values[name] = option->results();
+    run(Arguments(std::move(values)));
+  });
+}
+
+/// The words for the parser, which wants them last first, and flags after the command's name.
+std::vector<std::string> words_to_parse(int argc, char** argv) {
+  std::vector<std::string> words(argv + 1, argv + argc);
+  std::size_t name = 0;
+  while (name < words.size() &&
+         (words[name].starts_with("--config") || words[name].starts_with("--timeout"))) {
+    name += words[name].find('=') == std::string::npos ? 2 : 1;
+  }
+  if (name < words.size()) std::rotate(words.begin(), words.begin() + name, words.begin() + name + 1);
+  std::ranges::reverse(words);
+  return words;
+}
+
+void prepare_process() {
+  // A closed standard stream must fail when used, not become the first socket that we open.
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+  // A node holds a connection for each client, and a client one for each node.
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+  }
+}
+
+void parse_and_run(int argc, char** argv) {
+  CLI::App app("Cairn: a checkpoint store for parallel simulations.", "cairn");
+  app.get_formatter()->label("SUBCOMMAND", "COMMAND");
+  app.set_version_flag("--version", "cairn " CAIRN_VERSION);
+  app.require_subcommand(0, 1);
+  for (const auto describe :
+       {up_command, down_command, init_command, node_command, put_command, outcome_command, get_command,
+        newest_command, ls_command, persist_command, evict_command, stage_command, abort_command,
+        mark_command, verify_command, watch_command, recover_command, status_command}) {
+    declare(app, describe());
+  }
+  add_bench(app);
+  app.footer(overview);
+
+  std::vector<std::string> words = words_to_parse(argc, argv);
+  const std::string name = words.empty() ? "" : words.back();
+  if (name.empty()) fail(Errc::invalid, "name a command\n\n{}", app.help());
+  if (!name.starts_with('-') &&
+      app.get_subcommands([&](CLI::App* one) { return one->check_name(name); }).empty()) {
+    fail(Errc::invalid, "there is no command '{}'; see cairn --help", name);
+  }
+  try {
+    app.parse(words);
+  } catch (const CLI::Success& request) {
+    std::ostringstream text;
+    app.exit(request, text);
+    return write_out(text.str());
+  } catch (const CLI::ParseError& error) {
+    fail(Errc::invalid, "{}; see cairn {}--help", error.what(), name.starts_with('-') ? "" : name + " ");
+  }
+  if (app.get_subcommands().empty()) fail(Errc::invalid, "name a command; see cairn --help");
+}
+
+}  // namespace
+}  // namespace cairn::cli
+
+int main(int argc, char** argv) {
+  using namespace cairn::cli;
+  prepare_process();
+  try {
+    parse_and_run(argc, argv);
+    flush_out();
+    return 0;
+  } catch (...) {
+    const cairn::Status failure = cairn::current_failure();
+    std::fflush(stdout);
+    tell(failure.message);
+    return exit_code(failure.code);
+  }
+}

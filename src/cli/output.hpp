@@ -1,0 +1,31 @@
+// Results go to standard output, and everything else to standard error.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+#include <string_view>
+
+namespace cairn::cli {
+
+/// These throw IoError if the bytes cannot be written. If the reader of a pipe has gone, they end the
+/// process quietly by SIGPIPE, as other filters do.
+void write_out(std::string_view bytes);
+void flush_out();
+
+template <class... Args>
+void print_line(fmt::format_string<Args...> format, Args&&... args) {
+  write_out(fmt::format(format, std::forward<Args>(args)...) + '\n');
+}
+
+/// Writes a message to standard error. It may have several lines, and may hold users' text.
+void tell(std::string_view message);
+
+/// One line that cannot drive a terminal: control characters and bytes that are not UTF-8 become \xNN,
+/// and a backslash is doubled.
+std::string printable(std::string_view text);
+/// Quoted if need be, for a command that the user is to copy.
+std::string shell_word(std::string_view text);
+bool is_utf8(std::string_view text);
+
+}  // namespace cairn::cli

@@ -1,0 +1,84 @@
+#include "cli/setup.hpp"
+
+#include "archive/log.hpp"
+#include "base/file.hpp"
+#include "base/ids.hpp"
+#include "base/units.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+bool is_url(const std::string& archive) { return archive.find("://") != std::string::npos; }
+
+}  // namespace
+
+std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
+  own.insert(own.end(),
+             {{"--archive-endpoint URL", "For s3://, the server [$AWS_ENDPOINT_URL, or Amazon's]"},
+              {"--archive-region NAME", "For s3://, the region [$AWS_REGION]"},
+              {"--lease TIME", "How long a writer may be silent [10s]"},
+              {"--replace-after TIME", "How long a node may be dead before it is replaced [30s]"}});
+  return own;
+}
+
+ClusterConfig new_cluster(const Arguments& arguments) {
+  ClusterConfig config{.secret = random_token(32)};
+  config.lease = arguments.duration("--lease", shortest_silence).value_or(config.lease);
+  config.replace_after =
+      arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);
+
+  ArchiveConfig& archive = config.archive;
+  archive.url = arguments.text("--archive").value_or("");
+  archive.endpoint = arguments.text("--archive-endpoint").value_or("");
+  archive.region = arguments.text("--archive-region").value_or("");
+  if (arguments.has("--archive") && !archive.url.starts_with("s3://")) {
+    if (archive.url.empty() || is_url(archive.url)) {
+      fail(Errc::invalid, "--archive must be s3://BUCKET/PREFIX or a directory, not '{}'", archive.url);
+    }
+    archive.url = std::filesystem::absolute(archive.url);
+  }
+  if (!is_url(archive.url) && !(archive.endpoint.empty() && archive.region.empty())) {
+    fail(Errc::invalid, "--archive-endpoint and --archive-region need --archive s3://BUCKET/PREFIX");
+  }
+  return config;
+}
+
+std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes) {
+  if (nodes < limits::min_nodes || nodes > limits::nodes) {
+    fail(Errc::invalid, "a cluster has {} to {} nodes, not {}", limits::min_nodes, limits::nodes, nodes);
+  }
+  if (total_bytes / nodes < limits::min_node_capacity_bytes) {
+    fail(Errc::invalid, "--capacity must be at least {} for {} nodes",
+         format_size(nodes * limits::min_node_capacity_bytes), nodes);
+  }
+  return total_bytes / nodes;
+}
+
+NodeConfig new_node(const Address& address, const std::filesystem::path& folder,
+                    std::uint64_t capacity_bytes) {
+  if (address.port + ports_per_node > 65536) {
+    fail(Errc::invalid, "a node needs {} ports in a row, so {} is too high", ports_per_node, address.port);
+  }
+  return {address, static_cast<std::uint16_t>(address.port + 1), static_cast<std::uint16_t>(address.port + 2),
+          folder, capacity_bytes};
+}
+
+bool prepare_archive(const ArchiveConfig& archive, Millis patience) {
+  if (!is_url(archive.url)) make_folder(archive.url);
+  const Progress progress("preparing the archive");
+  return archive::initialise_log(*archive::open(archive), {.without_progress = patience});
+}
+
+void write_configs(const std::filesystem::path& folder, const ClusterConfig& config) {
+  write_file_durably(folder / "client.toml", to_toml(config.for_clients()));
+  write_file_durably(folder / "cluster.toml", to_toml(config));
+}
+
+void make_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) fail(Errc::invalid, "cannot create the folder '{}': {}", folder.string(), error.message());
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,33 @@
+#include "cli/target.hpp"
+
+#include "base/units.hpp"
+#include "cli/output.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+
+Store connect(const Arguments& arguments) {
+  StoreOptions options{.config = arguments.config_file()};
+  options.timeout = arguments.timeout().value_or(options.timeout);
+  return Store::connect(options);
+}
+
+std::string Target::label() const { return fmt::format("version {} of {}", version, printable(run.name())); }
+
+Target find_target(const Arguments& arguments) {
+  const std::string word = *arguments.text("VERSION");
+  std::optional<VersionId> id;
+  if (word != "newest" && word != "restart")
+    id = parse_unsigned(word, "VERSION, unless it is newest or restart,");
+  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  return {run, id ? *id : find_newest(run, word == "restart")};
+}
+
+VersionId find_newest(const Run& run, bool fit) {
+  const Progress progress("finding the newest version");
+  const auto found = fit ? run.newest_fit() : run.newest();
+  if (!found) fail(Errc::not_found, "run '{}' has no {} version", run.name(), fit ? "fit" : "committed");
+  return *found;
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,30 @@
+// The store, run and version that a command's arguments name.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "cli/command.hpp"
+
+namespace cairn::cli {
+
+inline const Parameter run_parameter{"RUN", "The run's name"};
+inline const Parameter version_parameter{"VERSION",
+                                         "An ID, newest, or restart for the newest that is not unfit"};
+inline const Parameter json_parameter{"--json", "Print JSON"};
+
+Store connect(const Arguments& arguments);
+
+struct Target {
+  Run run;
+  VersionId version;
+
+  /// "version 7 of supernova", safe for a terminal.
+  std::string label() const;
+};
+
+/// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
+Target find_target(const Arguments& arguments);
+/// The run's newest version, or its newest fit one. Throws NotFound likewise.
+VersionId find_newest(const Run& run, bool fit);
+
+}  // namespace cairn::cli

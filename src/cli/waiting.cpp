@@ -1,0 +1,59 @@
+#include "cli/waiting.hpp"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <cstdio>
+
+#include "base/units.hpp"
+#include "cli/command.hpp"
+#include "cli/output.hpp"
+
+namespace cairn::cli {
+namespace {
+
+/// Whether the whole time passed without a stop.
+bool sleep_for(Millis duration, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  return !std::condition_variable_any().wait_until(lock, stop, after(duration),
+                                                   [&] { return stop.stop_requested(); });
+}
+
+/// Replaces the current line. It is cut to the terminal's width, as a wrapped line cannot be replaced.
+void paint(std::string line) {
+  winsize window{};
+  if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 0 && line.size() >= window.ws_col) {
+    line.resize(window.ws_col - 1);
+  }
+  std::fputs(("\r" + line + "\x1b[K").c_str(), stderr);
+}
+
+}  // namespace
+
+Progress::Progress(std::string activity, std::optional<std::uint64_t> total_bytes) {
+  if (isatty(STDERR_FILENO) == 0) return;
+  painter_ = std::jthread([this, activity = std::move(activity), total_bytes](const std::stop_token& stop) {
+    const Instant start = Clock::now();
+    bool painted = false;
+    for (; sleep_for(500ms, stop); painted = true) {
+      std::string line = fmt::format("{}: {}s", activity, (Clock::now() - start) / 1s);
+      if (bytes_ > 0)
+        line += ", " + format_size(bytes_) + (total_bytes ? " of " + format_size(*total_bytes) : "");
+      paint(line);
+    }
+    if (painted) paint("");
+  });
+}
+
+TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message) {
+  if (!limit) return;
+  timer_ = std::jthread([limit = *limit, message = std::move(message)](const std::stop_token& stop) {
+    if (!sleep_for(limit + std::clamp<Millis>(limit, 2s, 5s), stop)) return;
+    tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
+    _exit(exit_code(Errc::unavailable));
+  });
+}
+
+}  // namespace cairn::cli
