@@ -28,6 +28,9 @@ struct Counters {
 /// All methods block, and are safe on many threads. They retry what may pass, then throw Unavailable, or
 /// Refused for bad credentials or a missing bucket or directory. Absence is reported only when the
 /// archive itself said that this object is not there. Names are made of [a-z0-9._-] and slashes.
+///
+/// A directory is an archive only while it holds the log's first entry (see initialise_log). Without
+/// that it may be an empty mount point, so everything but creating that entry throws Refused.
 class Archive {
  public:
   virtual ~Archive() = default;
@@ -45,6 +48,9 @@ class Archive {
   virtual std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) = 0;
   /// Names in order. A listing may omit objects, so it never proves absence.
   virtual std::vector<std::string> list(const std::string& prefix, const Patience& patience) = 0;
+  /// The same for the names above `after`. A back end that can skip the others overrides it.
+  virtual std::vector<std::string> list_after(const std::string& prefix, const std::string& after,
+                                              const Patience& patience);
   /// Removing what is not there succeeds.
   virtual void remove(const std::string& name, const Patience& patience) = 0;
 

@@ -18,7 +18,8 @@ struct LogEntry {
 
 /// These throw as Archive does; Corrupt for a damaged entry, and Refused for a newer format.
 std::optional<LogEntry> read_log(Archive& archive, std::uint64_t position, const Patience& patience);
-/// Writes the entry unless the position is taken. Returns the entry that is there now.
+/// Writes the entry unless the position is taken. Returns the entry that is there now. Positions start
+/// at 0. Throws Corrupt rather than leave a gap.
 LogEntry append_log(Archive& archive, std::uint64_t position, const LogEntry& entry,
                     const Patience& patience);
 /// Visits the entries from `position` on, in order, fetching many at a time. Returns the first free

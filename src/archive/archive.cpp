@@ -1,0 +1,28 @@
+#include "archive/archive.hpp"
+
+#include "archive/back_ends.hpp"
+#include "base/result.hpp"
+
+namespace cairn::archive {
+
+std::vector<std::string> Archive::list_after(const std::string& prefix, const std::string& after,
+                                             const Patience& patience) {
+  std::vector<std::string> names = list(prefix, patience);
+  names.erase(names.begin(), std::ranges::upper_bound(names, after));
+  return names;
+}
+
+void check_range(const std::string& name, std::uint64_t size, std::uint64_t offset, std::uint64_t length) {
+  if (offset <= size && length <= size - offset) return;
+  fail(Errc::corrupt, "the archive's object {} has {} bytes, too few for {} bytes from offset {}", name, size,
+       length, offset);
+}
+
+std::unique_ptr<Archive> open(const ArchiveConfig& config) {
+  if (config.url.starts_with("s3://")) return open_s3(config);
+  if (config.url.starts_with('/')) return open_directory(config.url);
+  fail(Errc::invalid,
+       "the archive must be s3://BUCKET/PREFIX or the absolute path of a directory, not \"{}\"", config.url);
+}
+
+}  // namespace cairn::archive

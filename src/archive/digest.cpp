@@ -1,0 +1,59 @@
+#include "archive/digest.hpp"
+
+#include <isa-l/crc.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+#include <boost/algorithm/hex.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "base/limits.hpp"
+#include "base/result.hpp"
+
+namespace cairn::archive {
+
+std::uint32_t extend_crc32c(std::uint32_t crc, ByteView bytes) {
+  while (!bytes.empty()) {
+    const std::size_t size = std::min(bytes.size(), GiB);  // ISA-L takes an int.
+    auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+    crc = ~crc32_iscsi(data, static_cast<int>(size), ~crc);
+    bytes = bytes.subspan(size);
+  }
+  return crc;
+}
+
+std::string crc32c_header(std::uint32_t crc) {
+  unsigned char bytes[4];
+  unsigned char base64[9];
+  boost::endian::store_big_u32(bytes, crc);
+  EVP_EncodeBlock(base64, bytes, sizeof bytes);
+  return reinterpret_cast<const char*>(base64);
+}
+
+Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  require(context_ && EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1, "OpenSSL has SHA-256");
+}
+
+Sha256& Sha256::add(ByteView bytes) {
+  EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size());
+  return *this;
+}
+
+std::string Sha256::hex() {
+  std::string hash(SHA256_DIGEST_LENGTH, '\0');
+  EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(hash.data()), nullptr);
+  return hex_of(hash);
+}
+
+std::string hmac_sha256(std::string_view key, std::string_view text) {
+  std::string code(SHA256_DIGEST_LENGTH, '\0');
+  require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+               reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+               reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
+          "OpenSSL has HMAC-SHA-256");
+  return code;
+}
+
+std::string hex_of(std::string_view bytes) { return boost::algorithm::hex_lower(std::string(bytes)); }
+
+}  // namespace cairn::archive

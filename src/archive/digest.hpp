@@ -1,0 +1,32 @@
+// The checksums and hashes that S3 and the log use.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <string>
+
+#include "base/buffer.hpp"
+
+namespace cairn::archive {
+
+/// The standard CRC32C. To continue one, pass the result for the bytes before.
+std::uint32_t extend_crc32c(std::uint32_t crc, ByteView bytes);
+/// As the header x-amz-checksum-crc32c spells it.
+std::string crc32c_header(std::uint32_t crc);
+
+class Sha256 {
+ public:
+  Sha256();
+  Sha256& add(ByteView bytes);
+  /// Ends the hash.
+  std::string hex();
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_;
+};
+
+/// The raw 32 bytes.
+std::string hmac_sha256(std::string_view key, std::string_view text);
+std::string hex_of(std::string_view bytes);
+
+}  // namespace cairn::archive

@@ -1,0 +1,142 @@
+// The archive as a directory.
+#include <functional>
+
+#include "archive/back_ends.hpp"
+#include "archive/effort.hpp"
+#include "archive/file_tree.hpp"
+#include "archive/names.hpp"
+
+namespace cairn::archive {
+namespace {
+
+/// An upload whose file has not changed for this long belongs to a dead writer.
+constexpr auto abandoned_after = 1h;
+
+class DirectoryArchive final : public Archive {
+ public:
+  explicit DirectoryArchive(std::filesystem::path root) : root_(std::move(root)) {}
+
+  void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) override {
+    check_name(name);
+    Effort effort(patience);
+    effort.persevere([&] {
+      const FileTree tree = open_archive();
+      sweep_when_due(tree);
+      FileTree::Upload upload(tree);
+      for (const Buffer& part : parts) {
+        effort.check_stop();
+        upload.write(part);
+        effort.moved(part.size());
+      }
+      upload.publish(name);
+    });
+    for (const Buffer& part : parts) counters.bytes_written += part.size();
+  }
+
+  std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
+    check_name(name);
+    return Effort(patience).persevere([&] {
+      const FileTree tree = name == log_name(0) ? open_root() : open_archive();
+      FileTree::Upload upload(tree);
+      upload.write(bytes_of(bytes));
+      if (upload.publish_if_new(name)) counters.bytes_written += bytes.size();
+      const auto object = tree.find(name);
+      if (!object) fail(Errc::unavailable, "{} cannot be read back", (root_ / name).string());
+      return read_whole(*object);
+    });
+  }
+
+  std::optional<std::string> get(const std::string& name, const Patience& patience) override {
+    return with_object(name, patience, [&](const ObjectFile& object) { return read_whole(object); });
+  }
+
+  std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
+                                  const Patience& patience) override {
+    return with_object(name, patience, [&](const ObjectFile& object) {
+      check_range(name, object.size, offset, length);
+      Buffer bytes = Buffer::allocate(length);
+      read(object, offset, bytes.span());
+      return bytes;
+    });
+  }
+
+  std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
+    return with_object(name, patience, [](const ObjectFile& object) { return object.size; });
+  }
+
+  std::vector<std::string> list(const std::string& prefix, const Patience& patience) override {
+    check_prefix(prefix);
+    auto names = Effort(patience).persevere([&] { return open_archive().list(prefix); });
+    std::erase_if(names, std::not_fn(is_name));
+    return names;
+  }
+
+  void remove(const std::string& name, const Patience& patience) override {
+    check_name(name);
+    Effort(patience).persevere([&] { open_archive().remove(name); });
+  }
+
+ private:
+  /// The root is opened for each try, so a file system that is mounted again is found again.
+  FileTree open_root() const {
+    auto tree = FileTree::open(root_);
+    if (!tree) {
+      fail(Errc::refused, "the archive's directory {} does not exist; mount or create it", root_.string());
+    }
+    return std::move(*tree);
+  }
+
+  void check_is_archive(const FileTree& tree) const {
+    if (tree.find(log_name(0))) return;
+    fail(Errc::refused, "{} is not an archive, as it lacks {}; mount its file system, or run `cairn init`",
+         root_.string(), log_name(0));
+  }
+
+  FileTree open_archive() const {
+    FileTree tree = open_root();
+    check_is_archive(tree);
+    return tree;
+  }
+
+  template <class Use>
+  auto with_object(const std::string& name, const Patience& patience, const Use& use)
+      -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
+    check_name(name);
+    return Effort(patience).persevere([&]() -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
+      const FileTree tree = open_root();
+      if (const auto object = tree.find(name)) return use(*object);
+      check_is_archive(tree);
+      return std::nullopt;
+    });
+  }
+
+  void read(const ObjectFile& object, std::uint64_t offset, ByteSpan into) {
+    object.read(offset, into);
+    counters.bytes_read += into.size();
+    ++counters.reads;
+  }
+
+  std::string read_whole(const ObjectFile& object) {
+    std::string bytes(object.size, '\0');
+    read(object, 0, std::as_writable_bytes(std::span(bytes)));
+    return bytes;
+  }
+
+  void sweep_when_due(const FileTree& tree) {
+    Instant due = next_sweep_;
+    if (Clock::now() >= due && next_sweep_.compare_exchange_strong(due, after(abandoned_after))) {
+      tree.sweep_uploads(abandoned_after);
+    }
+  }
+
+  const std::filesystem::path root_;
+  std::atomic<Instant> next_sweep_ = Clock::now();
+};
+
+}  // namespace
+
+std::unique_ptr<Archive> open_directory(const std::filesystem::path& root) {
+  return std::make_unique<DirectoryArchive>(root);
+}
+
+}  // namespace cairn::archive

@@ -1,0 +1,43 @@
+#include "archive/effort.hpp"
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/ids.hpp"
+
+namespace cairn::archive {
+
+Effort::Effort(const Patience& patience)
+    : patience_(patience), deadline_(after(patience.without_progress)), try_deadline_(deadline_) {}
+
+void Effort::moved(std::uint64_t bytes) {
+  if (bytes == 0) return;
+  try_deadline_ = after(patience_.without_progress);
+  try_bytes_ += bytes;
+  if (try_bytes_ <= best_bytes_) return;
+  best_bytes_ = try_bytes_;
+  deadline_ = try_deadline_;
+}
+
+void Effort::check_stop() const {
+  if (patience_.stop.stop_requested()) fail(Errc::unavailable, "the request to the archive was cancelled");
+}
+
+bool Effort::pause(const Unavailable& error) {
+  // A try that the deadline cut off before it moved says less about the cause than the one before it.
+  const bool cut_off = try_bytes_ == 0 && Clock::now() >= deadline_;
+  if (last_failure_.ok() || !cut_off) last_failure_ = {Errc::unavailable, error.what()};
+
+  // Random, so that the nodes do not all come back at once.
+  const Millis wait(random_u64() % longest_pause_.count() + 1);
+  longest_pause_ = std::min<Millis>(2 * longest_pause_, 1s);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, patience_.stop, std::min(deadline_, after(wait)),
+                                           [] { return false; });
+  try_bytes_ = 0;
+  try_deadline_ = deadline_;
+  return Clock::now() < deadline_;
+}
+
+}  // namespace cairn::archive

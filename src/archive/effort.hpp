@@ -1,0 +1,49 @@
+// Retries within the caller's patience.
+#pragma once
+
+#include "archive/archive.hpp"
+#include "base/result.hpp"
+
+namespace cairn::archive {
+
+/// The clock of one operation, which is a series of tries. A try lives while its bytes move. Another
+/// follows only while some try has lately got further than all before it, so an archive that takes every
+/// upload and then fails it cannot hold the caller for ever.
+class Effort {
+ public:
+  explicit Effort(const Patience& patience);
+
+  /// Calls `one_try` until it throws something other than Unavailable, returns, or patience ends.
+  template <class Try>
+  auto persevere(const Try& one_try) {
+    for (;;) {
+      check_stop();
+      try {
+        return one_try();
+      } catch (const Unavailable& error) {
+        if (!pause(error)) raise(last_failure_);
+      }
+    }
+  }
+
+  void moved(std::uint64_t bytes);
+  /// When the current try counts as stalled, unless it moves again.
+  Instant stalls_at() const { return try_deadline_; }
+  const std::stop_token& stop() const { return patience_.stop; }
+  /// Throws Unavailable if the caller has asked to stop.
+  void check_stop() const;
+
+ private:
+  /// Waits before the next try. Returns false if there is to be none.
+  bool pause(const Unavailable& error);
+
+  Patience patience_;
+  Instant deadline_;
+  Instant try_deadline_;
+  std::uint64_t try_bytes_ = 0;
+  std::uint64_t best_bytes_ = 0;
+  Millis longest_pause_ = 10ms;
+  Status last_failure_;
+};
+
+}  // namespace cairn::archive

@@ -1,0 +1,93 @@
+// Objects as plain files under one folder, for the directory back end and the object service.
+// Everything here throws Refused for what an operator must mend, and Unavailable for other failures.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/buffer.hpp"
+
+namespace cairn::archive {
+
+/// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int number = -1) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_;
+};
+
+struct ObjectFile {
+  Descriptor file;
+  std::uint64_t size = 0;
+  std::filesystem::path path;  ///< For messages.
+
+  void read(std::uint64_t offset, ByteSpan into) const;
+};
+
+/// Holds its root open, so all that is done through one tree happens on one file system, whatever is
+/// mounted or moved meanwhile. Safe on many threads and across processes.
+class FileTree {
+ public:
+  /// An object on its way in. It has no name until it is published, and is deleted if it never is.
+  class Upload {
+   public:
+    explicit Upload(const FileTree& tree);
+    ~Upload();
+    Upload(const Upload&) = delete;
+    Upload& operator=(const Upload&) = delete;
+
+    void write(ByteView bytes);
+    /// After either of these the name is durable. The second returns false if it was taken.
+    void publish(const std::string& name);
+    bool publish_if_new(const std::string& name);
+
+   private:
+    /// Syncs the bytes, and returns the folder that is to hold the name.
+    Descriptor prepare(const std::string& name);
+
+    const FileTree& tree_;
+    std::string temporary_name_;
+    Descriptor file_;
+  };
+
+  /// Empty if there is no such folder. It is never created.
+  static std::optional<FileTree> open(const std::filesystem::path& root);
+  /// Whether an object can have this name. The methods below take no others.
+  static bool can_hold(std::string_view name);
+
+  std::optional<ObjectFile> find(const std::string& name) const;
+  /// In order.
+  std::vector<std::string> list(const std::string& prefix) const;
+  /// Also removes the folders that this leaves empty.
+  void remove(const std::string& name) const;
+  /// Deletes what crashed writers left. A live upload that it hits fails, and can be tried again.
+  void sweep_uploads(std::chrono::seconds older_than) const;
+
+ private:
+  FileTree(std::filesystem::path path, Descriptor root) : path_(std::move(path)), root_(std::move(root)) {}
+
+  /// `folder` is empty or ends in a slash, here and below. The result is empty if it does not exist.
+  Descriptor open_folder(const std::string& folder) const;
+  Descriptor make_folder(const std::string& folder) const;
+  void sync(const Descriptor& file, const std::string& name) const;
+  void walk(const std::string& folder, const std::string& prefix, std::vector<std::string>& names) const;
+
+  std::filesystem::path path_;
+  Descriptor root_;
+};
+
+}  // namespace cairn::archive

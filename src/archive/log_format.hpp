@@ -1,0 +1,14 @@
+// The bytes of one entry of the log. docs/archive.md gives the layout.
+#pragma once
+
+#include "archive/log.hpp"
+
+namespace cairn::archive {
+
+constexpr std::uint32_t log_format_version = 1;
+
+std::string encode_log_entry(std::uint64_t position, const LogEntry& entry);
+/// Throws Corrupt if the bytes are damaged or belong at another position, and Refused for a newer format.
+LogEntry decode_log_entry(std::uint64_t position, std::string_view bytes);
+
+}  // namespace cairn::archive

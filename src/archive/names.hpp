@@ -1,0 +1,24 @@
+// The names of objects.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace cairn::archive {
+
+constexpr const char* log_prefix = "log/";
+
+/// Names sort as their positions do.
+std::string log_name(std::uint64_t position);
+
+/// Whether the path is relative, and has no empty, "." or ".." part and no control character.
+bool is_plain_path(std::string_view path);
+/// Whether it is a plain path made of [a-z0-9._-] and slashes.
+bool is_name(std::string_view name);
+
+/// These throw Invalid unless the text is a name, or the start of one.
+void check_name(std::string_view name);
+void check_prefix(std::string_view prefix);
+
+}  // namespace cairn::archive
