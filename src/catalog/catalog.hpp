@@ -45,5 +45,7 @@ class Catalog {
 };
 
 constexpr std::size_t atomic_changes = 100;
+/// The keys and values of that many changes together. More is Invalid.
+constexpr std::size_t atomic_bytes = std::size_t{8} << 20;
 
 }  // namespace cairn::catalog

@@ -1,0 +1,121 @@
+#include "catalog/etcd_api.hpp"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "base/result.hpp"
+
+namespace cairn::catalog::etcd {
+namespace {
+
+Json key_only(std::string_view key) { return {{"key", to_base64(key)}}; }
+
+Request about_member(const char* verb, MemberId id) {
+  return {fmt::format("/v3/cluster/member/{}", verb), Json{{"ID", std::to_string(id)}}.dump()};
+}
+
+}  // namespace
+
+std::string client_url(const NodeConfig& node) {
+  return "https://" + to_string(Address{node.address.host, node.catalog_client_port});
+}
+
+std::string member_name(const Seat& seat) { return fmt::format("{}-{:016x}", seat.node, seat.token); }
+
+std::string peer_url(const ClusterConfig& config, const Seat& seat) {
+  if (seat.node >= config.nodes.size())
+    fail(Errc::invalid, "the catalog has a member on node {}, which the configuration lacks", seat.node);
+  const NodeConfig& node = config.nodes[seat.node];
+  return fmt::format("https://{}@{}", member_name(seat),
+                     to_string(Address{node.address.host, node.catalog_peer_port}));
+}
+
+std::string to_base64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
+  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                              reinterpret_cast<const unsigned char*>(bytes.data()),
+                              static_cast<int>(bytes.size())));
+  return text;
+}
+
+std::string bytes_field(const Json& object, const char* name) {
+  if (!object.contains(name)) return {};
+  const auto& text = object.at(name).get_ref<const std::string&>();
+  std::string bytes(text.size(), '\0');
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
+  const int padding = static_cast<int>(text.ends_with('=')) + static_cast<int>(text.ends_with("=="));
+  if (size < padding) fail(Errc::corrupt, "etcd sent a {} that is not base64", name);
+  bytes.resize(size - padding);
+  return bytes;
+}
+
+std::uint64_t number_field(const Json& object, const char* name) {
+  return std::stoull(object.value(name, "0"));
+}
+std::uint64_t revision_of(const Json& reply) { return number_field(reply.at("header"), "revision"); }
+MemberId member_of(const Json& reply) { return number_field(reply.at("header"), "member_id"); }
+
+Json if_equal(std::string_view key, std::string_view value) {
+  return {{"key", to_base64(key)}, {"target", "VALUE"}, {"value", to_base64(value)}};
+}
+Json if_absent(std::string_view key) {
+  return {{"key", to_base64(key)}, {"target", "VERSION"}, {"version", "0"}};
+}
+Json put(std::string_view key, std::string_view value) {
+  return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+}
+Json erase(std::string_view key) { return {{"request_delete_range", key_only(key)}}; }
+Json get(std::string_view key) { return {{"request_range", key_only(key)}}; }
+
+Request transaction(const Json& condition, const Json& then, const Json& otherwise) {
+  const Json body = {
+      {"compare", Json::array({condition})}, {"success", then}, {"failure", Json::array({otherwise})}};
+  return {"/v3/kv/txn", body.dump()};
+}
+
+Request read(std::string_view key) { return {"/v3/kv/range", key_only(key).dump()}; }
+
+Request read_range(std::string_view from, std::string_view to, std::size_t limit) {
+  return {"/v3/kv/range",
+          Json{{"key", to_base64(from)}, {"range_end", to_base64(to)}, {"limit", limit}}.dump()};
+}
+
+std::optional<std::string> value_of(const Json& range) {
+  if (!range.contains("kvs")) return std::nullopt;
+  return bytes_field(range.at("kvs").at(0), "value");
+}
+
+Request read_revision(bool linearizable) {
+  return {"/v3/kv/range", Json{{"key", to_base64("-")}, {"serializable", !linearizable}}.dump()};
+}
+
+Request status() { return {"/v3/maintenance/status", "{}"}; }
+Request list_members() { return {"/v3/cluster/member/list", "{}"}; }
+Request add_learner(const std::string& peer_url) {
+  return {"/v3/cluster/member/add", Json{{"peerURLs", Json::array({peer_url})}, {"isLearner", true}}.dump()};
+}
+Request promote_member(MemberId id) { return about_member("promote", id); }
+Request remove_member(MemberId id) { return about_member("remove", id); }
+
+Members members_of(const Json& reply) {
+  static const std::regex seat_in_url("^https://([0-9]{1,9})-([0-9a-f]{16})@");
+  Members members;
+  for (const Json& member : reply.at("members")) {
+    const std::string url = member.at("peerURLs").at(0);
+    std::smatch parts;
+    if (!std::regex_search(url, parts, seat_in_url))
+      fail(Errc::corrupt, "the catalog has a foreign member at {}", url);
+    const Seat seat{static_cast<NodeId>(std::stoul(parts[1])), std::stoull(parts[2], nullptr, 16),
+                    !member.value("isLearner", false)};
+    members.seats.push_back(seat);
+    members.ids[seat.token] = number_field(member, "ID");
+  }
+  std::ranges::sort(members.seats, {}, [](const Seat& seat) { return std::pair(seat.node, seat.token); });
+  return members;
+}
+
+}  // namespace cairn::catalog::etcd

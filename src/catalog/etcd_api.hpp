@@ -1,0 +1,65 @@
+// The spelling of etcd's JSON requests and replies, and of its members' addresses.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "base/config.hpp"
+#include "catalog/roster.hpp"
+
+namespace cairn::catalog::etcd {
+
+using Json = nlohmann::json;
+using MemberId = std::uint64_t;
+
+struct Request {
+  std::string path;
+  std::string body;
+};
+
+std::string client_url(const NodeConfig& node);
+/// The seat's node and token ride in the user part of the URL. So etcd's own list names the seats, and a
+/// new member that asks a lagging peer for that list cannot be handed the identity of its predecessor.
+std::string peer_url(const ClusterConfig& config, const Seat& seat);
+std::string member_name(const Seat& seat);
+
+std::string to_base64(std::string_view bytes);
+/// A field of bytes or a 64-bit number. etcd leaves out those that are empty or zero.
+std::string bytes_field(const Json& object, const char* name);
+std::uint64_t number_field(const Json& object, const char* name);
+std::uint64_t revision_of(const Json& reply);
+MemberId member_of(const Json& reply);
+
+// Parts of a transaction.
+Json if_equal(std::string_view key, std::string_view value);
+Json if_absent(std::string_view key);
+Json put(std::string_view key, std::string_view value);
+Json erase(std::string_view key);
+Json get(std::string_view key);
+Request transaction(const Json& condition, const Json& then, const Json& otherwise);
+
+/// A linearizable read of one key.
+Request read(std::string_view key);
+/// A linearizable read of up to `limit` keys in [from, to).
+Request read_range(std::string_view from, std::string_view to, std::size_t limit);
+/// The value in the reply to `read` or `get`, if the key exists.
+std::optional<std::string> value_of(const Json& range);
+/// Asks only for the header, and so for the revision that the member has applied.
+Request read_revision(bool linearizable);
+
+Request status();
+Request list_members();
+Request add_learner(const std::string& peer_url);
+Request promote_member(MemberId id);
+Request remove_member(MemberId id);
+
+struct Members {
+  std::vector<Seat> seats;  ///< In a roster's order.
+  std::map<Token, MemberId> ids;
+};
+/// Parses the reply to list_members. Throws Corrupt if it has a member that no keeper added.
+Members members_of(const Json& reply);
+
+}  // namespace cairn::catalog::etcd

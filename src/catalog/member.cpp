@@ -1,0 +1,139 @@
+#include "catalog/member.hpp"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <array>
+
+#include "base/file.hpp"
+#include "catalog/catalog.hpp"
+
+namespace cairn::catalog {
+namespace {
+
+constexpr Millis call_timeout = 500ms;
+constexpr std::uintmax_t log_bytes = 8 * MiB;
+
+/// etcd listens only on an address, not on a name.
+std::string listen_url(const std::string& host, std::uint16_t port) {
+  addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  std::array<char, NI_MAXHOST> numeric{};
+  int error = getaddrinfo(host.c_str(), nullptr, &hints, &found);
+  if (error == 0) {
+    error = getnameinfo(found->ai_addr, found->ai_addrlen, numeric.data(), numeric.size(), nullptr, 0,
+                        NI_NUMERICHOST);
+    freeaddrinfo(found);
+  }
+  if (error != 0) fail(Errc::io, "cannot resolve {}: {}", host, gai_strerror(error));
+  return "https://" + to_string(Address{numeric.data(), port});
+}
+
+/// Writes the member's credentials, and returns etcd's arguments.
+std::vector<std::string> prepare(const ClusterConfig& config, const Folder& folder, const Roster& roster,
+                                 const Seat& seat) {
+  const NodeConfig& node = config.nodes.at(seat.node);
+  std::vector<std::string> arguments;
+  const auto add = [&](std::string_view flag, const auto& value) {
+    arguments.push_back(fmt::format("--{}={}", flag, value));
+  };
+  add("name", etcd::member_name(seat));
+  add("data-dir", folder.member_data(seat.token).string());
+  add("listen-peer-urls", listen_url(node.address.host, node.catalog_peer_port));
+  add("listen-client-urls", listen_url(node.address.host, node.catalog_client_port));
+  add("initial-advertise-peer-urls", etcd::peer_url(config, seat));
+  add("advertise-client-urls", etcd::client_url(node));
+
+  // etcd ignores these three when it has data. Should the data vanish just now, "existing" makes it fail.
+  const bool fresh = !folder.has_log(seat.token);
+  std::vector<std::string> peers;
+  for (const Seat& peer : fresh ? roster.seats : std::vector{seat})
+    peers.push_back(etcd::member_name(peer) + "=" + etcd::peer_url(config, peer));
+  add("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
+  add("initial-cluster-state", fresh && seat.voter ? "new" : "existing");
+  add("initial-cluster-token", roster.catalog);
+
+  const Credentials credentials = derive_credentials(config.secret, roster.catalog, node.address.host);
+  const auto add_file = [&](const std::string& flag, std::string_view name, const std::string& text) {
+    const auto file = folder.file(name);
+    // Leaving a right file alone lets a member resume on a full disk.
+    if (!exists(file) || read_file(file) != text) write_file_durably(file, text);
+    add(flag, file.string());
+    add("peer-" + flag, file.string());
+  };
+  add_file("trusted-ca-file", "authority.pem", credentials.authority);
+  add_file("cert-file", "certificate.pem", credentials.certificate);
+  add_file("key-file", "key.pem", credentials.key);
+  add("client-cert-auth", true);
+  add("peer-client-cert-auth", true);
+  // A host with several interfaces need not connect from the address that it listens on.
+  add("experimental-peer-skip-client-san-verification", true);
+
+  add("heartbeat-interval", 40);
+  add("election-timeout", 400);
+  add("pre-vote", true);
+  // This check refuses changes for 5 s after any member connects. decide_seats does its job.
+  add("strict-reconfig-check", false);
+  add("auto-compaction-mode", "periodic");
+  add("auto-compaction-retention", "1m");
+  add("snapshot-count", 5000);
+  add("max-snapshots", 2);
+  add("max-wals", 2);
+  add("quota-backend-bytes", 8 * GiB);
+  add("max-request-bytes", atomic_bytes + MiB);
+  add("logger", "zap");
+  add("log-outputs", "stderr");
+  add("log-level", "warn");
+  return arguments;
+}
+
+}  // namespace
+
+Member::Member(const ClusterConfig& config, const Folder& folder, const Roster& roster, const Seat& seat)
+    : config_(config),
+      self_(seat.node),
+      log_(folder.file("etcd.log")),
+      gateway_(config, seat.node, roster.catalog),
+      child_(find_program("etcd"), prepare(config, folder, roster, seat), {"GOMAXPROCS=4"}, log_) {}
+
+Result<etcd::Json> Member::call(const etcd::Request& request) {
+  return gateway_.call(self_, request, call_timeout);
+}
+
+std::optional<Member::Sighting> Member::look() {
+  std::error_code no_log;
+  if (file_size(log_, no_log) > log_bytes && !no_log) resize_file(log_, 0, no_log);
+
+  auto listed_before = call(etcd::list_members());
+  auto status = call(etcd::status());
+  if (!status.ok()) return std::nullopt;
+  const etcd::MemberId leader = etcd::number_field(status.value(), "leader");
+  Sighting sighting{.leads = leader == etcd::member_of(status.value())};
+  if (!listed_before.ok()) return sighting;
+
+  // The list does not say as of which index it is, so the index is read between two equal lists.
+  auto listed_after = call(etcd::list_members());
+  members_ = etcd::members_of(listed_before.value());
+  if (listed_after.ok() && etcd::members_of(listed_after.value()).seats == members_.seats)
+    sighting.roster =
+        Roster{.index = etcd::number_field(status.value(), "raftAppliedIndex"), .seats = members_.seats};
+
+  if (leader == 0) return sighting;
+  if (auto read = call(etcd::read_revision(true)); read.ok())
+    sighting.revision = etcd::revision_of(read.value());
+  return sighting;
+}
+
+void Member::apply(const SeatChange& change) {
+  if (change.kind == SeatChange::Kind::add_learner) {
+    call(etcd::add_learner(etcd::peer_url(config_, change.seat))).value();
+    return;
+  }
+  const auto id = members_.ids.find(change.seat.token);
+  if (id == members_.ids.end()) fail(Errc::unavailable, "node {} has no such member", change.seat.node);
+  call(change.kind == SeatChange::Kind::promote ? etcd::promote_member(id->second)
+                                                : etcd::remove_member(id->second))
+      .value();
+}
+
+}  // namespace cairn::catalog

@@ -1,0 +1,40 @@
+// The etcd process of this node.
+#pragma once
+
+#include "catalog/child.hpp"
+#include "catalog/folder.hpp"
+#include "catalog/gateway.hpp"
+
+namespace cairn::catalog {
+
+/// Make, use and destroy it on one thread. Destroying it kills the process.
+class Member {
+ public:
+  /// What the process says about itself.
+  struct Sighting {
+    bool leads = false;
+    std::optional<std::uint64_t> revision;  ///< From a linearizable read, so only of a voter with a quorum.
+    std::optional<Roster> roster;           ///< Those seats that it has applied. A learner does not tell.
+  };
+
+  /// Starts the process from its data if it has any, or else as a founder or a learner of the roster.
+  Member(const ClusterConfig& config, const Folder& folder, const Roster& roster, const Seat& seat);
+
+  bool running() { return child_.running(); }
+  /// Nothing if it does not answer, as before it has first caught up. Blocks for a second or two at most.
+  std::optional<Sighting> look();
+  /// Throws Unavailable if the change is refused or its outcome is unknown.
+  void apply(const SeatChange& change);
+
+ private:
+  Result<etcd::Json> call(const etcd::Request& request);
+
+  const ClusterConfig& config_;
+  NodeId self_;
+  std::filesystem::path log_;
+  Gateway gateway_;
+  Child child_;
+  etcd::Members members_;  ///< As last listed.
+};
+
+}  // namespace cairn::catalog

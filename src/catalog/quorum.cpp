@@ -1,0 +1,135 @@
+#include "catalog/quorum.hpp"
+
+#include <algorithm>
+
+namespace cairn::catalog {
+namespace {
+
+constexpr Millis patience = 2500ms;
+/// etcd never resends what it forwarded to a leader that died, so the first try is given up early.
+constexpr Millis first_timeout = 250ms;
+constexpr Millis probe_timeout = 1s;
+constexpr Millis pause_after_failure = 20ms;
+constexpr Millis longest_sleep = 10ms;
+
+enum Tag : std::uint8_t { probe, listing };
+
+/// When each member may be asked next.
+class Turns {
+ public:
+  bool due(NodeId node) const { return !next_.contains(node) || Clock::now() >= next_.at(node); }
+  void put_off(NodeId node, Millis delay) { next_[node] = after(delay); }
+
+ private:
+  std::map<NodeId, Instant> next_;
+};
+
+void check_time(Instant deadline, const std::stop_token& stop, std::string_view problem) {
+  if (stop.stop_requested()) fail(Errc::unavailable, "the wait for the catalog was stopped");
+  if (Clock::now() >= deadline) fail(Errc::unavailable, "the catalog is unavailable: {}", problem);
+}
+
+std::set<Token> tokens_of(const etcd::Members& members, const std::map<NodeId, etcd::MemberId>& holders) {
+  std::set<Token> tokens;
+  for (const Seat& seat : members.seats) {
+    const auto found = holders.find(seat.node);
+    if (found != holders.end() && found->second == members.ids.at(seat.token)) tokens.insert(seat.token);
+  }
+  return tokens;
+}
+
+}  // namespace
+
+Quorum::Quorum(const ClusterConfig& config, NodeId self, CatalogId catalog, Bulletin& bulletin)
+    : nodes_(config.nodes.size()), bulletin_(bulletin), gateway_(config, self, catalog), favourite_(self) {}
+
+Knowledge Quorum::knowledge() const {
+  Knowledge knows = bulletin_.read();
+  if (knows.roster.catalog != catalog())
+    fail(Errc::refused, "the catalog has been replaced by that of incarnation {}", knows.roster.incarnation);
+  return knows;
+}
+
+/// The favourite comes first.
+std::vector<NodeId> Quorum::nodes_of(const std::vector<Seat>& seats) const {
+  std::vector<NodeId> nodes;
+  for (const Seat& seat : seats) {
+    if (seat.node < nodes_) nodes.push_back(seat.node);
+  }
+  std::ranges::rotate(nodes, std::ranges::find(nodes, favourite_));
+  return nodes;
+}
+
+etcd::Json Quorum::ask(const etcd::Request& request, Millis usual, const std::stop_token& stop) {
+  const Instant deadline = after(patience + 4 * usual);
+  const std::uint64_t floor = knowledge().floor;
+  std::string problem = "no member answers";
+  std::map<NodeId, int> timeouts;
+  Turns turns;
+  Instant next_send = Clock::now();
+  gateway_.forget();
+  while (true) {
+    check_time(deadline, stop, problem);
+    for (const NodeId node : nodes_of(knowledge().roster.voters())) {
+      if (Clock::now() < next_send || gateway_.busy(node) || !turns.due(node)) continue;
+      // Later tries wait longer, in case the disks are just slow.
+      gateway_.send(node, request, (first_timeout + 4 * usual) * std::min(++timeouts[node], 3));
+      next_send = after(usual);
+    }
+    auto answer = gateway_.next(longest_sleep);
+    if (!answer) continue;
+    if (answer->reply.ok() && etcd::revision_of(answer->reply.value()) >= floor) {
+      favourite_ = answer->node;
+      return std::move(answer->reply.value());
+    }
+    problem = answer->reply.ok() ? fmt::format("it is behind revision {}, which it once confirmed", floor)
+                                 : answer->reply.failure().message;
+    turns.put_off(answer->node, pause_after_failure);
+    next_send = Clock::now();
+  }
+}
+
+// In etcd 3.4.23 a member applies an entry only after syncing it to its log, so one that shows the
+// revision has it on disk.
+void Quorum::guard(const etcd::Json& reply, const std::stop_token& stop) {
+  const Instant start = Clock::now();
+  const std::uint64_t revision = etcd::revision_of(reply);
+  std::map<NodeId, etcd::MemberId> holders{{favourite_, etcd::member_of(reply)}};
+  std::optional<etcd::Members> live;
+  Turns turns;
+  Instant next_listing = start;
+  gateway_.forget();
+  while (true) {
+    const Knowledge knows = knowledge();
+    if (live && guarded({.seats = live->seats}, knows.settled, tokens_of(*live, holders))) break;
+    check_time(start + patience, stop, fmt::format("only {} members have its latest record", holders.size()));
+
+    for (const NodeId node : nodes_of(live ? live->seats : knows.roster.seats)) {
+      if (gateway_.busy(node) || !turns.due(node)) continue;
+      if (!holders.contains(node)) {
+        gateway_.send(node, etcd::read_revision(false), probe_timeout, probe);
+      } else if (Clock::now() >= next_listing) {
+        // Only a holder is sure to know every change of members that came before the record.
+        gateway_.send(node, etcd::list_members(), probe_timeout, listing);
+        next_listing = after(pause_after_failure);
+      }
+    }
+
+    auto answer = gateway_.next(1ms);
+    if (!answer) continue;
+    if (!answer->reply.ok()) {
+      turns.put_off(answer->node, pause_after_failure);
+    } else if (answer->tag == listing) {
+      live = etcd::members_of(answer->reply.value());
+      // A node may have become another member since it answered.
+      std::erase_if(holders, [&](const auto& holder) { return tokens_of(*live, {holder}).empty(); });
+    } else if (etcd::revision_of(answer->reply.value()) >= revision) {
+      holders[answer->node] = etcd::member_of(answer->reply.value());
+    } else {
+      turns.put_off(answer->node, std::chrono::duration_cast<Millis>(Clock::now() - start) / 8);
+    }
+  }
+  bulletin_.raise_floor(catalog(), revision);
+}
+
+}  // namespace cairn::catalog

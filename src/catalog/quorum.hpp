@@ -1,0 +1,35 @@
+// Talks to one catalog as a whole: gets an answer from any member, and waits for enough of their disks.
+#pragma once
+
+#include <stop_token>
+
+#include "catalog/bulletin.hpp"
+#include "catalog/gateway.hpp"
+
+namespace cairn::catalog {
+
+/// For one thread at a time. Methods throw Unavailable after a couple of seconds or on `stop`, and Refused
+/// once another catalog has replaced this one.
+class Quorum {
+ public:
+  Quorum(const ClusterConfig& config, NodeId self, CatalogId catalog, Bulletin& bulletin);
+
+  CatalogId catalog() const { return gateway_.catalog(); }
+
+  /// Sends a linearizable request to one member, and to another whenever `usual` passes with no answer.
+  /// So it may be carried out more than once, also later. An answer below the floor is not accepted.
+  etcd::Json ask(const etcd::Request& request, Millis usual, const std::stop_token& stop);
+  /// Returns when the revision in a reply from `ask` is guarded, and makes it the floor.
+  void guard(const etcd::Json& reply, const std::stop_token& stop);
+
+ private:
+  Knowledge knowledge() const;
+  std::vector<NodeId> nodes_of(const std::vector<Seat>& seats) const;
+
+  std::size_t nodes_;
+  Bulletin& bulletin_;
+  Gateway gateway_;
+  NodeId favourite_;  ///< The last to answer.
+};
+
+}  // namespace cairn::catalog

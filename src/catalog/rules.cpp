@@ -1,0 +1,252 @@
+#include "catalog/rules.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace cairn::catalog {
+namespace {
+
+// Tests of a seat against the report of its node.
+bool runs(const Seat& seat, const Report& report) { return report.running == seat.token; }
+bool serves(const Seat& seat, const Report& report) { return runs(seat, report) && report.serving; }
+bool has_disk(const Seat& seat, const Report& report) { return report.disk.token == seat.token; }
+bool active(const Seat& seat, const Report& report) {
+  return runs(seat, report) || report.offer == seat.token;
+}
+bool vacated(const Seat& seat, const Report& report) { return !active(seat, report); }
+bool lost(const Seat& seat, const Report& report) { return vacated(seat, report) && !has_disk(seat, report); }
+
+/// The seats whose nodes answer and pass the test.
+template <class Test>
+std::vector<Seat> select(const View& view, std::vector<Seat> seats, Test test) {
+  std::erase_if(seats, [&](const Seat& seat) {
+    const auto found = view.reports.find(seat.node);
+    return found == view.reports.end() || !test(seat, found->second);
+  });
+  return seats;
+}
+
+template <class Test>
+std::size_t count_voters(const View& view, const Roster& roster, Test test) {
+  return select(view, roster.voters(), test).size();
+}
+
+template <class Test>
+bool enough_voters(const View& view, const Roster& roster, Test test) {
+  return count_voters(view, roster, test) >= guard_count(roster.voters().size());
+}
+
+bool anyone(const View& view, bool Report::* flag) {
+  return std::ranges::any_of(view.reports, [&](const auto& entry) {
+    return entry.second.*flag && entry.second.knows.roster.catalog == view.roster().catalog;
+  });
+}
+
+bool was_asked(const View& view, NodeId node) {
+  return node >= view.nodes || view.reports.contains(node) || view.silent.contains(node);
+}
+
+std::size_t wanted_members(const View& view) { return std::min<std::size_t>(view.nodes, full_members); }
+
+/// Whether a disk with older voters is sure to find no majority under them among members out of sight.
+bool old_voters_accounted_for(const View& view, const Disk& disk) {
+  return enough_voters(view, disk.roster, [&](const Seat& seat, const Report& report) {
+    return !runs(seat, report) || view.roster().find(seat.token) != nullptr;
+  });
+}
+
+/// The seat whose node has been silent for longest, if that is at least `least`.
+std::optional<Seat> longest_silent(const View& view, const std::vector<Seat>& seats, Millis least) {
+  std::optional<Seat> longest;
+  for (const Seat& seat : seats) {
+    if (seat.node >= view.nodes) return seat;
+    const auto found = view.silent.find(seat.node);
+    if (found == view.silent.end() || found->second < least) continue;
+    longest = seat;
+    least = found->second;
+  }
+  return longest;
+}
+
+std::optional<Seat> free_seat(const View& view) {
+  const auto& seats = view.roster().seats;
+  for (const auto& [node, report] : view.reports) {
+    if (!report.resting && std::ranges::find(seats, node, &Seat::node) == seats.end())
+      return Seat{node, report.offer, false};
+  }
+  return std::nullopt;
+}
+
+/// Whether the voters can neither be running as a quorum nor ever gather enough disks to resume.
+bool beyond_repair(const View& view) {
+  auto voters = view.roster().voters();
+  const std::size_t all = voters.size();
+  std::erase_if(voters, [&](const Seat& seat) { return seat.node >= view.nodes; });
+  return voters.size() - select(view, voters, lost).size() < guard_count(all) &&
+         voters.size() - select(view, voters, vacated).size() < majority(all);
+}
+
+Health assess_without_catalog(const View& view, bool founded_before) {
+  if (founded_before && view.nodes - view.reports.size() < min_members)
+    return {.problem = "no node has a catalog, but the archive has been used; run `cairn recover`",
+            .needs_recovery = true};
+  return {.problem = fmt::format(
+              "no node that answers has a catalog; founding one needs nodes 0 to {} and the archive",
+              wanted_members(view) - 1)};
+}
+
+}  // namespace
+
+Knowledge learn(const View& view) {
+  Knowledge knows;
+  for (const auto& [node, report] : view.reports) knows.roster = newest(knows.roster, report.knows.roster);
+  for (const auto& [node, report] : view.reports) {
+    if (report.knows.roster.catalog != knows.roster.catalog) continue;
+    knows.settled = newest(knows.settled, report.knows.settled);
+    knows.floor = std::max(knows.floor, report.knows.floor);
+  }
+  if (enough_voters(view, knows.roster, has_disk)) knows.roster.established = true;
+  const auto saved_it = [&](const Seat&, const Report& report) {
+    return report.saved && report.knows.roster.established && same_voters(report.knows.roster, knows.roster);
+  };
+  if (enough_voters(view, knows.roster, saved_it)) knows.settled = knows.roster;
+  return knows;
+}
+
+std::vector<NodeId> resumers(const View& view) {
+  const Roster& roster = view.roster();
+  const auto voters = roster.voters();
+  if (!std::ranges::all_of(voters, [&](const Seat& seat) { return was_asked(view, seat.node); })) return {};
+
+  // A running majority counts as a quorum even with no leader: it may be in the middle of an election.
+  const std::size_t running = count_voters(view, roster, runs);
+  if (anyone(view, &Report::serving) || running >= majority(voters.size())) return {};
+  auto waiting = select(view, voters, [](const Seat& seat, const Report& report) {
+    return has_disk(seat, report) && !runs(seat, report) && !report.resting;
+  });
+  if (running + waiting.size() < guard_count(voters.size())) return {};
+
+  const auto disk_of = [&](const Seat& seat) -> const Disk& { return view.reports.at(seat.node).disk; };
+  const auto current = [&](const Seat& seat) { return same_voters(disk_of(seat).roster, roster); };
+  std::ranges::sort(waiting, std::greater(), [&](const Seat& seat) {
+    return std::tuple(current(seat), disk_of(seat).roster.index, seat.node);
+  });
+  std::vector<NodeId> chosen;
+  for (const Seat& seat : waiting) {
+    const bool needed = running + chosen.size() < majority(voters.size());
+    if (current(seat) || (needed && old_voters_accounted_for(view, disk_of(seat))))
+      chosen.push_back(seat.node);
+  }
+  return chosen;
+}
+
+MemberAction decide_member(const View& view) {
+  const Report& own = view.own();
+  const Roster& roster = view.roster();
+  if (own.running != 0 && roster.find(own.running) == nullptr) return MemberAction::stop;
+  if (own.running != 0 || own.resting) return MemberAction::none;
+  if (roster.find(own.offer) != nullptr) return MemberAction::take;
+  if (roster.find(own.disk.token) == nullptr || anyone(view, &Report::serving)) return MemberAction::none;
+
+  // The keepers do not decide at the same instant, so a late one follows the decision of an early one.
+  const bool named = std::ranges::any_of(view.reports, [&](const auto& entry) {
+    return std::ranges::count(entry.second.resumed_with, own.offer) > 0;
+  });
+  return named || std::ranges::count(resumers(view), view.self) > 0 ? MemberAction::resume
+                                                                    : MemberAction::none;
+}
+
+bool founding_failed(const View& view) {
+  const Roster& roster = view.roster();
+  const std::size_t voters = roster.voters().size();
+  return roster.exists() && !roster.established &&
+         voters - count_voters(view, roster, lost) < guard_count(voters);
+}
+
+bool should_found(const View& view) {
+  if (view.self != 0 || !view.all_asked()) return false;
+  for (NodeId node = 0; node < wanted_members(view); ++node) {
+    if (!view.reports.contains(node) || view.reports.at(node).resting) return false;
+  }
+  return !view.roster().exists() || (view.roster().incarnation == 1 && founding_failed(view));
+}
+
+std::optional<Roster> plan_founding(const View& view, Incarnation incarnation, CatalogId catalog) {
+  Roster plan{.incarnation = incarnation, .attempt = view.roster().attempt + 1, .catalog = catalog};
+  for (const auto& [node, report] : view.reports) {
+    if (plan.seats.size() < full_members && !report.resting) plan.seats.push_back({node, report.offer});
+  }
+  if (plan.seats.size() < min_members) return std::nullopt;
+  return plan;
+}
+
+std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
+  using enum SeatChange::Kind;
+  const Roster& roster = view.roster();
+  const auto voters = roster.voters();
+  const std::size_t running = count_voters(view, roster, runs);
+  if (!view.own().serving || !same_voters(roster, view.own().knows.settled) ||
+      running < majority(voters.size()))
+    return std::nullopt;
+  const bool short_of_voters = voters.size() < wanted_members(view);
+
+  const auto learner = std::ranges::find(roster.seats, false, &Seat::voter);
+  const bool learning = learner != roster.seats.end();
+  if (learning) {
+    if (!short_of_voters || !select(view, {*learner}, vacated).empty() ||
+        longest_silent(view, {*learner}, short_grace))
+      return SeatChange{remove, *learner};
+    if (!select(view, {*learner}, has_disk).empty()) return SeatChange{promote, *learner};
+  }
+
+  // Three running voters of five cannot write, but three of four can.
+  const auto stopped = select(view, voters, vacated);
+  if (running < guard_count(voters.size()) && voters.size() > min_members) {
+    if (!stopped.empty()) return SeatChange{remove, stopped.front()};
+    if (const auto dead = longest_silent(view, voters, short_grace)) return SeatChange{remove, *dead};
+  }
+  if (learning) return std::nullopt;
+
+  const auto spare = free_seat(view);
+  if (spare && short_of_voters) return SeatChange{add_learner, *spare};
+  for (const Seat& seat : stopped) {
+    if (spare || !view.reports.at(seat.node).resting) return SeatChange{remove, seat};
+  }
+  const auto dead = longest_silent(view, voters, replace_after);
+  if (spare && dead) return SeatChange{remove, *dead};
+  return std::nullopt;
+}
+
+Health assess(const View& view, bool founded_before) {
+  const Roster& roster = view.roster();
+  if (!roster.exists()) return assess_without_catalog(view, founded_before);
+  if (anyone(view, &Report::behind))
+    return {.problem = "the catalog has lost records that it once confirmed; run `cairn recover`",
+            .needs_recovery = true};
+
+  const bool abandoned = founding_failed(view) && (roster.incarnation > 1 || founded_before);
+  if (abandoned)
+    return {.problem = "the founding of the catalog was cut short; run `cairn recover`",
+            .needs_recovery = true};
+  if (!roster.established) return {.problem = "the catalog is being founded"};
+
+  const std::size_t voters = roster.voters().size();
+  if (beyond_repair(view) && !anyone(view, &Report::serving))
+    return {.problem = fmt::format(
+                "fewer than {} of the catalog's {} members still have their disks; run `cairn recover`",
+                guard_count(voters), voters),
+            .needs_recovery = true};
+
+  const std::size_t serving = count_voters(view, roster, serves);
+  const std::size_t needed = std::max(guard_count(voters), min_members);
+  if (serving < needed)
+    return {.problem = fmt::format("{} of the catalog's {} members are serving, and it needs {}", serving,
+                                   voters, needed)};
+  if (!view.own().knows.settled.exists())
+    return {.problem = "the catalog's members have yet to save their roster"};
+  return {.full_strength = serving == voters && voters >= wanted_members(view) &&
+                           same_voters(roster, view.own().knows.settled)};
+}
+
+}  // namespace cairn::catalog

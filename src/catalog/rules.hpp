@@ -1,0 +1,99 @@
+// Every decision of a keeper, as functions of what it has heard. No I/O, clock or randomness.
+// docs/catalog.md gives the rules and their reasons.
+//
+// A keeper's round is: gather reports into a view; `learn`; save what it knows; then act on
+// `decide_member`, on `should_found`, and, if its member leads, on `decide_seats`.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/clock.hpp"
+#include "catalog/roster.hpp"
+
+namespace cairn::catalog {
+
+/// What the keepers spread among themselves.
+struct Knowledge {
+  Roster roster;            ///< The newest one heard of.
+  Roster settled;           ///< The newest that guard_count of its voters' nodes have saved. Not stored.
+  std::uint64_t floor = 0;  ///< The highest guarded revision heard of, in the catalog of `roster`.
+
+  bool operator==(const Knowledge&) const = default;
+};
+
+/// The data of a member that has caught up at least once.
+struct Disk {
+  Token token = 0;  ///< 0 if the node has no such data.
+  Roster roster;    ///< The newest that this member itself has applied, or the one that it joined by.
+
+  bool operator==(const Disk&) const = default;
+};
+
+/// What a node says about itself.
+struct Report {
+  Knowledge knows;
+  bool saved = false;  ///< `knows.roster` is on its disk.
+  Token offer = 0;     ///< The token for its next seat. New at each start of the node and of its member.
+  Token running = 0;   ///< The member whose process runs now.
+  Disk disk;
+  bool serving = false;             ///< Its member votes, and has just answered a linearizable read.
+  bool behind = false;              ///< That answer was below the floor. It then does not count as serving.
+  bool resting = false;             ///< Its member failed to start, and it will not try again for a while.
+  std::vector<Token> resumed_with;  ///< If its member resumed: the offers of all who were to resume then.
+};
+
+struct View {
+  NodeId self = 0;
+  std::uint32_t nodes = 0;           ///< In the configuration.
+  std::map<NodeId, Report> reports;  ///< The nodes that answer, this one included.
+  std::map<NodeId, Millis> silent;   ///< Those that were asked and do not, and for how long.
+
+  const Report& own() const { return reports.at(self); }
+  const Roster& roster() const { return own().knows.roster; }
+  bool all_asked() const { return reports.size() + silent.size() == nodes; }
+};
+
+/// What this node knows after hearing the reports. The functions below expect it in the node's own report.
+Knowledge learn(const View& view);
+
+enum class MemberAction : std::uint8_t {
+  none,
+  stop,    ///< The running member has lost its seat.
+  take,    ///< Start an empty member in the seat that bears the node's offer, in place of any other.
+  resume,  ///< Start the member from its disk.
+};
+MemberAction decide_member(const View& view);
+
+/// The nodes that may start their members from their disks: none while the others have a quorum.
+std::vector<NodeId> resumers(const View& view);
+
+/// Whether this node is to found the first catalog, if the archive allows it.
+bool should_found(const View& view);
+/// Whether so many seats of an unfinished founding are lost that it can never be established.
+bool founding_failed(const View& view);
+/// The first roster of a new catalog, on the lowest nodes that answer. Empty if they are too few.
+std::optional<Roster> plan_founding(const View& view, Incarnation incarnation, CatalogId catalog);
+
+struct SeatChange {
+  enum class Kind : std::uint8_t { add_learner, promote, remove };
+  Kind kind = Kind::remove;
+  Seat seat;
+
+  bool operator==(const SeatChange&) const = default;
+};
+/// How long a silent member keeps its seat when it is a learner, or when writes are waiting for it.
+constexpr Millis short_grace = 500ms;
+/// The next change of membership. Only for the node whose member leads.
+std::optional<SeatChange> decide_seats(const View& view, Millis replace_after);
+
+struct Health {
+  bool full_strength = false;
+  std::string problem;
+  bool needs_recovery = false;
+};
+/// `founded_before` is true once the archive has said that it does not await its first cluster.
+Health assess(const View& view, bool founded_before);
+
+}  // namespace cairn::catalog

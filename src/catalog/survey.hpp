@@ -1,0 +1,51 @@
+// Keepers asking each other for their reports.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "catalog/rules.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::catalog {
+
+struct AskKeeper {
+  static constexpr std::uint16_t type = 200;
+  using Reply = Report;
+  NodeId asker = 0;
+};
+
+/// `publish` is for any thread; the rest is for one.
+class Survey {
+ public:
+  Survey(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router);
+
+  /// Sets what this node answers from now on.
+  void publish(const Report& report);
+  /// Asks these nodes, waits briefly, and returns the latest from each node that was asked lately.
+  View ask(const std::set<NodeId>& nodes);
+
+ private:
+  struct Contact {
+    std::shared_ptr<net::Channel> channel;
+    bool awaited = false;
+    Instant asked;
+    std::optional<Report> report;
+    std::optional<Instant> silent_since;
+  };
+  struct Shared {
+    std::mutex mutex;
+    std::condition_variable answered;
+    Report own;
+    std::map<NodeId, Contact> contacts;
+  };
+
+  void send(NodeId node);
+
+  const ClusterConfig& config_;
+  NodeId self_;
+  net::Network& network_;
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+};
+
+}  // namespace cairn::catalog

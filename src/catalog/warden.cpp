@@ -1,0 +1,153 @@
+#include "catalog/warden.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace cairn::catalog {
+namespace {
+
+constexpr Millis save_period = 1s;
+/// One slow read does not make a member stop counting as serving.
+constexpr Millis serving_lasts = 1s;
+/// How long a member may fail to serve while others do.
+constexpr Millis hung_after = 30s;
+constexpr Millis first_rest = 200ms;
+constexpr Millis longest_rest = 10s;
+
+Token new_token() { return random_u64() | 1; }
+
+}  // namespace
+
+Warden::Warden(const ClusterConfig& config, NodeId self)
+    : config_(config), self_(self), folder_(config.nodes.at(self).folder), saved_(folder_.load()) {
+  report_ = {.knows = {.roster = saved_.roster, .floor = saved_.floor}, .saved = true, .offer = new_token()};
+  if (folder_.has_log(saved_.disk.token)) report_.disk = saved_.disk;
+}
+
+void Warden::watch(const View& view) {
+  leads_ = false;
+  report_.resting = Clock::now() < rest_until_;
+  if (report_.disk.token != 0 && !folder_.has_log(report_.disk.token)) {
+    report_.disk = {};
+    stop("its data has vanished");
+  }
+  if (!member_) return;
+  if (!member_->running()) {
+    const auto why = fmt::format("etcd has exited; see {}", folder_.file("etcd.log").string());
+    return caught_up_ ? stop(why) : rest(why);
+  }
+  if (const auto sighting = member_->look()) take_in(*sighting);
+  report_.serving = Clock::now() < served_until_ && !report_.behind;
+
+  const bool others_serve =
+      std::ranges::any_of(view.reports, [](const auto& entry) { return entry.second.serving; });
+  if (report_.serving || !others_serve) hung_at_ = after(hung_after);
+  if (Clock::now() > hung_at_) rest("etcd does not serve, though other members do");
+}
+
+void Warden::take_in(const Member::Sighting& sighting) {
+  if (!caught_up_) spdlog::info("catalog: the member on node {} has caught up", self_);
+  caught_up_ = true;
+  leads_ = sighting.leads;
+  next_rest_ = {};
+  trouble_.clear();
+  report_.resumed_with.clear();
+  if (sighting.revision) {
+    served_until_ = after(serving_lasts);
+    // The floor was known before the read began.
+    report_.behind = *sighting.revision < report_.knows.floor;
+  }
+
+  Roster& known = report_.knows.roster;
+  Disk disk = report_.disk.token == report_.running ? report_.disk : Disk{report_.running, known};
+  if (sighting.roster) {
+    Roster applied = known;
+    applied.index = sighting.roster->index;
+    applied.seats = sighting.roster->seats;
+    if (applied.seats != known.seats) known = newest(known, applied);
+    if (applied.seats != disk.roster.seats) disk.roster = applied;
+  }
+  if (disk != report_.disk) save(disk);
+}
+
+void Warden::know(Knowledge knows) {
+  report_.knows = std::move(knows);
+  const bool new_roster = report_.knows.roster != saved_.roster;
+  if (new_roster || (report_.knows.floor != saved_.floor && Clock::now() >= next_save_)) save(report_.disk);
+  report_.saved = report_.knows.roster == saved_.roster;
+}
+
+bool Warden::save(const Disk& disk) {
+  if (save_failed_ && Clock::now() < next_save_) return false;
+  next_save_ = after(save_period);
+  Memory memory{report_.knows.roster, report_.knows.floor, disk};
+  try {
+    folder_.save(memory);
+  } catch (const std::exception& error) {
+    if (!save_failed_) spdlog::error("catalog: {}", error.what());
+    save_failed_ = true;
+    return false;
+  }
+  save_failed_ = false;
+  saved_ = std::move(memory);
+  report_.disk = saved_.disk;
+  return true;
+}
+
+void Warden::act(const View& view) {
+  const MemberAction action = decide_member(view);
+  if (action == MemberAction::none) return;
+  if (action == MemberAction::stop) return stop("it has lost its seat");
+  try {
+    start(view, action);
+  } catch (const std::exception& error) {
+    rest(error.what());
+  }
+}
+
+void Warden::start(const View& view, MemberAction action) {
+  const Roster& roster = view.roster();
+  const Token offer = std::exchange(report_.offer, new_token());
+  const Seat seat = *roster.find(action == MemberAction::take ? offer : report_.disk.token);
+  if (action == MemberAction::take) {
+    const Disk old = report_.disk;
+    if (!save({})) fail(Errc::io, "cannot write {}", folder_.file("memory").string());
+    if (old.token != 0 && old.roster.incarnation < roster.incarnation) folder_.set_aside(old);
+    folder_.clear_members();
+  }
+  member_ = std::make_unique<Member>(config_, folder_, roster, seat);
+  report_.running = seat.token;
+  hung_at_ = after(hung_after);
+  if (action == MemberAction::resume) {
+    for (const NodeId node : resumers(view)) report_.resumed_with.push_back(view.reports.at(node).offer);
+  }
+  const char* how = seat.voter ? "as a founder" : "as a learner";
+  spdlog::info("catalog: node {} starts its member {}", self_,
+               action == MemberAction::take ? how : "from its disk");
+}
+
+void Warden::stop(const std::string& why) {
+  if (member_) spdlog::info("catalog: the member on node {} stops: {}", self_, why);
+  member_.reset();
+  caught_up_ = leads_ = report_.serving = report_.behind = false;
+  served_until_ = {};
+  report_.running = 0;
+  report_.resumed_with.clear();
+}
+
+void Warden::rest(const std::string& why) {
+  stop(why);
+  if (why != trouble_) spdlog::warn("catalog: node {} cannot run a member: {}", self_, why);
+  trouble_ = why;
+  next_rest_ = std::clamp(2 * next_rest_, first_rest, longest_rest);
+  rest_until_ = after(next_rest_);
+  report_.resting = true;
+}
+
+void Warden::close() {
+  stop("the node is stopping");
+  if (report_.knows.floor != saved_.floor) save(report_.disk);
+}
+
+}  // namespace cairn::catalog
