@@ -1,5 +1,5 @@
 // Starting, stopping, dropping and reconnecting.
-#include "unit/net/support.hpp"
+#include "unit/net/raw.hpp"
 
 namespace cairn::net::test {
 namespace {
@@ -7,6 +7,10 @@ namespace {
 using Lifetime = NetworkTest;
 
 TEST_F(Lifetime, AChannelReconnectsToARestartedServer) {
+  const Port port;
+  address = port.address();
+  server.listen(address, server_hooks());
+  channel = connect(address);
   auto call = start_call(*channel, {keep});
   const Kept got = kept.take();
   server.stop();
@@ -14,6 +18,7 @@ TEST_F(Lifetime, AChannelReconnectsToARestartedServer) {
   expect_failure(call.result.get(), Errc::unavailable, to_string(address));
   EXPECT_EQ(broken.take().code, Errc::unavailable);
   got.respond(Outgoing{keep, "after the network's end"});
+  expect_failure(ask(*channel, {echo}), Errc::unavailable, "Connection refused");
 
   Network restarted(secret, 1);
   restarted.listen(address, server_hooks());
@@ -106,9 +111,10 @@ TEST_F(Lifetime, EveryCallEndsExactlyOnceWhenEitherEndStopsInFlight) {
   for (std::size_t round = 0; round < 40; ++round) {
     std::vector<std::atomic<int>> endings(threads * calls_each);
     std::atomic<std::size_t> made = 0;
+    const Port port;
     Network serving(secret, 2);
     Network calling(secret, 2);
-    const Address where = loopback(serving.listen(loopback(0), server_hooks()));
+    const Address where = loopback(serving.listen(port.address(), server_hooks()));
     {
       std::vector<std::jthread> callers;
       callers.reserve(threads);

@@ -1,0 +1,144 @@
+// A real server, and clients that are broken, paused or of another version.
+#include "net/tuning.hpp"
+#include "unit/net/raw.hpp"
+
+namespace cairn::net::test {
+namespace {
+
+using BadClient = NetworkTest;
+
+std::string with_bit_flipped(std::string bytes, std::size_t offset) {
+  bytes[offset] ^= 1;
+  return bytes;
+}
+
+TEST_F(BadClient, AMalformedMessageClosesOnlyItsConnectionAndSaysWhy) {
+  const std::string good = encoded(Kind::call, 1, {keep, "head"});
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {std::string(MiB, 'x'), "not in Cairn's protocol"},
+      {with_bit_flipped(good, 9), "header failed its checksum"},
+      {with_bit_flipped(good, 33), "head failed its checksum"},
+      {encoded({.kind = Kind{99}}), "unknown kind"},
+      {encoded({.kind = Kind::call, .head_bytes = limits::message_head_bytes + 1}), "head of 16777217 bytes"},
+      {encoded({.kind = Kind::call, .body_bytes = UINT32_MAX}), "body of 4294967295 bytes"},
+      {encoded({.kind = Kind::pulse, .body_bytes = 1}), "cannot have a body"},
+      {encoded(Kind::reply, 1, {}), "a client cannot send"},
+  };
+  expect_serving();
+  for (const auto& [bytes, words] : cases) {
+    RawPeer raw;
+    raw.join(address);
+    raw.write(bytes + good);
+    raw.expect_goodbye(Errc::invalid, words);
+    closed.take();
+  }
+  expect_serving();
+  EXPECT_EQ(kept.size() + broken.size(), 0U);
+}
+
+TEST_F(BadClient, NothingButASmallHandshakeIsTakenFromAStranger) {
+  RawPeer early, large, newer;
+  early.connect(address);
+  early.write(encoded(Kind::call, 1, {keep}));
+  early.expect_goodbye(Errc::invalid, "before the handshake");
+  large.connect(address);
+  large.write(encoded({.kind = Kind::handshake, .head_bytes = stranger_head_bytes + 1}));
+  large.expect_goodbye(Errc::invalid, "over the limit of 512");
+  newer.connect(address);
+  newer.greet(Handshake(Role::client, secret, 77).hello());
+  newer.expect_goodbye(Errc::refused, "client speaks protocol version 77");
+  EXPECT_EQ(kept.size() + closed.size(), 0U);
+}
+
+TEST_F(BadClient, PausedClientsAreClosedAndTheirRoomGoesToOthers) {
+  RawPeer stranger, sender, reader, idle;
+  stranger.connect(address);
+  idle.join(address);
+
+  reader.join(address);
+  reader.write(encoded(Kind::call, 1, {keep}) + encoded(Kind::call, 2, {keep}));
+  auto token = std::make_shared<int>();
+  for (int i = 0; i < 2; ++i)
+    kept.take().respond(Outgoing{keep, "", {random_bytes(limits::message_body_bytes).holding(token)}});
+
+  sender.join(address);
+  sender.write(encoded(Kind::call, 1, {keep, "", {random_bytes(budget_bytes)}}).substr(0, 10 * KiB));
+  ASSERT_EQ(sender.read().kind, Kind::pulse);
+  EXPECT_TRUE(ask(*channel, {echo, "", {random_bytes(budget_bytes)}}).ok());
+
+  sender.expect_goodbye(Errc::unavailable, "left a message unfinished");
+  stranger.expect_goodbye(Errc::unavailable, "left the handshake unfinished");
+  EXPECT_NE(closed.take(), closed.take());
+  EXPECT_TRUE(eventually([&] { return token.use_count() == 1; }));
+
+  EXPECT_FALSE(idle.readable_within(0ms));
+  idle.write(encoded(Kind::call, 1, {keep, "an idle client is left alone"}));
+  EXPECT_EQ(kept.take().message.head, "an idle client is left alone");
+}
+
+TEST_F(BadClient, ASlowSenderIsNotAPausedOne) {
+  RawPeer slow;
+  slow.join(address);
+  const std::string bytes = encoded(Kind::notice, 0, {keep, "slow", {random_bytes(28)}});
+  for (const char byte : bytes) {
+    slow.write({&byte, 1});
+    std::this_thread::sleep_for((tuning::patience + 1s) / bytes.size());
+  }
+  EXPECT_EQ(kept.take().message.head, "slow");
+}
+
+TEST_F(BadClient, NoticesToASlowPeerAreBounded) {
+  RawPeer raw;
+  raw.join(address);
+  raw.write(encoded(Kind::call, 1, {keep}));
+  const Kept got = kept.take();
+  const Buffer body = random_bytes(MiB);
+  const auto token = std::make_shared<int>();
+  for (int i = 0; i < 200; ++i) got.peer->notify({keep, "", {body.holding(token)}});
+  EXPECT_TRUE(eventually([&] { return token.use_count() <= 1 + long{tuning::queued_notice_bytes / MiB}; }));
+
+  got.respond(Outgoing{keep});
+  int delivered = 0;
+  for (Kind kind{}; kind != Kind::reply; kind = raw.read().kind) delivered += kind == Kind::notice ? 1 : 0;
+  EXPECT_GT(delivered, 0);
+  EXPECT_LT(delivered, 100);
+}
+
+TEST_F(BadClient, CallsWaitWhileManyRepliesAreUnread) {
+  RawPeer raw;
+  raw.join(address);
+  constexpr int replies = 4;
+  const Buffer body = random_bytes(limits::message_body_bytes);
+  for (int i = 1; i <= replies; ++i) {
+    raw.write(encoded(Kind::call, i, {keep}));
+  }
+  std::vector<Kept> calls;
+  std::generate_n(std::back_inserter(calls), replies, [&] { return kept.take(); });
+  for (const Kept& call : calls) call.respond(Outgoing{keep, "", {body}});
+  while (raw.read().kind != Kind::reply) continue;
+
+  raw.write(encoded(Kind::call, 9, {keep, "later"}));
+  std::this_thread::sleep_for(3 * tuning::tick);
+  EXPECT_EQ(kept.size(), 0U);
+  for (int i = 1; i < replies; ++i) EXPECT_EQ(raw.read().kind, Kind::reply);
+  EXPECT_EQ(kept.take().message.head, "later");
+}
+
+TEST_F(BadClient, AServerPulsesOnlyWhileItOwesSomething) {
+  RawPeer raw;
+  raw.join(address);
+  raw.write(encoded(Kind::notice, 0, {keep}));
+  kept.take();
+  EXPECT_EQ(raw.read().kind, Kind::pulse);
+  EXPECT_FALSE(raw.readable_within(3 * tuning::tick));
+
+  raw.write(encoded(Kind::call, 1, {keep}));
+  const Kept call = kept.take();
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(raw.read().kind, Kind::pulse);
+  call.respond(Outgoing{keep});
+  while (raw.read().kind != Kind::reply) continue;
+  EXPECT_FALSE(raw.readable_within(3 * tuning::tick));
+}
+
+}  // namespace
+}  // namespace cairn::net::test

@@ -1,0 +1,137 @@
+// The other end of a connection, played by the test on a blocking socket so that it can misbehave.
+#pragma once
+
+#include <arpa/inet.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/serial.hpp"
+#include "net/handshake.hpp"
+#include "net/inbox.hpp"
+#include "net/outbox.hpp"
+#include "unit/net/support.hpp"
+
+namespace cairn::net::test {
+
+/// Takes everything out of an outbox, at most `step` bytes at a time.
+inline std::string drain(Outbox& outbox, std::size_t step = SIZE_MAX) {
+  std::string bytes;
+  while (!outbox.empty()) {
+    std::array<ByteView, 3> pieces;
+    const std::size_t before = bytes.size();
+    for (const ByteView piece : outbox.gather(pieces))
+      bytes += text_of(piece).substr(0, step - (bytes.size() - before));
+    outbox.written(bytes.size() - before);
+  }
+  return bytes;
+}
+
+inline std::string encoded(Kind kind, std::uint64_t call, Outgoing message) {
+  Outbox outbox;
+  outbox.push(kind, call, std::move(message));
+  return drain(outbox);
+}
+
+inline std::string encoded(const Header& header) { return std::string(text_of(encode_header(header))); }
+
+class RawSocket {
+ public:
+  explicit RawSocket(int number = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) : number_(number) {
+    const timeval limit{.tv_sec = long_wait / 1s};
+    check(::setsockopt(number_, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit));
+  }
+  RawSocket(const RawSocket&) = delete;
+  ~RawSocket() { ::close(number_); }
+
+  bool readable_within(Millis wait) const {
+    pollfd wanted{.fd = number_, .events = POLLIN};
+    return check(::poll(&wanted, 1, static_cast<int>(wait.count()))) == 1;
+  }
+
+ protected:
+  static ssize_t check(ssize_t result) {
+    if (result < 0) fail_errno("the test's socket");
+    return result;
+  }
+  static sockaddr loopback_port(std::uint16_t port) {
+    return std::bit_cast<sockaddr>(sockaddr_in{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}});
+  }
+
+  const int number_;
+};
+
+class RawPeer : public RawSocket {
+ public:
+  using RawSocket::RawSocket;
+
+  void connect(const Address& address) {
+    const sockaddr to = loopback_port(address.port);
+    check(::connect(number_, &to, sizeof to));
+  }
+
+  void write(std::string_view bytes) {
+    while (!bytes.empty())
+      bytes.remove_prefix(check(::send(number_, bytes.data(), bytes.size(), MSG_NOSIGNAL)));
+  }
+  void greet(std::string head) { write(encoded(Kind::handshake, 0, {0, std::move(head)})); }
+
+  /// Throws Unavailable at the end of the stream.
+  Message read() {
+    inbox_.trust();
+    while (inbox_.stage() != Inbox::Stage::complete) {
+      if (inbox_.stage() == Inbox::Stage::needs_body) inbox_.give_body(Buffer::allocate(inbox_.body_bytes()));
+      const ssize_t got = check(::recv(number_, inbox_.gap().data(), inbox_.gap().size(), 0));
+      if (got == 0) fail(Errc::unavailable, "the stream ended");
+      inbox_.filled(got);
+    }
+    return inbox_.take();
+  }
+
+  void shake_hands(Role role) {
+    Handshake handshake(role, secret);
+    if (role == Role::client) greet(handshake.hello());
+    while (!handshake.done())
+      if (const auto answer = handshake.receive(read().content.head)) greet(*answer);
+  }
+
+  void join(const Address& address) {
+    connect(address);
+    shake_hands(Role::client);
+  }
+
+  void expect_goodbye(Errc code, const std::string& words) {
+    Message message = read();
+    while (message.kind != Kind::goodbye) message = read();
+    expect_failure(serial::decode<Status>(message.content.head), code, words);
+    EXPECT_THROW(read(), Unavailable);
+  }
+
+ private:
+  Inbox inbox_;
+};
+
+/// Keeps a loopback port from other programs, while a Network may still listen on it.
+class Port : public RawSocket {
+ public:
+  Port() {
+    const int on = 1;
+    const sockaddr any = loopback_port(0);
+    check(::setsockopt(number_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on));
+    check(::bind(number_, &any, sizeof any));
+  }
+
+  Address address() const {
+    sockaddr bound{};
+    socklen_t size = sizeof bound;
+    check(::getsockname(number_, &bound, &size));
+    return loopback(ntohs(std::bit_cast<sockaddr_in>(bound).sin_port));
+  }
+};
+
+class RawServer : public Port {
+ public:
+  explicit RawServer(int backlog = 8) { check(::listen(number_, backlog)); }
+  RawPeer accept() { return RawPeer(::accept4(number_, nullptr, nullptr, SOCK_CLOEXEC)); }
+};
+
+}  // namespace cairn::net::test
