@@ -1,0 +1,24 @@
+// The forest as blocks. Cells are numbered along p4est's space-filling curve, and each 1,024 of them make
+// two blocks:
+//
+//   cells/00000007/mesh      32-bit integers, one row (x, y, level) for each cell
+//   cells/00000007/density   doubles
+//
+// So neither keys nor bytes depend on the number of ranks, and a restarting rank can work out which ranges
+// of which blocks it needs without listing any key.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "solver.hpp"
+
+namespace advection {
+
+/// What `load` needs besides the blocks. Pass it to Run::begin.
+cairn::Attributes describe(const p4est_t& forest);
+/// Puts this rank's blocks. Collective.
+void save(p4est_t& forest, cairn::Transaction& transaction);
+/// Reads an even share of the cells on each rank. Collective.
+Forest load(const cairn::Version& version, MPI_Comm comm, const Domain& domain);
+
+}  // namespace advection

@@ -1,0 +1,179 @@
+#include <fmt/format.h>
+#include <CLI/CLI.hpp>
+
+#include "base/ids.hpp"
+#include "base/units.hpp"
+#include "cli/bench.hpp"
+#include "cli/bench/report.hpp"
+#include "cli/bench/worker.hpp"
+
+namespace cairn::cli {
+namespace bench {
+namespace {
+
+std::vector<Parameter> parameters() {
+  return {
+      {"--ranks N", "Writer processes [8]"},
+      {"--bytes SIZE", "The size of one version [256MiB]"},
+      {"--versions N", "Versions to write [5]"},
+      {"--block-size SIZE", "One size for all blocks [mixed sizes]"},
+      {"--period TIME", "From one version's start to the next [as soon as its data is ready]"},
+      {"--data KIND", "random, field, or a folder of .npy files [random]"},
+      {"--run NAME", "The run to write [a new one]"},
+      {"--seed N", "Fixes the data [random]"},
+      {"--empty-ranks N", "Ranks with no blocks [one in 16]"},
+      {"--uneven PERCENT", "How far a rank's share may be from the mean [10]"},
+      {"--heavy-rank N", "Rank 0 holds N times as much as another [1]"},
+      {"--async", "Use commit_async, and report how long the application is blocked"},
+      {"--borrow", "Use put_borrowed"},
+      {"--no-compress", "Turn compression off"},
+      {"--client-memory SIZE", "Each client's memory budget [64MiB]"},
+      {"--deadline TIME", "How long a rank may go without progress [60s]"},
+      {"--wait-limit TIME", "How long to wait for room, and for the drain [1h]"},
+      {"--readers N", "Analysis processes that read cells [2]"},
+      {"--read-rate N", "Cells a second for each reader, at most [200]"},
+      {"--read-time TIME", "How long to read cells of an evicted version [2s]"},
+      {"--restart-ranks N", "Ranks of the restarts [three quarters of --ranks]"},
+      {"--no-readers", "The same as --readers 0"},
+      {"--no-restart", "Skip both restarts"},
+      {"--no-archive", "Skip the wait for the drain, and all that needs an evicted version"},
+      {"--no-read-back", "Check only what the restarts and readers read, not every version"},
+      {"--hosts N", "Spread the processes over N hosts, this one included [1]"},
+      {"--listen HOST:PORT", "Where the other hosts join"},
+      {"--join HOST:PORT", "Run this host's part of the benchmark that listens there"},
+      {"--json", "Print the figures as one line of JSON"},
+      {"--worker NAME", "For the benchmark's own processes"},
+  };
+}
+
+template <class Number>
+void read_number(const Arguments& args, const char* name, Number& value, std::uint64_t least,
+                 std::uint64_t most) {
+  const std::uint64_t number = args.number(name).value_or(value);
+  if (number < least || number > most) fail(Errc::invalid, "{} must be from {} to {}", name, least, most);
+  value = static_cast<Number>(number);
+}
+
+void read_size(const Arguments& args, const char* name, std::uint64_t& value, std::uint64_t least) {
+  constexpr std::uint64_t most = std::uint64_t{1} << 50;
+  if (!args.has(name)) return;
+  value = *args.size(name);
+  if (value < least || value > most) {
+    fail(Errc::invalid, "{} must be from {} to {}", name, format_size(least), format_size(most));
+  }
+}
+
+void read_data(const Arguments& args, Plan& plan) {
+  plan.seed = args.number("--seed").value_or(random_u64() >> 32);
+  read_size(args, "--bytes", plan.bytes, 8);
+  read_size(args, "--block-size", plan.block_size, 8);
+  plan.data = args.text("--data").value_or(plan.data);
+  if (plan.data.empty()) fail(Errc::invalid, "--data takes random, field or a folder");
+  if (plan.data != "random" && plan.data != "field") plan.data = std::filesystem::absolute(plan.data);
+  if (plan.data == "field" && plan.block_size % 8 != 0) {
+    fail(Errc::invalid, "a field holds doubles, so --block-size must be a multiple of 8");
+  }
+}
+
+void read_processes(const Arguments& args, Plan& plan) {
+  read_number(args, "--ranks", plan.ranks, 1, limits::ranks);
+  plan.empty_ranks = (plan.ranks + 8) / 16;
+  read_number(args, "--empty-ranks", plan.empty_ranks, 0, plan.ranks - 1);
+  read_number(args, "--uneven", plan.uneven_percent, 0, 100);
+  read_number(args, "--heavy-rank", plan.heavy_rank, 1, 1'000'000);
+  plan.restart_ranks = plan.ranks == 1 ? 2 : plan.ranks * 3 / 4;
+  read_number(args, "--restart-ranks", plan.restart_ranks, 1, limits::ranks);
+  read_number(args, "--readers", plan.readers, 0, limits::ranks);
+  if (args.has("--no-readers")) plan.readers = 0;
+  read_number(args, "--hosts", plan.hosts, 1, plan.ranks);
+  if (args.has("--listen") != (plan.hosts > 1)) {
+    fail(Errc::invalid, "--listen and a --hosts of 2 or more go together");
+  }
+}
+
+Plan read_plan(const Arguments& args) {
+  Plan plan;
+  read_data(args, plan);
+  read_processes(args, plan);
+  plan.run = args.text("--run").value_or("bench-" + random_token(4));
+  read_number(args, "--versions", plan.versions, 1, 1'000'000);
+  plan.period = args.duration("--period").value_or(plan.period);
+  plan.async = args.has("--async");
+  plan.borrow = args.has("--borrow");
+  plan.compress = !args.has("--no-compress");
+  read_size(args, "--client-memory", plan.client_memory_bytes, limits::min_client_memory_bytes);
+  plan.timeout = args.timeout().value_or(plan.timeout);
+  plan.deadline = args.duration("--deadline", 1ms).value_or(plan.deadline);
+  plan.wait_limit = args.duration("--wait-limit", 1ms).value_or(plan.wait_limit);
+  read_number(args, "--read-rate", plan.reads_per_s, 1, 1'000'000'000);
+  plan.evicted_read_time = args.duration("--read-time").value_or(plan.evicted_read_time);
+  plan.restart = !args.has("--no-restart");
+  plan.archive = !args.has("--no-archive");
+  plan.check_all = !args.has("--no-read-back");
+  return plan;
+}
+
+void follow_leader(const Arguments& args) {
+  for (const Parameter& parameter : parameters()) {
+    const std::string name = parameter.usage.substr(0, parameter.usage.find(' '));
+    if (name != "--join" && args.has(name))
+      fail(Errc::invalid, "give {} to the leading host, not with --join", name);
+  }
+  const Address leader = parse_address(*args.text("--join"));
+  join(leader, args.config_file(), args.timeout().value_or(Plan().timeout));
+}
+
+void lead(const Arguments& args) {
+  const Plan plan = read_plan(args);
+  const auto listen =
+      args.has("--listen") ? std::optional(parse_address(*args.text("--listen"))) : std::nullopt;
+  const std::string config = args.config_file();
+  Fleet fleet(plan, config, listen);
+  const Measurements seen = run_job(plan, config, fleet);
+  print_report(plan, seen, args.has("--json"));
+  if (seen.checks.wrong_bytes > 0) {
+    fail(Errc::corrupt, "{} bytes were wrong, among them {}", seen.checks.wrong_bytes,
+         seen.checks.first_wrong);
+  }
+  fleet.finish();
+}
+
+void run(const Arguments& args) {
+  if (args.has("--worker")) return run_worker();
+  args.has("--join") ? follow_leader(args) : lead(args);
+}
+
+}  // namespace
+}  // namespace bench
+
+Command bench_command() {
+  return {"bench",
+          "Time the main job on a running cluster, and check every byte",
+          bench::parameters(),
+          {"cairn bench --ranks 32 --bytes 4GiB --data field",
+           "cairn bench --ranks 512 --hosts 4 --listen head:7100", "cairn bench --join head:7100"},
+          bench::run};
+}
+
+void add_bench(CLI::App& app) {
+  Command command = bench_command();
+  command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
+  command.parameters.push_back({"--timeout TIME", "How long the store or another host may be silent [60s]"});
+  CLI::App& parser = *app.add_subcommand(command.name, command.summary);
+  std::map<std::string, const CLI::Option*> options;
+  for (const auto& [usage, help] : command.parameters) {
+    const std::string name = usage.substr(0, usage.find(' '));
+    CLI::Option* option =
+        name == usage ? parser.add_flag(name)->disable_flag_override()
+                      : parser.add_option(name)->take_last()->option_text(usage.substr(name.size() + 1));
+    options[name] = option->description(help);
+  }
+  parser.footer(fmt::format("Examples:\n  {}", fmt::join(command.examples, "\n  ")));
+  parser.callback([options, run = command.run] {
+    std::map<std::string, std::vector<std::string>> values;
+    for (const auto& [name, option] : options) values[name] = option->results();
+    run(Arguments(std::move(values)));
+  });
+}
+
+}  // namespace cairn::cli

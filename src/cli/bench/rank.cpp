@@ -1,0 +1,149 @@
+// One rank of the job that writes, or of the job that restarts.
+#include <ctime>
+#include <thread>
+
+#include "base/file.hpp"
+#include "cli/bench/worker.hpp"
+#include "cli/bench/workload.hpp"
+
+namespace cairn::cli::bench {
+namespace {
+
+/// A size from the kernel's account of this process, such as "VmRSS:".
+std::uint64_t memory_bytes(std::string_view name) {
+  const std::string status = read_file("/proc/self/status");
+  return std::stoull(status.substr(status.find(name) + name.size())) * KiB;
+}
+
+class Rank {
+ public:
+  explicit Rank(const Assignment& assignment)
+      : plan_(assignment.plan),
+        workload_(plan_),
+        share_(workload_.share(assignment.role, assignment.index, assignment.index + 1)),
+        memory_(workload_.bytes(share_)),
+        blocks_(lay_out()),
+        own_memory_bytes_(memory_bytes("VmRSS:")),
+        store_(connect(plan_, assignment.config)),
+        run_(store_.run(plan_.run)),
+        me_{assignment.index, count_of(assignment.role, plan_)} {}
+
+  Tally obey(const Order& order) {
+    Tally tally;
+    if (order.step == Step::copy) spare_.resize(memory_.size());  // Its pages are touched here, untimed.
+    const Stamp now = stamp_now(order.clock_offset);
+    if (now < order.start_at) std::this_thread::sleep_for(std::chrono::nanoseconds(order.start_at - now));
+
+    const std::clock_t cpu_before = std::clock();
+    tally.first_start = stamp_now(order.clock_offset);
+    perform(order, tally);
+    tally.last_end = stamp_now(order.clock_offset);
+    tally.cpu_ns = (std::clock() - cpu_before) * (1'000'000'000 / CLOCKS_PER_SEC);
+    return tally;
+  }
+
+  /// The most that the library has added to this process so far.
+  std::uint64_t client_memory_bytes() const {
+    return std::max(memory_bytes("VmHWM:"), own_memory_bytes_) - own_memory_bytes_;
+  }
+
+ private:
+  std::vector<ReadRequest> lay_out() {
+    std::vector<ReadRequest> blocks;
+    blocks.reserve(share_.end - share_.first);
+    for (std::uint64_t block = share_.first; block < share_.end; ++block) {
+      std::byte* start = memory_.data() + workload_.bytes({share_.first, block});
+      blocks.push_back({Workload::key(block), 0, start, workload_.form(block).size});
+    }
+    return blocks;
+  }
+
+  ByteSpan bytes_of(std::uint64_t block) const {
+    const ReadRequest& held = blocks_[block - share_.first];
+    return {static_cast<std::byte*>(held.into), held.size};
+  }
+
+  void perform(const Order& order, Tally& tally) {
+    switch (order.step) {
+      case Step::hire:
+        // All ranks of a job are hired by one order, so its time can serve as their token.
+        me_.job = fmt::format("bench-{}", order.start_at);
+        break;
+      case Step::generate:
+        for (auto i = share_.first; i < share_.end; ++i) workload_.fill(order.version, i, 0, bytes_of(i));
+        break;
+      case Step::check:
+        for (auto i = share_.first; i < share_.end; ++i)
+          workload_.check(order.version, i, 0, bytes_of(i), tally);
+        break;
+      case Step::copy:
+        std::ranges::copy(memory_, spare_.begin());
+        break;
+      case Step::write:
+        return write(order, tally);
+      case Step::restart:
+        return restart(order.version);
+      case Step::load:
+        return run_.open(order.version).get_many(blocks_);
+      default:
+        fail(Errc::invalid, "a rank cannot take step {}", static_cast<int>(order.step));
+    }
+  }
+
+  void write(const Order& order, Tally& tally) {
+    Transaction transaction =
+        run_.begin(order.version, me_, {plan_.deadline, WhenFull::wait, plan_.wait_limit, {}});
+    for (std::uint64_t block = share_.first; block < share_.end; ++block) {
+      const ReadRequest& held = blocks_[block - share_.first];
+      const Layout& layout = workload_.form(block).layout;
+      if (plan_.borrow) {
+        transaction.put_borrowed(held.key, held.into, held.size, layout);
+      } else {
+        transaction.put(held.key, held.into, held.size, layout);
+      }
+    }
+    WriteStats stats;
+    if (plan_.async) {
+      const Commit commit = transaction.commit_async();
+      tally.last_return = stamp_now(order.clock_offset);
+      stats = commit.wait();
+    } else {
+      stats = transaction.commit();
+    }
+    tally.last_finish = stamp_of(stats.finished, order.clock_offset);
+    tally.most_room_wait_ns = stats.room_wait.count();
+  }
+
+  void restart(VersionId expected) {
+    const auto version = run_.restart(me_);
+    if (!version) fail(Errc::corrupt, "the restart found no version, though {} is committed", expected);
+    if (version->id() != expected) {
+      fail(Errc::corrupt, "the restart opened version {} instead of {}", version->id(), expected);
+    }
+    version->get_many(blocks_);
+  }
+
+  Plan plan_;
+  Workload workload_;
+  Share share_;
+  std::vector<std::byte> memory_;
+  std::vector<std::byte> spare_;
+  std::vector<ReadRequest> blocks_;  ///< Each one's key, and its place in memory_.
+  std::uint64_t own_memory_bytes_;
+  Store store_;
+  Run run_;
+  Participant me_;
+};
+
+}  // namespace
+
+void serve_as_rank(const Assignment& assignment) {
+  Rank rank(assignment);
+  while (const auto order = receive<Order>(parent_socket)) {
+    Tally tally = rank.obey(*order);
+    if (order->step == Step::write) tally.most_memory_bytes = rank.client_memory_bytes();
+    send(parent_socket, Answer{{}, tally});
+  }
+}
+
+}  // namespace cairn::cli::bench

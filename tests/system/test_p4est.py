@@ -1,0 +1,100 @@
+"""The examples and the MPI helper, against real clusters."""
+
+import os
+import struct
+import subprocess
+
+from faults.cluster import BIN, CRASH, PATIENCE_S, Cluster, wait_for
+
+# This host only, by shared memory and loopback, with any number of ranks on any number of cores.
+MPIRUN = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--host", "localhost"]
+MPI_SETTINGS = {
+    "plm": "isolated", "pml": "ob1", "btl": "self,vader", "btl_vader_single_copy_mechanism": "none",
+    "oob_tcp_if_include": "lo", "mpi_yield_when_idle": "1",
+}
+
+
+def mpirun(cluster: Cluster, ranks: int, program: str, *args: object, succeeds: bool = True) -> str:
+    env = cluster.env | {f"OMPI_MCA_{name}": value for name, value in MPI_SETTINGS.items()}
+    # Open MPI leaks from plug-ins that it has unloaded by the time of the report, so none can be suppressed.
+    env["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":detect_leaks=0"
+    argv = [*MPIRUN, "-n", str(ranks), str(BIN / program), *map(str, args)]
+    with subprocess.Popen(argv, env=env, text=True, stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as job:
+        try:
+            out, err = job.communicate(timeout=2 * PATIENCE_S)
+        finally:
+            job.terminate()  # Unlike a kill, this lets mpirun end its ranks.
+    assert (job.returncode == 0) == succeeds and not CRASH.search(err), out + err
+    return out
+
+
+def blocks(cluster: Cluster, run: str, version: int) -> dict[str, bytes]:
+    keys = [block["key"] for block in cluster.json("ls", run, version)]
+    return {key: cluster.run("get", run, version, key).out for key in keys}
+
+
+def cells(saved: dict[str, bytes]) -> list[tuple[int, float]]:
+    """The level and density of each."""
+    def column(name: str) -> bytes:
+        return b"".join(data for key, data in sorted(saved.items()) if key.endswith(name))
+    levels = [row[2] for row in struct.iter_unpack("<3i", column("/mesh"))]
+    return list(zip(levels, [row[0] for row in struct.iter_unpack("<d", column("/density"))], strict=True))
+
+
+def states(cluster: Cluster, run: str) -> dict[int, str]:
+    return {entry["version"]: entry["state"] for entry in cluster.json("ls", run)}
+
+
+def test_a_killed_solver_restarts_from_the_archive_on_other_ranks(cluster: Cluster) -> None:
+    flags = ("--steps", 120, "--every", 30, "--level", 7)  # Step 30 and 90 lie between two adaptations.
+    mpirun(cluster, 8, "p4est_advection", "whole", *flags)
+
+    mpirun(cluster, 8, "p4est_advection", "broken", *flags, "--die-at", 60, succeeds=False)
+    wait_for("the abort", lambda: states(cluster, "broken").get(60) == "aborted")
+    cluster.run("persist", "broken", 30)
+    cluster.run("evict", "broken", 30)
+    fetched = cluster.json("status")["archive"]["bytes_read"]
+
+    assert "restarted from step 30 on 5 ranks" in mpirun(cluster, 5, "p4est_advection", "broken", *flags)
+    assert cluster.json("status")["archive"]["bytes_read"] > fetched
+    final = blocks(cluster, "whole", 120)
+    assert blocks(cluster, "broken", 120) == final
+
+    # The comparison means something: the mesh is adaptive, spans several blocks, and has moved on.
+    early, late = cells(blocks(cluster, "whole", 30)), cells(final)
+    assert len(final) >= 6 and len({level for level, _ in late}) >= 4 and len(early) != len(late)
+    masses = [sum(density / 4 ** level for level, density in state) for state in (early, late)]
+    assert masses[0] > 0.05 and abs(masses[0] - masses[1]) < 1e-12
+
+
+def test_the_solver_does_not_depend_on_the_rank_count(shared: Cluster) -> None:
+    for ranks in (1, 3, 7):
+        mpirun(shared, ranks, "p4est_advection", f"ranks-{ranks}", "--steps", 60, "--every", 60, "--level", 6)
+    one, three, seven = (blocks(shared, f"ranks-{ranks}", 60) for ranks in (1, 3, 7))
+    assert one and one == three == seven
+
+
+def test_objects_outlive_mpi_and_each_launch_has_one_token(shared: Cluster) -> None:
+    tokens = []
+    for run in ("launch-a", "launch-b"):
+        lines = [line.split() for line in mpirun(shared, 4, "mpi_probe", run).splitlines()]
+        named = [line[1:] for line in lines if line[0] == "participant"]
+        places = sorted((int(rank), int(ranks)) for rank, ranks, _ in named)
+        assert places == sorted([(rank % size, size) for size in (4, 2, 1) for rank in range(4)])
+        (token,) = {token for _, _, token in named}
+        tokens.append(token)
+        assert sum(line[0] == "refused:" for line in lines) == 4
+
+        assert shared.run("get", run, 1, "3").text == token
+        wait_for("the abort", lambda: states(shared, run).get(2) == "aborted")
+    assert tokens[0] != tokens[1]
+
+
+def test_the_minimal_example_goes_on_where_it_stopped(shared: Cluster) -> None:
+    shared.run(program="minimal")
+    shared.run(program="minimal")
+    heat = 1000.0
+    for _ in range(60):
+        heat *= 0.99
+    assert shared.run("get", "minimal", "newest", "heat").out == struct.pack("<d", heat) * 64 * 64
