@@ -1,5 +1,6 @@
 """Fixtures that give a test clusters of its own. Programs come from $CAIRN_BUILD/bin."""
 
+import re
 import shutil
 import sys
 from collections.abc import Callable, Iterator
@@ -8,6 +9,8 @@ from pathlib import Path
 import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+pytest.register_assert_rewrite("support")
 
 from faults.cluster import Cluster  # noqa: E402
 
@@ -57,3 +60,9 @@ def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     finally:
         crashes = clean_up(cluster)
     assert not crashes, "\n".join(crashes)
+
+
+@pytest.fixture
+def run(request: pytest.FixtureRequest) -> str:
+    """A run's name that no other test uses."""
+    return re.sub(r"\W", "-", request.node.name)

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -89,6 +90,7 @@ class Cluster:
         self.dir = folder
         self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml")}
         self.commands: list[Command] = []
+        self.started: dict[str, subprocess.Popen[bytes]] = {}
 
     def spawn(self, *args: object, program: str = "cairn") -> Command:
         """Starts a command, which close kills if it still runs."""
@@ -110,19 +112,50 @@ class Cluster:
     def down(self) -> None:
         self.run("down", self.dir)
 
+    def on_host(self, node: int) -> list[str]:
+        """What to put before a command to run it where the node lives."""
+        return []
+
+    def start_process(self, name: str, argv: list[Any]) -> None:
+        with (self.dir / "logs" / f"{name}.log").open("a") as log:
+            process = subprocess.Popen(argv, env=self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                       start_new_session=True)
+        self.started[name] = process
+        self.pid_file(name).write_text(f"{process.pid}\n")
+
+    def start_node(self, node: int) -> None:
+        """Starts just this node. `cairn up` and `cairn down` will not know of it."""
+        self.start_process(f"node-{node}", [*self.on_host(node), BIN / "cairn", "node", "--node", str(node),
+                                            "--config", self.dir / "cluster.toml"])
+
+    def set_archive(self, *settings: str) -> Any:
+        """Changes the object service's faults or rate, and returns its counters."""
+        archive = tomllib.loads((self.dir / "cluster.toml").read_text())["archive"]
+        if "access_key" in archive:
+            self.env.update(AWS_ACCESS_KEY_ID=archive["access_key"],
+                            AWS_SECRET_ACCESS_KEY=archive["secret_key"])
+        args = ["fault", "--endpoint", archive["endpoint"], *settings]
+        return json.loads(self.run(*args, program="cairn-object-service").out)
+
     def status(self) -> dict[str, Any]:
         """Empty if the command had no answer."""
         return dict(json.loads(self.run("status", "--json", code=None).out or "{}"))
 
-    def wait_healthy(self) -> None:
+    def wait_status(self, what: str, condition: Callable[[dict[str, Any]], Any]) -> dict[str, Any]:
         try:
-            wait_for("a healthy cluster", lambda: self.status().get("healthy"))
+            return wait_for(what, lambda: status if (status := self.status()) and condition(status) else {})
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {self.status()}") from None
 
+    def wait_healthy(self) -> None:
+        self.wait_status("a healthy cluster", lambda status: status["healthy"])
+
+    def wait_serving(self) -> None:
+        self.wait_status("all nodes serving", lambda status: all(node["serving"] for node in status["nodes"]))
+
     def coordinator(self) -> int:
-        found = wait_for("a coordinator", lambda: {self.status().get("coordinator")} - {None})
-        return int(str(found.pop()))
+        status = self.wait_status("a coordinator", lambda status: status["coordinator"] is not None)
+        return int(status["coordinator"])
 
     def node_dir(self, node: int) -> Path:
         return self.dir / f"node-{node}"
@@ -189,5 +222,4 @@ class Cluster:
         """Ends every process, whatever state the cluster is in."""
         for command in self.commands:
             command.kill()
-        names = [file.stem.removeprefix("node-") for file in self.dir.glob("*.pid")]
-        self.kill(*(int(name) if name.isdigit() else name for name in names))
+        self.kill(*(file.stem for file in self.dir.glob("*.pid")))

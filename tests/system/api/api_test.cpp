@@ -1,0 +1,255 @@
+// What only the library can do, against the running cluster that CAIRN_CONFIG names.
+#include <gtest/gtest.h>
+#include <cairn/cairn.hpp>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <future>
+#include <numeric>
+
+namespace {
+
+using namespace std::chrono_literals;
+using Words = std::vector<std::uint64_t>;
+constexpr std::size_t MiB = std::size_t{1} << 20;
+
+std::string run_name() { return testing::UnitTest::GetInstance()->current_test_info()->name(); }
+
+/// The word at a position of an endless sequence that does not compress.
+std::uint64_t noise(std::uint64_t position) {
+  std::uint64_t word = (position + 1) * 0x9e3779b97f4a7c15;
+  word = (word ^ (word >> 31)) * 0xbf58476d1ce4e5b9;
+  return word ^ (word >> 29);
+}
+
+Words noise(std::uint64_t first, std::size_t count) {
+  Words words(count);
+  for (auto& word : words) word = noise(first++);
+  return words;
+}
+
+Words read_words(const cairn::Version& version, const std::string& key) {
+  Words words(version.stat(key).value().size / 8);
+  version.get(key, 0, words.data(), words.size() * 8);
+  return words;
+}
+
+std::vector<std::string> keys(const cairn::Version& version, const std::string& prefix) {
+  std::vector<std::string> found;
+  version.list(prefix, [&](const cairn::BlockInfo& block) { found.push_back(block.key); });
+  return found;
+}
+
+std::size_t peak_memory_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::size_t kib = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmHWM:") status >> kib;
+  }
+  return kib * 1024;
+}
+
+class Api : public testing::Test {
+ protected:
+  cairn::Store store = cairn::Store::connect();
+  cairn::Run run = store.run(run_name());
+
+  void evict(cairn::VersionId version) {
+    ASSERT_TRUE(run.persist(version));
+    run.evict(version);
+  }
+};
+
+TEST_F(Api, TypesShapesAndAttributesSurviveBothTiers) {
+  std::vector<double> field(24 * 20 * 16);
+  std::iota(field.begin(), field.end(), -0.5);
+  auto tx = run.begin(1, {}, {.attributes = {{"time", "0.25"}}});
+  tx.put("density", field, {24, 20, 16});
+  tx.commit();
+  for (int tier = 0; tier < 2; ++tier) {
+    const auto version = cairn::Store::connect().run(run_name()).open(1);
+    EXPECT_EQ(version.info().attributes.at("time"), "0.25");
+    EXPECT_EQ(version.stat("density")->layout.type, cairn::Type::f64);
+    EXPECT_EQ(version.stat("density")->layout.shape, (Words{24, 20, 16}));
+    double cell = 0;
+    version.get("density", 5000 * sizeof cell, cell);
+    EXPECT_EQ(cell, field[5000]);
+    EXPECT_THROW(version.get("density", field.size() * 8 - 7, cell), cairn::Invalid);
+    EXPECT_THROW(version.get("pressure"), cairn::NotFound);
+    evict(1);
+  }
+}
+
+TEST_F(Api, AShapeThatDoesNotMatchIsInvalid) {
+  auto tx = run.begin(1);
+  EXPECT_THROW(tx.put("density", std::vector<double>(10), {3, 3}), cairn::Invalid);
+}
+
+TEST_F(Api, KeysAreAnyBytesAndListInByteOrder) {
+  using namespace std::string_literals;
+  const std::vector<std::string> sorted = {"a", "a\0b"s, "a/1", "a/10", "a/2", "a\xff", "a\xff\xff", "b"};
+  auto tx = run.begin(1);
+  for (auto key = sorted.rbegin(); key != sorted.rend(); ++key) tx.put(*key, *key);
+  tx.commit();
+  const auto version = run.open(1);
+  EXPECT_EQ(keys(version, ""), sorted);
+  EXPECT_EQ(keys(version, "a/1"), (std::vector<std::string>{"a/1", "a/10"}));
+  EXPECT_EQ(keys(version, "a\xff").size(), 2U);
+  EXPECT_TRUE(keys(version, "c").empty());
+}
+
+TEST_F(Api, TheBytesAtTheTimeOfThePutAreSaved) {
+  Words words = noise(0, 3 * MiB);
+  const Words borrowed = noise(9, MiB);
+  auto tx = run.begin(1);
+  tx.put("copied", words);
+  std::ranges::fill(words, 0);
+  tx.put_borrowed("borrowed", borrowed.data(), borrowed.size() * 8);
+  tx.commit_async().wait();
+  EXPECT_TRUE(read_words(run.open(1), "copied") == noise(0, 3 * MiB));
+  EXPECT_TRUE(read_words(run.open(1), "borrowed") == borrowed);
+}
+
+TEST_F(Api, ADestructorAbortsAndNeverCommits) {
+  run.begin(1, {.job = "job"}).put("key", std::string("value"));
+  auto tx = run.begin(2, {.job = "job"});
+  tx.commit();
+  EXPECT_EQ(run.outcome(1, "job").state, cairn::State::aborted);
+  EXPECT_THROW(run.open(1), cairn::NotFound);
+  EXPECT_THROW(tx.abort(), cairn::Refused);
+}
+
+TEST_F(Api, ADroppedCommitGoesOn) {
+  {
+    auto tx = run.begin(1);
+    tx.put("key", noise(0, MiB));
+    tx.commit_async();
+  }
+  EXPECT_EQ(run.wait_next({}, 120s), 1U);
+}
+
+TEST_F(Api, ASourceThatThrowsSavesNoHalfBlock) {
+  auto tx = run.begin(1);
+  int calls = 0;
+  const auto source = [&](void* into, std::size_t capacity) {
+    if (++calls == 3) throw std::domain_error("the source broke");
+    std::memset(into, 1, capacity);
+    return capacity;
+  };
+  EXPECT_THROW(tx.put_stream("half", source), std::domain_error);
+  EXPECT_THROW(tx.commit(), cairn::Error);
+  EXPECT_FALSE(run.newest());
+}
+
+TEST(Signals, NoHandlerIsInstalled) {
+  const auto handlers = [] {
+    std::vector<void (*)(int)> found;
+    for (int number = 1; number < 32; ++number) {
+      struct sigaction action{};
+      sigaction(number, nullptr, &action);
+      found.push_back(action.sa_handler);
+    }
+    return found;
+  };
+  const auto before = handlers();
+  const auto run = cairn::Store::connect().run(run_name());
+  auto tx = run.begin(1);
+  tx.put("key", noise(0, MiB));
+  tx.commit();
+  EXPECT_EQ(run.open(1).get("key").size(), 8 * MiB);
+  EXPECT_EQ(handlers(), before);
+}
+
+TEST_F(Api, WriteOn512RanksAndReadOn2048) {
+  constexpr std::uint32_t writers = 512;
+  constexpr std::uint32_t readers = 2048;
+  constexpr std::uint32_t blocks_each = 20;
+  const auto key = [](std::uint32_t reader, std::uint32_t n) {
+    return std::to_string(reader) + "/" + std::to_string(n);
+  };
+  std::vector<cairn::Commit> commits;
+  for (std::uint32_t rank = 0; rank < writers; ++rank) {
+    auto tx = run.begin(1, {rank, writers, "job"}, {.deadline = 300s});
+    for (std::uint32_t block = rank; block < readers * blocks_each; block += writers) {
+      tx.put(key(block / blocks_each, block % blocks_each), noise(block, 4));
+    }
+    commits.push_back(tx.commit_async());
+  }
+  for (const auto& commit : commits) commit.wait();
+
+  const auto version = run.open(1);
+  EXPECT_EQ(version.info().blocks, readers * blocks_each);
+  const auto read_share = [&](std::uint32_t first) {
+    for (std::uint32_t reader = first; reader < readers; reader += 8) {
+      ASSERT_EQ(keys(version, std::to_string(reader) + "/").size(), blocks_each);
+      std::vector<Words> got(blocks_each, Words(4));
+      std::vector<cairn::ReadRequest> requests;
+      requests.reserve(blocks_each);
+      for (std::uint32_t n = 0; n < blocks_each; ++n)
+        requests.push_back({key(reader, n), 0, got[n].data(), 32});
+      version.get_many(requests);
+      for (std::uint32_t n = 0; n < blocks_each; ++n) ASSERT_EQ(got[n], noise(reader * blocks_each + n, 4));
+    }
+  };
+  std::vector<std::future<void>> threads(8);
+  for (std::uint32_t first = 0; first < 8; ++first) {
+    threads[first] = std::async(std::launch::async, read_share, first);
+  }
+  for (auto& thread : threads) thread.get();
+}
+
+TEST_F(Api, EachOfManyVersionsOpens) {
+  constexpr cairn::VersionId count = 300;
+  for (cairn::VersionId id = 1; id <= count; ++id) {
+    auto tx = run.begin(id);
+    tx.put("key", noise(id, 1));
+    tx.commit();
+  }
+  EXPECT_EQ(run.versions().size(), count);
+  for (cairn::VersionId id = 1; id <= count; ++id) ASSERT_EQ(read_words(run.open(id), "key"), noise(id, 1));
+}
+
+/// Streams `bytes` in and out again. Only one word in `stride` is not zero, to spare the disk.
+void stream_through(const cairn::Run& run, std::uint64_t bytes, std::uint64_t stride) {
+  const auto fill = [&](std::uint64_t offset, void* into, std::size_t size) {
+    Words words(size / 8 + 2);
+    for (std::uint64_t at = (offset / 8 + stride - 1) / stride * stride; at < offset / 8 + words.size();
+         at += stride) {
+      words[at - offset / 8] = noise(at);
+    }
+    std::memcpy(into, reinterpret_cast<const char*>(words.data()) + offset % 8, size);
+  };
+  std::uint64_t done = 0;
+  auto tx = run.begin(1);
+  tx.put_stream("huge", [&](void* into, std::size_t capacity) {
+    const auto size = std::min<std::uint64_t>({capacity, bytes - done, MiB});
+    fill(std::exchange(done, done + size), into, size);
+    return size;
+  });
+  EXPECT_EQ(tx.commit().bytes, bytes);
+  for (const std::uint64_t offset : {std::uint64_t{0}, bytes - 100'001}) {
+    done = offset;
+    run.open(1).stream("huge", offset, {}, [&](const void* data, std::size_t size) {
+      std::vector<char> expected(size);
+      fill(std::exchange(done, done + size), expected.data(), size);
+      ASSERT_EQ(std::memcmp(data, expected.data(), size), 0) << "before byte " << done;
+    });
+    EXPECT_EQ(done, bytes);
+  }
+}
+
+TEST_F(Api, ABlockOver4GiB) { stream_through(run, 4200 * MiB + 3, 512); }
+
+TEST(Memory, StaysNearItsBudget) {
+  const auto run = cairn::Store::connect({.memory_bytes = 16 * MiB}).run(run_name());
+  const std::size_t before = peak_memory_bytes();
+  stream_through(run, 400 * MiB, 1);
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)  // They hold on to freed memory.
+  EXPECT_LT(peak_memory_bytes() - before, 100 * MiB);
+#endif
+  EXPECT_GT(before, 0U);
+}
+
+}  // namespace

@@ -1,0 +1,159 @@
+"""Steps that many tests share. A version's bytes follow from its run, ID and key, so any mix shows."""
+
+import contextlib
+import json
+import random
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from faults.client import Client, Job
+from faults.cluster import Cluster, Command, wait_for
+from faults.history import Call
+
+KiB = 1 << 10
+MiB = 1 << 20
+INVALID, NOT_FOUND, ABORTED, FULL, UNAVAILABLE, REFUSED = 2, 3, 4, 5, 6, 7
+
+# With parity, two such versions fit in TWO_VERSIONS, and three do not.
+LARGE = 32 * MiB
+TWO_VERSIONS = ("--nodes", 6, "--capacity", "140MiB")
+
+Start = Callable[..., Cluster]
+
+
+def content(run: str, version: int, size: int, key: str = "data") -> bytes:
+    return random.Random(f"{run} {version} {key}").randbytes(size)
+
+
+def block(cluster: Cluster, key: str, data: bytes) -> str:
+    """A KEY=FILE argument."""
+    with tempfile.NamedTemporaryFile(dir=cluster.dir.parent, delete=False) as file:
+        file.write(data)
+    return f"{key}={file.name}"
+
+
+def start_put(cluster: Cluster, run: str, version: int, size: int, *flags: object,
+              key: str = "data") -> Command:
+    return cluster.spawn("put", run, version, block(cluster, key, content(run, version, size, key)), *flags)
+
+
+def put(cluster: Cluster, run: str, version: int, size: int, *flags: object, code: int | None = 0) -> Command:
+    return start_put(cluster, run, version, size, *flags).finish(code)
+
+
+def start_rank(cluster: Cluster, run: str, version: int, rank: int, ranks: int, *flags: object,
+               job: str = "job", size: int = 300 * KiB) -> Command:
+    """Writes the key rank-R."""
+    return start_put(cluster, run, version, size, "--rank", rank, "--ranks", ranks, "--job", job, *flags,
+                     key=f"rank-{rank}")
+
+
+def check(cluster: Cluster, run: str, version: int, size: int, key: str = "data") -> None:
+    same = cluster.run("get", run, version, key).out == content(run, version, size, key)
+    assert same, f"wrong bytes in {key} of version {version}"
+
+
+def info(cluster: Cluster, run: str, version: int) -> dict[str, Any]:
+    """Empty if it is not listed."""
+    listing = cluster.run("ls", run, "--json", code=None)
+    if listing.code == NOT_FOUND:
+        return {}
+    return next((entry for entry in json.loads(listing.out) if entry["version"] == version), {})
+
+
+def wait_state(cluster: Cluster, run: str, version: int, state: str) -> None:
+    wait_for(f"version {version} to be {state}", lambda: info(cluster, run, version).get("state") == state)
+
+
+def newest(cluster: Cluster, run: str) -> int:
+    return int(cluster.run("newest", run).out)
+
+
+def put_cold(cluster: Cluster, run: str, version: int, size: int) -> None:
+    """Leaves the version in the archive only."""
+    put(cluster, run, version, size)
+    cluster.run("persist", run, version)
+    cluster.run("evict", run, version)
+
+
+def fill(cluster: Cluster, run: str, first: int, size: int = LARGE) -> list[int]:
+    """Commits versions until one is refused for lack of room. The archive must be unable to take them."""
+    for version in range(first, first + 10):
+        if (code := put(cluster, run, version, size, "--when-full", "refuse", code=None).code) != 0:
+            assert code == FULL
+            return list(range(first, version))
+    raise AssertionError("the buffer never filled")
+
+
+def used_bytes(cluster: Cluster) -> int:
+    return sum(node["used_bytes"] for node in cluster.json("status")["nodes"])
+
+
+def archive_bytes_read(cluster: Cluster) -> int:
+    return int(cluster.json("status")["archive"]["bytes_read"])
+
+
+def shard_files(cluster: Cluster, node: int) -> list[Path]:
+    return list(cluster.node_dir(node).rglob("*.shards"))
+
+
+@contextlib.contextmanager
+def drain_held(cluster: Cluster) -> Iterator[None]:
+    """The archive rejects every upload, but can be read."""
+    cluster.set_archive("damage_upload=1")
+    yield
+    cluster.set_archive("clear=1")
+
+
+def damage(file: Path) -> None:
+    """Flips one byte in every 50,000, which no frame escapes."""
+    with file.open("r+b") as opened:
+        data = bytearray(opened.read())
+        for offset in range(20_000, len(data), 50_000):
+            data[offset] ^= 0x40
+        opened.seek(0)
+        opened.write(data)
+
+
+@contextlib.contextmanager
+def job_of(cluster: Cluster, run: str, ranks: int, token: str = "job", timeout_s: int = 120) -> Iterator[Job]:
+    """Ranks that a test moves step by step."""
+    job = Job(run, token, [Client(cluster.dir / "client.toml", timeout_s=timeout_s) for _ in range(ranks)])
+    try:
+        yield job
+    finally:
+        job.kill()
+        job.close()
+
+
+def succeed(calls: list[Call]) -> list[Any]:
+    assert all(call.ok for call in calls), "\n".join(map(str, calls))
+    return [call.result for call in calls]
+
+
+def fail(calls: list[Call], *errors: str) -> list[str]:
+    assert all(call.error in errors for call in calls), "\n".join(map(str, calls))
+    return [call.message for call in calls]
+
+
+def begin_and_put(job: Job, version: int, size: int = 300 * KiB, who: list[int] | None = None,
+                  **args: Any) -> dict[str, Any]:
+    """Returns the digests of what was put."""
+    succeed(job.step("begin", who, version=version, **args))
+    parts = succeed(job.step("put", who, version=version, sizes={"noise": size, "field": 80_000}, **args))
+    return {key: digests for part in parts for key, digests in part.items()}
+
+
+def commit(job: Job, version: int, who: list[int] | None = None, **args: Any) -> list[Call]:
+    """Each rank's answer. A rank may learn of an abort at either step."""
+    finished = job.step("finish", who, version=version, **args)
+    waited = job.step("wait", [call.args["rank"] for call in finished if call.ok], version=version, **args)
+    return [call for call in finished if not call.ok] + waited
+
+
+def digests(cluster: Cluster, run: str, version: int) -> Any:
+    """What a new client reads, in the form that begin_and_put returns."""
+    with job_of(cluster, run, 1) as reader:
+        return succeed(reader.step("open", version=version) + reader.step("read"))[1]

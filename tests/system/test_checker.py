@@ -1,0 +1,116 @@
+"""The checker passes a right history, and each of its rules catches a wrong one."""
+
+import math
+from pathlib import Path
+from typing import Any
+
+import pytest
+from faults import history
+from faults.checker import RULES, check, report
+from faults.history import Call, Recorder
+
+
+def call(start: float, op: str, version: int = 0, result: Any = None, error: str | None = None,
+         **args: Any) -> Call:
+    names = {"run": "r", "version": version, "job": "a", "attempt": 0, "rank": 0, "ranks": 2}
+    return Call(op, {**names, **args}, start, start + 0.5, result, error)
+
+
+def info(version: int, state: str = "committed", job: str = "a", attempt: int = 0) -> dict[str, Any]:
+    return {"version": version, "state": state, "job": job, "attempt": attempt}
+
+
+def blocks(version: int) -> dict[str, list[int]]:
+    return {"k": [8, version * 100, version * 100 + 1]}
+
+
+def saved(start: float, version: int, **names: Any) -> list[Call]:
+    return [call(start, "put", version, blocks(version), **names),
+            call(start + 1, "finish", version, **names),
+            call(start + 1, "finish", version, rank=1, **names),
+            call(start + 2, "wait", version, {"room_wait_s": 0}, **names),
+            call(1000, "read", version, blocks(version), final=True, **names)]
+
+
+# Versions 1 and 3 commit. Version 2 is aborted on purpose after all ranks finished; 4 stays unfinished.
+GOOD = [
+    call(0, "restart"), call(0, "restart", rank=1), *saved(10, 1),
+    call(11.2, "newest"), call(11.2, "newest", result=1), call(11.2, "open", 1, error="not_found"),
+    call(20, "doom", 2), *saved(20, 2)[:3], call(22, "wait", 2, error="aborted"),
+    *saved(30, 3), call(40, "finish", 4), call(41, "open", 2, error="not_found"),
+    call(42, "cell", 3, [8, 301], key="k"), call(42, "cell", 3, key="absent"), call(43, "next", 1, 3),
+    call(44, "evict", 3, error="refused"), call(45, "evict", 1),
+    call(46, "versions", 1, [info(1, "persisted")]),
+    call(50, "restart", result=info(3), job="b"),
+]
+
+BAD = {
+    "acknowledged, never read": ("acknowledged_is_read_at_the_end", saved(60, 5, job="b")[:-1]),
+    "told aborted, yet committed": ("one_outcome", [call(60, "outcome", 1, info(1, "aborted"))]),
+    "aborted, yet opened": ("one_outcome", [call(60, "open", 2, info(2))]),
+    "one ID committed twice": ("one_outcome", saved(60, 3, attempt=1)),
+    "another version's block": ("exact_bytes", [call(60, "read", 3, blocks(1))]),
+    "a missing block": ("exact_bytes", [call(60, "read", 3, {})]),
+    "an extra block": ("exact_bytes", [call(60, "read", 3, {**blocks(3), "stale": [1, 1, 1]})]),
+    "another version's cell": ("exact_bytes", [call(60, "cell", 3, [8, 101], key="k")]),
+    "a key denied": ("exact_bytes", [call(60, "cell", 3, key="k")]),
+    "a rank missing": ("nothing_unfinished_is_seen", [call(45, "open", 4, info(4))]),
+    "opened too early": ("nothing_unfinished_is_seen", [call(25, "open", 3, info(3))]),
+    "an aborted newest": ("nothing_unfinished_is_seen", [call(25, "newest", result=2)]),
+    "an older version instead": ("nothing_unfinished_is_seen", [call(60, "open", 3, info(1))]),
+    "newest goes back": ("newest_never_goes_back", [call(60, "newest", result=1)]),
+    "newest vanishes": ("newest_never_goes_back", [call(15, "newest")]),
+    "a stale restart": ("newest_never_goes_back", [call(60, "restart", result=info(1), job="c")]),
+    "a late lower version": ("visible_in_order", saved(60, 6, job="b") + saved(70, 5, job="b")),
+    "a follower skips": ("visible_in_order", [call(60, "next", 0, 3)]),
+    "ranks disagree": ("restart_agrees_and_fences", [call(60, "restart", result=info(3), rank=2)]),
+    "a fenced job commits": ("restart_agrees_and_fences", saved(60, 5)),
+    "evicted unpersisted": ("only_persisted_is_evicted", [call(60, "versions", 1, [info(1)])]),
+    "a hang": ("every_call_ends", [call(60, "wait", 4, error="hung")]),
+    "a committed version denied": ("absence_is_true", [call(60, "open", 1, error="not_found")]),
+    "a committed attempt denied": ("absence_is_true", [call(60, "outcome", 1, error="not_found")]),
+    "a run denied": ("absence_is_true", [call(60, "versions", error="not_found")]),
+    "lost data": ("absence_is_true", [call(60, "read", 1, error="lost")]),
+    "an abort without cause": ("one_failure_costs_only_time", [call(60, "wait", 4, error="aborted")]),
+    "a failed read": ("one_failure_costs_only_time", [call(60, "read", 1, error="unavailable")]),
+}
+
+
+def test_a_right_history_passes() -> None:
+    assert check(GOOD) == []
+    assert report(GOOD)
+
+
+@pytest.mark.parametrize("name", BAD)
+def test_a_wrong_history_is_caught(name: str) -> None:
+    rule, calls = BAD[name]
+    assert rule in {violation.rule for violation in check(GOOD + calls)}
+    assert not report(GOOD + calls)
+
+
+def test_every_rule_has_a_wrong_history() -> None:
+    assert {rule.__name__ for _, rule in RULES} == {rule for rule, _ in BAD.values()}
+
+
+def test_a_history_without_evidence_fails() -> None:
+    assert not report([call(0, "newest")])
+
+
+def test_skew_excuses_only_what_it_could_explain() -> None:
+    calls = GOOD + [call(33, "newest", result=1)]
+    assert check(calls, skew_s=0.4) and not check(calls, skew_s=0.6)
+
+
+def test_outages_excuse_errors_but_not_wrong_answers() -> None:
+    assert not check(GOOD + BAD["a failed read"][1], outages=True)
+    assert check(GOOD + BAD["a committed version denied"][1], outages=True)
+
+
+def test_a_history_cut_short_still_loads(tmp_path: Path) -> None:
+    recorder = Recorder(tmp_path / "history.jsonl")
+    recorder.got(*recorder.sent("newest", {"run": "r"}), {"result": 7})
+    recorder.sent("wait", {"run": "r"})
+    with (tmp_path / "history.jsonl").open("a") as out:
+        out.write('{"call": 1, "en')
+    answered, unanswered = history.load([tmp_path / "history.jsonl"])
+    assert (answered.result, unanswered.ok, unanswered.end) == (7, False, math.inf)

@@ -1,0 +1,179 @@
+"""Empty, old, damaged and full disks, and the repair that follows."""
+
+import errno
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from faults.cluster import BIN, Cluster, wait_for
+from support import (FULL, LARGE, UNAVAILABLE, MiB, Start, begin_and_put, check, damage, drain_held, job_of,
+                     newest, put, put_cold, shard_files, used_bytes)
+
+
+def members(cluster: Cluster) -> list[int]:
+    return [node["node"] for node in cluster.json("status")["nodes"] if node["catalog_member"]]
+
+
+def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        for node in range(4):
+            cluster.wait_healthy()
+            cluster.wipe(node)
+            cluster.up()
+        check(cluster, "r", 1, LARGE)
+
+
+def test_an_interrupted_repair_loses_nothing(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 4 * LARGE)
+        cluster.wait_healthy()
+        cluster.wipe(2)
+        cluster.start_node(2)
+        wait_for("the repair to start", lambda: shard_files(cluster, 2))
+        cluster.kill(*range(6))
+        cluster.up()
+        cluster.wait_healthy()
+        cluster.wipe(0)
+        check(cluster, "r", 1, 4 * LARGE)
+
+
+def test_a_version_committed_without_one_node_survives_another(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        cluster.kill(1)
+        put(cluster, "r", 1, LARGE)
+        cluster.wipe(5)
+        cluster.up()
+        check(cluster, "r", 1, LARGE)
+
+
+def test_a_node_with_an_old_disk_catches_up(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 9 * MiB)
+        node = cluster.coordinator()
+        old = cluster.snapshot(node)
+        put(cluster, "r", 2, 9 * MiB)
+        cluster.wait_healthy()
+        cluster.roll_back(node, old)
+        cluster.up()
+        assert newest(cluster, "r") == 2
+        cluster.wait_healthy()
+        assert cluster.json("verify", "r", 2)["bad_shards"] == 0
+        check(cluster, "r", 2, 9 * MiB)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("lagging", [1, 2])
+def test_the_case_in_which_plain_etcd_loses_a_commit(cluster: Cluster, lagging: int, disk: str) -> None:
+    """Some members lag. Of those with the commit, one forgets it and the others die."""
+    put(cluster, "r", 1, 100)
+    cluster.wait_healthy()
+    forgetful, *others = members(cluster)
+    old = cluster.snapshot(forgetful)
+    cluster.wait_healthy()
+    cluster.kill(*others[:lagging])
+    acknowledged = put(cluster, "r", 2, 100, "--timeout", "12s", code=None).code == 0
+    assert acknowledged or lagging == 2
+    cluster.kill(*others[lagging:], forgetful)
+    if disk == "old":
+        cluster.roll_back(forgetful, old)
+    else:
+        cluster.wipe(forgetful)
+    for node in (forgetful, *others[:lagging]):
+        cluster.start_node(node)
+    answer = cluster.run("newest", "r", "--timeout", "8s", code=None)
+    assert answer.code == UNAVAILABLE or answer.code == 0 and (int(answer.out) == 2 or not acknowledged)
+    for node in others[lagging:]:
+        cluster.start_node(node)
+    if acknowledged:
+        assert newest(cluster, "r") == 2
+        check(cluster, "r", 2, 100)
+
+
+@pytest.mark.parametrize("nodes", [4, 6])
+def test_all_nodes_die_at_once_and_one_stays_dead(start: Start, nodes: int) -> None:
+    cluster = start("--nodes", nodes, "--capacity", "768MiB")
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        dead = cluster.coordinator()
+        cluster.kill(*range(nodes))
+        for node in set(range(nodes)) - {dead}:
+            cluster.start_node(node)
+        check(cluster, "r", 1, LARGE)
+        put(cluster, "r", 2, MiB)
+    cluster.run("persist", "r", 2)
+
+
+def test_damaged_shards_are_read_around_and_verify_repairs_them(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        for node in (0, 2, 4):
+            cluster.wait_healthy()
+            assert shard_files(cluster, node)
+            for file in shard_files(cluster, node):
+                damage(file)
+            check(cluster, "r", 1, LARGE)
+            wait_for("a clean version", lambda: cluster.run("verify", "r", 1, code=None).code == 0)
+
+
+def test_the_scrub_finds_damage_that_nobody_reads(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 8 * MiB)
+        cluster.wait_healthy()
+        damaged = {file: file.stat().st_size for file in shard_files(cluster, 3)}
+        for file in damaged:
+            damage(file)
+        wait_for("the node's quarter of the version to be written again", lambda: 2 * MiB <= sum(
+            file.stat().st_size - damaged.get(file, 0) for file in shard_files(cluster, 3)))
+        cluster.wait_healthy()
+        assert cluster.json("verify", "r", 1)["bad_shards"] == 0
+
+
+def test_torn_files_are_ignored_and_rebuilt(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        cluster.wait_healthy()
+        cluster.kill(1)
+        for file in shard_files(cluster, 1):
+            os.truncate(file, file.stat().st_size // 3 + 1)
+        cluster.up()
+        cluster.wait_healthy()
+        assert cluster.json("verify", "r", 1)["bad_shards"] == 0
+        check(cluster, "r", 1, LARGE)
+
+
+def test_damage_in_the_archive_is_an_error_never_wrong_bytes(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 4 * MiB)
+    damage(max((cluster.dir / "archive").rglob("*"), key=lambda file: file.stat().st_size))
+    assert cluster.run("get", "r", 1, "data", code=1).out == b""
+    cluster.run("verify", "r", 1, code=1)
+
+
+def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
+    cluster.wipe(0)
+    cluster.node_dir(0).mkdir()
+    script = 'mount -t tmpfs -o size=400m tmpfs "$0/node-0" && "$1" up "$0"'
+    private_mounts = ["unshare", "--map-root-user", "--mount"]
+    subprocess.run([*private_mounts, "sh", "-c", script, cluster.dir, BIN / "cairn"], check=True)
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    filler = Path(f"/proc/{cluster.group(0)}/root{cluster.node_dir(0)}/filler")
+    with job_of(cluster, "other", 2) as job:
+        begin_and_put(job, 1, 9 * MiB)
+        with pytest.raises(OSError) as full, filler.open("wb", buffering=0) as out:
+            while True:
+                out.write(bytes(MiB))
+        assert full.value.errno == errno.ENOSPC
+        saved = put(cluster, "r", 2, LARGE, "--when-full", "refuse", code=None).code
+        assert saved in (0, FULL)
+        cluster.run("abort", "other", 1)
+    cluster.run("evict", "r", 1)
+    check(cluster, "r", 1, LARGE)
+    filler.unlink()
+    cluster.wait_healthy()
+    before = used_bytes(cluster)
+    put(cluster, "r", 3, LARGE)
+    assert used_bytes(cluster) > before
+    for version in (2, 3) if saved == 0 else (3,):
+        check(cluster, "r", version, LARGE)

@@ -1,0 +1,26 @@
+"""Short runs of the fault harness."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from faults.cluster import ROOT, Cluster
+
+HARNESS = [sys.executable, "-m", "tools.faults"]
+
+
+@pytest.mark.parametrize("seed, kinds",
+                         [(1, "kill pause"), (2, "wipe roll-back"), (3, "isolate deafen mute")])
+def test_the_promises_hold_under_faults(tmp_path: Path, seed: int, kinds: str) -> None:
+    flags = f"--seed {seed} --faults 4 --kinds {kinds}".split()
+    subprocess.run([*HARNESS, "run", "--dir", str(tmp_path), *flags], cwd=ROOT, check=True)
+
+
+def test_load_and_checker_work_apart_from_the_faults(cluster: Cluster, tmp_path: Path) -> None:
+    histories = {name: str(tmp_path / f"{name}.jsonl") for name in ("a", "b")}
+    loads = [subprocess.Popen([*HARNESS, "load", str(cluster.dir / "client.toml"), history, "--name", name,
+                               "--peers", "a", "b", "--seconds", "8"], cwd=ROOT)
+             for name, history in histories.items()]
+    assert [load.wait() for load in loads] == [0, 0]
+    subprocess.run([*HARNESS, "check", "--skew", "0.1", *histories.values()], cwd=ROOT, check=True)

@@ -1,0 +1,108 @@
+"""Losses beyond what the buffer survives, and the way back."""
+
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, check, content, drain_held, fail,
+                     info, job_of, newest, put, shard_files, succeed)
+
+
+def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, MiB)
+        cluster.run("recover", "--yes")
+        check(cluster, "r", 1, MiB)
+
+
+def test_the_whole_buffer_is_lost_twice(cluster: Cluster) -> None:
+    put(cluster, "r", 1, MiB)
+    put(cluster, "other", 5, 100)
+    cluster.run("mark", "other", 5, "--unfit")
+    for version in (2, 3):
+        put(cluster, "r", version, 9 * MiB)
+        cluster.run("persist", "r", version)
+        with drain_held(cluster):
+            put(cluster, "r", version + 1, 100)
+            cluster.wipe(*range(6))
+        cluster.up()
+        assert cluster.run("newest", "r", "--timeout", "3s", code=None).code not in (0, NOT_FOUND)
+        assert cluster.run("recover", code=None).code != 0
+        cluster.run("recover", "--yes")
+        assert newest(cluster, "r") == version
+        check(cluster, "r", version, 9 * MiB)
+        check(cluster, "r", 1, MiB)
+        check(cluster, "other", 5, 100)
+        cluster.run("get", "other", "restart", "data", code=NOT_FOUND)
+    cluster.wait_healthy()
+
+
+@pytest.mark.parametrize("nodes", [4, 9])
+def test_the_archive_alone_rebuilds_a_cluster_of_another_size(cluster: Cluster, nodes: int) -> None:
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    cluster.wipe(*range(6))
+    cluster.up("--nodes", nodes)
+    cluster.run("recover", "--yes")
+    check(cluster, "r", 1, LARGE)
+    put(cluster, "r", 2, MiB)
+    cluster.run("persist", "r", 2)
+    cluster.wait_healthy()
+
+
+def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Start, tmp_path: Path) -> None:
+    flags = ("--nodes", 4, "--capacity", "768MiB", "--archive", tmp_path / "archive")
+    old = start(*flags)
+    put(old, "r", 1, MiB)
+    old.run("persist", "r", 1)
+    new = start(*flags)
+    new.run("recover", "--yes")
+    put(new, "r", 2, 2 * MiB)
+    new.run("persist", "r", 2)
+    new.run("evict", "r", 2)
+
+    if put(old, "r", 2, 3 * MiB, "--timeout", "5s", code=None).code == 0:
+        assert old.run("persist", "r", 2, "--timeout", "5s", code=None).code in (UNAVAILABLE, REFUSED)
+    wait_for("the old cluster to stop", lambda: put(old, "s", 1, 1, "--timeout", "2s", code=None).code == 6)
+    check(new, "r", 1, MiB)
+    check(new, "r", 2, 2 * MiB)
+    new.run("verify", "r", 2)
+
+
+def test_a_loss_beyond_parity_gives_errors_until_recover_marks_it(cluster: Cluster) -> None:
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    with job_of(cluster, "r", 1, timeout_s=5) as reader:
+        with drain_held(cluster):
+            put(cluster, "r", 2, LARGE)
+            succeed(reader.step("open", version=2))
+            cluster.wipe(0, 1, 2)
+        cluster.up()
+        got = cluster.run("get", "r", "restart", "data", "--timeout", "5s", code=None)
+        assert got.code in (1, UNAVAILABLE) and content("r", 2, LARGE).startswith(got.out)
+        cluster.run("recover", "--yes")
+        assert info(cluster, "r", 2).get("state") in ("lost", None)
+        assert newest(cluster, "r") == 1
+        check(cluster, "r", 1, LARGE)
+        put(cluster, "r", 2, LARGE + 1)
+        check(cluster, "r", 2, LARGE + 1)
+        fail(reader.step("read"), "lost", "unavailable", "corrupt")
+
+
+def test_shards_lost_under_a_living_catalog_are_reported_and_marked(cluster: Cluster) -> None:
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    with drain_held(cluster):
+        put(cluster, "r", 2, LARGE)
+        cluster.kill(*range(6))
+        for file in [file for node in (0, 1, 2) for file in shard_files(cluster, node)]:
+            file.unlink()
+    cluster.up()
+    assert newest(cluster, "r") == 2
+    assert cluster.run("get", "r", "restart", "data", "--timeout", "5s", code=None).code in (1, UNAVAILABLE)
+    assert not cluster.status()["healthy"]
+    cluster.run("recover", "--yes")
+    assert info(cluster, "r", 2)["state"] == "lost" and newest(cluster, "r") == 1
+    put(cluster, "r", 2, MiB)
+    cluster.run("persist", "r", 2)
+    cluster.wait_healthy()

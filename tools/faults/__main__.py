@@ -1,0 +1,64 @@
+"""The fault harness: load on a real cluster, faults, and a checker. See docs/testing.md."""
+
+import argparse
+import socket
+import sys
+import time
+from pathlib import Path
+
+from . import campaign, checker, history
+from .load import Load
+from .nemesis import WEIGHTS
+
+
+def load(args: argparse.Namespace) -> bool:
+    generator = Load(args.config, history.Recorder(args.history), args.name, args.timeout)
+    if args.command == "load":
+        with generator.running(args.seed, args.version_bytes, args.peers):
+            time.sleep(args.seconds)
+    generator.read_everything()
+    return True
+
+
+def check(args: argparse.Namespace) -> bool:
+    return checker.report(history.load(args.histories), args.skew, args.outages)
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="python3 -m tools.faults", description=__doc__)
+    commands = top.add_subparsers(dest="command", required=True)
+
+    run = commands.add_parser("run", help="make clusters on this machine, load, break and check them")
+    run.set_defaults(action=campaign.run)
+    run.add_argument("--faults", type=int, default=20, help="for each instance")
+    run.add_argument("--instances", type=int, default=1, help="side by side, with rising seeds")
+    run.add_argument("--nodes", type=int, help="by default, 4 to 8 as the seed says")
+    run.add_argument("--kinds", nargs="+", choices=WEIGHTS, default=list(WEIGHTS))
+    run.add_argument("--dir", type=Path, help="for data, histories and logs; by default a temporary folder")
+    run.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+
+    write = commands.add_parser("load", help="load a running cluster, then read every version")
+    write.add_argument("--seconds", type=float, default=60)
+    write.add_argument("--peers", nargs="*", default=[], help="other generators' names, whose runs to read")
+    read = commands.add_parser("read", help="only read every version of an earlier load")
+    for command in (write, read):
+        command.set_defaults(action=load)
+        command.add_argument("config", type=Path, help="the cluster's client.toml")
+        command.add_argument("history", type=Path, help="a new file")
+        command.add_argument("--name", default=socket.gethostname(), help="the runs are NAME-0 to NAME-2")
+        command.add_argument("--timeout", type=int, default=60, help="seconds for which a call keeps trying")
+    for command in (run, write):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--version-bytes", type=int, default=512 << 10, help="of a typical version")
+
+    judge = commands.add_parser("check", help="test histories against the promises")
+    judge.set_defaults(action=check)
+    judge.add_argument("histories", type=Path, nargs="+")
+    judge.add_argument("--skew", type=float, default=0, help="seconds by which any two clocks may differ")
+    judge.add_argument("--outages", action="store_true", help="several nodes failed at once: calls may fail")
+    return top
+
+
+if __name__ == "__main__":
+    arguments = parser().parse_args()
+    sys.exit(0 if arguments.action(arguments) else 1)

@@ -1,0 +1,79 @@
+"""Whole runs of the harness. Each instance has its own network and process namespaces, which end with it."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from argparse import Namespace
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import checker, history
+from .cluster import ROOT
+from .hosts import HostedCluster
+from .load import Load
+from .nemesis import Nemesis
+
+ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
+
+
+def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace) -> None:
+    load = Load(cluster.dir / "client.toml", recorder, "load", timeout_s=90)
+    nemesis = Nemesis(cluster, recorder, args.seed, args.kinds)
+    with load.running(args.seed, args.version_bytes, peers=[]):
+        time.sleep(2)
+        for _ in range(args.faults):
+            nemesis.strike()
+        cluster.set_archive("rate=0")
+    cluster.wait_healthy()
+    load.read_everything()
+
+
+def instance(args: Namespace) -> bool:
+    """The seed picks the cluster too. Its drain is often too slow, so that the buffer stays full."""
+    draw = random.Random(args.seed)
+    nodes = draw.choice([4, 5, 6, 6, 7, 8])
+    recorder = history.Recorder(args.dir / "history.jsonl")
+    problems = []
+    with contextlib.closing(HostedCluster(args.dir, args.nodes or nodes)) as cluster:
+        try:
+            cluster.create(node_capacity=64 * args.version_bytes, replace_after_s=draw.choice([5, 30]))
+            cluster.set_archive(f"rate={draw.choice([4, 8, 40]) * args.version_bytes}")
+            exercise(cluster, recorder, args)
+        except TimeoutError as error:
+            problems.append(f"no progress: {error}")
+    problems += cluster.crashes()
+    for problem in problems:
+        print(problem)
+    for entry in args.dir.glob("*/"):
+        if entry.name != "logs":
+            shutil.rmtree(entry)
+    return checker.report(history.load([args.dir / "history.jsonl"])) and not problems
+
+
+def launch(args: Namespace, folder: Path, seed: int) -> subprocess.CompletedProcess[str]:
+    folder.mkdir(parents=True)
+    flags = ["--dir", folder, "--seed", seed, "--faults", args.faults, "--version-bytes", args.version_bytes,
+             *(["--nodes", args.nodes] if args.nodes else []), "--kinds", *args.kinds]
+    command = [*ISOLATED, sys.executable, "-m", "tools.faults", "run", "--inside", *map(str, flags)]
+    done = subprocess.run(command, cwd=ROOT, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    print(f"seed {seed} {'FAILED' if done.returncode else 'passed'} ({folder}):\n{done.stdout}", flush=True)
+    return done
+
+
+def run(args: Namespace) -> bool:
+    if args.inside:
+        return instance(args)
+    top = (args.dir or Path(tempfile.mkdtemp(prefix="cairn-faults-"))).resolve()
+    folders = {seed: top / f"seed-{seed}" for seed in range(args.seed, args.seed + args.instances)}
+    with ThreadPoolExecutor(args.instances) as pool:
+        codes = list(pool.map(lambda seed: launch(args, folders[seed], seed).returncode, folders))
+    total: Counter[str] = Counter()
+    for folder in folders.values():
+        total.update(checker.tally(history.load(folder.glob("history.jsonl"))))
+    print(f"{codes.count(0)} of {len(codes)} passed:", *(f"{name}={count}" for name, count in total.items()))
+    return not any(codes)

@@ -1,0 +1,193 @@
+"""Tests a history against the promises. It never talks to a cluster. Each rule yields what breaks it."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from .facts import WRITES, Facts, described, version_given
+from .history import Call, Txn
+
+Findings = Iterator[tuple[str, Call]]
+
+
+class Violation(NamedTuple):
+    promise: str
+    rule: str
+    text: str
+    call: Call
+
+
+def acknowledged_is_read_at_the_end(facts: Facts) -> Findings:
+    read = {call.txn for call in facts.of("read") if call.ok and call.args.get("final")}
+    for txn, call in facts.acknowledged.items():
+        if txn not in read:
+            yield "the final read did not get this version", call
+
+
+def one_outcome(facts: Facts) -> Findings:
+    for txn in facts.committed.keys() & facts.aborted.keys():
+        yield f"aborted, yet committed by {facts.committed[txn]}", facts.aborted[txn]
+    winners: dict[tuple[str, int], Txn] = {}
+    for txn, call in facts.committed.items():
+        if (first := winners.setdefault(txn[:2], txn)) != txn:
+            yield f"the same ID had been committed by {first}", call
+
+
+def exact_bytes(facts: Facts) -> Findings:
+    for call in facts.of("read", "cell"):
+        sent = facts.sent.get(call.txn, {})
+        if call.ok and call.op == "read" and call.result != sent:
+            wrong = sorted(key for key in {*sent, *call.result} if sent.get(key) != call.result.get(key))
+            yield f"these blocks are not what the transaction wrote: {wrong}", call
+        if call.ok and call.op == "cell":
+            block = sent.get(call.args["key"])
+            if call.result != (block and [block[0], block[2]]):
+                yield f"the transaction wrote {block}", call
+
+
+def nothing_unfinished_is_seen(facts: Facts) -> Findings:
+    for txn, call in facts.committed.items():
+        if call.end < facts.earliest_commit(txn):
+            yield f"not every rank of {txn} had finished", call
+    earliest: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
+    for txn in facts.finishes.keys() - facts.aborted.keys():
+        earliest[txn[:2]] = min(earliest[txn[:2]], facts.earliest_commit(txn))
+    for call in facts.of("newest", "next"):
+        if call.result and call.end < earliest[call.run, call.result]:
+            yield "every attempt at this ID was unfinished or aborted", call
+    for call in facts.of("open"):
+        if call.ok and call.result["version"] != call.args["version"]:
+            yield "another version was opened", call
+
+
+def newest_never_goes_back(facts: Facts) -> Findings:
+    for call in facts.of("newest", "restart"):
+        if call.ok and version_given(call) < facts.newest_before(call):
+            yield f"version {facts.newest_before(call)} had been seen before", call
+
+
+def visible_in_order(facts: Facts) -> Findings:
+    last: dict[str, Txn] = {}  # The lower version that could commit latest.
+    for txn in sorted(facts.committed):
+        lower = last.setdefault(txn.run, txn)
+        if lower != txn and facts.visible[txn.run][txn.version].end < facts.earliest_commit(lower):
+            yield f"visible before {lower} had finished", facts.visible[txn.run][txn.version]
+        last[txn.run] = max(lower, txn, key=facts.earliest_commit)
+    ids = {run: sorted(seen) for run, seen in facts.visible.items()}
+    for call in facts.of("next"):
+        if call.result:
+            above = ids[call.run][bisect.bisect_right(ids[call.run], call.args["version"]):][:1]
+            if above != [call.result]:
+                yield f"the next committed version is {above}", call
+
+
+def restart_agrees_and_fences(facts: Facts) -> Findings:
+    first: dict[str, dict[str, Call]] = defaultdict(dict)
+    for call in facts.of("restart"):
+        if call.ok:
+            other = first[call.run].setdefault(call.args["job"], call)
+            if version_given(other) != version_given(call):
+                yield f"another rank got version {version_given(other)}", call
+    top = {(txn.run, txn.job): txn.version for txn in sorted(facts.committed)}
+    for run, jobs in first.items():
+        for new in jobs.values():
+            for job, old in jobs.items():
+                if facts.before(old, new) and top.get((run, job), 0) > version_given(new):
+                    yield f"the older {job} committed version {top[run, job]}", new
+
+
+def only_persisted_is_evicted(facts: Facts) -> Findings:
+    evicted: dict[tuple[str, int], Call] = {}
+    for call in facts.of("evict", "versions"):
+        if call.op == "evict" and call.ok:
+            evicted.setdefault((call.run, call.args["version"]), call)
+        for txn, state in described(call):
+            if state != "persisted" and txn[:2] in evicted and facts.before(evicted[txn[:2]], call):
+                yield f"version {txn.version} was evicted, yet is {state}", call
+
+
+def every_call_ends(facts: Facts) -> Findings:
+    for call in facts.calls:
+        if call.error in ("hung", "crashed"):
+            yield "the client did not get to answer", call
+
+
+def absence_is_true(facts: Facts) -> Findings:
+    for call in facts.calls:
+        if call.error in ("lost", "corrupt"):
+            yield "data was lost", call
+        elif call.error != "not_found":
+            continue
+        elif call.op in ("read", "cell"):
+            yield "an opened version went missing", call
+        elif call.op == "outcome":
+            if call.txn in facts.committed and facts.before(facts.committed[call.txn], call):
+                yield "this attempt had committed", call
+        elif call.op == "versions":
+            if facts.newest_before(call):
+                yield "this run had a committed version", call
+        elif call.args.get("version") in facts.visible.get(call.run, {}):
+            if call.args["version"] <= facts.newest_before(call):
+                yield f"it is committed, and version {facts.newest_before(call)} had been seen before", call
+
+
+def excused(facts: Facts, call: Call) -> bool:
+    if call.op in WRITES:
+        return call.txn in facts.doomed and call.error in ("aborted", "refused")
+    allowed = {"evict": ("not_found", "refused"), "stage": ("not_found", "buffer_full"),
+               "open": ("not_found",), "outcome": ("not_found",), "versions": ("not_found",)}
+    return call.error in allowed.get(call.op, ())
+
+
+def one_failure_costs_only_time(facts: Facts) -> Findings:
+    for call in facts.calls:
+        if call.error not in (None, "killed", "hung", "crashed", "unanswered") and not excused(facts, call):
+            yield "nothing was done to cause this error", call
+
+
+RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
+    ("P1", acknowledged_is_read_at_the_end),
+    ("P1", one_outcome),
+    ("P2", exact_bytes),
+    ("P2", nothing_unfinished_is_seen),
+    ("P3", newest_never_goes_back),
+    ("P3", visible_in_order),
+    ("P3", restart_agrees_and_fences),
+    ("P4", only_persisted_is_evicted),
+    ("P5", every_call_ends),
+    ("P6", absence_is_true),
+    ("P6", one_failure_costs_only_time),
+]
+
+
+def check(calls: list[Call], skew_s: float = 0, outages: bool = False) -> list[Violation]:
+    """With `outages`, several nodes were down at once: calls may fail, but answers must be right."""
+    facts = Facts(calls, skew_s)
+    found = [Violation(promise, rule.__name__, text, call) for promise, rule in RULES
+             if not (outages and rule is one_failure_costs_only_time) for text, call in rule(facts)]
+    return sorted(found, key=lambda violation: violation.call.start)
+
+
+def tally(calls: list[Call]) -> dict[str, int]:
+    """How much evidence the history holds."""
+    facts = Facts(calls, 0)
+    done = Counter(call.op for call in calls if call.ok)
+    return {"faults": done["fault"], "acknowledged": len(facts.acknowledged), "aborted": len(facts.aborted),
+            "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
+            "evictions": done["evict"],
+            "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
+
+
+def report(calls: list[Call], skew_s: float = 0, outages: bool = False) -> bool:
+    """Prints the verdict. A history in which nothing was saved and read proves nothing, so it fails."""
+    violations, counts = check(calls, skew_s, outages), tally(calls)
+    faults = [call for call in calls if call.op == "fault"]
+    for violation in violations[:20]:
+        print(f"{violation.promise} {violation.rule}: {violation.text}\n    {violation.call}")
+        for fault in [fault for fault in faults if fault.start < violation.call.end][-1:]:
+            print(f"    after {fault}")
+    counts["violations"] = len(violations)
+    print(" ".join(f"{name}={count}" for name, count in counts.items()), flush=True)
+    return not violations and counts["acknowledged"] > 0 and counts["reads"] > 0

@@ -1,0 +1,81 @@
+"""A cluster whose nodes each have a network namespace, so that packets between them can be dropped.
+
+The caller must be alone in new network and process namespaces. Clients and the archive stay in the caller's.
+"""
+
+import contextlib
+import os
+import secrets
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from .cluster import BIN, Cluster, wait_for
+
+HUB = "10.77.0.1"
+ARCHIVE_PORT = 9000
+MATCH = {"all": "!= 0.0.0.0", "nodes": f"!= {HUB}", "clients": HUB}
+
+
+def address_of(node: int) -> str:
+    return f"10.77.0.{10 + node}"
+
+
+def configure(program: list[str], script: str) -> None:
+    subprocess.run(program, input=script, text=True, check=True)
+
+
+class HostedCluster(Cluster):
+    def __init__(self, folder: Path, nodes: int):
+        if os.getpid() != 1:
+            raise RuntimeError("this would change a network that is not the harness's own")
+        super().__init__(folder)
+        self.nodes = nodes
+        self.env.update(AWS_ACCESS_KEY_ID=secrets.token_hex(8), AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
+        configure(["ip", "-batch", "-"], f"link set lo up\nlink add hub up type bridge\n"
+                                         f"address add {HUB}/24 dev hub\n")
+        self.holders: list[int] = []
+        for node in range(nodes):
+            self.add_host(node)
+
+    def on_host(self, node: int) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self.holders[node])]
+
+    def add_host(self, node: int) -> None:
+        holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+        self.holders.append(holder)
+        wait_for("a namespace", lambda: not os.path.samefile(f"/proc/{holder}/ns/net", "/proc/self/ns/net"))
+        configure(["ip", "-batch", "-"], f"link add name port{node} up master hub type veth "
+                                         f"peer name eth0 netns {holder}\n")
+        configure([*self.on_host(node), "ip", "-batch", "-"],
+                  f"link set lo up\nlink set eth0 up\naddress add {address_of(node)}/24 dev eth0\n")
+
+    def create(self, node_capacity: int, replace_after_s: int) -> None:
+        (self.dir / "archive" / "cairn").mkdir(parents=True)
+        (self.dir / "logs").mkdir()
+        self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
+                                       "--listen", f"{HUB}:{ARCHIVE_PORT}"])
+        with socket.socket() as probe:
+            wait_for("the object service", lambda: probe.connect_ex((HUB, ARCHIVE_PORT)) == 0)
+        self.run("init", self.dir, "--hosts", ",".join(map(address_of, range(self.nodes))),
+                 "--folder", self.dir, "--capacity", node_capacity * self.nodes, "--archive", "s3://cairn",
+                 "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}", "--archive-region", "us-east-1",
+                 "--replace-after", f"{replace_after_s}s")
+        for node in range(self.nodes):
+            self.start_node(node)
+        self.wait_healthy()
+
+    @contextlib.contextmanager
+    def cut(self, node: int, incoming: str | None, outgoing: str | None) -> Iterator[None]:
+        """Silently drops what the node would get from, and send to, those named in MATCH."""
+        chains = [f"chain {hook} {{ type filter hook {hook} priority 0; "
+                  f"{side} eth0 ip {end} {MATCH[who]} drop; }}"
+                  for hook, side, end, who in [("input", "iifname", "saddr", incoming),
+                                               ("postrouting", "oifname", "daddr", outgoing)] if who]
+        nft = [*self.on_host(node), "nft", "-f", "-"]
+        configure(nft, "\n".join(["table ip cut {", *chains, "}\n"]))
+        try:
+            yield
+        finally:
+            configure(nft, "delete table ip cut\n")

@@ -1,0 +1,72 @@
+"""Breaks one node at a time, mends it, and demands that the cluster heals by itself."""
+
+import random
+import time
+from functools import partial
+from pathlib import Path
+
+from .history import Recorder
+from .hosts import HostedCluster
+
+CUTS = {  # Whose packets are dropped on their way in, and on their way out.
+    "isolate": ("all", "all"),
+    "deafen": ("all", None),
+    "mute": (None, "all"),
+    "cut-from-nodes": ("nodes", "nodes"),
+    "cut-from-clients": ("clients", "clients"),
+}
+DESTRUCTIVE = ("wipe", "roll-back")
+WEIGHTS = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys(CUTS, 1)}
+
+
+class Nemesis:
+    def __init__(self, cluster: HostedCluster, recorder: Recorder, seed: int, kinds: list[str]):
+        self.cluster = cluster
+        self.recorder = recorder
+        self.random = random.Random(seed)
+        self.kinds = kinds
+        self.snapshots: dict[int, Path] = {}
+
+    def strike(self) -> None:
+        """The draws depend only on the seed; which node is the coordinator does not."""
+        kind = self.random.choices(self.kinds, [WEIGHTS[kind] for kind in self.kinds])[0]
+        aimed, node = self.random.random() < 0.5, self.random.randrange(self.cluster.nodes)
+        # Some faults pass unnoticed, most cause a failover, and a few outlast a writer's lease.
+        seconds = self.random.choices([0.6, 4, 14], [3, 8, 1])[0] * self.random.uniform(0.5, 1)
+        settle, rest_s = self.random.random() < 0.5, self.random.uniform(0.2, 1.5)
+
+        if aimed:
+            node = self.cluster.coordinator()
+        if kind == "roll-back" and node not in self.snapshots:
+            self.snapshots[node] = self.cluster.snapshot(node)
+            time.sleep(2)
+        if kind in DESTRUCTIVE:
+            self.cluster.wait_healthy()
+        record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
+        self.inflict(kind, node, seconds)
+        self.recorder.got(*record, {})
+
+        if kind in DESTRUCTIVE or settle:
+            self.cluster.wait_healthy()
+        self.cluster.wait_serving()
+        time.sleep(rest_s)
+
+    def inflict(self, kind: str, node: int, seconds: float) -> None:
+        hold = partial(time.sleep, seconds)
+        if kind == "pause":
+            with self.cluster.paused(node):
+                hold()
+            if "roll-back" in self.kinds and node not in self.snapshots:
+                self.snapshots[node] = self.cluster.snapshot(node)
+        elif kind in CUTS:
+            with self.cluster.cut(node, *CUTS[kind]):
+                hold()
+        else:
+            if kind == "kill":
+                self.cluster.kill(node)
+            elif kind == "wipe":
+                self.cluster.wipe(node)
+            else:
+                self.cluster.roll_back(node, self.snapshots.pop(node))
+            hold()
+            self.cluster.start_node(node)

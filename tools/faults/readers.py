@@ -1,0 +1,84 @@
+"""Clients that only look: analysis readers, watchers of the newest version, and the final read."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from .client import Client
+from .writers import KEYS
+
+
+def open_version(client: Client, run: str, version: int) -> dict[str, Any] | None:
+    """The arguments that name what was opened, for the reads that follow."""
+    call = client.call("open", run=run, version=version)
+    if not call.ok:
+        return None
+    return {"run": run, "version": version, "job": call.result["job"], "attempt": call.result["attempt"]}
+
+
+def read_everything(connect: Callable[[], Client], run: str) -> None:
+    """The final read: every block of every version that the store lists, by new clients."""
+    def read_some(versions: list[int]) -> None:
+        client = connect()
+        for version in versions:
+            if held := open_version(client, run, version):
+                client.call("read", final=True, **held)
+        client.close()
+
+    lister = connect()
+    listed = lister.call("versions", run=run).result or []
+    lister.close()
+    saved = [info["version"] for info in listed if info["state"] in ("committed", "persisted")]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(read_some, [saved[first::3] for first in range(3)]))
+
+
+class Reader:
+    """Repeats one kind of look. It takes a new process now and then, so no cache hides a step back."""
+
+    def __init__(self, runs: list[str], seed: str, connect: Callable[[], Client]):
+        self.runs = runs
+        self.random = random.Random(seed)
+        self.connect = connect
+        self.followed = dict.fromkeys(runs, 0)
+
+    def work(self, look: Callable[["Reader", Client, str], None], stop: threading.Event) -> None:
+        while not stop.is_set():
+            client = self.connect()
+            for _ in range(self.random.randint(1, 200)):
+                look(self, client, self.random.choice(self.runs))
+                if stop.wait(self.random.uniform(0, 0.1)):
+                    break
+            client.close()
+
+    def watch(self, client: Client, run: str) -> None:
+        client.call("newest", run=run)
+
+    def follow(self, client: Client, run: str) -> None:
+        call = client.call("next", run=run, version=self.followed[run], limit_ms=200)
+        if call.result:
+            self.followed[run] = call.result
+            open_version(client, run, call.result)
+
+    def pick(self, client: Client, run: str) -> int:
+        """An ID that may be committed, evicted, open, aborted or unused."""
+        newest: int = client.call("newest", run=run).result or 1
+        near = max(1, newest + self.random.randint(-6, 2))
+        return self.random.choice([newest, near, self.random.randint(1, newest)])
+
+    def analyse(self, client: Client, run: str) -> None:
+        if held := open_version(client, run, self.pick(client, run)):
+            for _ in range(3):
+                client.call("cell", key=f"{self.random.randrange(4)}/{self.random.choice(KEYS)}", **held)
+            if self.random.random() < 0.3:
+                client.call("read", **held)
+
+    def move(self, client: Client, run: str) -> None:
+        """Evicts and stages under the readers' feet."""
+        version = self.pick(client, run)
+        if client.call(self.random.choice(["evict", "evict", "stage"]), run=run, version=version).ok:
+            client.call("versions", run=run, version=version)
+        time.sleep(0.3)
