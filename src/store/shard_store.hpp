@@ -11,6 +11,9 @@
 
 namespace cairn::store {
 
+class Disk;
+struct Tuning;
+
 struct StoreOptions {
   std::filesystem::path folder;
   std::uint64_t capacity_bytes = 0;  ///< The files in the folder never take more.
@@ -36,10 +39,15 @@ struct Usage {
 
 /// Safe on many threads. No method but the constructor, drop and the destructor waits for the disk.
 /// Callbacks run on the store's threads or the caller's, with no lock held, and must not block.
+/// A put or a read fails with Unavailable if the process has run out of descriptors.
 class ShardStore {
  public:
-  /// Finds the shards that earlier runs left, ignoring torn ones.
-  explicit ShardStore(StoreOptions options);
+  /// Finds the shards that earlier runs left, ignoring torn ones, and deletes their staged copies. Creates
+  /// the folder if need be. Throws Refused for a folder of a newer format, and IoError.
+  explicit ShardStore(const StoreOptions& options);
+  /// For tests and benchmarks.
+  ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning);
+  /// Unfinished puts fail with Unavailable. Every callback has run when it returns.
   ~ShardStore();
 
   /// `record` is a shard header and its bytes, from Buffer::allocate. Succeeds once the shard would

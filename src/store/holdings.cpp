@@ -1,0 +1,202 @@
+#include "store/holdings.hpp"
+
+namespace cairn::store {
+
+File& Holdings::add_file(const FileName& name) {
+  require(name.serial >= next_serial_, "files are added in the order of their serials");
+  next_serial_ = name.serial + 1;
+  File& file = *(files_[name.serial] = std::make_shared<File>(name));
+  txns_.try_emplace(name.txn);
+  Group& group = group_of(file);
+  group.files[name.serial] = &file;
+  group.open.push_back(&file);
+  if (name.staged) staged_files_[name.serial] = &file;
+  return file;
+}
+
+bool Holdings::deserves_table(bool staged, std::uint64_t end) const {
+  return !staged && end >= tuning_.seal_from_bytes;
+}
+
+std::uint64_t Holdings::charge_for(bool staged, std::uint64_t end, std::uint64_t records) const {
+  return end + (deserves_table(staged, end) ? table_bytes(records) : 0);
+}
+
+void Holdings::resize(File& file, std::uint64_t end, std::uint64_t records) {
+  file.end = end;
+  file.records = records;
+  set_charge(file, charge_for(file.name.staged, end, records));
+  if (!file.closed && deserves_table(file.name.staged, end)) to_seal_[file.name.serial] = &file;
+}
+
+void Holdings::set_charge(File& file, std::uint64_t charge) {
+  const std::uint64_t change = charge - std::exchange(file.charge, charge);  // Wraps when it falls.
+  used_bytes_ += change;
+  group_of(file).charge += change;
+  if (pinned(file)) pinned_bytes_ += change;
+}
+
+void Holdings::close(File& file) {
+  if (std::exchange(file.closed, true)) return;
+  std::erase(group_of(file).open, &file);
+  to_seal_.erase(file.name.serial);
+}
+
+std::shared_ptr<File> Holdings::retire(File& file) {
+  std::shared_ptr<File> kept = file.shared_from_this();
+  close(file);
+  for (std::uint32_t slot = 0; slot < file.entries.size(); ++slot) forget(file, slot);
+  if (pinned(file)) pinned_bytes_ -= file.charge;
+  leaving_bytes_ += file.charge;
+  file.retired = true;
+
+  Group& group = group_of(file);
+  group.charge -= file.charge;
+  group.files.erase(file.name.serial);
+  staged_files_.erase(file.name.serial);
+  files_.erase(file.name.serial);
+
+  const Txn& txn = txns_.at(file.name.txn);
+  if (txn.shards.files.empty() && txn.staged.files.empty()) {
+    if (txn.age) by_age_.erase({*txn.age, file.name.txn});
+    txns_.erase(file.name.txn);
+  }
+  return kept;
+}
+
+void Holdings::release(File& file) {
+  used_bytes_ -= file.charge;
+  leaving_bytes_ -= file.charge;
+  file.deleted = true;
+}
+
+void Holdings::publish(File& file, const Entry& entry) {
+  const auto slot = static_cast<std::uint32_t>(file.entries.size());
+  file.entries.push_back(entry);
+  const auto hash = static_cast<std::uint32_t>(PlaceHash()(entry.id(file.name.txn)));
+  if (const Place* earlier = find(entry.id(file.name.txn))) forget(*earlier->file, earlier->slot);
+  txns_.at(file.name.txn).index.insert(Place{&file, slot, hash});
+  ++file.held;
+  group_of(file).shard_bytes += entry.length();
+}
+
+const Place* Holdings::find(const format::ShardId& id) const {
+  const Txn* txn = find_txn(id.segment.pack.txn);
+  if (txn == nullptr) return nullptr;
+  const auto found = txn->index.find(id);
+  return found == txn->index.end() ? nullptr : &*found;
+}
+
+bool Holdings::forget(File& file, std::uint32_t slot) {
+  if (file.retired) return false;
+  auto& index = txns_.at(file.name.txn).index;
+  const auto found = index.find(file.entries[slot].id(file.name.txn));
+  if (found == index.end() || found->file != &file || found->slot != slot) return false;
+  index.erase(found);
+  --file.held;
+  group_of(file).shard_bytes -= file.entries[slot].length();
+  return true;
+}
+
+void Holdings::allow_eviction(TxnId id, std::uint64_t age) {
+  const auto found = txns_.find(id);
+  if (found == txns_.end()) return;
+  Txn& txn = found->second;
+  if (txn.age) {
+    by_age_.erase({*txn.age, id});
+  } else {
+    pinned_bytes_ -= txn.shards.charge;
+  }
+  txn.age = age;
+  by_age_.emplace(age, id);
+}
+
+void Holdings::mark_trimmed(TxnId txn) { txns_.at(txn).trimmed = true; }
+
+bool Holdings::trimmed(TxnId id) const {
+  const Txn* txn = find_txn(id);
+  return txn != nullptr && txn->trimmed;
+}
+
+bool Holdings::pinned(const File& file) const { return !file.name.staged && !txns_.at(file.name.txn).age; }
+
+std::uint64_t Holdings::immovable_bytes(const format::ShardId& incoming) const {
+  const Txn* own = is_staged(incoming) ? find_txn(incoming.segment.pack.txn) : nullptr;
+  return pinned_bytes_ + (own != nullptr ? own->staged.charge : 0);
+}
+
+File* Holdings::victim(const format::ShardId& incoming) const {
+  // Staged copies go first. But one restart may stage several transactions, which must not chase each
+  // other out while old shards sit idle: for a staged copy, those in use go last.
+  File* staged_in_use = nullptr;
+  const Instant stale = Clock::now() - tuning_.staged_stale_after;
+  for (const auto& [serial, file] : staged_files_) {
+    if (!is_staged(incoming)) return file;
+    if (file->name.txn == incoming.segment.pack.txn) continue;
+    if (file->used < stale) return file;
+    if (staged_in_use == nullptr) staged_in_use = file;
+  }
+  for (const auto& [age, txn] : by_age_) {
+    const Files& files = txns_.at(txn).shards.files;
+    if (!files.empty()) return files.begin()->second;
+  }
+  return staged_in_use;
+}
+
+std::vector<File*> Holdings::files_of(TxnId id) const {
+  std::vector<File*> files;
+  if (const Txn* txn = find_txn(id)) {
+    for (const auto& [serial, file] : txn->shards.files) files.push_back(file);
+    for (const auto& [serial, file] : txn->staged.files) files.push_back(file);
+  }
+  return files;
+}
+
+std::vector<File*> Holdings::open_files(TxnId id, bool staged) const {
+  const Txn* txn = find_txn(id);
+  if (txn == nullptr) return {};
+  return staged ? txn->staged.open : txn->shards.open;
+}
+
+std::vector<File*> Holdings::files_to_seal() const {
+  std::vector<File*> files;
+  files.reserve(to_seal_.size());
+  for (const auto& [serial, file] : to_seal_) files.push_back(file);
+  return files;
+}
+
+std::vector<format::ShardId> Holdings::inventory(TxnId id) const {
+  std::vector<format::ShardId> ids;
+  const Txn* txn = find_txn(id);
+  if (txn == nullptr) return ids;
+  ids.reserve(txn->index.size());
+  for (const auto& [serial, file] : txn->shards.files) {
+    const bool all_held = file->held == file->entries.size();
+    for (const Entry& entry : file->entries) {
+      const Place* place = all_held ? nullptr : find(entry.id(id));
+      if (all_held || (place != nullptr && &place->entry() == &entry)) ids.push_back(entry.id(id));
+    }
+  }
+  return ids;
+}
+
+std::vector<TxnUsage> Holdings::txn_usage() const {
+  std::vector<TxnUsage> usage;
+  usage.reserve(txns_.size());
+  for (const auto& [id, txn] : txns_) {
+    usage.push_back({id, txn.shards.shard_bytes, txn.staged.shard_bytes, txn.trimmed, txn.age.has_value()});
+  }
+  return usage;
+}
+
+const Holdings::Txn* Holdings::find_txn(TxnId txn) const {
+  const auto found = txns_.find(txn);
+  return found == txns_.end() ? nullptr : &found->second;
+}
+
+Holdings::Group& Holdings::group_of(const File& file) {
+  Txn& txn = txns_.at(file.name.txn);
+  return file.name.staged ? txn.staged : txn.shards;
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,141 @@
+// What the store holds, where, and what it costs. No I/O and no lock.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "store/layout.hpp"
+#include "store/shard_store.hpp"
+#include "store/tuning.hpp"
+
+namespace cairn::store {
+
+struct File : std::enable_shared_from_this<File> {
+  explicit File(const FileName& name) : name(name) {}
+
+  const FileName name;
+  std::vector<Entry> entries;  ///< Its finished records, the forgotten ones too. It only grows.
+  std::size_t held = 0;        ///< The entries that the index refers to.
+
+  std::uint64_t end = 0;      ///< Of its records, with those being written.
+  std::uint64_t records = 0;  ///< Likewise.
+  std::uint64_t charge = 0;   ///< Its share of the capacity: the records, and their table to come.
+
+  Instant created = Instant::max();  ///< When it was known to exist on the disk.
+  Instant used = Clock::now();       ///< Its last write; for staged copies, also its last read.
+  std::uint64_t scrubbed_in = 0;     ///< The last cycle of the scrub that checked it.
+
+  bool busy = false;     ///< A write or a sync is under way.
+  bool closed = false;   ///< It takes no more records.
+  bool sealed = false;   ///< It has a table, or is about to.
+  bool suspect = false;  ///< It may hold a bad record, so it must have no table: a restart will scan it.
+  bool retired = false;  ///< It has left the holdings, and is to be deleted.
+  bool deleted = false;
+};
+
+/// One shard's place.
+struct Place {
+  File* file = nullptr;
+  std::uint32_t slot = 0;
+  std::uint32_t hash = 0;  ///< Of the ID, so that the index grows without visiting the files.
+
+  const Entry& entry() const { return file->entries[slot]; }
+  format::ShardId id() const { return entry().id(file->name.txn); }
+};
+
+class Holdings {
+ public:
+  explicit Holdings(const Tuning& tuning) : tuning_(tuning) {}
+
+  /// Adds an empty file. Its serial must be higher than any before it.
+  File& add_file(const FileName& name);
+  std::uint64_t next_serial() const { return next_serial_; }
+  /// What the file would be charged with these records.
+  std::uint64_t charge_for(bool staged, std::uint64_t end, std::uint64_t records) const;
+  bool deserves_table(bool staged, std::uint64_t end) const;
+  void resize(File& file, std::uint64_t end, std::uint64_t records);
+  void close(File& file);
+  /// Forgets the file and its shards, and its transaction if nothing else is left. Its bytes stay used
+  /// until `release`.
+  std::shared_ptr<File> retire(File& file);
+  void release(File& file);
+
+  /// Makes a finished record visible, in place of any earlier record of its shard.
+  void publish(File& file, const Entry& entry);
+  const Place* find(const format::ShardId& id) const;
+  /// False if the shard was not held in that slot.
+  bool forget(File& file, std::uint32_t slot);
+
+  void allow_eviction(TxnId txn, std::uint64_t age);
+  void mark_trimmed(TxnId txn);
+  bool trimmed(TxnId txn) const;
+  bool pinned(const File& file) const;
+  /// The used bytes that cannot be evicted for this shard.
+  std::uint64_t immovable_bytes(const format::ShardId& incoming) const;
+  /// The file to evict next for this shard, if there is one.
+  File* victim(const format::ShardId& incoming) const;
+
+  /// By serial.
+  const std::map<std::uint64_t, std::shared_ptr<File>>& files() const { return files_; }
+  std::vector<File*> files_of(TxnId txn) const;
+  std::vector<File*> open_files(TxnId txn, bool staged) const;
+  /// The open files that will need a table.
+  std::vector<File*> files_to_seal() const;
+  std::vector<format::ShardId> inventory(TxnId txn) const;
+  std::vector<TxnUsage> txn_usage() const;
+
+  std::uint64_t used_bytes() const { return used_bytes_; }
+  std::uint64_t pinned_bytes() const { return pinned_bytes_; }
+  /// The used bytes of retired files.
+  std::uint64_t leaving_bytes() const { return leaving_bytes_; }
+
+ private:
+  struct PlaceHash {
+    using is_transparent = void;
+    std::size_t operator()(const Place& place) const { return place.hash; }
+    std::size_t operator()(const format::ShardId& id) const {
+      return static_cast<std::uint32_t>(mix(format::hash_of(id.segment) + id.index));
+    }
+  };
+  struct SameShard {
+    using is_transparent = void;
+    bool operator()(const Place& a, const Place& b) const { return a.hash == b.hash && a.id() == b.id(); }
+    bool operator()(const format::ShardId& id, const Place& place) const { return id == place.id(); }
+  };
+  using Files = std::map<std::uint64_t, File*>;
+
+  /// A transaction's data and parity shards, or its staged copies.
+  struct Group {
+    Files files;
+    std::vector<File*> open;
+    std::uint64_t charge = 0;
+    std::uint64_t shard_bytes = 0;
+  };
+  struct Txn {
+    Group shards;
+    Group staged;
+    boost::unordered_flat_set<Place, PlaceHash, SameShard> index;
+    std::optional<std::uint64_t> age;  ///< Set if it is evictable.
+    bool trimmed = false;
+  };
+
+  const Txn* find_txn(TxnId txn) const;
+  Group& group_of(const File& file);
+  void set_charge(File& file, std::uint64_t charge);
+
+  const Tuning& tuning_;
+  std::map<TxnId, Txn> txns_;
+  std::map<std::uint64_t, std::shared_ptr<File>> files_;
+  Files staged_files_;
+  Files to_seal_;
+  std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
+  std::uint64_t next_serial_ = 0;
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t pinned_bytes_ = 0;
+  std::uint64_t leaving_bytes_ = 0;
+};
+
+}  // namespace cairn::store

@@ -1,0 +1,155 @@
+#include "store/janitor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+namespace cairn::store {
+
+void Janitor::tend(File& file) {
+  if (file.busy) return;
+  const std::shared_ptr<File> kept = file.shared_from_this();
+  if (file.retired) {
+    post([this, kept] { remove(*kept); });
+  } else if (file.held == 0) {
+    discard(file);
+  } else if (file.closed && !file.sealed && !file.suspect &&
+             state_.holdings.deserves_table(file.name.staged, file.end)) {
+    file.sealed = true;
+    file.entries.shrink_to_fit();
+    post([this, kept] { seal(*kept); });
+  }
+}
+
+void Janitor::close(File& file) {
+  state_.holdings.close(file);
+  tend(file);
+}
+
+void Janitor::evict(File& file) {
+  const TxnId txn = file.name.txn;
+  if (file.name.staged || state_.holdings.trimmed(txn) || state_.holdings.files_of(txn).size() == 1) {
+    discard(file);
+    return;
+  }
+  // The marker goes first, unless the file system has no room for it until the file is gone.
+  state_.holdings.mark_trimmed(txn);
+  const auto written = std::make_shared<bool>(false);
+  const auto mark = [this, txn, written] {
+    if (*written) return;
+    const auto error = write_trimmed_marker(txn);
+    *written = !error;
+    judge(error);
+  };
+  post(mark);
+  discard(file);
+  post(mark);
+}
+
+void Janitor::note_damage(File& file, std::uint32_t slot) {
+  if (!state_.holdings.forget(file, slot)) return;
+  ++state_.damage;
+  state_.deferred.emplace_back([name = file.name, offset = file.entries[slot].offset()] {
+    spdlog::warn("the shard at byte {} of {} is damaged, and is forgotten", offset, name.text());
+  });
+  file.suspect = true;
+  if (std::exchange(file.sealed, false)) post([this, kept = file.shared_from_this()] { unseal(*kept); });
+  // A good copy must go to a newer file, so that it wins at a restart that comes before the unsealing.
+  const FileName name = file.name;
+  close(file);
+  for (File* open : state_.holdings.open_files(name.txn, name.staged)) close(*open);
+  state_.wake_writer();
+}
+
+void Janitor::note_vanished(File& file) {
+  if (file.retired) return;
+  state_.damage += file.held;
+  const std::shared_ptr<File> kept = discard(file);
+  state_.fail_disk(fmt::format("{} has vanished", (state_.options.folder / file.name.text()).string()));
+}
+
+std::vector<std::shared_ptr<File>> Janitor::discard_all(TxnId txn) {
+  std::vector<std::shared_ptr<File>> files;
+  for (File* file : state_.holdings.files_of(txn)) files.push_back(discard(*file));
+  return files;
+}
+
+void Janitor::await_deletion(const std::vector<std::shared_ptr<File>>& files) {
+  if (files.empty()) return;
+  const auto synced = std::make_shared<std::promise<void>>();
+  {
+    std::unique_lock lock(state_.mutex);
+    for (const auto& file : files) deleted_.wait(lock, [&] { return file->deleted || state_.stopping; });
+    if (state_.stopping) return;
+    post([this, synced] {
+      judge(error_of([&] { state_.disk->sync_folder(); }));
+      synced->set_value();
+    });
+  }
+  synced->get_future().wait();
+}
+
+void Janitor::finish() {
+  deleted_.notify_all();
+  chores_.finish();
+}
+
+std::shared_ptr<File> Janitor::discard(File& file) {
+  const TxnId txn = file.name.txn;
+  const bool was_trimmed = state_.holdings.trimmed(txn);
+  std::shared_ptr<File> kept = state_.holdings.retire(file);
+  tend(file);
+  if (was_trimmed && !state_.holdings.trimmed(txn)) {
+    post([this, txn] { judge(error_of([&] { state_.disk->remove(trimmed_marker(txn)); })); });
+  }
+  return kept;
+}
+
+void Janitor::post(std::function<void()> chore) {
+  if (!state_.stopping) chores_.post(Priority::background, std::move(chore));
+}
+
+void Janitor::judge(const std::optional<DiskError>& error) {
+  // The watcher reports what is missing.
+  if (!error || error->trouble() != Trouble::broken) return;
+  const Guard guard(state_);
+  state_.fail_disk(error->what());
+}
+
+// The table lists only records that are durable, so it needs no sync: without it, a restart scans.
+void Janitor::seal(File& file) {
+  {
+    const Guard guard(state_);
+    if (file.retired || !state_.disk_failure.empty()) return;
+  }
+  // A closed file that is not busy changes neither its entries nor its end.
+  const Buffer table = encode_table(file.entries, file.name, file.end);
+  const ByteView pages = table;
+  judge(error_of([&] { state_.disk->open(file.name.text(), Access::write)->write({&pages, 1}, file.end); }));
+}
+
+void Janitor::unseal(File& file) {
+  judge(error_of([&] {
+    const auto handle = state_.disk->open(file.name.text(), Access::write);
+    handle->truncate(file.end);
+    handle->sync();
+  }));
+}
+
+void Janitor::remove(File& file) {
+  const auto error = error_of([&] { state_.disk->remove(file.name.text()); });
+  const Guard guard(state_);
+  if (error) state_.fail_disk(error->what());
+  state_.holdings.release(file);
+  deleted_.notify_all();
+  state_.wake_writer();
+}
+
+std::optional<DiskError> Janitor::write_trimmed_marker(TxnId txn) {
+  return error_of([&] {
+    state_.disk->open(trimmed_marker(txn), Access::create);
+    state_.disk->sync_folder();
+  });
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,45 @@
+// A file's life after its writes: sealing, unsealing and deleting, in order, on one thread.
+#pragma once
+
+#include "store/state.hpp"
+
+namespace cairn::store {
+
+/// Every public method but await_deletion and finish needs the state's lock.
+class Janitor {
+ public:
+  explicit Janitor(State& state) : state_(state) {}
+
+  /// Does what a file that is not busy has come to need: deletes it if it is retired or holds nothing, and
+  /// seals it if it is closed.
+  void tend(File& file);
+  void close(File& file);
+  void evict(File& file);
+  /// Forgets a shard that failed its check.
+  void note_damage(File& file, std::uint32_t slot);
+  /// Forgets a file that someone else deleted, and fails the disk.
+  void note_vanished(File& file);
+
+  /// Forgets the transaction's files, and returns them.
+  std::vector<std::shared_ptr<File>> discard_all(TxnId txn);
+  /// Waits until discarded files are gone for good.
+  void await_deletion(const std::vector<std::shared_ptr<File>>& files);
+  void finish();
+
+ private:
+  std::shared_ptr<File> discard(File& file);
+  void post(std::function<void()> chore);
+  /// Fails the disk, unless the error is one that passes.
+  void judge(const std::optional<DiskError>& error);
+
+  void seal(File& file);
+  void unseal(File& file);
+  void remove(File& file);
+  std::optional<DiskError> write_trimmed_marker(TxnId txn);
+
+  State& state_;
+  std::condition_variable deleted_;
+  WorkPool chores_{1};
+};
+
+}  // namespace cairn::store

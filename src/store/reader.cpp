@@ -1,0 +1,76 @@
+#include "store/reader.hpp"
+
+namespace cairn::store {
+namespace {
+
+Status not_held() { return failure(Errc::not_found, "this node does not hold the shard"); }
+
+}  // namespace
+
+void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+                  Priority priority, Callback<Buffer> done) {
+  Status refusal;
+  {
+    const Guard guard(state_);
+    const Place* place = state_.holdings.find(id);
+    if (state_.stopping) {
+      refusal = closing();
+    } else if (place == nullptr) {
+      refusal = not_held();
+    } else if (std::uint64_t{offset} + length > place->entry().length()) {
+      refusal = failure(Errc::invalid, "{} bytes at {} pass the end of a shard of {}", length, offset,
+                        place->entry().length());
+    } else {
+      if (is_staged(id)) place->file->used = Clock::now();
+      const Request request{
+          place->file->shared_from_this(), place->slot, place->entry(), offset, length, verify};
+      WorkPool& pool = priority == Priority::small_read ? small_reads_ : state_.bulk;
+      pool.post(priority, [this, request, done = std::move(done)] { done(serve(request)); });
+      return;
+    }
+  }
+  done(std::move(refusal));
+}
+
+Result<Buffer> Reader::serve(const Request& request) {
+  std::string cause;
+  bool missing = false;
+  try {
+    return load(request);
+  } catch (const DiskError& error) {
+    if (error.trouble() == Trouble::exhausted) return Status{Errc::unavailable, error.what()};
+    missing = error.trouble() == Trouble::missing;
+    cause = error.what();
+  } catch (const Error& error) {
+    cause = error.what();
+  }
+
+  const Guard guard(state_);
+  if (missing) janitor_.note_vanished(*request.file);
+  if (request.file->retired) return not_held();
+  janitor_.note_damage(*request.file, request.slot);
+  return failure(Errc::corrupt, "a shard in {} is damaged: {}", request.file->name.text(), cause);
+}
+
+Buffer Reader::load(const Request& request) const {
+  const Entry& entry = request.entry;
+  const FileName& name = request.file->name;
+  const std::uint64_t wanted = entry.offset() + format::shard_header_bytes + request.offset;
+  const std::uint64_t start = request.verify ? entry.offset() : wanted / page_bytes * page_bytes;
+  const std::uint64_t end = request.verify ? entry.end() : round_up(wanted + request.length, page_bytes);
+
+  const Buffer pages = Buffer::allocate(end - start);
+  if (state_.disk->open(name.text(), Access::read)->read(pages.span(), start) != pages.size()) {
+    fail(Errc::corrupt, "the file is cut short");
+  }
+  if (request.verify) {
+    toggle_header_mask(pages.span(), name, start);
+    const auto header = format::check_shard(pages.slice(0, format::shard_header_bytes + entry.length()));
+    if (header.id != entry.id(name.txn)) fail(Errc::corrupt, "another shard lies in its place");
+  }
+  // A short range must not keep a whole shard in memory.
+  const Buffer range = pages.slice(wanted - start, request.length);
+  return request.verify && range.size() < pages.size() / 2 ? Buffer::copy_of(range) : range;
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,110 @@
+#include "store/shard_store.hpp"
+
+#include "store/recovery.hpp"
+#include "store/scrubber.hpp"
+#include "store/watcher.hpp"
+#include "store/writer.hpp"
+
+namespace cairn::store {
+
+struct ShardStore::Impl {
+  Impl(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning)
+      : state(std::move(options), std::move(disk), tuning) {}
+
+  State state;
+  Janitor janitor{state};
+  Writer writer{state, janitor};
+  Reader reader{state, janitor};
+  std::vector<std::thread> duties;
+};
+
+ShardStore::ShardStore(const StoreOptions& options)
+    : ShardStore(options, open_disk(options.folder), Tuning::for_capacity(options.capacity_bytes)) {}
+
+ShardStore::ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning)
+    : impl_(std::make_unique<Impl>(std::move(options), std::move(disk), tuning)) {
+  Impl& self = *impl_;
+  self.state.wake_writer = [&self] { self.writer.pump(); };
+  recover(self.state);
+  {
+    const Guard guard(self.state);
+    const auto files = self.state.holdings.files();
+    for (const auto& [serial, file] : files) self.janitor.tend(*file);
+  }
+  self.duties.emplace_back([&self] { watch(self.state, self.janitor); });
+  if (self.state.options.scrub_bytes_per_s > 0) {
+    self.duties.emplace_back([&self] { scrub(self.state, self.reader); });
+  }
+}
+
+ShardStore::~ShardStore() {
+  {
+    const Guard guard(impl_->state);
+    impl_->state.stopping = true;
+    impl_->writer.pump();
+  }
+  impl_->state.stopped.notify_all();
+  for (std::thread& duty : impl_->duties) duty.join();
+  impl_->reader.finish();
+  impl_->state.bulk.finish();
+  impl_->writer.finish();
+  impl_->janitor.finish();
+}
+
+void ShardStore::put(Buffer record, Priority priority, Callback<Done> done) {
+  auto header = attempt([&] {
+    const format::ShardHeader checked = format::check_shard(record);
+    if (checked.length > limits::segment_bytes) {
+      fail(Errc::corrupt, "a shard of {} bytes is longer than any segment", checked.length);
+    }
+    return checked;
+  });
+  if (!header.ok()) {
+    done(header.failure());
+    return;
+  }
+  const Buffer kept = std::move(record);  // It outlives the lock: freeing it may call into the store.
+  const Guard guard(impl_->state);
+  impl_->writer.put(header.value(), kept, priority, std::move(done));
+}
+
+void ShardStore::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+                      Priority priority, Callback<Buffer> done) {
+  impl_->reader.read(id, offset, length, verify, priority, std::move(done));
+}
+
+bool ShardStore::holds(const format::ShardId& id) const {
+  const Guard guard(impl_->state);
+  return impl_->state.holdings.find(id) != nullptr;
+}
+
+std::vector<format::ShardId> ShardStore::inventory(TxnId txn) const {
+  const Guard guard(impl_->state);
+  return impl_->state.holdings.inventory(txn);
+}
+
+Usage ShardStore::usage() const {
+  State& state = impl_->state;
+  const Guard guard(state);
+  return {state.capacity_bytes(), state.holdings.used_bytes(), state.holdings.pinned_bytes(),
+          state.damage,           state.disk_failure,          state.holdings.txn_usage()};
+}
+
+void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
+  const Guard guard(impl_->state);
+  impl_->state.holdings.allow_eviction(txn, age);
+  impl_->writer.pump();
+}
+
+void ShardStore::drop(TxnId txn) {
+  std::vector<std::shared_ptr<File>> files;
+  {
+    const Guard guard(impl_->state);
+    impl_->writer.abandon(txn);
+    files = impl_->janitor.discard_all(txn);
+    impl_->writer.pump();
+  }
+  impl_->janitor.await_deletion(files);
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,57 @@
+// What the store's duties share, under one lock that is never held while waiting for the disk.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "store/disk.hpp"
+#include "store/holdings.hpp"
+#include "store/work_pool.hpp"
+
+namespace cairn::store {
+
+struct State {
+  State(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning)
+      : options(std::move(options)), tuning(tuning), disk(std::move(disk)) {}
+
+  const StoreOptions options;
+  const Tuning tuning;
+  const std::shared_ptr<Disk> disk;
+  WorkPool bulk{tuning.bulk_threads};
+
+  std::mutex mutex;  ///< Guards all below, and every File.
+  Holdings holdings{tuning};
+  std::uint64_t ceiling_bytes = 0;  ///< What the file system seems able to give, the used bytes included.
+  std::uint64_t damage = 0;
+  std::string disk_failure;
+  bool stopping = false;  ///< Once it is set, nothing is posted to any pool.
+  std::condition_variable stopped;
+
+  /// Tells the writer that the room has changed, or that the disk has failed.
+  std::function<void()> wake_writer;
+  /// Run, and destroyed, when the Guard has let go of the lock.
+  std::vector<std::function<void()>> deferred;
+
+  std::uint64_t capacity_bytes() const { return std::min(options.capacity_bytes, ceiling_bytes); }
+  /// Refuses every put from now on. The first cause is the one kept.
+  void fail_disk(const std::string& cause);
+  /// Call it without the lock. False if the store is stopping.
+  bool sleep_until(Instant wake);
+};
+
+/// Holds the state's lock, then runs what was deferred under it.
+class Guard {
+ public:
+  explicit Guard(State& state) : state_(state) { state_.mutex.lock(); }
+  ~Guard();
+  Guard(const Guard&) = delete;
+  Guard& operator=(const Guard&) = delete;
+
+ private:
+  State& state_;
+};
+
+/// What an operation gets if the store closes first.
+inline Status closing() { return failure(Errc::unavailable, "the buffer is closing"); }
+
+}  // namespace cairn::store

@@ -1,0 +1,45 @@
+// Every bound on the store's files, threads and waits. journal/disk-path.md has the measurements.
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "base/limits.hpp"
+
+namespace cairn::store {
+
+struct Tuning {
+  std::uint64_t file_bytes = 256 * MiB;       ///< Only a file of one record is longer. The unit of eviction.
+  std::uint64_t seal_from_bytes = 256 * KiB;  ///< A shorter file gets no table: scanning it is as quick.
+  std::uint64_t evict_ahead_bytes = 0;        ///< Kept free while shards arrive, to hide the unlinks.
+
+  /// Writes in flight. Each has a file to itself, because a file system runs one append to a file at a time.
+  std::size_t lanes = 4;
+  std::uint64_t batch_bytes = 2 * MiB;       ///< Only a write of one record is longer.
+  std::uint64_t new_lane_bytes = 256 * KiB;  ///< A shorter write waits for a busy file, and starts none.
+  std::size_t unsynced_files = 32;           ///< Each holds a descriptor.
+
+  std::size_t small_read_threads = 8;
+  std::size_t bulk_threads = 8;  ///< For all writes, and all other reads.
+  std::size_t sync_threads = 4;
+  std::size_t start_threads = 8;
+
+  Millis watch_period = 250ms;
+  Millis seal_after = 5s;           ///< Without a write.
+  Millis staged_stale_after = 30s;  ///< Without a write or a read.
+  Millis least_scrub_rest = 2s;     ///< The rest is as long as the cycle was, within these two.
+  Millis most_scrub_rest = 10min;
+
+  static Tuning for_capacity(std::uint64_t capacity_bytes) {
+    Tuning tuning;
+    tuning.file_bytes = std::min(capacity_bytes / 64, tuning.file_bytes);
+    if (capacity_bytes < GiB) {
+      tuning.seal_from_bytes = MiB;  // A small buffer has no room to spare, and is soon scanned.
+    } else {
+      tuning.evict_ahead_bytes = tuning.file_bytes;
+    }
+    return tuning;
+  }
+};
+
+}  // namespace cairn::store

@@ -1,0 +1,70 @@
+#include "store/watcher.hpp"
+
+namespace cairn::store {
+namespace {
+
+/// `names` is a listing that began at `listed`.
+void forget_missing(State& state, Janitor& janitor, const std::vector<std::string>& names, Instant listed) {
+  boost::unordered_flat_set<std::uint64_t> salts;
+  for (const std::string& name : names) {
+    if (const auto file = FileName::parse(name)) salts.insert(file->salt);
+  }
+  const bool marked = std::ranges::find(names, format_marker()) != names.end();
+
+  const Guard guard(state);
+  if (!marked) state.fail_disk(fmt::format("{} has vanished or was emptied", state.options.folder.string()));
+  std::vector<File*> missing;
+  for (const auto& [serial, file] : state.holdings.files()) {
+    if (file->created < listed && !salts.contains(file->name.salt)) missing.push_back(file.get());
+  }
+  for (File* file : missing) janitor.note_vanished(*file);
+}
+
+void measure_room(State& state) {
+  const auto used_bytes = [&] {
+    const Guard guard(state);
+    return state.holdings.used_bytes();
+  };
+  // Err high: a write that does not fit corrects the guess, but too low a guess would evict or refuse.
+  const std::uint64_t used_before = used_bytes();
+  const std::uint64_t free_bytes = state.disk->free_bytes();
+  const Guard guard(state);
+  state.ceiling_bytes = std::max(used_before, state.holdings.used_bytes()) + free_bytes;
+  state.wake_writer();
+}
+
+void close_idle_files(State& state, Janitor& janitor) {
+  const Guard guard(state);
+  const Instant idle = Clock::now() - state.tuning.seal_after;
+  for (File* file : state.holdings.files_to_seal()) {
+    if (file->used < idle) janitor.close(*file);
+  }
+}
+
+}  // namespace
+
+void watch(State& state, Janitor& janitor) {
+  // A change just after a listing may leave the stamp as it was, so each stamp is listed twice.
+  std::uint64_t last_stamp = 0;
+  int listings = 0;
+  while (state.sleep_until(after(state.tuning.watch_period))) {
+    const auto error = error_of([&] {
+      const std::uint64_t stamp = state.disk->folder_stamp();
+      if (std::exchange(last_stamp, stamp) != stamp) listings = 0;
+      if (listings < 2) {
+        const Instant listed = Clock::now();
+        forget_missing(state, janitor, state.disk->list(), listed);
+        ++listings;
+      }
+      measure_room(state);
+    });
+    if (error && error->trouble() == Trouble::missing) forget_missing(state, janitor, {}, Clock::now());
+    if (error && error->trouble() == Trouble::broken) {
+      const Guard guard(state);
+      state.fail_disk(error->what());
+    }
+    close_idle_files(state, janitor);
+  }
+}
+
+}  // namespace cairn::store

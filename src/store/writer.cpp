@@ -1,0 +1,289 @@
+#include "store/writer.hpp"
+
+namespace cairn::store {
+namespace {
+
+/// How far into the queue a batch looks for its transaction's puts.
+constexpr std::size_t batch_search = 512;
+/// A put that a full file system has refused this often gives up, whatever the free space is said to be.
+constexpr unsigned most_refusals = 32;
+
+}  // namespace
+
+void Writer::put(const format::ShardHeader& header, const Buffer& record, Priority priority,
+                 Callback<Done> done) {
+  auto& waiting = unsettled_[header.id];
+  if (waiting) {
+    waiting->waiters.push_back(std::move(done));
+    return;
+  }
+  const auto put = waiting = std::make_shared<Put>(Put{header, priority, record});
+  put->waiters.push_back(std::move(done));
+  if (!state_.stopping && state_.disk_failure.empty() && state_.holdings.find(header.id) != nullptr) {
+    settle(*put, {});
+    return;
+  }
+  queue_.line(priority).push_back(put);
+  pump();
+}
+
+void Writer::pump() {
+  if (state_.stopping || !state_.disk_failure.empty()) {
+    const Status outcome =
+        state_.stopping ? closing() : failure(Errc::io, "the disk has failed: {}", state_.disk_failure);
+    while (!unsettled_.empty()) settle(*unsettled_.begin()->second, outcome);
+    queue_ = {};
+    return;
+  }
+  while (!queue_.empty() && writes_ < state_.tuning.lanes && lanes_.size() < state_.tuning.unsynced_files) {
+    Line& line = queue_.next();
+    if (line.front()->settled()) {
+      line.pop_front();
+    } else if (!start_write(line)) {
+      return;
+    }
+  }
+}
+
+void Writer::abandon(TxnId txn) {
+  const Status outcome = failure(Errc::aborted, "the shard's transaction was dropped");
+  auto next = unsettled_.lower_bound({{{txn}}});
+  while (next != unsettled_.end() && next->second->txn() == txn) settle(*(next++)->second, outcome);
+}
+
+/// Takes one step for the put at the head of the line. False if it must wait for the disk.
+bool Writer::start_write(Line& line) {
+  const std::shared_ptr<Put> head = line.front();
+  Holdings& holdings = state_.holdings;
+  bool all_busy = false;
+  File* file = choose_file(*head, all_busy);
+
+  const std::uint64_t needed = growth(file, head->staged(), head->bytes(), 1);
+  if (holdings.immovable_bytes(head->header.id) + needed > state_.capacity_bytes()) {
+    settle(*head, failure(Errc::buffer_full, "no room for {} bytes: {} of the buffer's {} cannot be evicted",
+                          needed, holdings.immovable_bytes(head->header.id), state_.capacity_bytes()));
+    return true;
+  }
+  if (!fits(needed)) return evict_for(*head, needed);
+
+  Puts batch = take_batch(line, file);
+  if (all_busy && batch.back()->offset + batch.back()->bytes() < state_.tuning.new_lane_bytes &&
+      line.empty()) {
+    line.assign(batch.begin(), batch.end());
+    return false;
+  }
+  if (file == nullptr) {
+    file = &holdings.add_file({head->txn(), holdings.next_serial(), random_u64(), head->staged()});
+  }
+  launch(*file, std::move(batch));
+  queue_.end_turn();
+  while (!head->staged() && state_.tuning.evict_ahead_bytes > 0 &&
+         evict_for(*head, state_.tuning.evict_ahead_bytes)) {
+  }
+  return true;
+}
+
+/// An open file that can take the put now, or null for a new one. Closes those that are too full.
+File* Writer::choose_file(const Put& put, bool& all_busy) {
+  for (File* file : state_.holdings.open_files(put.txn(), put.staged())) {
+    if (file->end + put.bytes() > state_.tuning.file_bytes) {
+      janitor_.close(*file);
+    } else if (file->busy && lanes_.at(file)->writing) {
+      all_busy = true;
+    } else {
+      all_busy = false;
+      return file;
+    }
+  }
+  return nullptr;
+}
+
+/// What more records would add to the used bytes.
+std::uint64_t Writer::growth(const File* file, bool staged, std::uint64_t bytes,
+                             std::uint64_t records) const {
+  if (file == nullptr) return state_.holdings.charge_for(staged, bytes, records);
+  return state_.holdings.charge_for(staged, file->end + bytes, file->records + records) - file->charge;
+}
+
+bool Writer::fits(std::uint64_t bytes) const {
+  return state_.holdings.used_bytes() + bytes <= state_.capacity_bytes();
+}
+
+/// Evicts one file. False if the deletions under way will make the room, or the victim is still busy.
+bool Writer::evict_for(const Put& put, std::uint64_t bytes) {
+  const Holdings& holdings = state_.holdings;
+  if (holdings.used_bytes() - holdings.leaving_bytes() + bytes <= state_.capacity_bytes()) return false;
+  File* victim = holdings.victim(put.header.id);
+  if (victim == nullptr) return false;
+  if (victim->busy) {
+    janitor_.close(*victim);
+    return false;
+  }
+  janitor_.evict(*victim);
+  return true;
+}
+
+/// Takes the head of the line, and the puts behind it that can share its write. Gives each its offset.
+Writer::Puts Writer::take_batch(Line& line, const File* file) {
+  const std::uint64_t start = file != nullptr ? file->end : 0;
+  Puts batch;
+  Puts passed;
+  std::uint64_t bytes = 0;
+  for (; !line.empty() && batch.size() + passed.size() < batch_search; line.pop_front()) {
+    const std::shared_ptr<Put>& put = line.front();
+    if (put->settled()) continue;
+    const std::uint64_t total = bytes + put->bytes();
+    if (!batch.empty()) {
+      if (put->txn() != batch[0]->txn() || put->staged() != batch[0]->staged()) {
+        passed.push_back(put);
+        continue;
+      }
+      if (total > state_.tuning.batch_bytes || start + total > state_.tuning.file_bytes ||
+          !fits(growth(file, put->staged(), total, batch.size() + 1))) {
+        break;
+      }
+    }
+    put->offset = start + bytes;
+    batch.push_back(put);
+    bytes = total;
+  }
+  line.insert(line.begin(), passed.begin(), passed.end());
+  return batch;
+}
+
+void Writer::launch(File& file, Puts batch) {
+  auto& lane = lanes_[&file];
+  if (!lane) lane = std::make_shared<Lane>(Lane{file.shared_from_this()});
+  lane->writing = file.busy = true;
+  file.used = Clock::now();
+  ++writes_;
+
+  const std::uint64_t offset = file.end;
+  state_.holdings.resize(file, batch.back()->offset + batch.back()->bytes(), file.records + batch.size());
+  if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
+
+  // The write has its own references, because a put may be settled while the write runs.
+  std::vector<Buffer> records;
+  records.reserve(batch.size());
+  for (const auto& put : batch) records.push_back(put->record);
+  const Priority priority = batch[0]->priority;
+  state_.bulk.post(priority, [this, lane, batch = std::move(batch), records = std::move(records), offset,
+                              create = file.created == Instant::max()]() mutable {
+    write(lane, batch, std::move(records), offset, create);
+  });
+}
+
+void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
+                   std::uint64_t offset, bool create) {
+  File& file = *lane->file;
+  auto error = error_of([&] {
+    const Access access = create ? Access::create : Access::write;
+    if (!lane->handle) lane->handle = state_.disk->open(file.name.text(), access);
+    lane->handle->write(StoredRecords(std::move(records), file.name, offset).pieces, offset);
+  });
+  if (error && lane->handle) {
+    if (error->trouble() == Trouble::exhausted) error = DiskError(EIO, error->what());
+    const auto cut = error_of([&] { lane->handle->truncate(offset); });
+    if (cut && error->trouble() == Trouble::full && cut->trouble() != Trouble::full) error = cut;
+  }
+
+  const Guard guard(state_);
+  lane->writing = false;
+  --writes_;
+  if (create && lane->handle) file.created = Clock::now();
+  if (error) {
+    const std::uint64_t used_bytes = state_.holdings.used_bytes();
+    if (!file.retired) state_.holdings.resize(file, offset, file.records - batch.size());
+    handle_failure(*error, batch, used_bytes);
+  } else if (lane->spoiled) {
+    requeue(batch);
+  } else if (file.name.staged) {
+    acknowledge(file, batch);
+  } else {
+    lane->written.insert(lane->written.end(), batch.begin(), batch.end());
+  }
+  advance(lane);
+}
+
+/// After a write or a sync: starts the next sync, or lets go of the file.
+void Writer::advance(const std::shared_ptr<Lane>& lane) {
+  File& file = *lane->file;
+  if (file.retired || state_.stopping || !state_.disk_failure.empty()) lane->written.clear();
+  if (!lane->syncing && !lane->written.empty()) {
+    lane->syncing = true;
+    syncs_.post(Priority::checkpoint, [this, lane, group = std::exchange(lane->written, {}),
+                                       first = file.entries.empty()] { sync(lane, group, first); });
+  }
+  if (!lane->syncing && !lane->writing) {
+    lanes_.erase(&file);
+    file.busy = false;
+    // An unlinked file frees its blocks only when it is closed, so that comes first.
+    lane->handle.reset();
+    janitor_.tend(file);
+  }
+  pump();
+}
+
+void Writer::sync(const std::shared_ptr<Lane>& lane, const Puts& group, bool first) {
+  auto error = error_of([&] { lane->handle->sync(); });
+  if (error && error->trouble() == Trouble::exhausted) error = DiskError(EIO, error->what());
+  if (!error && first) error = error_of([&] { state_.disk->sync_folder(); });
+
+  const Guard guard(state_);
+  File& file = *lane->file;
+  lane->syncing = false;
+  if (error) {
+    // Even on a disk that is merely full, this file's unsynced records are written again elsewhere.
+    lane->spoiled = file.suspect = true;
+    state_.holdings.close(file);
+    requeue(std::exchange(lane->written, {}));
+    handle_failure(*error, group, state_.holdings.used_bytes());
+  } else {
+    acknowledge(file, group);
+  }
+  advance(lane);
+}
+
+void Writer::acknowledge(File& file, const Puts& puts) {
+  for (const auto& put : puts) {
+    if (put->settled()) continue;
+    require(!file.retired, "a busy file is retired only after its puts are settled");
+    state_.holdings.publish(file, Entry(put->header, put->offset));
+    settle(*put, {});
+  }
+}
+
+/// `used_bytes` is what was used with these puts counted.
+void Writer::handle_failure(const DiskError& error, const Puts& puts, std::uint64_t used_bytes) {
+  if (error.trouble() == Trouble::broken || error.trouble() == Trouble::missing) {
+    state_.fail_disk(error.what());
+    return;
+  }
+  std::uint64_t bytes = 0;
+  for (const auto& put : puts) {
+    bytes += put->bytes();
+    if (error.trouble() == Trouble::exhausted) settle(*put, {Errc::unavailable, error.what()});
+    if (++put->refusals == most_refusals) settle(*put, {Errc::buffer_full, error.what()});
+  }
+  if (error.trouble() != Trouble::full) return;
+  // Until the watcher next asks the file system, suppose that half as much would have fitted.
+  state_.ceiling_bytes = std::min(state_.ceiling_bytes, used_bytes - bytes / 2);
+  requeue(puts);
+}
+
+void Writer::requeue(const Puts& puts) {
+  for (auto put = puts.rbegin(); put != puts.rend(); ++put) queue_.line((*put)->priority).push_front(*put);
+}
+
+void Writer::settle(Put& put, const Status& outcome) {
+  if (put.settled()) return;
+  // Freeing the record may call into the store, so that waits for the lock too.
+  state_.deferred.emplace_back(
+      [record = std::move(put.record), waiters = std::exchange(put.waiters, {}), outcome]() {
+        for (const auto& done : waiters) done(outcome.ok() ? Result<Done>(Done{}) : outcome);
+      });
+  const format::ShardId id = put.header.id;
+  unsettled_.erase(id);
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,76 @@
+// The path of a put: the queue, room, a batched write, a group sync, the acknowledgement.
+#pragma once
+
+#include "store/janitor.hpp"
+
+namespace cairn::store {
+
+/// Every public method but finish needs the state's lock.
+class Writer {
+ public:
+  Writer(State& state, Janitor& janitor) : state_(state), janitor_(janitor) {}
+
+  /// `record` has passed its check.
+  void put(const format::ShardHeader& header, const Buffer& record, Priority priority, Callback<Done> done);
+  /// Starts every write that can start. Fails the puts that never will.
+  void pump();
+  /// Fails the transaction's unfinished puts.
+  void abandon(TxnId txn);
+  void finish() { syncs_.finish(); }
+
+ private:
+  /// One shard on its way, however many callers asked for it.
+  struct Put {
+    format::ShardHeader header;
+    Priority priority = Priority::checkpoint;
+    Buffer record;
+    std::vector<Callback<Done>> waiters;  ///< Empty once it is settled.
+    std::uint64_t offset = 0;             ///< In its file, once it has one.
+    unsigned refusals = 0;                ///< By a full file system.
+
+    TxnId txn() const { return header.id.segment.pack.txn; }
+    bool staged() const { return is_staged(header.id); }
+    bool settled() const { return waiters.empty(); }
+    std::uint64_t bytes() const { return format::disk_bytes(header.length); }
+  };
+  using Puts = std::vector<std::shared_ptr<Put>>;
+  using Line = std::deque<std::shared_ptr<Put>>;
+
+  /// A busy file. At most one write and one sync run on it, side by side.
+  struct Lane {
+    std::shared_ptr<File> file;
+    std::unique_ptr<Handle> handle;  ///< Set by the first write.
+    Puts written;                    ///< They wait for the next sync.
+    bool writing = false;
+    bool syncing = false;
+    bool spoiled = false;  ///< A sync failed, so no later one proves anything.
+  };
+
+  bool start_write(Line& line);
+  File* choose_file(const Put& put, bool& all_busy);
+  std::uint64_t growth(const File* file, bool staged, std::uint64_t bytes, std::uint64_t records) const;
+  bool fits(std::uint64_t bytes) const;
+  bool evict_for(const Put& put, std::uint64_t bytes);
+  Puts take_batch(Line& line, const File* file);
+  void launch(File& file, Puts batch);
+
+  void write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
+             std::uint64_t offset, bool create);
+  void advance(const std::shared_ptr<Lane>& lane);
+  void sync(const std::shared_ptr<Lane>& lane, const Puts& group, bool first);
+
+  void acknowledge(File& file, const Puts& puts);
+  void handle_failure(const DiskError& error, const Puts& puts, std::uint64_t used_bytes);
+  void requeue(const Puts& puts);
+  void settle(Put& put, const Status& outcome);
+
+  State& state_;
+  Janitor& janitor_;
+  std::map<format::ShardId, std::shared_ptr<Put>> unsettled_;
+  PriorityQueue<std::shared_ptr<Put>> queue_;
+  std::map<const File*, std::shared_ptr<Lane>> lanes_;
+  std::size_t writes_ = 0;
+  WorkPool syncs_{state_.tuning.sync_threads};
+};
+
+}  // namespace cairn::store
