@@ -57,7 +57,8 @@ class Router {
  public:
   template <class Request>
   void on_call(std::function<void(Request, Call<Request>)> handler) {
-    handlers_[Request::type] = [handler](const std::shared_ptr<Peer>&, Incoming in, Respond respond) {
+    handlers_[Request::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>&, Incoming in,
+                                                              Respond respond) {
       auto reply = [respond = std::move(respond)](Result<ReplyOf<Request>> result) {
         if (!result.ok()) return respond(result.failure());
         if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
@@ -72,8 +73,10 @@ class Router {
 
   template <class Notice>
   void on_notice(std::function<void(Notice, const std::shared_ptr<Peer>&)> handler) {
-    handlers_[Notice::type] = [handler](const std::shared_ptr<Peer>& peer, const Incoming& in,
-                                        const Respond&) { handler(parse<Notice>(in), peer); };
+    handlers_[Notice::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>& peer,
+                                                             const Incoming& in, const Respond&) {
+      handler(parse<Notice>(in), peer);
+    };
   }
 
   /// For ServerHooks::on_message.

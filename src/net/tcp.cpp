@@ -200,9 +200,8 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
 tcp::endpoint resolve_now(const Address& address) {
   asio::io_context context;
   error_code error;
-  const auto found =
-      tcp::resolver(context).resolve(address.host, std::to_string(address.port),
-                                     tcp::resolver::passive | tcp::resolver::numeric_service, error);
+  const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port),
+                                                    tcp::resolver::numeric_service, error);
   if (error) fail(Errc::io, "cannot listen on {}: {}", to_string(address), error.message());
   return *found.begin();
 }

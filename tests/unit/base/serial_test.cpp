@@ -46,8 +46,9 @@ class Generator {
 };
 
 TEST(Serial, TheBytesOfStoredRecordsNeverChange) {
-  const Sample sample{true,       300,          0,       TxnId{1}, 2ms, {Errc::lost, "x"}, Leaf{},
-                      {{7, "a"}}, {{"k", {5}}}, {6, ""}, Leaf{}};
+  const Sample sample{
+      true,         300,     0,     make_txn(0, 1 << 16), 2ms, {Errc::lost, "x"}, Leaf{}, {{7, "a"}},
+      {{"k", {5}}}, {6, ""}, Leaf{}};
   const auto bytes =
       "\x1e\1\xac\2\0\1\2"
       "\3\x09\1x"

@@ -18,7 +18,7 @@ TEST_F(BadClient, AMalformedMessageClosesOnlyItsConnectionAndSaysWhy) {
       {std::string(MiB, 'x'), "not in Cairn's protocol"},
       {with_bit_flipped(good, 9), "header failed its checksum"},
       {with_bit_flipped(good, 33), "head failed its checksum"},
-      {encoded({.kind = Kind{99}}), "unknown kind"},
+      {encoded({.kind = std::bit_cast<Kind>(std::byte{99})}), "unknown kind"},
       {encoded({.kind = Kind::call, .head_bytes = limits::message_head_bytes + 1}), "head of 16777217 bytes"},
       {encoded({.kind = Kind::call, .body_bytes = UINT32_MAX}), "body of 4294967295 bytes"},
       {encoded({.kind = Kind::pulse, .body_bytes = 1}), "cannot have a body"},

@@ -30,6 +30,7 @@ TEST_F(Calls, ManyThreadsShareChannelsAndASmallBudget) {
   const Buffer bytes = random_bytes(300 * KiB);
   const std::vector channels = {channel, connect(address), connect(address)};
   std::vector<std::jthread> threads;
+  threads.reserve(6);
   for (unsigned seed = 0; seed < 6; ++seed) {
     threads.emplace_back([&, seed] {
       std::mt19937 random(seed);
