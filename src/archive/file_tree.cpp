@@ -38,10 +38,6 @@ std::string folder_of(const std::string& name) { return name.substr(0, name.rfin
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) ::close(number_);
-}
-
 void ObjectFile::read(std::uint64_t offset, ByteSpan into) const {
   while (!into.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(file.get(), into.data(), into.size(), offset));

@@ -1,0 +1,38 @@
+// The one bandwidth cap that all clients and both directions share.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "base/clock.hpp"
+
+namespace cairn::object_service {
+
+/// Transfers take turns of about 2 ms. Small and bulk ones queue in separate lanes, which alternate, so a
+/// small one waits for a single bulk turn however many bulk transfers there are. Safe on many threads.
+class Link {
+ public:
+  /// In bytes a second; 0 for no cap.
+  void set_rate(std::uint64_t rate) { rate_ = rate; }
+  std::uint64_t rate() const { return rate_; }
+
+  /// Waits for a turn of a transfer of `total` bytes. Returns how many of the `left` ones may now move,
+  /// which is never more than largest_turn_bytes.
+  std::size_t take_turn(std::uint64_t total, std::uint64_t left);
+
+  static constexpr std::size_t largest_turn_bytes = std::size_t{256} << 10;
+
+ private:
+  /// Its waiters, in order of arrival. Only the first may book time on the link.
+  using Lane = std::deque<std::condition_variable*>;
+
+  std::atomic<std::uint64_t> rate_ = 0;
+  std::mutex mutex_;
+  Lane small_lane_;
+  Lane bulk_lane_;
+  Instant free_at_;
+};
+
+}  // namespace cairn::object_service

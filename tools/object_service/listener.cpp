@@ -1,0 +1,87 @@
+#include "listener.hpp"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <semaphore>
+#include <thread>
+
+#include "archive/http.hpp"
+
+namespace cairn::object_service {
+namespace {
+
+constexpr std::ptrdiff_t most_connections = 4096;
+
+void set_option(const Descriptor& socket, int level, int name, int value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Descriptor listen_on(const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  const std::string port = address.substr(colon + 1);
+  if (colon == std::string::npos || archive::parse_number(port).value_or(UINT64_MAX) > UINT16_MAX) {
+    fail(Errc::invalid, "--listen must be HOST:PORT, not \"{}\"", address);
+  }
+  std::string host = address.substr(0, colon);
+  std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
+
+  const addrinfo wanted{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), port.c_str(), &wanted, &found)) {
+    fail(Errc::invalid, "cannot listen on {}: {}", address, ::gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
+  Descriptor socket(::socket(found->ai_family, SOCK_STREAM, 0));
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), found->ai_addr, found->ai_addrlen) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    fail_errno("cannot listen on " + address);
+  }
+
+  char bound_port[NI_MAXSERV] = {};
+  ::getsockname(socket.get(), found->ai_addr, &found->ai_addrlen);
+  ::getnameinfo(found->ai_addr, found->ai_addrlen, nullptr, 0, bound_port, sizeof bound_port, NI_NUMERICSERV);
+  fmt::print("listening on {}:{}\n", address.substr(0, colon), bound_port);
+  std::fflush(stdout);
+  return socket;
+}
+
+void tune(const Descriptor& socket, std::uint64_t rate) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Behind a slow link, an upload that the kernel has swallowed whole would look stalled to its client.
+  if (rate != 0 && rate < 50 * MiB) set_option(socket, SOL_SOCKET, SO_RCVBUF, 64 * KiB);
+}
+
+}  // namespace
+
+void serve_for_ever(Service& service, const std::string& address) {
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+
+  const Descriptor listener = listen_on(address);
+  std::counting_semaphore<> free_places(most_connections);
+  for (;;) {
+    free_places.acquire();
+    try {
+      Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
+      if (!socket) fail_errno("cannot accept a connection");
+      tune(socket, service.conditions.link.rate());
+      std::thread([&, socket = std::move(socket)]() mutable {
+        service.serve(Connection(std::move(socket)));
+        free_places.release();
+      }).detach();
+    } catch (const std::exception& error) {
+      // Out of descriptors or threads: the connections that end will give some back.
+      fmt::print(stderr, "cairn-object-service: {}\n", error.what());
+      free_places.release();
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+}
+
+}  // namespace cairn::object_service

@@ -1,0 +1,210 @@
+#include "operations.hpp"
+
+#include <fmt/chrono.h>
+#include <sys/stat.h>
+#include <boost/algorithm/hex.hpp>
+#include <pugixml.hpp>
+
+#include <sstream>
+
+#include "archive/digest.hpp"
+#include "archive/http.hpp"
+
+namespace cairn::object_service {
+namespace {
+
+using archive::FileTree;
+using archive::parse_number;
+
+constexpr std::uint64_t keys_in_page = 1000;
+
+void add_text(pugi::xml_node parent, const char* name, const std::string& text) {
+  parent.append_child(name).text().set(text.c_str());
+}
+
+Reply xml_reply(int status, const pugi::xml_document& document) {
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw);
+  return {status, {{"content-type", "application/xml"}}, text.str()};
+}
+
+/// The ETag is not an MD5, which would have to be stored beside the plain file.
+Headers headers_of(const archive::ObjectFile& object) {
+  struct stat status{};
+  if (::fstat(object.file.get(), &status) != 0) fail_errno("cannot examine an object");
+  return {
+      {"etag", fmt::format("\"{:x}-{:x}-{:x}\"", status.st_mtim.tv_sec, status.st_mtim.tv_nsec, object.size)},
+      {"last-modified", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(status.st_mtime))}};
+}
+
+/// Calls `move(done, size)` for each turn that the link gives to the first `bytes` of a transfer.
+template <class Move>
+void pace(const Call& call, std::uint64_t total, std::uint64_t bytes, const Move& move) {
+  for (std::uint64_t done = 0; done < bytes;) {
+    const std::size_t size = call.conditions.link.take_turn(total, bytes - done);
+    if (call.conditions.in_total_outage()) throw HangUp();
+    move(done, size);
+    done += size;
+  }
+}
+
+/// Receives the body and checks it. Returns its CRC32C header if that was checked, else nothing.
+std::string receive_object(const Call& call, FileTree::Upload& upload) {
+  const std::string hash = call.request.header(archive::payload_hash_header);
+  if (hash.starts_with("STREAMING-")) throw S3Error(501, "NotImplemented", "Send the body without chunks.");
+  const bool hashed = hash != archive::unsigned_payload;
+  const std::uint64_t total = call.request.body_bytes;
+  const bool damage = call.conditions.strikes(Fault::damage_upload);
+
+  archive::Sha256 sha256;
+  std::uint32_t crc = 0;
+  const Buffer buffer = Buffer::allocate(std::min<std::uint64_t>(total, Link::largest_turn_bytes));
+  pace(call, total, total, [&](std::uint64_t done, std::size_t size) {
+    const ByteSpan piece = buffer.span().first(size);
+    call.connection.read_body(piece);
+    call.conditions.counters.bytes_written += size;
+    if (damage && done == 0) piece[0] ^= std::byte{1};
+    if (hashed) sha256.add(piece);
+    crc = archive::extend_crc32c(crc, piece);
+    upload.write(piece);
+  });
+
+  if (hashed && sha256.hex() != hash)
+    throw S3Error(400, "XAmzContentSHA256Mismatch", "The SHA-256 is wrong.");
+  std::string checksum = call.request.header(archive::checksum_header);
+  if (checksum.empty() || call.conditions.strikes(Fault::ignore_checksum)) return "";
+  if (checksum != archive::crc32c_header(crc)) throw S3Error(400, "BadDigest", "The CRC32C is wrong.");
+  return checksum;
+}
+
+struct Range {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
+/// Empty for a header that HTTP says to ignore.
+std::optional<Range> parse_range(std::string_view header, std::uint64_t object_size) {
+  constexpr std::string_view unit = "bytes=";
+  const std::size_t dash = header.find('-');
+  if (!header.starts_with(unit) || dash == std::string_view::npos) return std::nullopt;
+  const auto first = parse_number(header.substr(unit.size(), dash - unit.size()));
+  const auto last = parse_number(header.substr(dash + 1));
+  std::uint64_t offset = 0;
+  std::uint64_t end = object_size;
+  if (first && last && *first <= *last) {
+    offset = *first;
+    if (*last < object_size) end = *last + 1;
+  } else if (first && header.ends_with('-')) {
+    offset = *first;
+  } else if (last && dash == unit.size()) {
+    offset = object_size - std::min(*last, object_size);
+  } else {
+    return std::nullopt;
+  }
+  if (offset >= object_size) throw S3Error(416, "InvalidRange", "The range starts past the object's end.");
+  return Range{offset, end - offset};
+}
+
+std::string listing_start(const Request& request) {
+  if (!request.query.contains("continuation-token")) return request.parameter("start-after");
+  try {
+    return boost::algorithm::unhex(request.parameter("continuation-token"));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    throw S3Error(400, "InvalidArgument", "The continuation token is not one of ours.");
+  }
+}
+
+}  // namespace
+
+void Call::answer(const Reply& reply) const {
+  if (conditions.strikes(Fault::lost_reply)) throw HangUp();
+  connection.send(reply);
+}
+
+void put_object(const Call& call) {
+  ++call.conditions.counters.puts;
+  FileTree::Upload upload(call.bucket);
+  const std::string checksum = receive_object(call, upload);
+  Reply reply{.headers = {{"etag", "\"gone\""}}};
+  if (!call.conditions.strikes(Fault::lost_write)) {
+    if (call.request.header("if-none-match") != "*" || call.conditions.strikes(Fault::ignore_condition)) {
+      upload.publish(call.key);
+    } else if (!upload.publish_if_new(call.key)) {
+      throw S3Error(412, "PreconditionFailed", "The key exists.");
+    }
+    if (const auto object = call.bucket.find(call.key)) reply.headers = headers_of(*object);
+  }
+  if (!checksum.empty()) reply.headers[archive::checksum_header] = checksum;
+  call.answer(reply);
+}
+
+void get_object(const Call& call) {
+  const bool head_only = call.request.method == "HEAD";
+  ++(head_only ? call.conditions.counters.heads : call.conditions.counters.gets);
+  const auto object = call.bucket.find(call.key);
+  if (!object) throw S3Error(404, "NoSuchKey", "There is no such key.");
+
+  Reply reply{.headers = headers_of(*object)};
+  Range range{0, object->size};
+  const std::string header = call.request.header("range");
+  if (!header.empty() && !call.conditions.strikes(Fault::ignore_range)) {
+    if (const auto asked = parse_range(header, object->size)) {
+      range = *asked;
+      reply.status = 206;
+      reply.headers["content-range"] =
+          fmt::format("bytes {}-{}/{}", range.offset, range.offset + range.size - 1, object->size);
+    }
+  }
+  if (call.conditions.strikes(Fault::lost_reply)) throw HangUp();
+  call.connection.send_head(reply, range.size);
+  if (head_only) return;
+
+  const bool cut = call.conditions.strikes(Fault::short_body);
+  pace(call, range.size, cut ? range.size / 2 : range.size, [&](std::uint64_t done, std::size_t size) {
+    call.conditions.counters.bytes_read += size;
+    call.connection.send_body(*object, range.offset + done, size);
+  });
+  if (cut) throw HangUp();
+}
+
+void delete_object(const Call& call) {
+  ++call.conditions.counters.deletes;
+  call.bucket.remove(call.key);
+  call.answer({.status = 204});
+}
+
+void list_objects(const Call& call) {
+  ++call.conditions.counters.lists;
+  const Request& request = call.request;
+  if (request.parameter("list-type") != "2" || !request.parameter("delimiter").empty()) {
+    throw S3Error(501, "NotImplemented", "Only ListObjectsV2 without a delimiter is served.");
+  }
+  const std::vector<std::string> keys = call.bucket.list(request.parameter("prefix"));
+  const std::uint64_t most = parse_number(request.parameter("max-keys")).value_or(keys_in_page);
+  const auto first = std::ranges::upper_bound(keys, listing_start(request));
+  const auto end = first + std::min<std::ptrdiff_t>(keys.end() - first, std::min(most, keys_in_page));
+
+  pugi::xml_document document;
+  pugi::xml_node page = document.append_child("ListBucketResult");
+  const bool more = end != first && end != keys.end();
+  add_text(page, "IsTruncated", more ? "true" : "false");
+  if (more) add_text(page, "NextContinuationToken", archive::hex_of(*(end - 1)));
+  for (const std::string& key : std::span(first, end)) {
+    const auto object = call.bucket.find(key);
+    if (!object || call.conditions.strikes(Fault::omit_listing)) continue;
+    const pugi::xml_node entry = page.append_child("Contents");
+    add_text(entry, "Key", key);
+    add_text(entry, "Size", std::to_string(object->size));
+  }
+  call.answer(xml_reply(200, document));
+}
+
+Reply error_reply(const S3Error& error) {
+  pugi::xml_document document;
+  const pugi::xml_node root = document.append_child("Error");
+  add_text(root, "Code", error.code);
+  add_text(root, "Message", error.what());
+  return xml_reply(error.status, document);
+}
+
+}  // namespace cairn::object_service
