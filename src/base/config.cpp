@@ -41,8 +41,12 @@ std::uint16_t read_port(const ConfigTable& table, std::string_view key, std::uin
 NodeConfig read_node(const ConfigTable& table) {
   table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "folder", "capacity"});
   NodeConfig node;
-  table.each_text("address",
-                  [&](const std::string&) { node.address = parse_address(table.text("address")); });
+  const std::string address = table.text("address");
+  try {
+    node.address = parse_address(address);
+  } catch (const Invalid& error) {
+    table.reject("address", error.what());
+  }
   node.catalog_peer_port = read_port(table, "catalog_peer_port", node.address.port + 1);
   node.catalog_client_port = read_port(table, "catalog_client_port", node.address.port + 2);
   node.folder = table.path("folder");

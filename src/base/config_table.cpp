@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "base/limits.hpp"
@@ -61,8 +62,11 @@ ConfigTable ConfigTable::load(const std::filesystem::path& file) {
   try {
     root = std::make_shared<toml::table>(toml::parse(read_text(file)));
   } catch (const toml::parse_error& error) {
+    // The parser quotes what it stumbled on, which may be a secret.
+    const std::string cause =
+        std::regex_replace(std::string(error.description()), std::regex("'[^']{13,}'"), "the text");
     fail(Errc::invalid, "{}: line {}: not valid TOML, which is UTF-8 with text in quotes: {}", file.string(),
-         error.source().begin.line, error.description());
+         error.source().begin.line, cause);
   }
   ConfigTable top(std::make_shared<Place>(Place{file, root, root.get()}));
   if (top.number("format", config_format) > config_format) {
@@ -137,17 +141,16 @@ std::vector<ConfigTable> ConfigTable::tables(std::string_view key) const {
 
 void ConfigTable::each_text(std::string_view key,
                             const std::function<void(const std::string&)>& visit) const {
-  const auto visit_one = [&](const toml::node& element) {
+  const toml::array* array = place_->required(key).as_array();
+  if (array == nullptr) reject(key, "must be a list in square brackets");
+  for (const toml::node& element : *array) {
     const std::string& value = place_->text(element, key);
     try {
       visit(value);
     } catch (const Invalid& error) {
       place_->reject(element, key, error.what());
     }
-  };
-  const toml::node& node = place_->required(key);
-  if (!node.is_array()) return visit_one(node);
-  for (const toml::node& element : *node.as_array()) visit_one(element);
+  }
 }
 
 void ConfigTable::reject(std::string_view key, std::string_view problem) const {

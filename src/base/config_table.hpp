@@ -37,7 +37,7 @@ class ConfigTable {
 
   ConfigTable table(std::string_view key) const;
   std::vector<ConfigTable> tables(std::string_view key) const;
-  /// Visits a string, or each of an array of them. What `visit` throws is given that string's line.
+  /// Visits each string of an array. What `visit` throws is given that string's line.
   void each_text(std::string_view key, const std::function<void(const std::string&)>& visit) const;
 
   /// Blames the key's line, or the table's if the key is absent.

@@ -1,0 +1,172 @@
+#include "base/config.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <fstream>
+
+#include "base/ids.hpp"
+#include "base/result.hpp"
+
+namespace cairn {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::Not;
+
+const std::string cluster_text = R"(secret = "0123456789abcdef"
+lease = "2s"
+[archive]
+url = "slow"
+[[node]]
+address = "b0:7420"
+folder = "disk"
+capacity = "2 GB"
+[[node]]
+address = "b1:7420"
+folder = "/nvme"
+capacity = 1048576
+[[node]]
+address = "[fd00::2]:7420"
+folder = "/nvme"
+capacity = "1GiB"
+[[node]]
+address = "b3:7420"
+catalog_peer_port = 9000
+folder = "/nvme"
+capacity = "1GiB"
+)";
+
+class Config : public testing::Test {
+ protected:
+  Config() { fs::create_directory(folder_); }
+  ~Config() override { fs::remove_all(folder_); }
+
+  fs::path file_with(const std::string& text) const {
+    std::ofstream(folder_ / "c.toml", std::ios::binary) << text;
+    return folder_ / "c.toml";
+  }
+
+  template <class Load>
+  static std::string complaint(Load load, const fs::path& file) {
+    try {
+      load(file);
+    } catch (const Invalid& error) {
+      return error.what();
+    }
+    return "accepted";
+  }
+
+  std::string complaint_after(const std::string& from, const std::string& to) const {
+    return complaint(load_cluster_config, file_with(boost::replace_first_copy(cluster_text, from, to)));
+  }
+
+  fs::path folder_ = fs::temp_directory_path() / ("cairn-config-" + random_token(8));
+};
+
+TEST_F(Config, ReadsValuesAndDefaults) {
+  const ClusterConfig config = load_cluster_config(file_with(cluster_text));
+  EXPECT_EQ(config.lease, 2s);
+  EXPECT_EQ(config.replace_after, 30s);
+  ASSERT_EQ(config.nodes.size(), 4U);
+  EXPECT_EQ(config.nodes[0].capacity_bytes, 2'000'000'000U);
+  EXPECT_EQ(config.nodes[1].capacity_bytes, MiB);
+  EXPECT_EQ(config.nodes[2].address, (Address{"fd00::2", 7420}));
+  EXPECT_EQ(config.nodes[2].catalog_peer_port, 7421);
+  EXPECT_EQ(config.nodes[3].catalog_peer_port, 9000);
+  EXPECT_EQ(config.nodes[3].catalog_client_port, 7422);
+}
+
+TEST_F(Config, RelativePathsStartAtTheFile) {
+  const ClusterConfig config = load_cluster_config(fs::relative(file_with(cluster_text)));
+  EXPECT_TRUE(config.nodes[0].folder.is_absolute());
+  EXPECT_EQ(fs::weakly_canonical(config.nodes[0].folder), fs::canonical(folder_) / "disk");
+  EXPECT_EQ(fs::weakly_canonical(config.archive.url), fs::canonical(folder_) / "slow");
+  EXPECT_EQ(config.nodes[1].folder, "/nvme");
+}
+
+TEST_F(Config, AFileSavedOnWindowsIsTheSame) {
+  const std::string plain = to_toml(load_cluster_config(file_with(cluster_text)));
+  const std::string windows = "\xef\xbb\xbf" + boost::replace_all_copy(cluster_text, "\n", "\r\n");
+  EXPECT_EQ(to_toml(load_cluster_config(file_with(windows))), plain);
+}
+
+TEST_F(Config, MistakesNameTheFileAndLine) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"lease", "leese", "line 2: leese: unknown key"},
+      {"\"2s\"", "\"soon\"", "line 2: lease: 'soon' is not a duration"},
+      {"\"2s\"", "0", "line 2: lease: must be at least 100ms"},
+      {"\"2s\"", "2s", "line 2: not valid TOML"},
+      {"lease = \"2s\"", "format = 2\nnovelty = 1", "line 2: format: written for a newer Cairn"},
+      {"\"slow\"", "\"ftp://x\"", "line 4: url: must be s3://"},
+      {"\"slow\"", "\"s3://b\"\naccess_key = \"k\"", "line 5: access_key: give both"},
+      {"b0:7420", "b0", "line 6: address: 'b0' is not an address"},
+      {"\"b0:7420\"", "[]", "line 6: address: must be text"},
+      {"folder = \"disk\"\n", "", "line 5: folder: missing"},
+      {"\"disk\"", "\"~/disk\"", "line 7: folder: ~ is not expanded"},
+      {"1048576", "1048575", "line 12: capacity: must be at least 1 MiB"},
+      {"1048576", "-1", "line 12: capacity: '-1' is not a size"},
+      {"b1:7420", "b0:7421", "line 10: address: b0:7421 is used twice"},
+      {"b3:7420", "b1:8000", "line 20: folder: another node"},
+      {"9000", "70000", "line 19: catalog_peer_port: a port is from 1 to 65535"},
+      {cluster_text.substr(cluster_text.rfind("[[node]]")), "",
+       "line 5: node: a cluster has 4 to 1024 nodes"},
+      {"secret = \"0123456789abcdef\"", "", "secret is missing"},
+  };
+  for (const auto& [from, to, expected] : cases) {
+    EXPECT_THAT(complaint_after(from, to), HasSubstr("c.toml: " + expected));
+  }
+}
+
+TEST_F(Config, MessagesNeverQuoteASecret) {
+  for (const char* secret : {"\"31415926\"", "31415926", "31415926535897932384626433", "\"31415926"}) {
+    EXPECT_THAT(complaint_after("\"0123456789abcdef\"", secret),
+                testing::AllOf(HasSubstr("line 1"), Not(HasSubstr("31415926"))));
+  }
+}
+
+TEST_F(Config, UnreadableFilesAreBadInput) {
+  EXPECT_THAT(complaint(load_client_config, folder_ / "absent"), HasSubstr("absent: No such file"));
+  EXPECT_THAT(complaint(load_client_config, folder_), HasSubstr("Is a directory"));
+  EXPECT_THAT(complaint(load_client_config, "/dev/zero"), HasSubstr("too large"));
+}
+
+TEST_F(Config, WhatIsWrittenLoadsAgain) {
+  ClusterConfig config = load_cluster_config(file_with(cluster_text));
+  config.secret = "with \"quotes\", a \\ and\na é in it";
+  config.archive = {"s3://bucket/prefix", "https://s3.example", "eu-1", "id", "key", "/etc/ca.pem"};
+  config.scrub_bytes_per_s = 12345;
+  const ClusterConfig loaded = load_cluster_config(file_with(to_toml(config)));
+  EXPECT_EQ(loaded.secret, config.secret);
+  EXPECT_EQ(loaded.scrub_bytes_per_s, 12345U);
+  EXPECT_EQ(loaded.archive.secret_key, "key");
+  EXPECT_EQ(loaded.nodes[0].capacity_bytes, 2'000'000'000U);
+  EXPECT_EQ(to_toml(loaded), to_toml(config));
+
+  const ClientConfig client = load_client_config(file_with(to_toml(config.for_clients())));
+  EXPECT_EQ(client.secret, config.secret);
+  EXPECT_EQ(client.nodes, config.for_clients().nodes);
+}
+
+TEST_F(Config, AClustersFileServesAClientButNotTheReverse) {
+  const ClientConfig client = load_client_config(file_with(cluster_text));
+  EXPECT_EQ(client.nodes.at(3), (Address{"b3", 7420}));
+  EXPECT_THAT(complaint(load_cluster_config, file_with(to_toml(client))), HasSubstr("a client's file"));
+}
+
+TEST_F(Config, AClientsBadNodeNamesItsLine) {
+  const fs::path file = file_with("secret = 's'\nnodes = [\n'a:1',\n'b:1',\n'a:1',\n'd:1']");
+  EXPECT_THAT(complaint(load_client_config, file), HasSubstr("line 5: nodes: a:1 is listed twice"));
+}
+
+TEST(Addresses, ParseAndPrint) {
+  EXPECT_EQ(to_string(parse_address("[::1]:9")), "[::1]:9");
+  EXPECT_EQ(to_string(parse_address("host", 7420)), "host:7420");
+  for (const char* text : {"", ":1", "h:", "h:0", "h:65536", "h:1x", "::1", "[::1", "[::1]x1", "a b:1"}) {
+    EXPECT_THROW(parse_address(text, 7420), Invalid) << text;
+  }
+}
+
+}  // namespace
+}  // namespace cairn
