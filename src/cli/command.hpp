@@ -70,5 +70,6 @@ Command verify_command();
 Command watch_command();
 Command recover_command();
 Command status_command();
+Command bench_command();
 
 }  // namespace cairn::cli

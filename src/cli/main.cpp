@@ -5,7 +5,6 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "cli/bench.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 
@@ -99,10 +98,9 @@ void parse_and_run(int argc, char** argv) {
   for (const auto describe :
        {up_command, down_command, init_command, node_command, put_command, outcome_command, get_command,
         newest_command, ls_command, persist_command, evict_command, stage_command, abort_command,
-        mark_command, verify_command, watch_command, recover_command, status_command}) {
+        mark_command, verify_command, watch_command, recover_command, status_command, bench_command}) {
     declare(app, describe());
   }
-  add_bench(app);
   app.footer(overview);
 
   std::vector<std::string> words = words_to_parse(argc, argv);
