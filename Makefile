@@ -1,0 +1,43 @@
+# Short names for the usual jobs. CMake does the work. Each target first installs the packages that are missing.
+#   PRESET=asan or tsan   builds and tests with a sanitizer, in build-asan or build-tsan
+#   JOBS=N                uses N cores
+PRESET ?= release
+BUILD ?= $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+
+export CAIRN_BUILD := $(abspath $(BUILD))
+COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
+
+.PHONY: build all demo test lint install bundle clean packages configure
+.NOTPARALLEL:
+
+build: configure
+	$(COMPILE) --target cairn cairn-object-service cairn_shared
+
+all: configure
+	$(COMPILE)
+
+demo: build
+	scripts/demo.sh
+
+test: all
+	scripts/test.sh $(JOBS)
+
+lint: configure
+	JOBS=$(JOBS) scripts/lint.sh
+
+install: build
+	cmake --install "$(BUILD)" --prefix "$(PREFIX)"
+
+bundle: build
+	scripts/bundle.sh
+
+clean:
+	rm -rf build build-asan build-tsan
+
+packages:
+	@scripts/install-packages.sh
+
+configure: packages
+	@test -f "$(BUILD)/build.ninja" || cmake --preset $(PRESET) -B "$(BUILD)"

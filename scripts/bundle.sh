@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Packs the installation, etcd, and every shared library but the C library. Run it as `make bundle`.
+set -euo pipefail
+build=${CAIRN_BUILD:-build}
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+root=$stage/cairn
+
+DESTDIR='' cmake --install "$build" --prefix "$root" --strip >/dev/null
+install -m 755 "$(command -v etcd)" "$root/bin/etcd"
+mkdir -p "$root/lib/cairn" "$root/share/licenses"
+client=$(realpath "$root/lib/libcairn.so")
+
+# Debian's record of a file's copyright and licence travels with the file.
+add_license() {
+  local package
+  package=$(dpkg-query -S "*/$(basename "$(dirname "$1")")/$(basename "$1")" | sed -n '1s/:.*//p')
+  cp "/usr/share/doc/$package/copyright" "$root/share/licenses/$package"
+}
+add_license "$(realpath "$(command -v etcd)")"
+cp -r /usr/share/common-licenses "$root/share/licenses/"
+
+# The C library must be the host's own, as it goes with the host's loader and name services.
+ldd "$root/bin/cairn" "$root/bin/cairn-object-service" "$root/bin/etcd" "$client" |
+  awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread|resolv)\.so/ { print $3 }' | sort -u |
+  while read -r library; do
+    cp "$library" "$root/lib/cairn/"
+    add_license "$(realpath "$library")"
+  done
+
+# shellcheck disable=SC2016 # The loader expands $ORIGIN.
+{
+  patchelf --set-rpath '$ORIGIN/../lib/cairn' "$root/bin/cairn" "$root/bin/cairn-object-service"
+  patchelf --set-rpath '$ORIGIN/cairn' "$client"
+  patchelf --set-rpath '$ORIGIN' "$root"/lib/cairn/*
+}
+
+tar -czf "$build/cairn-bundle.tar.gz" --owner=0 --group=0 -C "$stage" cairn
+echo "Wrote $build/cairn-bundle.tar.gz"

@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# Installs the Debian packages in packages.txt that are missing. With none missing, it needs no root.
+set -euo pipefail
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "This is not Debian, so nothing is installed for you. scripts/packages.txt lists what Cairn needs." >&2
+  exit 0
+fi
+
+installed=$(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p')
+mapfile -t missing < <(grep -vxF -e "$installed" -e '' "$(dirname "$0")/packages.txt")
+((${#missing[@]} > 0)) || exit 0
+
+echo "Installing: ${missing[*]}" >&2
+as_root=()
+if ((EUID != 0)); then
+  if ! command -v sudo >/dev/null; then
+    echo "There is no sudo here. Run $0 as root, then try again." >&2
+    exit 1
+  fi
+  as_root=(sudo)
+fi
+
+# Nodes start their own etcd. The package's service would be one more, open to every local user.
+if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+  echo "Masking etcd.service, which Cairn does not use. To undo: systemctl unmask etcd.service" >&2
+  "${as_root[@]}" systemctl mask etcd.service
+fi
+"${as_root[@]}" apt-get update -q
+"${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+  apt-get install -qy --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"
