@@ -71,8 +71,7 @@ std::optional<Entry> record_at(Window& window, const FileName& name, std::uint64
 
   const format::ShardHeader& header = read.value();
   const std::uint64_t bytes = format::disk_bytes(header.length);
-  if (header.id.segment.pack.txn != name.txn || header.length > limits::segment_bytes ||
-      offset + bytes > window.file_bytes()) {
+  if (header.id.segment.pack.txn != name.txn || offset + bytes > window.file_bytes()) {
     return std::nullopt;
   }
   const ByteSpan record = window.at(offset, bytes).first(plain.size() + header.length);

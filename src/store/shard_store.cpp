@@ -52,13 +52,7 @@ ShardStore::~ShardStore() {
 }
 
 void ShardStore::put(Buffer record, Priority priority, Callback<Done> done) {
-  auto header = attempt([&] {
-    const format::ShardHeader checked = format::check_shard(record);
-    if (checked.length > limits::segment_bytes) {
-      fail(Errc::corrupt, "a shard of {} bytes is longer than any segment", checked.length);
-    }
-    return checked;
-  });
+  auto header = attempt([&] { return format::check_shard(record); });
   if (!header.ok()) {
     done(header.failure());
     return;
