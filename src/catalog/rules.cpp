@@ -11,10 +11,8 @@ namespace {
 bool runs(const Seat& seat, const Report& report) { return report.running == seat.token; }
 bool serves(const Seat& seat, const Report& report) { return runs(seat, report) && report.serving; }
 bool has_disk(const Seat& seat, const Report& report) { return report.disk.token == seat.token; }
-bool active(const Seat& seat, const Report& report) {
-  return runs(seat, report) || report.offer == seat.token;
-}
-bool vacated(const Seat& seat, const Report& report) { return !active(seat, report); }
+bool offered(const Seat& seat, const Report& report) { return report.offer == seat.token; }
+bool vacated(const Seat& seat, const Report& report) { return !runs(seat, report) && !offered(seat, report); }
 bool lost(const Seat& seat, const Report& report) { return vacated(seat, report) && !has_disk(seat, report); }
 
 /// The seats whose nodes answer and pass the test.
@@ -76,6 +74,13 @@ std::optional<Seat> free_seat(const View& view) {
       return Seat{node, report.offer, false};
   }
   return std::nullopt;
+}
+
+/// For speed alone: a founding etcd first asks the others in turn whether it has run before, and waits a
+/// second for each that listens but is still asking too.
+bool after_first_founder(const View& view, const Seat& seat) {
+  const Seat& first = view.roster().seats.front();
+  return !seat.voter || seat == first || select(view, {first}, offered).empty();
 }
 
 /// Whether the voters can neither be running as a quorum nor ever gather enough disks to resume.
@@ -146,7 +151,8 @@ MemberAction decide_member(const View& view) {
   const Roster& roster = view.roster();
   if (own.running != 0 && roster.find(own.running) == nullptr) return MemberAction::stop;
   if (own.running != 0 || own.resting) return MemberAction::none;
-  if (roster.find(own.offer) != nullptr) return MemberAction::take;
+  if (const Seat* seat = roster.find(own.offer))
+    return after_first_founder(view, *seat) ? MemberAction::take : MemberAction::none;
   if (roster.find(own.disk.token) == nullptr || anyone(view, &Report::serving)) return MemberAction::none;
 
   // The keepers do not decide at the same instant, so a late one follows the decision of an early one.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace cairn::catalog {
 namespace {
@@ -12,6 +13,7 @@ constexpr Millis save_period = 1s;
 constexpr Millis serving_lasts = 1s;
 /// How long a member may fail to serve while others do.
 constexpr Millis hung_after = 30s;
+constexpr Millis first_founder_wait = 2s;
 constexpr Millis first_rest = 200ms;
 constexpr Millis longest_rest = 10s;
 
@@ -117,6 +119,12 @@ void Warden::start(const View& view, MemberAction action) {
     folder_.clear_members();
   }
   member_ = std::make_unique<Member>(config_, folder_, roster, seat);
+  if (action == MemberAction::take && seat.voter && seat == roster.seats.front()) {
+    // The other founders wait for this report, and etcd answers them once it has made its log.
+    const Instant deadline = after(first_founder_wait);
+    while (member_->running() && !folder_.has_log(seat.token) && Clock::now() < deadline)
+      std::this_thread::sleep_for(5ms);
+  }
   report_.running = seat.token;
   hung_at_ = after(hung_after);
   if (action == MemberAction::resume) {

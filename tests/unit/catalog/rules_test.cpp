@@ -1,0 +1,186 @@
+#include "catalog/rules.hpp"
+
+#include <gmock/gmock.h>
+
+namespace cairn::catalog {
+namespace {
+
+using Kind = SeatChange::Kind;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr Token token(NodeId node) { return 100 + node; }
+constexpr Token offer(NodeId node) { return 200 + node; }
+
+Roster roster_of(NodeId voters, std::uint64_t index = 10) {
+  Roster roster{.incarnation = 1, .established = true, .catalog = 7, .index = index};
+  for (NodeId node = 0; node < voters; ++node) roster.seats.push_back({node, token(node)});
+  return roster;
+}
+
+/// One letter for each node: Serving, Running, stopped with its Disk, Empty, or silent (x).
+View view_of(std::string_view states, const Roster& roster, NodeId self = 0) {
+  View view{.self = self, .nodes = static_cast<std::uint32_t>(states.size())};
+  for (NodeId node = 0; node < view.nodes; ++node) {
+    const char state = states[node];
+    if (state == 'x') {
+      view.silent[node] = 1s;
+      continue;
+    }
+    Report& report = view.reports[node];
+    report = {.knows = {roster, roster}, .saved = true, .offer = offer(node), .serving = state == 'S'};
+    if (state != 'E') report.disk = {token(node), roster};
+    if (state == 'S' || state == 'R') report.running = token(node);
+  }
+  return view;
+}
+
+std::optional<SeatChange> change_for(std::string_view states, const Roster& roster,
+                                     Millis replace_after = 30s) {
+  return decide_seats(view_of(states, roster), replace_after);
+}
+
+TEST(Rules, ThoseWithoutARecordPlusOneAreNeverAMajority) {
+  for (std::size_t voters = min_members; voters <= full_members; ++voters) {
+    EXPECT_EQ(voters - guard_count(voters) + 1, majority(voters) - 1);
+  }
+  const Roster five = roster_of(5);
+  const Roster four = roster_of(4);
+  EXPECT_TRUE(guarded(five, five, {100, 101, 102, 104}));
+  EXPECT_FALSE(guarded(five, five, {100, 101, 102, 999}));
+  EXPECT_TRUE(guarded(four, four, {100, 101, 102}));
+  EXPECT_FALSE(guarded(four, five, {100, 101, 102}));
+  EXPECT_FALSE(guarded(five, four, {100, 101, 102}));
+  EXPECT_FALSE(guarded(roster_of(2), roster_of(2), {100, 101}));
+  EXPECT_FALSE(guarded(five, {}, {100, 101, 102, 103, 104}));
+}
+
+TEST(Rules, ARosterSettlesWhenEnoughNodesHaveSavedIt) {
+  View view = view_of("SSSxx", roster_of(5));
+  const Roster four = roster_of(4, 11);
+  view.reports[0].knows.roster = view.reports[1].knows.roster = four;
+  view.reports[1].knows.floor = 42;
+  EXPECT_EQ(learn(view), (Knowledge{four, roster_of(5), 42}));
+  view.reports[2].knows.roster = four;
+  view.reports[2].saved = false;
+  EXPECT_EQ(learn(view).settled, roster_of(5));
+  view.reports[2].saved = true;
+  EXPECT_EQ(learn(view).settled, four);
+
+  const Roster next{.incarnation = 2, .catalog = 1, .seats = {{0, 1}, {1, 2}, {2, 3}}};
+  view.reports[2].knows = {.roster = next};
+  EXPECT_EQ(learn(view), Knowledge{.roster = next});
+}
+
+TEST(Rules, DisksResumeOnlyWithNoQuorumAndEnoughPresent) {
+  const Roster five = roster_of(5);
+  EXPECT_THAT(resumers(view_of("DDDDx", five)), UnorderedElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(resumers(view_of("DDRRE", five)), UnorderedElementsAre(0, 1));
+  for (const auto* states : {"DDDxx", "DDDEx", "DRRRx", "DDDSx"})
+    EXPECT_THAT(resumers(view_of(states, five)), IsEmpty()) << states;
+  EXPECT_THAT(resumers(view_of("DRRx", roster_of(4))), UnorderedElementsAre(0));
+  EXPECT_THAT(resumers(view_of("DDxE", roster_of(3))), IsEmpty());
+
+  View unfinished = view_of("DDDDx", five);
+  unfinished.silent.clear();
+  EXPECT_THAT(resumers(unfinished), IsEmpty());
+}
+
+TEST(Rules, ALateKeeperFollowsAnEarlyOneUntilSomeoneServes) {
+  View view = view_of("DRRRR", roster_of(5));
+  EXPECT_EQ(decide_member(view), MemberAction::none);
+  view.reports[1].resumed_with = {offer(0), offer(1)};
+  EXPECT_EQ(decide_member(view), MemberAction::resume);
+  view.reports[2].serving = true;
+  EXPECT_EQ(decide_member(view), MemberAction::none);
+}
+
+TEST(Rules, ADiskWithOlderVotersResumesOnlyIfNeededAndHarmless) {
+  const auto resumers_with_old = [](std::string_view states) {
+    View view = view_of(states, roster_of(4, 11));
+    view.reports[0].disk.roster = roster_of(5);
+    return resumers(view);
+  };
+  EXPECT_THAT(resumers_with_old("DDDDx"), UnorderedElementsAre(1, 2, 3));
+  // Nodes 3 and 4 may be running under the old voters, and would be a majority with node 0.
+  EXPECT_THAT(resumers_with_old("DDDxx"), UnorderedElementsAre(1, 2));
+  EXPECT_THAT(resumers_with_old("DDDxR"), UnorderedElementsAre(1, 2));
+  EXPECT_THAT(resumers_with_old("DDDxD"), UnorderedElementsAre(0, 1, 2));
+}
+
+TEST(Rules, ANodeTakesOnlyTheSeatThatBearsItsOffer) {
+  Roster roster = roster_of(4);
+  EXPECT_EQ(decide_member(view_of("SSSSS", roster, 4)), MemberAction::stop);
+  roster.seats.push_back({4, token(4), false});
+  EXPECT_EQ(decide_member(view_of("SSSSE", roster, 4)), MemberAction::none);
+  roster.seats.back().token = offer(4);
+  EXPECT_EQ(decide_member(view_of("SSSSD", roster, 4)), MemberAction::take);
+}
+
+TEST(Rules, ARejoinIsRemoveAddPromote) {
+  EXPECT_EQ(change_for("SSSSS", roster_of(5)), std::nullopt);
+  EXPECT_EQ(change_for("SSSSD", roster_of(5)), (SeatChange{Kind::remove, {4, token(4)}}));
+  Roster roster = roster_of(4);
+  EXPECT_EQ(change_for("SSSSD", roster), (SeatChange{Kind::add_learner, {4, offer(4), false}}));
+  const Seat learner{4, token(4), false};
+  roster.seats.push_back(learner);
+  View catching_up = view_of("SSSSR", roster);
+  catching_up.reports[4].disk = {};
+  EXPECT_EQ(decide_seats(catching_up, 30s), std::nullopt);
+  EXPECT_EQ(change_for("SSSSR", roster), (SeatChange{Kind::promote, learner}));
+  EXPECT_EQ(change_for("SSSSD", roster), (SeatChange{Kind::remove, learner}));
+  EXPECT_EQ(change_for("SSSSx", roster), (SeatChange{Kind::remove, learner}));
+}
+
+TEST(Rules, ASilentVoterKeepsItsSeatUnlessItBlocksWritesOrCanBeReplaced) {
+  const Roster five = roster_of(5);
+  EXPECT_EQ(change_for("SSSSxE", five), std::nullopt);
+  EXPECT_EQ(change_for("SSSSx", five, 1s), std::nullopt);
+  EXPECT_EQ(change_for("SSSSxE", five, 1s), (SeatChange{Kind::remove, {4, token(4)}}));
+  EXPECT_EQ(change_for("SSSxx", five), (SeatChange{Kind::remove, {4, token(4)}}));
+  EXPECT_EQ(change_for("SSSxx", roster_of(4)), std::nullopt);
+  EXPECT_EQ(change_for("SSxxx", five), std::nullopt);
+
+  View unsettled = view_of("SSSxx", five);
+  unsettled.reports[0].knows.settled = roster_of(4, 9);
+  EXPECT_EQ(decide_seats(unsettled, 30s), std::nullopt);
+}
+
+TEST(Rules, OnlyNodeZeroFoundsAndOnlyWithAllFoundersEmpty) {
+  EXPECT_TRUE(should_found(view_of("EEEEEx", {})));
+  EXPECT_FALSE(should_found(view_of("EEEEEx", {}, 1)));
+  EXPECT_FALSE(should_found(view_of("EEEExE", {})));
+  EXPECT_FALSE(should_found(view_of("EEEEEE", roster_of(5))));
+  Roster unfinished = roster_of(5);
+  unfinished.established = false;
+  EXPECT_FALSE(should_found(view_of("DDDRE", unfinished)));
+  EXPECT_TRUE(should_found(view_of("DDDEE", unfinished)));
+
+  const auto again = plan_founding(view_of("DDxEEEE", unfinished), 1, 3).value();
+  EXPECT_EQ(again.seats.back(), (Seat{5, offer(5)}));
+  EXPECT_EQ(newest(unfinished, again), again);
+  EXPECT_EQ(newest(roster_of(5), again), roster_of(5));
+  EXPECT_EQ(plan_founding(view_of("EExx", {}), 2, 3), std::nullopt);
+}
+
+TEST(Rules, RecoveryIsAskedForOnlyOnProof) {
+  const auto needed = [](std::string_view states, const Roster& roster, bool founded_before = true) {
+    return assess(view_of(states, roster), founded_before).needs_recovery;
+  };
+  for (const auto* states : {"EEEDD", "EEDDD", "EEExx", "EEDRx"})
+    EXPECT_TRUE(needed(states, roster_of(5))) << states;
+  for (const auto* states : {"EDDDD", "EDxxx", "EExxx", "EERRx", "EESSS"})
+    EXPECT_FALSE(needed(states, roster_of(5))) << states;
+  EXPECT_TRUE(needed("EEEExx", {}));
+  EXPECT_FALSE(needed("EEExxx", {}));
+  EXPECT_FALSE(needed("EEEEEE", {}, false));
+
+  EXPECT_TRUE(assess(view_of("SSSSSE", roster_of(5)), true).full_strength);
+  const Health one_dead = assess(view_of("SSSSx", roster_of(5)), true);
+  EXPECT_FALSE(one_dead.full_strength);
+  EXPECT_EQ(one_dead.problem, "");
+  EXPECT_NE(assess(view_of("SSSxx", roster_of(5)), true).problem, "");
+}
+
+}  // namespace
+}  // namespace cairn::catalog
