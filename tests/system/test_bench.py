@@ -18,6 +18,7 @@ from faults.cluster import Cluster, Command, wait_for
 MiB = 1 << 20
 SMALL = ("--bytes", "4MiB", "--read-time", "100ms")
 WRITE_ONLY = ("--no-restart", "--no-readers", "--no-archive", "--no-read-back")
+FILLING = ("--ranks", 2, "--bytes", "16MiB", "--versions", 8, *WRITE_ONLY)
 ENDLESS = ("--ranks", 4, "--bytes", "1MiB", "--versions", 1000, "--period", "1h")
 
 
@@ -130,10 +131,9 @@ def test_wrong_bytes_fail_the_run(shared: Cluster, tmp_path: Path) -> None:
 
 def test_a_full_buffer_shows_as_a_wait_for_room(start: Callable[..., Cluster]) -> None:
     cluster = start("--nodes", 6, "--capacity", "96MiB")
-    flags = ("--ranks", 2, "--bytes", "16MiB", "--versions", 8, *WRITE_ONLY)
     with cluster.paused("archive"):
-        assert "writer" in cluster.run("bench", *flags, "--wait-limit", "1s", code=5).err
-        bench = cluster.spawn("bench", *flags, "--json")
+        assert "writer" in cluster.run("bench", *FILLING, "--wait-limit", "1s", code=5).err
+        bench = cluster.spawn("bench", *FILLING, "--json")
         await_line(bench, "version 1 begins")
         wait_for("the version to open", lambda: cluster.status().get("open_versions"))
         time.sleep(1)  # Not for anything to happen: this is the wait that must show.
@@ -150,6 +150,21 @@ def test_a_dead_worker_ends_the_run(shared: Cluster, victim: str) -> None:
     os.kill(crew[victim], signal.SIGKILL)
     assert f"{victim.replace('-', ' ')} was killed by signal 9" in bench.finish(1).err
     assert not any(map(running, crew.values()))
+
+
+def test_an_allowed_fault_is_measured_and_the_version_written_again(start: Callable[..., Cluster]) -> None:
+    cluster = start("--nodes", 6, "--capacity", "96MiB")
+    with cluster.paused("archive"):  # The buffer is full, so the victim is surely in the middle of its write.
+        cluster.run("bench", *FILLING, "--wait-limit", "1s", code=5)
+        bench = cluster.spawn("bench", "--run", "hit", "--ranks", 2, "--bytes", "32MiB", "--versions", 2,
+                              "--faults", 1, "--deadline", "20s", "--no-readers", "--no-archive", "--json")
+        wait_for("the version to open", lambda: cluster.status().get("open_versions"))
+        os.kill(workers(bench)["writer-1"], signal.SIGKILL)
+        await_line(bench, "version 1 begins again")
+    figures = json.loads(bench.finish().out)
+    (fault,) = figures["faults"]
+    assert fault["version"] == 1 and fault["abort_reason"] and fault["told_s"] < fault["stall_s"]
+    assert (figures["checked_bytes"], figures["wrong_bytes"]) == (64 * MiB, 0)
 
 
 def test_hosts_share_the_ranks(shared: Cluster) -> None:

@@ -30,6 +30,7 @@ std::vector<Parameter> parameters() {
       {"--client-memory SIZE", "Each client's memory budget [64MiB]"},
       {"--deadline TIME", "How long a rank may go without progress [60s]"},
       {"--wait-limit TIME", "How long to wait for room, and for the drain [1h]"},
+      {"--faults N", "Go on after up to N aborted attempts or writers killed while writing [0]"},
       {"--readers N", "Analysis processes that read cells [2]"},
       {"--read-rate N", "Cells a second for each reader, at most [200]"},
       {"--read-time TIME", "How long to read cells of an evicted version [2s]"},
@@ -98,6 +99,7 @@ Plan read_plan(const Arguments& args) {
   plan.run = args.text("--run").value_or("bench-" + random_token(4));
   read_number(args, "--versions", plan.versions, 1, 1'000'000);
   plan.period = args.duration("--period").value_or(plan.period);
+  read_number(args, "--faults", plan.faults, 0, 1'000'000);
   plan.async = args.has("--async");
   plan.borrow = args.has("--borrow");
   plan.compress = !args.has("--no-compress");

@@ -93,13 +93,13 @@ void Fleet::broadcast(const Order& order) {
   for (auto& [peer, remote] : remotes_) std::exchange(remote.waiting, nullptr)(order);
 }
 
-void Fleet::start(Role role, Step step, VersionId version) {
+void Fleet::start(Role role, Step step, VersionId version, std::uint32_t attempt) {
   // Time for the order to reach every worker. If it arrives later, the step only looks slower.
   const bool timed = step == Step::write || step == Step::copy || step == Step::restart;
   const std::chrono::nanoseconds travel =
       (plan_.hosts > 1 ? 20ms : 2ms) + 50us * (count_of(role, plan_) / plan_.hosts);
   const auto due = std::chrono::system_clock::now() + (timed ? travel : 0ns);
-  const Order order{role, step, version, stamp_of(due)};
+  const Order order{role, step, version, attempt, stamp_of(due)};
   broadcast(order);
   local_.start(order);
   std::this_thread::sleep_until(due);

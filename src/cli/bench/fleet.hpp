@@ -17,7 +17,7 @@ class Fleet {
   Fleet(const Plan& plan, const std::string& config, const std::optional<Address>& listen);
 
   /// Returns when the workers are due to start the step, all at the same moment.
-  void start(Role role, Step step, VersionId version = 0);
+  void start(Role role, Step step, VersionId version = 0, std::uint32_t attempt = 0);
   /// Waits until they are all done.
   Tally collect();
   Tally run(Role role, Step step, VersionId version = 0) {

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <set>
 
 #include "base/units.hpp"
 #include "cli/bench/worker.hpp"
@@ -85,17 +86,25 @@ void Host::hire(Role role, std::uint32_t index) {
   send(ends[0], Assignment{plan_, config_, role, index});
 }
 
-void Host::start(const Order& order) {
-  tally_ = {};
-  if (order.step == Step::hire) {
-    for (auto i = first_on(number_, order.role); i < first_on(number_ + 1, order.role); ++i)
-      hire(order.role, i);
+void Host::hire_missing(Role role) {
+  std::set<std::uint32_t> present;
+  for (const auto& [socket, worker] : workers_) {
+    if (worker.role == role) present.insert(worker.index);
   }
+  for (std::uint32_t index = first_on(number_, role); index < first_on(number_ + 1, role); ++index) {
+    if (!present.contains(index)) hire(role, index);
+  }
+}
+
+void Host::start(const Order& order) {
+  order_ = order;
+  tally_ = {};
+  if (order.step == Step::hire) hire_missing(order.role);
   for (auto& [socket, worker] : workers_) {
     if (worker.role != order.role) continue;
+    worker.busy = true;
     ++awaited_;
-    worker.dismissed = order.step == Step::dismiss;
-    if (worker.dismissed) {
+    if (order.step == Step::dismiss) {
       ::shutdown(socket, SHUT_WR);
     } else {
       send(socket, order);
@@ -116,20 +125,26 @@ void Host::watch(Millis limit) {
 }
 
 void Host::hear(int socket) {
-  const Worker& worker = workers_.at(socket);
+  Worker& worker = workers_.at(socket);
   const std::string name = fmt::format("{} {}", name_of(worker.role), worker.index);
+  const bool was_busy = std::exchange(worker.busy, false);
+  if (was_busy) --awaited_;
   if (const auto answer = receive<Answer>(socket)) {
     if (!answer->status.ok()) fail(answer->status.code, "{}: {}", name, answer->status.message);
-    tally_.add(answer->tally);
-  } else {
-    const bool dismissed = worker.dismissed;
-    const int status = reap(worker.process);
-    ::epoll_ctl(events_.get(), EPOLL_CTL_DEL, socket, nullptr);
-    workers_.erase(socket);
-    if (WIFSIGNALED(status)) fail(Errc::io, "{} was killed by signal {}", name, WTERMSIG(status));
-    if (!dismissed || status != 0) fail(Errc::io, "{} exited with code {}", name, WEXITSTATUS(status));
+    return tally_.add(answer->tally);
   }
-  --awaited_;
+
+  const Stamp ended = stamp_now(order_.clock_offset);
+  const int status = reap(worker.process);
+  ::epoll_ctl(events_.get(), EPOLL_CTL_DEL, socket, nullptr);
+  workers_.erase(socket);
+  if (was_busy && order_.step == Step::dismiss && status == 0) return;
+  if (!WIFSIGNALED(status)) fail(Errc::io, "{} exited with code {}", name, WEXITSTATUS(status));
+  // A crash is never an injected fault.
+  const bool injected =
+      WTERMSIG(status) == SIGKILL && plan_.faults > 0 && was_busy && order_.step == Step::write;
+  if (!injected) fail(Errc::io, "{} was killed by signal {}", name, WTERMSIG(status));
+  tally_.first_death = tally_.first_death.value_or(ended);
 }
 
 }  // namespace cairn::cli::bench

@@ -23,7 +23,7 @@ class Host {
   /// Passes the order on. The previous one must be done.
   void start(const Order& order);
   /// Takes in answers for up to `limit`, and returns early if that completes the order. Throws if a worker
-  /// of any role failed or died.
+  /// of any role failed or died, unless a writer died during a write and Plan::faults allows that.
   void watch(Millis limit);
   bool done() const { return awaited_ == 0; }
   /// All answers since start.
@@ -35,11 +35,12 @@ class Host {
     std::uint32_t index;
     pid_t process;
     Descriptor socket;
-    bool dismissed = false;
+    bool busy = false;  ///< With the current order.
   };
 
   /// The first worker of the role on that host.
   std::uint32_t first_on(std::uint32_t host, Role role) const;
+  void hire_missing(Role role);
   void hire(Role role, std::uint32_t index);
   void hear(int socket);
 
@@ -48,6 +49,7 @@ class Host {
   std::string config_;
   Descriptor events_;
   std::map<int, Worker> workers_;  ///< By socket.
+  Order order_;
   std::size_t awaited_ = 0;
   Tally tally_;
 };

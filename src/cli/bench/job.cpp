@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/ids.hpp"
 #include "base/units.hpp"
 #include "cli/bench/worker.hpp"
 #include "cli/bench/workload.hpp"
@@ -72,7 +73,7 @@ class Job {
 
  private:
   void write_versions() {
-    fleet_.run(Role::writer, Step::hire);
+    fleet_.run(Role::writer, Step::hire, writing_job_);
     Instant due = Clock::now();
     for (std::uint32_t i = 0; i < plan_.versions; ++i) {
       fleet_.run(Role::writer, Step::generate, first_ + i);
@@ -85,10 +86,31 @@ class Job {
     fleet_.run(Role::writer, Step::dismiss);
   }
 
+  /// Returns the tally of the attempt that committed.
+  Tally commit(VersionId version) {
+    for (std::uint32_t attempt = 0;; ++attempt) {
+      fleet_.start(Role::writer, Step::write, version, attempt);
+      fmt::print(stderr, "version {} begins{}\n", version, attempt > 0 ? " again" : "");
+      Tally tally = fleet_.collect();
+      const bool aborted = !tally.abort_reason.empty();
+      if (aborted || tally.first_death) note_fault({version, tally});
+      if (!aborted) return tally;
+    }
+  }
+
+  void note_fault(const Fault& fault) {
+    const std::string& reason = fault.tally.abort_reason;
+    if (seen_.faults.size() == plan_.faults) {
+      fail(reason.empty() ? Errc::io : Errc::aborted, "one fault more than --faults allows: {}",
+           reason.empty() ? "a writer was killed" : reason);
+    }
+    seen_.faults.push_back(fault);
+    fleet_.run(Role::writer, Step::hire, writing_job_);
+    fleet_.run(Role::writer, Step::generate, fault.version);
+  }
+
   void write_version(VersionId version) {
-    fleet_.start(Role::writer, Step::write, version);
-    fmt::print(stderr, "version {} begins\n", version);
-    const Tally tally = fleet_.collect();
+    const Tally tally = commit(version);
     fmt::print(stderr, "version {} committed after {:.3f} s\n", version,
                static_cast<double>(tally.last_end - tally.first_start) / 1e9);
     if (drain_) drain_->committed();
@@ -112,7 +134,7 @@ class Job {
 
   /// New processes, so that nothing is cached or connected.
   Tally restart(const char* tier) {
-    fleet_.run(Role::loader, Step::hire);
+    fleet_.run(Role::loader, Step::hire, random_u64());
     fleet_.run(Role::loader, Step::generate, last_ + 1);  // What a read leaves out is then wrong.
     fleet_.start(Role::loader, Step::restart, last_);
     fmt::print(stderr, "restart from the {} begins\n", tier);
@@ -174,6 +196,7 @@ class Job {
   Fleet& fleet_;
   Store store_;
   Run run_;
+  std::uint64_t writing_job_ = random_u64();
   VersionId first_;
   VersionId last_;
   std::optional<DrainWatch> drain_;

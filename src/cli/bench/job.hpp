@@ -11,6 +11,12 @@ struct Checkpoint {
   std::optional<Stamp> persisted;
 };
 
+/// An attempt that lost a writer, was aborted, or both.
+struct Fault {
+  VersionId version = 0;
+  Tally tally;
+};
+
 struct ArchiveTraffic {
   std::uint64_t bytes = 0;
   std::uint64_t requests = 0;
@@ -19,6 +25,7 @@ struct ArchiveTraffic {
 /// What was skipped is left empty.
 struct Measurements {
   std::vector<Checkpoint> checkpoints;
+  std::vector<Fault> faults;
   std::vector<Tally> copies;
   std::optional<Tally> buffer_restart;
   std::optional<Tally> archive_restart;

@@ -28,6 +28,7 @@ struct Plan {
 
   std::uint32_t versions = 5;
   Millis period{0};
+  std::uint32_t faults = 0;  ///< How many attempts may lose a writer or be aborted.
   bool async = false;
   bool borrow = false;
   bool compress = true;
@@ -59,7 +60,7 @@ constexpr std::uint32_t count_of(Role role, const Plan& plan) {
 }
 
 enum class Step : std::uint8_t {
-  hire,      ///< Start the role's processes.
+  hire,      ///< Start those of the role's processes that are missing. `version` numbers their job.
   dismiss,   ///< End them.
   finish,    ///< The benchmark succeeded.
   generate,  ///< Writers and loaders: fill memory with the version's bytes.
@@ -88,6 +89,7 @@ struct Order {
   Role role = Role::writer;
   Step step = Step::finish;
   VersionId version = 0;
+  std::uint32_t attempt = 0;
   Stamp start_at = 0;              ///< Lets all processes start together, however long the order travels.
   std::uint64_t clock_offset = 0;  ///< Filled in by each host for its own processes.
 };
@@ -111,6 +113,8 @@ struct Tally {
   std::uint64_t wrong_bytes = 0;
   std::string first_wrong;  ///< Where.
   std::vector<CellRead> reads;
+  std::optional<Stamp> first_death;  ///< Of a writer, if Plan::faults allows that.
+  std::string abort_reason;          ///< Likewise.
 
   void add(const Tally& other) {
     first_start = std::min(first_start, other.first_start);
@@ -124,6 +128,9 @@ struct Tally {
     checked_bytes += other.checked_bytes;
     wrong_bytes += other.wrong_bytes;
     if (first_wrong.empty()) first_wrong = other.first_wrong;
+    if (!first_death || other.first_death.value_or(*first_death) < *first_death)
+      first_death = other.first_death;
+    if (abort_reason.empty()) abort_reason = other.abort_reason;
     reads.insert(reads.end(), other.reads.begin(), other.reads.end());
   }
 };

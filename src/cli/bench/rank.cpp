@@ -36,7 +36,12 @@ class Rank {
 
     const std::clock_t cpu_before = std::clock();
     tally.first_start = stamp_now(order.clock_offset);
-    perform(order, tally);
+    try {
+      perform(order, tally);
+    } catch (const Aborted& error) {
+      if (plan_.faults == 0 || order.step != Step::write) throw;
+      tally.abort_reason = error.what();
+    }
     tally.last_end = stamp_now(order.clock_offset);
     tally.cpu_ns = (std::clock() - cpu_before) * (1'000'000'000 / CLOCKS_PER_SEC);
     return tally;
@@ -66,8 +71,7 @@ class Rank {
   void perform(const Order& order, Tally& tally) {
     switch (order.step) {
       case Step::hire:
-        // All ranks of a job are hired by one order, so its time can serve as their token.
-        me_.job = fmt::format("bench-{}", order.start_at);
+        me_.job = fmt::format("bench-{:016x}", order.version);
         break;
       case Step::generate:
         for (auto i = share_.first; i < share_.end; ++i) workload_.fill(order.version, i, 0, bytes_of(i));
@@ -91,6 +95,7 @@ class Rank {
   }
 
   void write(const Order& order, Tally& tally) {
+    me_.attempt = order.attempt;
     Transaction transaction =
         run_.begin(order.version, me_, {plan_.deadline, WhenFull::wait, plan_.wait_limit, {}});
     for (std::uint64_t block = share_.first; block < share_.end; ++block) {

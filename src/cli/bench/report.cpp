@@ -46,6 +46,16 @@ std::vector<CellRead> reads_during_checkpoints(const Measurements& seen) {
   return reads;
 }
 
+Json json_of(const Fault& fault) {
+  const Tally& tally = fault.tally;
+  const bool aborted = !tally.abort_reason.empty();
+  return {
+      {"version", fault.version},
+      {"abort_reason", aborted ? Json(tally.abort_reason) : Json()},
+      {"stall_s", span(tally)},
+      {"told_s", aborted && tally.first_death ? Json(between(*tally.first_death, tally.last_end)) : Json()}};
+}
+
 Json summarise(const Plan& plan, const Measurements& seen) {
   const std::vector<Checkpoint>& all = seen.checkpoints;
   const auto each_version = [&](auto figure, bool measured = true) {
@@ -99,6 +109,8 @@ Json summarise(const Plan& plan, const Measurements& seen) {
                                                            : Json{{"requests", seen.read_traffic.requests},
                                                                   {"bytes", seen.read_traffic.bytes}};
 
+  out["faults"] = Json::array();
+  for (const Fault& fault : seen.faults) out["faults"].push_back(json_of(fault));
   out["clock_error_s"] = seconds(writes.most_clock_error_ns);
   out["checked_bytes"] = seen.checks.checked_bytes;
   out["wrong_bytes"] = seen.checks.wrong_bytes;
@@ -152,6 +164,11 @@ void print_table(const Json& out) {
   read_row("cell read, buffered", "buffered");
   read_row("  during a checkpoint", "during_checkpoint");
   read_row("cell read, evicted", "evicted");
+  for (const Json& fault : out["faults"]) {
+    if (!fault["told_s"].is_null()) row("killed writer, all others told", time_text(fault["told_s"]));
+    if (!fault["abort_reason"].is_null())
+      row("aborted attempt", printable(fault["abort_reason"].get<std::string>()));
+  }
   row("wrong bytes", fmt::format("{} of {} checked", out["wrong_bytes"].get<std::uint64_t>(),
                                  format_size(out["checked_bytes"])));
 }

@@ -13,7 +13,7 @@ std::vector<std::uint64_t> box_cells(const Plan& plan) {
   if (plan.block_size != 0) return {plan.block_size / 8};
   // Every power of two from 4 KiB up, as far as still leaves each rank several blocks.
   const std::uint64_t most = std::clamp<std::uint64_t>(plan.bytes / plan.ranks / 16, 64, 16 * MiB);
-  const unsigned top = std::bit_width(most / 8) - 1;
+  const unsigned top = std::bit_width(most / 16);
   const unsigned sizes = top > 9 ? top - 8 : 1;
   std::vector<std::uint64_t> cells;
   for (unsigned i = 0; i < 4 * sizes; ++i) {
@@ -68,8 +68,8 @@ class Field final : public Source {
   void fill(std::size_t form, std::uint64_t salt, std::uint64_t offset, ByteSpan out) const override {
     const auto& shape = forms_[form].layout.shape;
     const std::uint64_t box = mix(salt);
-    // Noise of 1e-5 to 1e-3 of the value: some regions of a flow are rougher than others.
-    const unsigned noise_bits = 36 + (box >> 48) % 8;
+    // Noise of about 1e-6 to 1e-4 of the value: some regions of a flow are rougher than others.
+    const unsigned noise_bits = 33 + (box >> 48) % 8;
     std::uint64_t cell = offset / 8;
     for (std::size_t at = 0; at < out.size();) {
       const std::uint64_t row = cell / shape[2];
