@@ -1,6 +1,8 @@
 // Slow, durable storage of immutable objects: S3, or a directory on a parallel file system.
 #pragma once
 
+#include <cairn/error.hpp>
+
 #include <atomic>
 #include <memory>
 #include <optional>

@@ -1,0 +1,190 @@
+// What archive.hpp and log.hpp promise, checked against every kind of archive.
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "archive/log.hpp"
+#include "archive/names.hpp"
+#include "base/result.hpp"
+#include "servers.hpp"
+
+namespace cairn::archive::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Kind {
+  const char* name;
+  std::function<std::unique_ptr<Site>()> make;
+  bool keeps_conditions = true;
+};
+
+void PrintTo(const Kind& kind, std::ostream* out) { *out << kind.name; }
+
+Kind service_with(const char* name, const Words& faults, bool keeps_conditions = true) {
+  return {name,
+          [faults] {
+            auto service = std::make_unique<ObjectService>();
+            service->fault(faults);
+            return service;
+          },
+          keeps_conditions};
+}
+
+/// Calls `work` with each number below `count`, on `threads` threads.
+void in_parallel(int threads, int count, const std::function<void(int)>& work) {
+  std::atomic<int> next = 0;
+  std::vector<std::future<void>> running(threads);
+  for (auto& thread : running) {
+    thread = std::async(std::launch::async, [&] {
+      for (int i = next++; i < count; i = next++) work(i);
+    });
+  }
+  for (auto& thread : running) thread.get();
+}
+
+class Conformance : public testing::TestWithParam<Kind> {
+ protected:
+  void SetUp() override {
+    site = GetParam().make();
+    archive = open(site->config);
+    ASSERT_TRUE(initialise_log(*archive, patient));
+  }
+
+  std::string range(const std::string& name, std::uint64_t offset, std::size_t length) {
+    return std::string(text_of(archive->get_range(name, offset, length, patient).value()));
+  }
+
+  std::unique_ptr<Site> site;
+  std::unique_ptr<Archive> archive;
+};
+
+TEST_P(Conformance, StoresTheLargestPackFromUnevenParts) {
+  const std::string bytes = random_text(limits::pack_bytes);
+  const Buffer whole = Buffer::copy_of(bytes_of(bytes));
+  const std::uint64_t written = archive->counters.bytes_written;
+  archive->put("data/00000000000000ab/0",
+               {Buffer(), whole.slice(0, 1), Buffer(), whole.slice(1, 5 * MiB),
+                whole.slice(1 + 5 * MiB, bytes.size() - 1 - 5 * MiB), Buffer()},
+               patient);
+  EXPECT_EQ(archive->counters.bytes_written - written, bytes.size());
+  EXPECT_EQ(archive->size_of("data/00000000000000ab/0", patient), bytes.size());
+  EXPECT_TRUE(open(site->config)->get("data/00000000000000ab/0", patient) == bytes);
+}
+
+TEST_P(Conformance, ReadsExactRangesAndCallsAShortObjectCorrupt) {
+  const std::string bytes = random_text(MiB + 3);
+  archive->put("a", one_part(bytes), patient);
+  const std::pair<std::size_t, std::size_t> ranges[] = {
+      {0, 1}, {0, bytes.size()}, {700'001, 300'000}, {bytes.size() - 1, 1}, {5, 0}, {bytes.size(), 0}};
+  for (const auto& [offset, length] : ranges) {
+    EXPECT_TRUE(range("a", offset, length) == bytes.substr(offset, length)) << offset << "+" << length;
+  }
+  EXPECT_THROW(range("a", bytes.size() - 1, 2), Corrupt);
+  EXPECT_THROW(range("a", bytes.size(), 1), Corrupt);
+  EXPECT_THROW(range("a", bytes.size() + 1, 0), Corrupt);
+  EXPECT_THROW(range("a", UINT64_MAX, 2), Corrupt);
+}
+
+TEST_P(Conformance, EmptyDiffersFromAbsent) {
+  archive->put("folder/empty", {}, patient);
+  EXPECT_EQ(archive->get("folder/empty", patient), "");
+  EXPECT_EQ(archive->size_of("folder/empty", patient), 0U);
+  EXPECT_THROW(range("folder/empty", 0, 1), Corrupt);
+  for (const char* name : {"absent", "folder", "folder/absent", "folder/empty/below"}) {
+    EXPECT_FALSE(archive->get(name, patient)) << name;
+    EXPECT_FALSE(archive->size_of(name, patient)) << name;
+    EXPECT_FALSE(archive->get_range(name, 0, 1, patient)) << name;
+    EXPECT_FALSE(archive->get_range(name, 0, 0, patient)) << name;
+  }
+}
+
+TEST_P(Conformance, AnObjectMayLookLikeAnError) {
+  const std::string text = "<Error><Code>NoSuchKey</Code></Error>";
+  archive->put("a", one_part(text), patient);
+  EXPECT_EQ(archive->get("a", patient), text);
+}
+
+TEST_P(Conformance, CreateKeepsTheFirstBytes) {
+  EXPECT_EQ(archive->create("a", "first", patient), "first");
+  EXPECT_EQ(archive->create("a", "second", patient), "first");
+  EXPECT_EQ(archive->get("a", patient), "first");
+  if (!GetParam().keeps_conditions) return;
+
+  for (const char* name : {"b", "c", "d", "e"}) {
+    std::vector<std::string> results(8);
+    in_parallel(8, 8, [&](int i) { results[i] = archive->create(name, std::to_string(i), patient); });
+    EXPECT_THAT(results, testing::Each(archive->get(name, patient).value()));
+  }
+}
+
+TEST_P(Conformance, PutAndRemoveCanBeRepeated) {
+  for (int i = 0; i < 2; ++i) archive->put("data/1/a", one_part("bytes"), patient);
+  EXPECT_EQ(archive->get("data/1/a", patient), "bytes");
+  for (int i = 0; i < 2; ++i) archive->remove("data/1/a", patient);
+  EXPECT_FALSE(archive->get("data/1/a", patient));
+  EXPECT_THAT(archive->list("data/", patient), IsEmpty());
+}
+
+TEST_P(Conformance, ListsByPrefixInOrder) {
+  for (const char* name : {"data/b/1", "data/a/2", "data/a/10", "data/ab/1", "data/a-1", "database"}) {
+    archive->put(name, one_part("x"), patient);
+  }
+  EXPECT_THAT(archive->list("data/a/", patient), ElementsAre("data/a/10", "data/a/2"));
+  EXPECT_THAT(archive->list("data/a", patient),
+              ElementsAre("data/a-1", "data/a/10", "data/a/2", "data/ab/1"));
+  EXPECT_THAT(archive->list_after("", "data/ab/1", patient),
+              ElementsAre("data/b/1", "database", log_name(0)));
+  EXPECT_THAT(archive->list("nothing/", patient), IsEmpty());
+}
+
+TEST_P(Conformance, ListsMoreThanOnePage) {
+  std::vector<std::string> names(1010);
+  in_parallel(32, static_cast<int>(names.size()), [&](int i) {
+    names[i] = fmt::format("many/{:04}", i);
+    archive->put(names[i], one_part("x"), patient);
+  });
+  EXPECT_EQ(archive->list("many/", patient), names);
+}
+
+TEST_P(Conformance, RefusesBadNames) {
+  for (const char* name : {"", "/a", "a/", "a//b", "../a", "a/./b", "A", "a b", "a?b", "a\n"}) {
+    EXPECT_THROW(archive->put(name, {}, patient), Invalid) << name;
+    EXPECT_THROW(archive->get(name, patient), Invalid) << name;
+    EXPECT_THROW(archive->remove(name, patient), Invalid) << name;
+  }
+  EXPECT_THROW(archive->list("../", patient), Invalid);
+}
+
+TEST_P(Conformance, KeepsTheLog) {
+  EXPECT_TRUE(awaits_first_cluster(*archive, patient));
+  std::vector<LogEntry> entries = {{}};
+  for (Incarnation i = 1; i < 15; ++i) {
+    entries.push_back({i, random_text(i * 100)});
+    ASSERT_EQ(append_log(*archive, i, entries[i], patient), entries[i]);
+  }
+  EXPECT_EQ(append_log(*archive, 3, {9, "late"}, patient), entries[3]);
+  EXPECT_FALSE(awaits_first_cluster(*archive, patient));
+  EXPECT_FALSE(initialise_log(*archive, patient));
+
+  std::vector<LogEntry> seen;
+  EXPECT_EQ(scan_log(*archive, 0, patient, [&](const LogEntry& entry) { seen.push_back(entry); }), 15U);
+  EXPECT_EQ(seen, entries);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Archive, Conformance,
+    testing::Values(Kind{"Directory", [] { return std::make_unique<DirectorySite>(); }},
+                    service_with("Service", {"clear=1"}),
+                    service_with("FlakyService", {"outage=0.03", "error=0.05", "error_in_200=0.05",
+                                                  "proxy_404=0.05", "lost_reply=0.1", "lost_write=0.1",
+                                                  "damage_upload=0.1", "short_body=0.15"}),
+                    service_with("LaxService", {"ignore_range=1", "ignore_condition=1", "ignore_checksum=1"},
+                                 false),
+                    Kind{"Minio", [] { return std::make_unique<Minio>(false); }},
+                    Kind{"MinioWithTls", [] { return std::make_unique<Minio>(true); }}),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace cairn::archive::test

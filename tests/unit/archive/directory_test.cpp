@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "archive/log.hpp"
+#include "servers.hpp"
+
+namespace cairn::archive::test {
+namespace {
+
+class Directory : public testing::Test {
+ protected:
+  void SetUp() override {
+    initialise_log(*archive, patient);
+    archive->put("data/1/a", one_part("stored"), patient);
+  }
+
+  void expect_all_refused() {
+    EXPECT_THROW(archive->put("data/1/b", one_part("bytes"), patient), Refused);
+    EXPECT_THROW(archive->create("b", "bytes", patient), Refused);
+    EXPECT_THROW(archive->get("data/1/a", patient), Refused);
+    EXPECT_THROW(archive->get_range("data/1/a", 0, 1, patient), Refused);
+    EXPECT_THROW(archive->size_of("data/1/a", patient), Refused);
+    EXPECT_THROW(archive->list("", patient), Refused);
+    EXPECT_THROW(archive->remove("data/1/a", patient), Refused);
+    EXPECT_THROW(scan_log(*archive, 0, patient, [](const LogEntry&) {}), Refused);
+  }
+
+  DirectorySite site;
+  const fs::path root = site.config.url;
+  std::unique_ptr<Archive> archive = open(site.config);
+};
+
+TEST_F(Directory, AMissingRootIsRefusedAndNotCreated) {
+  fs::remove_all(root);
+  expect_all_refused();
+  EXPECT_THROW(initialise_log(*archive, patient), Refused);
+  EXPECT_FALSE(fs::exists(root));
+}
+
+TEST_F(Directory, AnEmptyMountPointIsRefusedUntilTheArchiveReturns) {
+  fs::rename(root, site.scratch.path / "away");
+  fs::create_directory(root);
+  expect_all_refused();
+  EXPECT_TRUE(fs::is_empty(root));
+  fs::rename(site.scratch.path / "away", root);
+  EXPECT_EQ(archive->get("data/1/a", patient), "stored");
+}
+
+TEST_F(Directory, ObjectsArePlainFilesAndLeaveNothingBehind) {
+  EXPECT_EQ(read_file(root / "data/1/a"), "stored");
+  archive->remove("data/1/a", patient);
+  EXPECT_FALSE(fs::exists(root / "data"));
+  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+}
+
+TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {
+  write_file_durably(root / ".Uploads/old", "part");
+  write_file_durably(root / ".Uploads/live", "part");
+  fs::last_write_time(root / ".Uploads/old", fs::file_time_type::clock::now() - 2h);
+  EXPECT_THAT(archive->list("", patient), testing::ElementsAre("data/1/a", "log/00000000000000000000"));
+  open(site.config)->put("b", {}, patient);
+  EXPECT_FALSE(fs::exists(root / ".Uploads/old"));
+  EXPECT_TRUE(fs::exists(root / ".Uploads/live"));
+}
+
+}  // namespace
+}  // namespace cairn::archive::test

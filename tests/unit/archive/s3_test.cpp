@@ -1,0 +1,175 @@
+// The S3 client against a server that misbehaves in one way at a time.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+
+#include "archive/digest.hpp"
+#include "archive/s3_bucket.hpp"
+#include "servers.hpp"
+
+namespace cairn::archive::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+template <class Failure>
+void expect_all_to_throw(Archive& archive, const Patience& patience) {
+  EXPECT_THROW(archive.put("new", one_part("bytes"), patience), Failure);
+  EXPECT_THROW(archive.create("new", "bytes", patience), Failure);
+  EXPECT_THROW(archive.get("a", patience), Failure);
+  EXPECT_THROW(archive.get_range("a", 0, 2, patience), Failure);
+  EXPECT_THROW(archive.size_of("a", patience), Failure);
+  EXPECT_THROW(archive.list("", patience), Failure);
+  EXPECT_THROW(archive.remove("a", patience), Failure);
+}
+
+class S3 : public testing::Test {
+ protected:
+  void SetUp() override { archive->put("a", one_part("stored"), patient); }
+
+  bool has_injected(const char* fault, int times = 1) {
+    return eventually([&] { return service.stats()["injected"][fault] >= times; });
+  }
+
+  ObjectService service;
+  std::unique_ptr<Archive> archive = open(service.config);
+};
+
+TEST_F(S3, NoFailureLooksLikeSuccessOrAbsence) {
+  for (const char* fault : {"outage=1", "error=1", "error_in_200=1", "proxy_404=1", "lost_reply=1"}) {
+    SCOPED_TRACE(fault);
+    service.fault({"clear=1", fault});
+    expect_all_to_throw<Unavailable>(*archive, {100ms});
+  }
+}
+
+TEST_F(S3, ADeadOrFrozenServerIsUnavailable) {
+  service.signal(SIGSTOP);
+  expect_all_to_throw<Unavailable>(*archive, {100ms});
+  service.stop(SIGKILL);
+  expect_all_to_throw<Unavailable>(*archive, {100ms});
+}
+
+TEST_F(S3, ABodyThatIsAlwaysShortIsUnavailableNotCorrupt) {
+  service.fault({"short_body=1"});
+  EXPECT_THROW(archive->get("a", hasty), Unavailable);
+  EXPECT_THROW(archive->get_range("a", 1, 4, hasty), Unavailable);
+}
+
+TEST_F(S3, AWriteThatWasAcknowledgedAndLostFails) {
+  service.fault({"lost_write=1"});
+  EXPECT_THROW(archive->put("b", one_part("bytes"), hasty), Unavailable);
+  EXPECT_THROW(archive->create("b", "bytes", hasty), Unavailable);
+}
+
+TEST_F(S3, DamageOnTheWayIsNoticedEvenIfTheServerIgnoresTheCrc) {
+  for (const char* checksums : {"ignore_checksum=0", "ignore_checksum=1"}) {
+    service.fault({"damage_upload=1", checksums});
+    EXPECT_THROW(archive->put("b", one_part("bytes"), hasty), Unavailable);
+  }
+  service.fault({"damage_upload=0"});
+  archive->put("b", one_part("bytes"), patient);
+  EXPECT_EQ(archive->get("b", patient), "bytes");
+}
+
+TEST_F(S3, AnOperationOutlastsAnOutage) {
+  service.fault({"outage=1"});
+  auto put = std::async(std::launch::async, [&] { archive->put("b", one_part("bytes"), patient); });
+  EXPECT_TRUE(has_injected("outage", 3));
+  service.fault({"outage=0"});
+  put.get();
+  EXPECT_EQ(archive->get("b", patient), "bytes");
+}
+
+TEST_F(S3, AStopEndsEvenEndlessPatience) {
+  service.fault({"latency_ms=3600000"});
+  const int requests = service.stats()["requests"];
+  std::stop_source stop;
+  auto get = std::async(std::launch::async, [&] { archive->get("a", {Millis::max(), stop.get_token()}); });
+  EXPECT_TRUE(eventually([&] { return service.stats()["requests"] > requests; }));
+  stop.request_stop();
+  EXPECT_THROW(get.get(), Unavailable);
+}
+
+TEST_F(S3, ASlowTransferThatMovesIsNotCut) {
+  service.fault({"rate=1000000"});
+  const std::string bytes = random_text(4'000'000);
+  archive->put("b", one_part(bytes), {3s});
+  EXPECT_TRUE(archive->get("b", {3s}) == bytes);
+  EXPECT_EQ(service.stats()["puts"], 2);
+}
+
+TEST_F(S3, ARangeCostsOneRequestOnAKeptConnection) {
+  const nlohmann::json before = service.stats();
+  for (int i = 0; i < 10; ++i) archive->get_range("a", 1, 3, patient);
+  const nlohmann::json now = service.stats();
+  EXPECT_EQ(now["requests"], before["requests"].get<int>() + 10);
+  EXPECT_EQ(now["connections"], before["connections"].get<int>() + 1);  // That of `stats` itself.
+  EXPECT_EQ(now["bytes_read"], 30);
+  EXPECT_EQ(archive->counters.bytes_read, 30U);
+  EXPECT_EQ(archive->counters.reads, 10U);
+}
+
+TEST_F(S3, KeysThatAreRenewedInTheirFileAreTakenUp) {
+  const fs::path file = service.scratch.path / "credentials";
+  const auto write_keys = [&](const std::string& secret) {
+    write_file_durably(file, fmt::format("[default]\naws_access_key_id={}\naws_secret_access_key={}\n"
+                                         "aws_session_token=a/b+c=\n",
+                                         service.config.access_key, secret));
+  };
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_PROFILE"}) ::unsetenv(name);
+  ::setenv("AWS_SHARED_CREDENTIALS_FILE", file.c_str(), 1);
+  write_keys("expired");
+  archive = open({.url = service.config.url, .endpoint = service.config.endpoint});
+  EXPECT_THROW(archive->get("a", patient), Refused);
+  write_keys(service.config.secret_key);
+  EXPECT_EQ(archive->get("a", patient), "stored");
+}
+
+void expect_refusals(const ArchiveConfig& good) {
+  ArchiveConfig config = good;
+  config.url = "s3://another";
+  expect_all_to_throw<Refused>(*open(config), patient);
+  EXPECT_THAT([&] { open(config)->size_of("a", patient); },
+              ThrowsMessage<Refused>(HasSubstr("NoSuchBucket")));
+  config = good;
+  config.secret_key = "mistyped";
+  expect_all_to_throw<Refused>(*open(config), patient);
+  EXPECT_THAT([&] { open(config)->put("a", one_part(random_text(8 * MiB)), patient); },
+              ThrowsMessage<Refused>(HasSubstr("SignatureDoesNotMatch")));
+}
+
+TEST_F(S3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(service.config); }
+
+TEST(RealS3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(Minio(false).config); }
+
+TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
+  const Minio minio(false);
+  S3Bucket bucket(minio.config);
+  const ByteView body[] = {bytes_of("123456789")};
+  const auto put_with = [&](std::uint32_t crc) {
+    Effort effort(patient);
+    return bucket.send(
+        {.method = "PUT",
+         .name = "a",
+         .headers = {{payload_hash_header, unsigned_payload}, {checksum_header, crc32c_header(crc)}},
+         .body = body},
+        effort);
+  };
+  const std::uint32_t crc = extend_crc32c(extend_crc32c(0, bytes_of("1234")), bytes_of("56789"));
+  EXPECT_EQ(put_with(crc).header(checksum_header), crc32c_header(crc));
+  EXPECT_EQ(error_code(put_with(crc + 1)), "XAmzContentChecksumMismatch");
+}
+
+TEST(RealS3, AnUnknownAuthorityIsRefused) {
+  Minio minio(true);
+  for (const fs::path& file : {fs::path(), minio.scratch.path / "missing.crt"}) {
+    minio.config.ca_file = file;
+    EXPECT_THAT([&] { open(minio.config)->get("a", patient); }, ThrowsMessage<Refused>(HasSubstr("ca_file")));
+  }
+}
+
+}  // namespace
+}  // namespace cairn::archive::test
