@@ -8,6 +8,8 @@ if [[ -n ${CAIRN_MINIO:-} ]]; then
   echo "$CAIRN_MINIO"
 elif [[ -x $prefix/bin/minio ]]; then
   echo "$prefix/bin/minio"
+elif command -v minio >/dev/null; then
+  command -v minio
 elif command -v micromamba >/dev/null; then
   micromamba create -qy -p "$prefix" --override-channels -c conda-forge minio-server >&2
   echo "$prefix/bin/minio"

@@ -4,15 +4,15 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 cores=$1
 
-minio=$(scripts/install-minio.sh)
-unset CAIRN_MINIO
-[[ -z $minio ]] || export CAIRN_MINIO=$minio
+CAIRN_MINIO=$(scripts/install-minio.sh)
+export CAIRN_MINIO
+[[ -n $CAIRN_MINIO ]] || export GTEST_FILTER='-*Minio*:RealS3.*'
 
 ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error
 # A system test runs a whole cluster, so each gets two cores.
 /usr/bin/python3 -m pytest tests/system -n $(((cores + 1) / 2))
 
-if [[ -z $minio ]]; then
+if [[ -z $CAIRN_MINIO ]]; then
   echo "NOTE: the archive tests against a real MinIO were skipped, as Debian has no package of it."
   echo "      To run them, install micromamba, or set CAIRN_MINIO to a minio program."
 fi

@@ -113,15 +113,15 @@ ClusterConfig read_cluster(const ConfigTable& top) {
   return config;
 }
 
-/// In the largest unit that loses nothing.
+/// The shortest spelling that loses nothing.
 std::string exact_size(std::uint64_t bytes) {
-  const char* unit = "B";
-  for (const char* larger : {"KiB", "MiB", "GiB", "TiB"}) {
-    if (bytes == 0 || bytes % 1024 != 0) break;
-    bytes /= 1024;
-    unit = larger;
+  std::string shortest = fmt::format("{}B", bytes);
+  for (const std::string unit : {"KiB", "MiB", "GiB", "TiB", "kB", "MB", "GB", "TB"}) {
+    const std::uint64_t each = parse_size("1" + unit);
+    const std::string text = std::to_string(bytes / each) + unit;
+    if (bytes % each == 0 && text.size() < shortest.size()) shortest = text;
   }
-  return fmt::format("{}{}", bytes, unit);
+  return shortest;
 }
 
 }  // namespace

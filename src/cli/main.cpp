@@ -35,7 +35,8 @@ std::pair<std::string, const CLI::Option*> declare(CLI::App& app, const Paramete
     return {name, app.add_flag(name)->description(parameter.help)->disable_flag_override()};
   }
   CLI::Option* option = app.add_option(name)->description(parameter.help)->take_last();
-  option->option_text(named ? usage.substr(space + 1) : " ");
+  const std::string value = named ? usage.substr(space + 1) : " ";
+  option->type_name(value)->option_text(value);
   if (!named) option->required(!optional)->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   if (!named && repeated) option->expected(1, -1)->allow_extra_args();
   if (repeated) option->take_all();
