@@ -36,6 +36,7 @@ void Connection::attach(std::unique_ptr<Stream> stream) {
 }
 
 bool Connection::tick() {
+  if (receiving()) read();  // The stream does not report a trickle, but it shows that the peer is alive.
   if (open()) return on_tick();
   if (state_ == State::closing && write_stall() > tuning::patience) close({});
   return state_ == State::closing;
@@ -46,24 +47,26 @@ bool Connection::tick() {
 void Connection::read() {
   std::array<std::byte, read_ahead_bytes> ahead;
   for (Turn turn; wants_bytes() && !turn.over();) {
-    const ByteSpan gap = wants_messages() ? inbox_.gap() : ByteSpan();
-    auto got = stream_->read(gap, ahead);
+    const ByteSpan target = gap();
+    auto got = stream_->read(target, ahead);
     if (!got.ok()) return close(got.failure());
     const std::size_t bytes = got.value();
     if (bytes == 0) break;
     read_at_ = loop_->awake();
     loop_->watch(*this);
     if (open()) on_bytes_heard();
-    const std::size_t placed = std::min(bytes, gap.size());
+    const std::size_t placed = std::min(bytes, target.size());
     digest(placed, ByteView(ahead).first(bytes - placed));
-    if (bytes < gap.size() + ahead.size()) break;
+    if (bytes < target.size() + ahead.size()) break;
     turn.spend(bytes);
   }
   await_bytes();
 }
 
 void Connection::await_bytes() {
-  if (!wants_bytes() || std::exchange(awaiting_bytes_, true)) return;
+  if (!wants_bytes()) return;
+  stream_->expect(gap().size());
+  if (std::exchange(awaiting_bytes_, true)) return;
   read_at_ = loop_->awake();
   stream_->when_readable([self = shared_from_this()] {
     self->awaiting_bytes_ = false;

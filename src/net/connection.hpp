@@ -72,6 +72,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
 
   bool wants_messages() const { return open() || handshake_; }
   bool wants_bytes() const { return stream_ && !(open() && holding_back()); }
+  ByteSpan gap() { return wants_messages() ? inbox_.gap() : ByteSpan(); }
   void read();
   void await_bytes();
   void digest(std::size_t placed, ByteView more);

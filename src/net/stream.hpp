@@ -23,6 +23,9 @@ class Stream {
   virtual void when_readable(std::function<void()> ready) = 0;
   virtual void when_writable(std::function<void()> ready) = 0;
 
+  /// Says that this many more bytes are sure to come, so when_readable may wait for up to that many.
+  virtual void expect(std::size_t bytes) = 0;
+
   /// The other end sees the end of the stream after the bytes written so far.
   virtual void end_writing() = 0;
 };

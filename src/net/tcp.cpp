@@ -84,6 +84,14 @@ class TcpStream final : public Stream {
   void when_writable(std::function<void()> ready) override {
     wait(tcp::socket::wait_write, std::move(ready));
   }
+
+  // Waking for each packet of a large body costs more than copying it.
+  void expect(std::size_t bytes) override {
+    const int mark = bytes < 8 * KiB ? 1 : static_cast<int>(std::min(bytes, 256 * KiB));
+    if (std::exchange(low_water_mark_, mark) != mark)
+      set_option(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, mark);
+  }
+
   void end_writing() override { ::shutdown(socket_.native_handle(), SHUT_WR); }
 
  private:
@@ -98,6 +106,7 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
+  int low_water_mark_ = 1;
 };
 
 /// Its handlers hold it weakly, so dropping it cancels whatever it is waiting for.

@@ -46,11 +46,10 @@ class Generator {
 };
 
 TEST(Serial, TheBytesOfStoredRecordsNeverChange) {
-  const Sample sample{
-      true,         300,     0,     make_txn(0, 1 << 16), 2ms, {Errc::lost, "x"}, Leaf{}, {{7, "a"}},
-      {{"k", {5}}}, {6, ""}, Leaf{}};
+  const Sample sample{true,       300,          0,       TxnId::none, 2ms, {Errc::lost, "x"}, Leaf{},
+                      {{7, "a"}}, {{"k", {5}}}, {6, ""}, Leaf{}};
   const auto bytes =
-      "\x1e\1\xac\2\0\1\2"
+      "\x1e\1\xac\2\0\0\2"
       "\3\x09\1x"
       "\1\2\0\0"
       "\1\3\7\1a"

@@ -79,10 +79,11 @@ TEST_F(BadClient, PausedClientsAreClosedAndTheirRoomGoesToOthers) {
 TEST_F(BadClient, ASlowSenderIsNotAPausedOne) {
   RawPeer slow;
   slow.join(address);
-  const std::string bytes = encoded(Kind::notice, 0, {keep, "slow", {random_bytes(28)}});
-  for (const char byte : bytes) {
-    slow.write({&byte, 1});
-    std::this_thread::sleep_for((tuning::patience + 1s) / bytes.size());
+  constexpr int pieces = 64;
+  const std::string bytes = encoded(Kind::notice, 0, {keep, "slow", {random_bytes(pieces * KiB)}});
+  for (std::size_t sent = 0; sent < bytes.size(); sent += KiB) {
+    slow.write(bytes.substr(sent, KiB));
+    std::this_thread::sleep_for((tuning::patience + 1s) / pieces);
   }
   EXPECT_EQ(kept.take().message.head, "slow");
 }
@@ -107,17 +108,15 @@ TEST_F(BadClient, NoticesToASlowPeerAreBounded) {
 TEST_F(BadClient, CallsWaitWhileManyRepliesAreUnread) {
   RawPeer raw;
   raw.join(address);
-  constexpr int replies = 4;
+  constexpr int replies = 10;  // Well over the bound plus the tens of MiB that the kernel may buffer.
   const Buffer body = random_bytes(limits::message_body_bytes);
-  for (int i = 1; i <= replies; ++i) {
-    raw.write(encoded(Kind::call, i, {keep}));
-  }
+  for (int i = 1; i <= replies; ++i) raw.write(encoded(Kind::call, i, {keep}));
   std::vector<Kept> calls;
   std::generate_n(std::back_inserter(calls), replies, [&] { return kept.take(); });
   for (const Kept& call : calls) call.respond(Outgoing{keep, "", {body}});
   while (raw.read().kind != Kind::reply) continue;
 
-  raw.write(encoded(Kind::call, 9, {keep, "later"}));
+  raw.write(encoded(Kind::call, replies + 1, {keep, "later"}));
   std::this_thread::sleep_for(3 * tuning::tick);
   EXPECT_EQ(kept.size(), 0U);
   for (int i = 1; i < replies; ++i) EXPECT_EQ(raw.read().kind, Kind::reply);
