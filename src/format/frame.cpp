@@ -1,10 +1,8 @@
 #include "format/frame.hpp"
 
-#include <zstd.h>
-
-#include <vector>
-
 #include "format/checksum.hpp"
+#include "format/codec/predicted.hpp"
+#include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
 
 namespace cairn::format {
@@ -12,24 +10,82 @@ namespace {
 
 constexpr std::uint8_t version = 1;
 constexpr std::size_t checksum_bytes = 4;
+constexpr std::size_t version_at = 12;
+constexpr std::size_t codec_at = 13;
 constexpr std::size_t header_bytes = 14;
 static_assert(header_bytes <= frame_overhead_bytes);
 
-enum class Codec : std::uint8_t { raw, zstd, planes };
+enum class Codec : std::uint8_t { raw, zstd, predicted };
 
-void inflate(ByteView body, ByteSpan out) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  if (ZSTD_decompressDCtx(context.get(), out.data(), out.size(), body.data(), body.size()) != out.size()) {
-    fail(Errc::corrupt, "a frame does not decompress");
+/// The smallest body so far, as the codecs take their turns at one frame.
+class Contest {
+ public:
+  Contest(ByteView raw, ByteSpan out, codec::ZstdEncoder& zstd, ByteSpan trial)
+      : raw_(raw), out_(out), zstd_(zstd), trial_(trial), size_(raw.size()) {}
+
+  Codec codec() const { return codec_; }
+  std::size_t size() const { return size_; }
+
+  /// Leaves the winner's body in `out`.
+  void run(const FrameHint& hint, Effort effort) {
+    if (effort == Effort::none || raw_.size() < codec::min_survey_bytes) {
+      if (effort != Effort::none) try_zstd();
+      return copy_if_raw();
+    }
+    // zstd is several times slower than prediction, so it must promise a gain.
+    const double margin = effort == Effort::best ? 1.03 : 1.25;
+    const double entropy = codec::entropy_share(raw_);
+    const auto prospect = codec::find_grid(raw_, hint);
+    if (prospect && hint.type == Type::bytes && entropy * margin < prospect->share) {
+      // Text has rows and columns too, and is seldom worth predicting.
+      try_zstd();
+      if (prospect->share / 2 < share()) try_prediction(prospect->grid, effort);
+      return copy_if_raw();
+    }
+    if (prospect) try_prediction(prospect->grid, effort);
+    copy_if_raw();
+    constexpr double repeat_cost = 0.05;
+    const double repeated = codec::repeated_share(raw_);
+    if (((1 - repeated) * entropy + repeated * repeat_cost) * margin < share()) try_zstd();
   }
-}
+
+ private:
+  double share() const { return static_cast<double>(size_) / static_cast<double>(raw_.size()); }
+
+  void copy_if_raw() {
+    if (codec_ == Codec::raw) std::memcpy(out_.data(), raw_.data(), size_);
+  }
+
+  void try_zstd() { keep(Codec::zstd, zstd_.encode(raw_, trial_.first(size_ - 1)), trial_); }
+
+  void try_prediction(const codec::Grid& grid, Effort effort) {
+    // In records, one noisy column would set the length of every group.
+    const auto packing =
+        effort == Effort::best || grid.records ? codec::Packing::singly : codec::Packing::groups;
+    const ByteSpan to = codec_ == Codec::raw ? out_ : trial_;
+    keep(Codec::predicted, codec::encode_predicted(raw_, grid, packing, zstd_, to.first(size_ - 1)), to);
+  }
+
+  void keep(Codec codec, std::optional<std::size_t> size, ByteView body) {
+    if (!size) return;
+    codec_ = codec;
+    size_ = *size;
+    if (body.data() != out_.data()) std::memcpy(out_.data(), body.data(), size_);
+  }
+
+  ByteView raw_;
+  ByteSpan out_;
+  codec::ZstdEncoder& zstd_;
+  ByteSpan trial_;
+  Codec codec_ = Codec::raw;
+  std::size_t size_;
+};
 
 }  // namespace
 
 struct FrameEncoder::Scratch {
-  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd{ZSTD_createCCtx(), ZSTD_freeCCtx};
-  std::vector<std::byte> planes;
+  codec::ZstdEncoder zstd;
+  Buffer trial = Buffer::allocate(limits::frame_bytes);
 };
 
 FrameEncoder::FrameEncoder() : scratch_(std::make_unique<Scratch>()) {}
@@ -39,26 +95,10 @@ std::size_t FrameEncoder::encode(ByteView raw, const FrameHint& hint, Effort eff
                                  ByteSpan out) {
   require(!raw.empty() && raw.size() <= limits::frame_bytes, "a frame has 1 to frame_bytes raw bytes");
   require(out.size() >= raw.size() + frame_overhead_bytes, "there is room for a frame");
-  std::byte* body = &out[header_bytes];
-  Codec codec = Codec::raw;
-  std::size_t size = raw.size();
-  if (effort != Effort::none) {
-    const bool planes = size_of(hint.type) == 8 && raw.size() % 8 == 0;
-    ByteView input = raw;
-    if (planes) {
-      scratch_->planes.resize(size);
-      for (std::size_t i = 0; i < size; ++i) scratch_->planes[i % 8 * (size / 8) + i / 8] = raw[i];
-      input = scratch_->planes;
-    }
-    const std::size_t packed = ZSTD_compressCCtx(scratch_->zstd.get(), body, size - 1, input.data(), size, 1);
-    if (!ZSTD_isError(packed)) {
-      codec = planes ? Codec::planes : Codec::zstd;
-      size = packed;
-    }
-  }
-  if (codec == Codec::raw) std::memcpy(body, raw.data(), size);
-  const auto stored = static_cast<std::uint32_t>(header_bytes + size);
-  store_fields(&out[checksum_bytes], stored, static_cast<std::uint32_t>(raw.size()), version, codec);
+  Contest body(raw, out.subspan(header_bytes), scratch_->zstd, scratch_->trial.span());
+  body.run(hint, effort);
+  const auto stored = static_cast<std::uint32_t>(header_bytes + body.size());
+  store_fields(&out[checksum_bytes], stored, static_cast<std::uint32_t>(raw.size()), version, body.codec());
   store(out.data(), checksum(out.first(stored).subspan(checksum_bytes), seed));
   return stored;
 }
@@ -97,21 +137,19 @@ void decode_frame(ByteView bytes, ByteSpan out) {
   if (sizes.raw != out.size()) {
     fail(Errc::corrupt, "a frame holds {} bytes where {} were expected", sizes.raw, out.size());
   }
-  check_version("a frame", load<std::uint8_t>(&bytes[12]), version);
+  check_version("a frame", load<std::uint8_t>(&bytes[version_at]), version);
   const ByteView body = bytes.first(sizes.stored).subspan(header_bytes);
-  const auto codec = load<Codec>(&bytes[13]);
-  if (codec == Codec::raw) {
-    if (body.size() != out.size()) fail(Errc::corrupt, "a frame's sizes disagree");
-    std::memcpy(out.data(), body.data(), out.size());
-  } else if (codec == Codec::zstd) {
-    inflate(body, out);
-  } else if (codec == Codec::planes) {
-    std::vector<std::byte> planes(out.size());
-    inflate(body, planes);
-    for (std::size_t i = 0; i < out.size(); ++i) out[i] = planes[i % 8 * (out.size() / 8) + i / 8];
-  } else {
-    fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
+  switch (load<Codec>(&bytes[codec_at])) {
+    case Codec::raw:
+      if (body.size() != out.size()) fail(Errc::corrupt, "a frame's sizes disagree");
+      std::memcpy(out.data(), body.data(), out.size());
+      return;
+    case Codec::zstd:
+      return codec::decode_zstd(body, out);
+    case Codec::predicted:
+      return codec::decode_predicted(body, out);
   }
+  fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
 }
 
 }  // namespace cairn::format

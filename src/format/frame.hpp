@@ -38,14 +38,14 @@ constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offse
   return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
 }
 
-/// Keeps scratch memory, and what recent frames taught it. For one thread at a time.
+/// Chooses a codec for each frame from that frame alone. Keeps scratch memory. For one thread at a time.
 class FrameEncoder {
  public:
   FrameEncoder();
   ~FrameEncoder();
 
-  /// Returns the stored length. `raw` is not empty and may lie at any alignment. `out` has room for
-  /// raw.size() + frame_overhead_bytes.
+  /// Returns the stored length. `raw` is not empty, does not change during the call, and may lie at any
+  /// alignment. `out` has room for raw.size() + frame_overhead_bytes.
   std::size_t encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed, ByteSpan out);
 
  private:

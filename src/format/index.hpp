@@ -28,7 +28,7 @@ class IndexBuilder {
   explicit IndexBuilder(PageSink sink);
   ~IndexBuilder();
 
-  /// Keys rise strictly.
+  /// Throws Invalid unless keys rise strictly and the entry is within the limits above.
   void add(std::string_view key, std::string_view value);
   /// Stores what is left, and returns a few links (at most about a page of them) that cover the range.
   std::vector<PageLink> finish();

@@ -19,7 +19,7 @@ class Cursor {
   virtual std::string_view value() const = 0;
 };
 
-/// Takes keys in order. Equal keys are kept.
+/// Takes keys in order, or throws Invalid. Equal keys are kept.
 class RunBuilder {
  public:
   void add(std::string_view key, std::string_view value);
@@ -36,7 +36,7 @@ class RunBuilder {
 std::unique_ptr<Cursor> read_run(std::string run);
 std::unique_ptr<Cursor> view_run(std::string_view run);
 
-/// All entries of all `inputs` in key order. Equal keys are kept.
+/// All entries of all `inputs` in key order. Equal keys are kept, in the order of their inputs.
 std::unique_ptr<Cursor> merge(std::vector<std::unique_ptr<Cursor>> inputs);
 
 }  // namespace cairn::format

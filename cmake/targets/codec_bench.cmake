@@ -1,0 +1,5 @@
+if(CAIRN_TESTS)
+  add_executable(codec_bench bench/codec.cpp)
+  target_include_directories(codec_bench PRIVATE tests)
+  target_link_libraries(codec_bench PRIVATE cairn_format)
+endif()

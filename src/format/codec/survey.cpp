@@ -1,0 +1,256 @@
+#include "format/codec/survey.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "base/result.hpp"
+
+namespace cairn::format::codec {
+namespace {
+
+constexpr std::size_t places = 8;  ///< Samples are spread over this many places in a frame.
+constexpr std::size_t samples = places * lanes;
+constexpr std::uint32_t most_record_elements = 64;
+
+/// The bits that `samples` elements need after one difference at each of the `lags`, averaged over
+/// `Rounds` sets of them. None lies in the first `reach` elements, which is at least the sum of the lags.
+template <class U, std::size_t Rounds = 1>
+class Sampler {
+ public:
+  Sampler(ByteView elements, std::size_t reach) : first_(elements.data() + reach * sizeof(U)) {
+    // An odd step seldom keeps to one column.
+    const std::size_t most = (elements.size() / sizeof(U) - reach - lanes) / (Rounds * places - 1);
+    step_ = (most > 0 ? (most - 1) | 1 : 0) * sizeof(U);
+  }
+
+  template <class... Lags>
+  CAIRN_KERNEL std::uint32_t cost(Lags... lags) const {
+    std::uint32_t total = 0;
+    const std::byte* at = first_;
+    for (std::size_t round = 0; round < Rounds; ++round) {
+      Vector<U> sum{};
+      for (std::size_t place = 0; place < places; ++place, at += step_)
+        sum += cost_of<U>(difference(at, lags...));
+      total += sum_of<U>(sum);
+    }
+    return total / Rounds;
+  }
+
+ private:
+  CAIRN_KERNEL static Vector<U> difference(const std::byte* at) { return get<Vector<U>>(at); }
+  template <class... Lags>
+  CAIRN_KERNEL static Vector<U> difference(const std::byte* at, std::size_t lag, Lags... lags) {
+    return difference(at, lags...) - difference(at - lag * sizeof(U), lags...);
+  }
+
+  const std::byte* first_;
+  std::size_t step_;
+};
+
+template <class U>
+using CloseSampler = Sampler<U, 6>;
+
+/// The few cheapest distances of a rough search, for a closer look. Among hundreds, the very cheapest
+/// is often just the luckiest.
+class Shortlist {
+ public:
+  void offer(std::uint32_t lag, std::uint32_t cost) {
+    if (cost >= entries_.back().first) return;
+    entries_.back() = {cost, lag};
+    for (std::size_t i = entries_.size() - 1; i > 0 && entries_[i] < entries_[i - 1]; --i)
+      std::swap(entries_[i], entries_[i - 1]);
+  }
+
+  template <class Cost>
+  CAIRN_KERNEL std::uint32_t cheapest(const Cost& cost) const {
+    Entry best = none;
+    for (const Entry& entry : entries_) {
+      if (entry != none) best = std::min(best, Entry{cost(entry.second), entry.second});
+    }
+    return best.second;
+  }
+
+ private:
+  using Entry = std::pair<std::uint32_t, std::uint32_t>;  ///< A cost and its distance.
+  static constexpr Entry none{UINT32_MAX, 0};
+  std::array<Entry, 8> entries_{none, none, none, none, none, none, none, none};
+};
+
+/// The distance at which bytes are most often equal, if that is far more often than by chance. In
+/// numbers, the high bytes repeat from one element or record to the next.
+CAIRN_KERNEL inline std::optional<std::size_t> find_period(ByteView raw) {
+  constexpr std::size_t longest = 256;
+  constexpr std::size_t window = 128;
+  constexpr std::uint32_t beyond_chance = 20;  // Random bytes give 4.
+  using Bytes __attribute__((vector_size(32))) = std::int8_t;
+  const std::size_t step = (raw.size() - longest - window) / (places - 1);
+  std::optional<std::size_t> period;
+  std::uint32_t most = beyond_chance;
+  for (std::size_t lag = 4; lag <= longest; lag += 4) {
+    Bytes counts{};
+    for (std::size_t place = 0; place < places; ++place) {
+      const std::byte* at = raw.data() + longest + place * step;
+      for (std::size_t i = 0; i < window; i += sizeof(Bytes))
+        counts -= get<Bytes>(at + i) == get<Bytes>(at + i - lag);
+    }
+    using Shorts __attribute__((vector_size(2 * sizeof(Bytes)))) = std::uint16_t;
+    const std::uint32_t equal = __builtin_reduce_add(__builtin_convertvector(counts, Shorts));
+    if (equal > most) {
+      most = equal;
+      period = lag;
+    }
+  }
+  return period;
+}
+
+/// Tries each alignment of U, and keeps in `best` whichever is cheapest for its bytes.
+template <class U>
+CAIRN_KERNEL inline void try_alignments(ByteView raw, std::size_t period, Grid& best, std::uint32_t& lowest) {
+  constexpr std::uint32_t length_bits = 4;
+  if (period % sizeof(U) != 0) return;
+  for (std::uint8_t head = 0; head < sizeof(U); ++head) {
+    const CloseSampler<U> sampler(raw.subspan(head, raw.size() - sizeof(U)), period / sizeof(U));
+    const std::uint32_t cost = (sampler.cost(period / sizeof(U)) + samples * length_bits) * (8 / sizeof(U));
+    if (cost < lowest) {
+      lowest = cost;
+      best = {sizeof(U), head};
+    }
+  }
+}
+
+CAIRN_KERNEL inline std::optional<Grid> guess_elements(ByteView raw) {
+  const auto period = find_period(raw);
+  if (!period) return std::nullopt;
+  Grid grid;
+  std::uint32_t lowest = UINT32_MAX;
+  try_alignments<std::uint64_t>(raw, *period, grid, lowest);
+  try_alignments<std::uint32_t>(raw, *period, grid, lowest);
+  return grid;
+}
+
+template <class U>
+CAIRN_KERNEL inline std::uint32_t guess_row(ByteView elements) {
+  const std::size_t count = elements.size() / sizeof(U);
+  const std::size_t longest =
+      std::clamp<std::size_t>(count / 32, std::min<std::size_t>(count / 4, most_record_elements), 1024);
+  const auto cost = [](const auto& sampler, std::uint32_t lag) CAIRN_KERNEL {
+    const std::uint32_t as_mesh = sampler.cost(1, lag);
+    return lag <= most_record_elements ? std::min(as_mesh, sampler.cost(lag)) : as_mesh;
+  };
+  const Sampler<U> rough(elements, longest + 1);
+  Shortlist rows;
+  for (std::uint32_t lag = 2; lag <= longest; ++lag) rows.offer(lag, cost(rough, lag));
+  const CloseSampler<U> close(elements, longest + 1);
+  const std::uint32_t found = rows.cheapest([&](std::uint32_t lag) CAIRN_KERNEL { return cost(close, lag); });
+
+  // Several rows, or a plane, can look as good as one row. The shortest that does leaves the most to find.
+  const std::uint32_t good = cost(close, found) + samples * bits_of<U> / 64;
+  for (std::uint32_t row = 2; row <= found / 2; ++row) {
+    if (found % row == 0 && cost(close, row) <= good) return row;
+  }
+  return found;
+}
+
+template <class U>
+CAIRN_KERNEL inline std::uint32_t guess_plane(ByteView elements, std::uint32_t row) {
+  const std::size_t longest = std::min<std::size_t>(elements.size() / sizeof(U) / 2, 256 * row);
+  const Sampler<U> rough(elements, longest + row + 1);
+  Shortlist planes;
+  for (std::uint32_t plane = 2 * row; plane <= longest; plane += row)
+    planes.offer(plane, rough.cost(1, row, plane));
+  const CloseSampler<U> close(elements, longest + row + 1);
+  return planes.cheapest([&](std::uint32_t plane) CAIRN_KERNEL { return close.cost(1, row, plane); });
+}
+
+template <class U>
+CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid grid) {
+  const ByteView elements = raw.subspan(grid.head);
+  const std::size_t count = elements.size() / sizeof(U);
+  if (std::size_t{grid.row} + grid.plane >= count) grid.plane = 0;
+  if (grid.row + 1 + lanes > count) grid.row = grid.plane = 0;
+  const bool guessed = grid.row == 0;
+  if (guessed) grid.row = guess_row<U>(elements);
+
+  const Sampler<U> sampler(elements, grid.row + 1);
+  const std::uint32_t along = sampler.cost(1);
+  const std::uint32_t down = sampler.cost(grid.row);
+  const std::uint32_t both = sampler.cost(1, grid.row);
+  // Random bits have a mean cost of two less than their number.
+  constexpr std::uint32_t hopeless = samples * (bits_of<U> - 2) - samples * std::max(bits_of<U>, 24) / 32;
+  const std::uint32_t lowest = std::min({sampler.cost(), along, down, both});
+  if (lowest > hopeless) return std::nullopt;
+
+  grid.records = grid.row <= most_record_elements && down < both && down + samples * bits_of<U> / 8 < along;
+  if (guessed && !grid.records) grid.plane = guess_plane<U>(elements, grid.row);
+  return Prospect{grid, static_cast<double>(lowest + 2 * samples) / (samples * bits_of<U>)};
+}
+
+}  // namespace
+
+std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa) {
+  std::optional<Grid> grid;
+  if (hint.type == Type::bytes) {
+    grid = with_isa(isa, [&]() CAIRN_KERNEL { return guess_elements(raw); });
+    if (!grid) return std::nullopt;
+  } else {
+    const std::size_t row = std::min<std::size_t>(hint.row_elements, raw.size());
+    grid = {static_cast<std::uint8_t>(size_of(hint.type)), 0, static_cast<std::uint32_t>(row),
+            static_cast<std::uint32_t>(std::min(row * hint.plane_rows, raw.size()))};
+  }
+  return with_width(grid->width, [&]<class U>(U) {
+    return with_isa(isa, [&]() CAIRN_KERNEL { return complete_grid<U>(raw, *grid); });
+  });
+}
+
+double entropy_share(ByteView raw) {
+  constexpr std::size_t window = min_survey_bytes / places;
+  constexpr double total = min_survey_bytes;
+  static const auto terms = [] {
+    std::array<float, min_survey_bytes + 1> all{};
+    // The second part makes up for the bytes that a small sample misses.
+    for (std::size_t seen = 1; seen < all.size(); ++seen)
+      all[seen] = seen / total * std::log2(total / seen) + 0.72 / total;
+    return all;
+  }();
+  std::array<std::uint16_t, 256> counts{};
+  const std::size_t step = (raw.size() - window) / (places - 1);
+  for (std::size_t i = 0; i < window; ++i) {
+    for (std::size_t place = 0; place < places; ++place)
+      ++counts[static_cast<std::size_t>(raw[place * step + i])];
+  }
+  float entropy = 0;
+  for (const std::uint16_t count : counts) entropy += terms[count];
+  return entropy / 8;
+}
+
+double repeated_share(ByteView raw) {
+  constexpr int slot_bits = 11;
+  constexpr std::uint64_t golden = 0x9e3779b97f4a7c15;
+  const std::size_t words = raw.size() / 8;
+  const std::size_t stride = std::bit_floor(static_cast<std::size_t>(std::sqrt(words) / 3));
+  const std::size_t taken = words / stride;
+  // The words are fetched in a loop of their own, so that their cache misses overlap.
+  std::array<std::uint64_t, 1 << slot_bits> hashes;
+  require(taken <= hashes.size(), "a frame's samples fit their table");
+  for (std::size_t i = 0; i < taken; ++i) {
+    const std::size_t word = i * stride + (((i * i * golden) >> 32) & (stride - 1));
+    hashes[i] = mix(get<std::uint64_t>(&raw[8 * word]));
+  }
+  std::array<std::uint32_t, 1 << slot_bits> slots{};  // A hash, whose lowest bit says that it was met twice.
+  std::size_t repeats = 0;
+  std::size_t pairs = 0;
+  for (const std::uint64_t hash : std::span(hashes).first(taken)) {
+    const std::uint32_t tag = static_cast<std::uint32_t>(hash) | 2;
+    std::uint32_t& slot = slots[hash >> (64 - slot_bits)];
+    const bool met = (slot | 1) == (tag | 1);
+    repeats += met;
+    pairs += met & ~slot & 1;
+    slot = (tag & ~1U) | met;
+  }
+  // A value with few copies is seldom sampled twice, so the pairs that were caught stand for many more.
+  const double copies = 1 + 2.0 * static_cast<double>(pairs * stride) / static_cast<double>(taken);
+  return std::max(static_cast<double>(repeats) / static_cast<double>(taken), 1 - 1 / copies);
+}
+
+}  // namespace cairn::format::codec

@@ -1,0 +1,32 @@
+// Looks at a few samples of a frame, to tell which codecs are worth their time. Each look costs a small
+// part of a copy, and remembers nothing, so one frame's kind never misleads the next.
+#pragma once
+
+#include <optional>
+
+#include "format/codec/grid.hpp"
+#include "format/codec/simd.hpp"
+#include "format/frame.hpp"
+
+namespace cairn::format::codec {
+
+/// Shorter frames cannot be sampled.
+constexpr std::size_t min_survey_bytes = 1 * KiB;
+
+struct Prospect {
+  Grid grid;
+  double share = 1;  ///< A rough idea of how much of its size the frame will keep. Smooth data does better.
+};
+
+/// The grid on which prediction looks best, if it looks better than none. What the hint leaves open is
+/// guessed from the bytes.
+std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa = best_isa());
+
+/// The share of its size that `raw` would keep if each byte were entropy coded alone.
+double entropy_share(ByteView raw);
+
+/// The share of 8-byte words that repeat an earlier one, at any distance. Its scattered reads are slow
+/// unless `raw` is already in the cache.
+double repeated_share(ByteView raw);
+
+}  // namespace cairn::format::codec

@@ -1,0 +1,68 @@
+#include "format/parity.hpp"
+
+#include <gtest/gtest.h>
+#include <cairn/error.hpp>
+
+#include "format/checksum.hpp"
+#include "unit/format/bytes.hpp"
+#include "unit/format/samples.hpp"
+
+namespace cairn::format {
+namespace {
+
+std::vector<Buffer> shards_of(const std::string& bytes, std::uint32_t k) {
+  const SegmentRef segment{
+      {}, static_cast<std::uint32_t>(bytes.size()), {0, static_cast<std::uint16_t>((4U << k) - 1)}};
+  return cut(segment, Buffer::copy_of(bytes_of(bytes + std::string(cut_padding_bytes, '?'))));
+}
+
+TEST(Parity, DataShardsAreTheSegmentThenZeros) {
+  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+    for (const std::uint32_t length : {1U, 64 * k, 64 * k + 1, 5000U}) {
+      const std::string bytes = samples::noise(length).bytes;
+      const auto shards = shards_of(bytes, k);
+      ASSERT_EQ(shards.size(), k + 2);
+      std::string joined;
+      for (std::uint32_t i = 0; i < k; ++i) joined += text_of(shards[i]);
+      EXPECT_EQ(joined, bytes + std::string(joined.size() - length, '\0'));
+    }
+  }
+}
+
+TEST(Parity, AnyRangeOfAnyTwoLostShardsIsRebuilt) {
+  std::mt19937_64 random(1);
+  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+    const auto whole = shards_of(samples::noise(300 * k, k).bytes, k);
+    for (std::uint32_t wanted = 0; wanted < k + 2; ++wanted) {
+      for (std::uint32_t also_lost = 0; also_lost < k + 2; ++also_lost) {
+        const std::size_t offset = random() % whole[0].size();
+        const std::size_t size = 1 + random() % (whole[0].size() - offset);
+        std::vector<Buffer> left = whole;
+        for (Buffer& shard : left) shard = shard.slice(offset, size);
+        left[wanted] = left[also_lost] = {};
+        ASSERT_EQ(text_of(rebuild(left, wanted)), text_of(whole[wanted]).substr(offset, size))
+            << "k " << k << ", lost " << wanted << " and " << also_lost;
+      }
+    }
+  }
+}
+
+TEST(Parity, TooFewOrUnequalShardsAreAnError) {
+  auto shards = shards_of(samples::noise(1000).bytes, 3);
+  shards[0] = shards[1] = {};
+  shards[2] = shards[2].slice(0, 5);
+  EXPECT_THROW(rebuild(shards, 0), Corrupt);
+  shards[2] = {};
+  EXPECT_THROW(rebuild(shards, 0), Invalid);
+}
+
+TEST(Parity, KeepsItsStoredForm) {
+  std::uint32_t sum = 0;
+  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+    for (const Buffer& shard : shards_of(samples::noise(2000).bytes, k)) sum = checksum(shard, sum);
+  }
+  EXPECT_EQ(sum, 679999069);
+}
+
+}  // namespace
+}  // namespace cairn::format
