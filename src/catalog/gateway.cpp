@@ -7,7 +7,8 @@
 namespace cairn::catalog {
 namespace {
 
-constexpr long kept_connections = 16;
+constexpr long kept_connections = 24;
+constexpr Millis forgotten_timeout = 250ms;
 
 std::size_t append(char* data, std::size_t /*one*/, std::size_t size, void* text) {
   static_cast<std::string*>(text)->append(data, size);
@@ -31,7 +32,6 @@ struct Gateway::Curl {
 struct Gateway::Transfer {
   NodeId node = 0;
   int tag = 0;
-  Millis timeout{};
   Instant deadline;
   bool wanted = true;
   std::string received;
@@ -70,14 +70,14 @@ void Gateway::forget() {
   // The time between exchanges, when nobody reads the sockets, is not the member's fault.
   for (Transfer& transfer : transfers_) {
     transfer.wanted = false;
-    transfer.deadline = after(transfer.timeout);
+    transfer.deadline = after(forgotten_timeout);
   }
   collect();
 }
 
 void Gateway::send(NodeId node, const etcd::Request& request, Millis timeout, int tag) {
   const std::string url = etcd::client_url(config_.nodes.at(node)) + request.path;
-  Transfer& transfer = transfers_.emplace_back(Transfer{node, tag, timeout, after(timeout)});
+  Transfer& transfer = transfers_.emplace_back(Transfer{node, tag, after(timeout)});
   CURL* easy = transfer.easy.get();
   curl_easy_setopt(easy, CURLOPT_URL, url.c_str());
   curl_easy_setopt(easy, CURLOPT_PROXY, "");
@@ -97,7 +97,9 @@ void Gateway::send(NodeId node, const etcd::Request& request, Millis timeout, in
   if (curl_multi_add_handle(curl_->multi.get(), easy) != CURLM_OK) transfer.outcome = CURLE_FAILED_INIT;
 }
 
-bool Gateway::busy(NodeId node) const { return std::ranges::count(transfers_, node, &Transfer::node) > 0; }
+bool Gateway::busy(NodeId node, int tag) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& t) { return t.node == node && t.tag == tag; });
+}
 
 std::optional<Gateway::Answer> Gateway::collect() {
   CURLM* multi = curl_->multi.get();
@@ -133,7 +135,7 @@ Result<etcd::Json> Gateway::call(NodeId node, const etcd::Request& request, Mill
   for (const Transfer& transfer : transfers_)
     curl_multi_remove_handle(curl_->multi.get(), transfer.easy.get());
   transfers_.clear();
-  send(node, request, timeout);
+  send(node, request, timeout, 0);
   while (true) {
     if (auto answer = next(until(transfers_.front().deadline))) return std::move(answer->reply);
   }

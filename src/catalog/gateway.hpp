@@ -29,9 +29,9 @@ class Gateway {
   /// Starts a new exchange. Requests still under way run on, which saves their connections, but their
   /// answers are dropped.
   void forget();
-  void send(NodeId node, const etcd::Request& request, Millis timeout, int tag = 0);
-  /// Whether a request to the node is under way, forgotten or not.
-  bool busy(NodeId node) const;
+  void send(NodeId node, const etcd::Request& request, Millis timeout, int tag);
+  /// Whether such a request to the node is under way, forgotten or not.
+  bool busy(NodeId node, int tag) const;
   /// Waits for an answer. It may return nothing before `wait` is over.
   std::optional<Answer> next(Millis wait);
 

@@ -6,13 +6,15 @@ namespace cairn::catalog {
 namespace {
 
 constexpr Millis patience = 2500ms;
-/// etcd never resends what it forwarded to a leader that died, so the first try is given up early.
-constexpr Millis first_timeout = 250ms;
+/// etcd never resends what it forwarded to a leader that died, so most tries are given up early. The
+/// first two are not, in case the disks are just slow.
+constexpr Millis short_timeout = 150ms;
+constexpr int patient_tries = 2;
 constexpr Millis probe_timeout = 1s;
 constexpr Millis pause_after_failure = 20ms;
 constexpr Millis longest_sleep = 10ms;
 
-enum Tag : std::uint8_t { probe, listing };
+enum Tag : std::uint8_t { question, probe, listing };
 
 /// When each member may be asked next.
 class Turns {
@@ -64,17 +66,17 @@ etcd::Json Quorum::ask(const etcd::Request& request, Millis usual, const std::st
   const Instant deadline = after(patience + 4 * usual);
   const std::uint64_t floor = knowledge().floor;
   std::string problem = "no member answers";
-  std::map<NodeId, int> timeouts;
+  int tries = 0;
   Turns turns;
   Instant next_send = Clock::now();
   gateway_.forget();
   while (true) {
     check_time(deadline, stop, problem);
     for (const NodeId node : nodes_of(knowledge().roster.voters())) {
-      if (Clock::now() < next_send || gateway_.busy(node) || !turns.due(node)) continue;
-      // Later tries wait longer, in case the disks are just slow.
-      gateway_.send(node, request, (first_timeout + 4 * usual) * std::min(++timeouts[node], 3));
-      next_send = after(usual);
+      if (Clock::now() < next_send || gateway_.busy(node, question) || !turns.due(node)) continue;
+      gateway_.send(node, request, ++tries <= patient_tries ? until(deadline) : short_timeout + 4 * usual,
+                    question);
+      next_send = after(std::min(tries, 4) * usual);
     }
     auto answer = gateway_.next(longest_sleep);
     if (!answer) continue;
@@ -105,10 +107,11 @@ void Quorum::guard(const etcd::Json& reply, const std::stop_token& stop) {
     check_time(start + patience, stop, fmt::format("only {} members have its latest record", holders.size()));
 
     for (const NodeId node : nodes_of(live ? live->seats : knows.roster.seats)) {
-      if (gateway_.busy(node) || !turns.due(node)) continue;
+      if (!turns.due(node)) continue;
       if (!holders.contains(node)) {
-        gateway_.send(node, etcd::read_revision(false), probe_timeout, probe);
-      } else if (Clock::now() >= next_listing) {
+        if (!gateway_.busy(node, probe))
+          gateway_.send(node, etcd::read_revision(false), probe_timeout, probe);
+      } else if (Clock::now() >= next_listing && !gateway_.busy(node, listing)) {
         // Only a holder is sure to know every change of members that came before the record.
         gateway_.send(node, etcd::list_members(), probe_timeout, listing);
         next_listing = after(pause_after_failure);
