@@ -153,16 +153,20 @@ Descriptor FileTree::open_folder(const std::string& folder) const {
 }
 
 Descriptor FileTree::make_folder(const std::string& folder) const {
-  if (folder.empty()) return open_folder(folder);
-  const std::string above = folder_of(folder.substr(0, folder.size() - 1));
-  const Descriptor parent = make_folder(above);
-  const char* leaf = folder.c_str() + above.size();
-  check(::mkdirat(parent.get(), leaf, 0777) == 0 || errno == EEXIST, "create", path_, folder);
-  Descriptor made(::openat(parent.get(), leaf, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check(bool(made), "open", path_, folder);
-  // Even if it existed: whoever made it may not have synced it yet.
-  sync(parent, above);
-  return made;
+  Descriptor parent = open_folder("");
+  if (!parent) fail_on("open", path_, ENOENT);
+  for (std::string above; above != folder;) {
+    const std::string next = folder.substr(0, folder.find('/', above.size()) + 1);
+    const char* leaf = next.c_str() + above.size();
+    check(::mkdirat(parent.get(), leaf, 0777) == 0 || errno == EEXIST, "create", path_, next);
+    // Even if it existed: whoever made it may not have synced it yet.
+    sync(parent, above);
+    Descriptor made(::openat(parent.get(), leaf, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    check(bool(made), "open", path_, next);
+    parent = std::move(made);
+    above = next;
+  }
+  return parent;
 }
 
 void FileTree::sync(const Descriptor& file, const std::string& name) const {

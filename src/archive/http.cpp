@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t idle_connections = 64;
 constexpr std::size_t kept_body_bytes = 1 * GiB;
-constexpr long copy_buffer_bytes = 256 * KiB;
+constexpr long copy_buffer_bytes = 64 * KiB;
 constexpr long connect_limit_ms = 10'000;
 
 int set_socket_options(void*, curl_socket_t socket, curlsocktype) {
@@ -130,7 +130,7 @@ class Exchange {
         exchange.unsent_ = exchange.request_.body[exchange.next_part_++];
       }
       const std::size_t size = std::min(room - filled, exchange.unsent_.size());
-      std::copy_n(text_of(exchange.unsent_).data(), size, into + filled);
+      std::copy_n(text_of(exchange.unsent_).begin(), size, into + filled);
       exchange.unsent_ = exchange.unsent_.subspan(size);
       filled += size;
     }

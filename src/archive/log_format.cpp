@@ -2,7 +2,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 
-#include <cstring>
+#include <algorithm>
 
 #include "archive/digest.hpp"
 #include "archive/names.hpp"
@@ -24,7 +24,7 @@ void append(std::string& bytes, Number number) {
 template <class Number>
 Number take(std::string_view& bytes) {
   Number number{};
-  std::memcpy(number.data(), bytes.data(), sizeof number);
+  std::copy_n(bytes.begin(), sizeof number, number.data());
   bytes.remove_prefix(sizeof number);
   return number;
 }

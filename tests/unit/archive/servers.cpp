@@ -1,6 +1,7 @@
 #include "servers.hpp"
 
 #include <fcntl.h>
+#include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -14,6 +15,8 @@
 
 namespace cairn::archive::test {
 namespace {
+
+constexpr std::string_view greeting = "listening on ";
 
 const Credentials& keys() {
   static const Credentials made{random_token(8), random_token(16) + "/+"};
@@ -43,7 +46,8 @@ std::string free_address() {
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
   auto* generic = reinterpret_cast<sockaddr*>(&address);
-  if (::bind(socket.get(), generic, size) != 0 || ::getsockname(socket.get(), generic, &size) != 0) {
+  if (!socket || ::bind(socket.get(), generic, size) != 0 ||
+      ::getsockname(socket.get(), generic, &size) != 0) {
     fail_errno("cannot find a free port");
   }
   return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
@@ -131,13 +135,17 @@ ObjectService::ObjectService() {
   config = config_for("http://" + address_);
 }
 
+ObjectService::~ObjectService() {
+  // Anything beyond its greeting is a complaint, such as a sanitizer's report.
+  EXPECT_EQ(read_file(scratch.path / "log"), fmt::format("{}{}\n", greeting, address_));
+}
+
 void ObjectService::start() {
   const fs::path log = scratch.path / "log";
   child_.emplace(Words{OBJECT_SERVICE_PROGRAM, "--folder", scratch.path / "buckets", "--listen", address_},
                  log);
   eventually([&] { return read_file(log).ends_with('\n'); });
   const std::string line = read_file(log);
-  constexpr std::string_view greeting = "listening on ";
   if (!line.starts_with(greeting)) fail(Errc::io, "the object service did not start: {}", line);
   address_ = line.substr(greeting.size(), line.size() - greeting.size() - 1);
 }

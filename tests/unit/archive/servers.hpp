@@ -66,6 +66,7 @@ class DirectorySite : public Site {
 class ObjectService : public Site {
  public:
   ObjectService();
+  ~ObjectService() override;
   /// On the same port and folder as before.
   void start();
   /// Returns its exit code.
