@@ -286,7 +286,7 @@ int main(int argc, char** argv) {
   app.add_option("--syncs", tuning.sync_threads, "Syncs in flight")->check(CLI::PositiveNumber);
   add_size("--batch", tuning.batch_bytes, "One write");
   add_size("--file", tuning.file_bytes, "One file");
-  add_size("--evict-ahead", tuning.evict_ahead_bytes, "Room kept free");
+  app.add_option("--recycle", tuning.recycle, "Overwrite evicted files");
   CLI11_PARSE(app, argc, argv);
 
   settings.folder /= "disk-bench-" + random_token(4);

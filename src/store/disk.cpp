@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <cstdio>
 #include <limits>
 
 #include "base/file.hpp"
@@ -125,6 +126,12 @@ class PosixDisk final : public Disk {
   void remove(const std::string& name) override {
     const fs::path path = folder_ / name;
     if (::unlink(path.c_str()) != 0 && trouble_of(errno) != Trouble::missing) fail_on("delete", path);
+  }
+
+  void rename(const std::string& from, const std::string& to) override {
+    const fs::path source = folder_ / from;
+    const fs::path target = folder_ / to;
+    if (::rename(source.c_str(), target.c_str()) != 0) fail_on("rename", source);
   }
 
   std::vector<std::string> list() override {

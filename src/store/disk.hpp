@@ -64,6 +64,7 @@ class Disk {
   virtual std::unique_ptr<Handle> open(const std::string& name, Access access) = 0;
   /// Succeeds if there is no such file.
   virtual void remove(const std::string& name) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual std::vector<std::string> list() = 0;
   virtual void sync_folder() = 0;
   /// Changes with the folder's list of names, though perhaps not twice within a few milliseconds.

@@ -26,12 +26,15 @@ void Holdings::resize(File& file, std::uint64_t end, std::uint64_t records) {
   file.end = end;
   file.records = records;
   set_charge(file, charge_for(file.name.staged, end, records));
-  if (!file.closed && deserves_table(file.name.staged, end)) to_seal_[file.name.serial] = &file;
+  if (!file.closed && deserves_table(file.name.staged, end)) to_close_[file.name.serial] = &file;
 }
 
 void Holdings::set_charge(File& file, std::uint64_t charge) {
+  const std::uint64_t absorbed = std::min(file.slack, charge - std::min(charge, file.charge));
+  file.slack -= absorbed;
+  slack_bytes_ -= absorbed;
   const std::uint64_t change = charge - std::exchange(file.charge, charge);  // Wraps when it falls.
-  used_bytes_ += change;
+  used_bytes_ += change - absorbed;
   group_of(file).charge += change;
   if (pinned(file)) pinned_bytes_ += change;
 }
@@ -39,7 +42,7 @@ void Holdings::set_charge(File& file, std::uint64_t charge) {
 void Holdings::close(File& file) {
   if (std::exchange(file.closed, true)) return;
   std::erase(group_of(file).open, &file);
-  to_seal_.erase(file.name.serial);
+  to_close_.erase(file.name.serial);
 }
 
 std::shared_ptr<File> Holdings::retire(File& file) {
@@ -52,6 +55,7 @@ std::shared_ptr<File> Holdings::retire(File& file) {
 
   Group& group = group_of(file);
   group.charge -= file.charge;
+  file.charge += retire_slack(file);
   group.files.erase(file.name.serial);
   staged_files_.erase(file.name.serial);
   files_.erase(file.name.serial);
@@ -65,9 +69,26 @@ std::shared_ptr<File> Holdings::retire(File& file) {
 }
 
 void Holdings::release(File& file) {
-  used_bytes_ -= file.charge;
-  leaving_bytes_ -= file.charge;
+  release_bytes(file.charge);
   file.deleted = true;
+}
+
+void Holdings::bequeath(File& retired, File& heir) {
+  heir.slack = std::exchange(retired.charge, 0);
+  leaving_bytes_ -= heir.slack;
+  slack_bytes_ += heir.slack;
+  to_close_[heir.name.serial] = &heir;
+}
+
+std::uint64_t Holdings::retire_slack(File& file) {
+  slack_bytes_ -= file.slack;
+  leaving_bytes_ += file.slack;
+  return std::exchange(file.slack, 0);
+}
+
+void Holdings::release_bytes(std::uint64_t bytes) {
+  used_bytes_ -= bytes;
+  leaving_bytes_ -= bytes;
 }
 
 void Holdings::publish(File& file, const Entry& entry) {
@@ -158,11 +179,16 @@ std::vector<File*> Holdings::open_files(TxnId id, bool staged) const {
   return staged ? txn->staged.open : txn->shards.open;
 }
 
-std::vector<File*> Holdings::files_to_seal() const {
+std::vector<File*> Holdings::files_to_close() const {
   std::vector<File*> files;
-  files.reserve(to_seal_.size());
-  for (const auto& [serial, file] : to_seal_) files.push_back(file);
+  files.reserve(to_close_.size());
+  for (const auto& [serial, file] : to_close_) files.push_back(file);
   return files;
+}
+
+std::uint64_t Holdings::shard_charge(TxnId id) const {
+  const Txn* txn = find_txn(id);
+  return txn != nullptr ? txn->shards.charge : 0;
 }
 
 std::vector<format::ShardId> Holdings::inventory(TxnId id) const {

@@ -23,6 +23,7 @@ struct File : std::enable_shared_from_this<File> {
   std::uint64_t end = 0;      ///< Of its records, with those being written.
   std::uint64_t records = 0;  ///< Likewise.
   std::uint64_t charge = 0;   ///< Its share of the capacity: the records, and their table to come.
+  std::uint64_t slack = 0;    ///< What a recycled file still has of its old length, beyond its charge.
 
   Instant created = Instant::max();  ///< When it was known to exist on the disk.
   Instant used = Clock::now();       ///< Its last write; for staged copies, also its last read.
@@ -62,6 +63,11 @@ class Holdings {
   /// until `release`.
   std::shared_ptr<File> retire(File& file);
   void release(File& file);
+  /// Turns the bytes of a retired file into the slack of an empty one, instead of releasing them.
+  void bequeath(File& retired, File& heir);
+  /// Counts the file's slack as leaving, and returns it. It stays used until `release_bytes`.
+  std::uint64_t retire_slack(File& file);
+  void release_bytes(std::uint64_t bytes);
 
   /// Makes a finished record visible, in place of any earlier record of its shard.
   void publish(File& file, const Entry& entry);
@@ -82,14 +88,18 @@ class Holdings {
   const std::map<std::uint64_t, std::shared_ptr<File>>& files() const { return files_; }
   std::vector<File*> files_of(TxnId txn) const;
   std::vector<File*> open_files(TxnId txn, bool staged) const;
-  /// The open files that will need a table.
-  std::vector<File*> files_to_seal() const;
+  /// The open files that should not stay open: they need a table, or have slack.
+  std::vector<File*> files_to_close() const;
+  /// The charge of the transaction's data and parity shards.
+  std::uint64_t shard_charge(TxnId txn) const;
   std::vector<format::ShardId> inventory(TxnId txn) const;
   std::vector<TxnUsage> txn_usage() const;
 
+  /// All that the files take or are promised, slack included.
   std::uint64_t used_bytes() const { return used_bytes_; }
   std::uint64_t pinned_bytes() const { return pinned_bytes_; }
-  /// The used bytes of retired files.
+  std::uint64_t slack_bytes() const { return slack_bytes_; }
+  /// The used bytes that are about to be released.
   std::uint64_t leaving_bytes() const { return leaving_bytes_; }
 
  private:
@@ -130,11 +140,12 @@ class Holdings {
   std::map<TxnId, Txn> txns_;
   std::map<std::uint64_t, std::shared_ptr<File>> files_;
   Files staged_files_;
-  Files to_seal_;
+  Files to_close_;
   std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
   std::uint64_t next_serial_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t pinned_bytes_ = 0;
+  std::uint64_t slack_bytes_ = 0;
   std::uint64_t leaving_bytes_ = 0;
 };
 

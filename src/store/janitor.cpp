@@ -13,8 +13,11 @@ void Janitor::tend(File& file) {
     post([this, kept] { remove(*kept); });
   } else if (file.held == 0) {
     discard(file);
-  } else if (file.closed && !file.sealed && !file.suspect &&
-             state_.holdings.deserves_table(file.name.staged, file.end)) {
+  } else if (file.closed) {
+    if (file.slack > 0) {
+      post([this, kept, bytes = state_.holdings.retire_slack(file)] { cut_slack(*kept, bytes); });
+    }
+    if (file.sealed || file.suspect || !state_.holdings.deserves_table(file.name.staged, file.end)) return;
     file.sealed = true;
     file.entries.shrink_to_fit();
     post([this, kept] { seal(*kept); });
@@ -26,10 +29,10 @@ void Janitor::close(File& file) {
   tend(file);
 }
 
-void Janitor::evict(File& file) {
+void Janitor::evict(File& file, std::function<void()> disposal) {
   const TxnId txn = file.name.txn;
   if (file.name.staged || state_.holdings.trimmed(txn) || state_.holdings.files_of(txn).size() == 1) {
-    discard(file);
+    discard(file, std::move(disposal));
     return;
   }
   // The marker goes first, unless the file system has no room for it until the file is gone.
@@ -42,8 +45,18 @@ void Janitor::evict(File& file) {
     judge(error);
   };
   post(mark);
-  discard(file);
+  discard(file, std::move(disposal));
   post(mark);
+}
+
+void Janitor::recycle(File& victim, File& heir, std::function<void()> ready) {
+  const std::shared_ptr<File> kept = victim.shared_from_this();
+  evict(victim, [this, kept, target = heir.shared_from_this(), ready = std::move(ready)] {
+    rename(*kept, *target);
+    const Guard guard(state_);
+    ready();
+  });
+  state_.holdings.bequeath(victim, heir);
 }
 
 void Janitor::note_damage(File& file, std::uint32_t slot) {
@@ -94,11 +107,11 @@ void Janitor::finish() {
   chores_.finish();
 }
 
-std::shared_ptr<File> Janitor::discard(File& file) {
+std::shared_ptr<File> Janitor::discard(File& file, std::function<void()> disposal) {
   const TxnId txn = file.name.txn;
   const bool was_trimmed = state_.holdings.trimmed(txn);
   std::shared_ptr<File> kept = state_.holdings.retire(file);
-  tend(file);
+  disposal ? post(std::move(disposal)) : tend(file);
   if (was_trimmed && !state_.holdings.trimmed(txn)) {
     post([this, txn] { judge(error_of([&] { state_.disk->remove(trimmed_marker(txn)); })); });
   }
@@ -114,6 +127,30 @@ void Janitor::judge(const std::optional<DiskError>& error) {
   if (!error || error->trouble() != Trouble::broken) return;
   const Guard guard(state_);
   state_.fail_disk(error->what());
+}
+
+void Janitor::cut_slack(File& file, std::uint64_t bytes) {
+  judge(error_of([&] { state_.disk->open(file.name.text(), Access::write)->truncate(file.end); }));
+  const Guard guard(state_);
+  state_.holdings.release_bytes(bytes);
+  state_.wake_writer();
+}
+
+// Under the new name's salt, nothing old reads as a header or a table. That name must be durable before
+// the first write, or a power cut could leave the old table listing shards that were overwritten.
+void Janitor::rename(const File& victim, const File& heir) {
+  const auto error = error_of([&] {
+    state_.disk->rename(victim.name.text(), heir.name.text());
+    state_.disk->sync_folder();
+  });
+  if (!error) return;
+  judge(error);
+  // The heir starts afresh instead.
+  for (const File* file : {&victim, &heir}) {
+    const auto stuck = error_of([&] { state_.disk->remove(file->name.text()); });
+    const Guard guard(state_);
+    if (stuck) state_.fail_disk(stuck->what());
+  }
 }
 
 // The table lists only records that are durable, so it needs no sync: without it, a restart scans.

@@ -1,4 +1,4 @@
-// A file's life after its writes: sealing, unsealing and deleting, in order, on one thread.
+// A file's life after its writes: sealing, unsealing, recycling and deleting, in order, on one thread.
 #pragma once
 
 #include "store/state.hpp"
@@ -11,10 +11,14 @@ class Janitor {
   explicit Janitor(State& state) : state_(state) {}
 
   /// Does what a file that is not busy has come to need: deletes it if it is retired or holds nothing, and
-  /// seals it if it is closed.
+  /// cuts off its slack and seals it if it is closed.
   void tend(File& file);
   void close(File& file);
-  void evict(File& file);
+  /// `disposal` takes the place of the deletion.
+  void evict(File& file, std::function<void()> disposal = {});
+  /// Evicts a file that is not busy, and gives its blocks to an empty one. Calls `ready`, with the lock,
+  /// once the heir may be written.
+  void recycle(File& victim, File& heir, std::function<void()> ready);
   /// Forgets a shard that failed its check.
   void note_damage(File& file, std::uint32_t slot);
   /// Forgets a file that someone else deleted, and fails the disk.
@@ -27,11 +31,13 @@ class Janitor {
   void finish();
 
  private:
-  std::shared_ptr<File> discard(File& file);
+  std::shared_ptr<File> discard(File& file, std::function<void()> disposal = {});
   void post(std::function<void()> chore);
   /// Fails the disk, unless the error is one that passes.
   void judge(const std::optional<DiskError>& error);
 
+  void cut_slack(File& file, std::uint64_t bytes);
+  void rename(const File& victim, const File& heir);
   void seal(File& file);
   void unseal(File& file);
   void remove(File& file);

@@ -36,7 +36,10 @@ Result<Buffer> Reader::serve(const Request& request) {
   std::string cause;
   bool missing = false;
   try {
-    return load(request);
+    Buffer bytes = load(request);
+    const Guard guard(state_);
+    if (request.file->retired) return not_held();  // It may have been recycled under the read.
+    return bytes;
   } catch (const DiskError& error) {
     if (error.trouble() == Trouble::exhausted) return Status{Errc::unavailable, error.what()};
     missing = error.trouble() == Trouble::missing;

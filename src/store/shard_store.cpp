@@ -80,8 +80,12 @@ std::vector<format::ShardId> ShardStore::inventory(TxnId txn) const {
 Usage ShardStore::usage() const {
   State& state = impl_->state;
   const Guard guard(state);
-  return {state.capacity_bytes(), state.holdings.used_bytes(), state.holdings.pinned_bytes(),
-          state.damage,           state.disk_failure,          state.holdings.txn_usage()};
+  return {state.capacity_bytes(),
+          state.holdings.used_bytes() - state.holdings.slack_bytes(),
+          state.holdings.pinned_bytes(),
+          state.damage,
+          state.disk_failure,
+          state.holdings.txn_usage()};
 }
 
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {

@@ -11,7 +11,7 @@ namespace cairn::store {
 struct Tuning {
   std::uint64_t file_bytes = 256 * MiB;       ///< Only a file of one record is longer. The unit of eviction.
   std::uint64_t seal_from_bytes = 256 * KiB;  ///< A shorter file gets no table: scanning it is as quick.
-  std::uint64_t evict_ahead_bytes = 0;        ///< Kept free while shards arrive, to hide the unlinks.
+  bool recycle = true;                        ///< A large transaction overwrites the files that it evicts.
 
   /// Writes in flight. Each has a file to itself, because a file system runs one append to a file at a time.
   std::size_t lanes = 4;
@@ -34,9 +34,9 @@ struct Tuning {
     Tuning tuning;
     tuning.file_bytes = std::min(capacity_bytes / 64, tuning.file_bytes);
     if (capacity_bytes < GiB) {
-      tuning.seal_from_bytes = MiB;  // A small buffer has no room to spare, and is soon scanned.
-    } else {
-      tuning.evict_ahead_bytes = tuning.file_bytes;
+      // A small buffer has no room to spare, and is soon scanned.
+      tuning.seal_from_bytes = MiB;
+      tuning.recycle = false;
     }
     return tuning;
   }

@@ -36,7 +36,7 @@ void measure_room(State& state) {
 void close_idle_files(State& state, Janitor& janitor) {
   const Guard guard(state);
   const Instant idle = Clock::now() - state.tuning.seal_after;
-  for (File* file : state.holdings.files_to_seal()) {
+  for (File* file : state.holdings.files_to_close()) {
     if (file->used < idle) janitor.close(*file);
   }
 }

@@ -8,6 +8,8 @@ constexpr std::size_t batch_search = 512;
 /// A put that a full file system has refused this often gives up, whatever the free space is said to be.
 constexpr unsigned most_refusals = 32;
 
+std::uint64_t slack_of(const File* file) { return file != nullptr ? file->slack : 0; }
+
 }  // namespace
 
 void Writer::put(const format::ShardHeader& header, const Buffer& record, Priority priority,
@@ -58,29 +60,50 @@ bool Writer::start_write(Line& line) {
   bool all_busy = false;
   File* file = choose_file(*head, all_busy);
 
+  if (all_busy && is_short(line)) return false;
+
   const std::uint64_t needed = growth(file, head->staged(), head->bytes(), 1);
   if (holdings.immovable_bytes(head->header.id) + needed > state_.capacity_bytes()) {
     settle(*head, failure(Errc::buffer_full, "no room for {} bytes: {} of the buffer's {} cannot be evicted",
                           needed, holdings.immovable_bytes(head->header.id), state_.capacity_bytes()));
     return true;
   }
-  if (!fits(needed)) return evict_for(*head, needed);
+  File* victim = file == nullptr ? file_to_recycle(*head) : nullptr;
+  if (victim == nullptr && !fits(file, needed))
+    return evict_for(*head, needed - std::min(needed, slack_of(file)));
 
-  Puts batch = take_batch(line, file);
-  if (all_busy && batch.back()->offset + batch.back()->bytes() < state_.tuning.new_lane_bytes &&
-      line.empty()) {
-    line.assign(batch.begin(), batch.end());
-    return false;
-  }
   if (file == nullptr) {
     file = &holdings.add_file({head->txn(), holdings.next_serial(), random_u64(), head->staged()});
   }
-  launch(*file, std::move(batch));
-  queue_.end_turn();
-  while (!head->staged() && state_.tuning.evict_ahead_bytes > 0 &&
-         evict_for(*head, state_.tuning.evict_ahead_bytes)) {
+  if (victim == nullptr) {
+    prepare_write(*file, take_batch(line, *file))();
+  } else {
+    const auto launch = std::make_shared<std::function<void()>>();
+    janitor_.recycle(*victim, *file, [launch] { (*launch)(); });
+    *launch = prepare_write(*file, take_batch(line, *file));
   }
+  queue_.end_turn();
   return true;
+}
+
+bool Writer::is_short(const Line& line) const {
+  std::uint64_t bytes = 0;
+  return std::ranges::all_of(
+      line, [&](const auto& put) { return (bytes += put->bytes()) < state_.tuning.new_lane_bytes; });
+}
+
+/// The file whose blocks a new one should take, if filling it would evict that file anyway. Only a
+/// transaction that has already filled a file's worth is expected to fill another.
+File* Writer::file_to_recycle(const Put& put) const {
+  const Holdings& holdings = state_.holdings;
+  const std::uint64_t file_bytes = state_.tuning.file_bytes;
+  if (!state_.tuning.recycle || put.staged() || put.refusals > 0 || fits(nullptr, file_bytes) ||
+      !fits(nullptr, 0) || holdings.shard_charge(put.txn()) < file_bytes) {
+    return nullptr;
+  }
+  File* victim = holdings.victim(put.header.id);
+  const std::uint64_t least = std::max(file_bytes / 2, growth(nullptr, false, put.bytes(), 1));
+  return victim != nullptr && !victim->busy && victim->charge >= least ? victim : nullptr;
 }
 
 /// An open file that can take the put now, or null for a new one. Closes those that are too full.
@@ -98,15 +121,15 @@ File* Writer::choose_file(const Put& put, bool& all_busy) {
   return nullptr;
 }
 
-/// What more records would add to the used bytes.
+/// What more records would add to a file's charge. Null stands for a new file.
 std::uint64_t Writer::growth(const File* file, bool staged, std::uint64_t bytes,
                              std::uint64_t records) const {
   if (file == nullptr) return state_.holdings.charge_for(staged, bytes, records);
   return state_.holdings.charge_for(staged, file->end + bytes, file->records + records) - file->charge;
 }
 
-bool Writer::fits(std::uint64_t bytes) const {
-  return state_.holdings.used_bytes() + bytes <= state_.capacity_bytes();
+bool Writer::fits(const File* file, std::uint64_t bytes) const {
+  return state_.holdings.used_bytes() + bytes - std::min(bytes, slack_of(file)) <= state_.capacity_bytes();
 }
 
 /// Evicts one file. False if the deletions under way will make the room, or the victim is still busy.
@@ -114,7 +137,13 @@ bool Writer::evict_for(const Put& put, std::uint64_t bytes) {
   const Holdings& holdings = state_.holdings;
   if (holdings.used_bytes() - holdings.leaving_bytes() + bytes <= state_.capacity_bytes()) return false;
   File* victim = holdings.victim(put.header.id);
-  if (victim == nullptr) return false;
+  if (victim == nullptr) {
+    // Only the slack of recycled files is left to give.
+    for (File* file : holdings.files_to_close()) {
+      if (file->slack > 0) janitor_.close(*file);
+    }
+    return false;
+  }
   if (victim->busy) {
     janitor_.close(*victim);
     return false;
@@ -124,8 +153,8 @@ bool Writer::evict_for(const Put& put, std::uint64_t bytes) {
 }
 
 /// Takes the head of the line, and the puts behind it that can share its write. Gives each its offset.
-Writer::Puts Writer::take_batch(Line& line, const File* file) {
-  const std::uint64_t start = file != nullptr ? file->end : 0;
+Writer::Puts Writer::take_batch(Line& line, const File& file) {
+  const std::uint64_t start = file.end;
   Puts batch;
   Puts passed;
   std::uint64_t bytes = 0;
@@ -139,7 +168,7 @@ Writer::Puts Writer::take_batch(Line& line, const File* file) {
         continue;
       }
       if (total > state_.tuning.batch_bytes || start + total > state_.tuning.file_bytes ||
-          !fits(growth(file, put->staged(), total, batch.size() + 1))) {
+          !fits(&file, growth(&file, put->staged(), total, batch.size() + 1))) {
         break;
       }
     }
@@ -151,7 +180,8 @@ Writer::Puts Writer::take_batch(Line& line, const File* file) {
   return batch;
 }
 
-void Writer::launch(File& file, Puts batch) {
+/// Takes a lane and the room for a batch. The result starts the write; call it with the lock.
+std::function<void()> Writer::prepare_write(File& file, Puts batch) {
   auto& lane = lanes_[&file];
   if (!lane) lane = std::make_shared<Lane>(Lane{file.shared_from_this()});
   lane->writing = file.busy = true;
@@ -162,15 +192,19 @@ void Writer::launch(File& file, Puts batch) {
   state_.holdings.resize(file, batch.back()->offset + batch.back()->bytes(), file.records + batch.size());
   if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
 
-  // The write has its own references, because a put may be settled while the write runs.
-  std::vector<Buffer> records;
-  records.reserve(batch.size());
-  for (const auto& put : batch) records.push_back(put->record);
-  const Priority priority = batch[0]->priority;
-  state_.bulk.post(priority, [this, lane, batch = std::move(batch), records = std::move(records), offset,
-                              create = file.created == Instant::max()]() mutable {
-    write(lane, batch, std::move(records), offset, create);
-  });
+  return [this, lane, batch = std::move(batch), offset, create = file.created == Instant::max()] {
+    if (state_.stopping) return;
+    // The write has its own references, because a put may be settled while the write runs.
+    std::vector<Buffer> records;
+    records.reserve(batch.size());
+    // Only a drop or a failed disk settles puts that have a lane, and then none of them is written.
+    for (const auto& put : batch) {
+      if (!put->settled()) records.push_back(put->record);
+    }
+    state_.bulk.post(batch[0]->priority, [=, this, records = std::move(records)]() mutable {
+      write(lane, batch, std::move(records), offset, create);
+    });
+  };
 }
 
 void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
@@ -194,6 +228,7 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
   if (error) {
     const std::uint64_t used_bytes = state_.holdings.used_bytes();
     if (!file.retired) state_.holdings.resize(file, offset, file.records - batch.size());
+    if (lane->handle) state_.holdings.release_bytes(state_.holdings.retire_slack(file));
     handle_failure(*error, batch, used_bytes);
   } else if (lane->spoiled) {
     requeue(batch);
@@ -267,7 +302,7 @@ void Writer::handle_failure(const DiskError& error, const Puts& puts, std::uint6
   }
   if (error.trouble() != Trouble::full) return;
   // Until the watcher next asks the file system, suppose that half as much would have fitted.
-  state_.ceiling_bytes = std::min(state_.ceiling_bytes, used_bytes - bytes / 2);
+  state_.ceiling_bytes = std::min(state_.ceiling_bytes, used_bytes - std::min(used_bytes, bytes / 2));
   requeue(puts);
 }
 

@@ -49,10 +49,12 @@ class Writer {
   bool start_write(Line& line);
   File* choose_file(const Put& put, bool& all_busy);
   std::uint64_t growth(const File* file, bool staged, std::uint64_t bytes, std::uint64_t records) const;
-  bool fits(std::uint64_t bytes) const;
+  bool is_short(const Line& line) const;
+  File* file_to_recycle(const Put& put) const;
+  bool fits(const File* file, std::uint64_t bytes) const;
   bool evict_for(const Put& put, std::uint64_t bytes);
-  Puts take_batch(Line& line, const File* file);
-  void launch(File& file, Puts batch);
+  Puts take_batch(Line& line, const File& file);
+  std::function<void()> prepare_write(File& file, Puts batch);
 
   void write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
              std::uint64_t offset, bool create);

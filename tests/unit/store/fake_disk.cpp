@@ -139,10 +139,12 @@ std::shared_ptr<FakeDisk> FakeDisk::survivors(const std::function<bool()>& keeps
 std::shared_ptr<FakeDisk> FakeDisk::after_crash() const {
   const std::lock_guard lock(mutex_);
   auto next = std::make_shared<FakeDisk>();
-  for (const auto& [name, node] : names_) next->names_[name] = std::make_shared<Node>(*node);
-  for (const auto& [name, node] : durable_names_) {
-    next->durable_names_[name] = names_.contains(name) ? next->names_[name] : std::make_shared<Node>(*node);
-  }
+  std::map<const Node*, std::shared_ptr<Node>> copies;
+  const auto copy_of = [&](const Node& node) {
+    return copies.try_emplace(&node, std::make_shared<Node>(node)).first->second;
+  };
+  for (const auto& [name, node] : names_) next->names_[name] = copy_of(*node);
+  for (const auto& [name, node] : durable_names_) next->durable_names_[name] = copy_of(*node);
   next->total_ = total_;
   return next;
 }
@@ -192,6 +194,15 @@ void FakeDisk::remove(const std::string& name) {
   check(Op::remove, name);
   const std::lock_guard lock(mutex_);
   if (const auto removed = names_.extract(name)) total_ -= removed.mapped()->bytes.size();
+  ++stamp_;
+}
+
+void FakeDisk::rename(const std::string& from, const std::string& to) {
+  check(Op::rename, from);
+  const std::lock_guard lock(mutex_);
+  const auto renamed = names_.extract(from);
+  if (!renamed) throw DiskError(ENOENT, from);
+  names_[to] = renamed.mapped();
   ++stamp_;
 }
 

@@ -12,7 +12,7 @@
 
 namespace cairn::store {
 
-enum class Op : std::uint8_t { open, read, write, truncate, sync, remove, sync_folder };
+enum class Op : std::uint8_t { open, read, write, truncate, sync, remove, rename, sync_folder };
 
 class FakeDisk final : public Disk {
  public:
@@ -44,6 +44,7 @@ class FakeDisk final : public Disk {
 
   std::unique_ptr<Handle> open(const std::string& name, Access access) override;
   void remove(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
   std::vector<std::string> list() override;
   void sync_folder() override;
   std::uint64_t folder_stamp() override;
@@ -73,7 +74,7 @@ class FakeDisk final : public Disk {
   std::uint64_t peak_ = 0;
   int handles_ = 0;
   int peak_handles_ = 0;
-  std::array<std::atomic<std::size_t>, 7> counts_{};
+  std::array<std::atomic<std::size_t>, 8> counts_{};
   std::atomic<std::uint64_t> bytes_read_ = 0;
 };
 

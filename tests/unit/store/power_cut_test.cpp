@@ -19,7 +19,7 @@ class Trial {
   explicit Trial(std::uint64_t seed) : random_(seed) {
     tuning_.file_bytes = page_bytes << pick(7);
     tuning_.seal_from_bytes = page_bytes << pick(5);
-    tuning_.evict_ahead_bytes = pick(2) * tuning_.file_bytes;
+    tuning_.recycle = pick(4) != 0;
     tuning_.batch_bytes = page_bytes << pick(6);
     tuning_.new_lane_bytes = page_bytes << pick(3);
     tuning_.lanes = 1 + pick(4);
@@ -29,6 +29,7 @@ class Trial {
 
   /// One life of a store, from its start to the cut.
   void live() {
+    const std::uint64_t found_bytes = disk_->total_bytes();
     std::shared_ptr<FakeDisk> next;
     {
       ShardStore store({"buffer", capacity_bytes, pick(2) * GiB}, disk_, tuning_);
@@ -42,11 +43,14 @@ class Trial {
       }
       next = pick(4) == 0 ? disk_->after_crash() : disk_->after_power_cut(random_);
       EXPECT_EQ(store.usage().damage, 0);
+      EXPECT_LE(disk_->peak_bytes(), std::max(capacity_bytes, found_bytes));
+      recycled_files += disk_->count(Op::rename);
     }
     disk_ = next;
   }
 
   std::size_t survivors_checked = 0;
+  std::size_t recycled_files = 0;
 
  private:
   static constexpr std::uint64_t capacity_bytes = MiB;
@@ -76,7 +80,7 @@ class Trial {
     disk_->set_hook([error, calls](Op op, const auto&) {
       const std::uint64_t draw = mix(++*calls);
       if (draw % 4 == 0) std::this_thread::sleep_for(std::chrono::microseconds(draw >> 56));
-      const bool may_fail = op == Op::write || op == Op::sync || op == Op::sync_folder;
+      const bool may_fail = op == Op::write || op == Op::sync || op == Op::sync_folder || op == Op::rename;
       return may_fail && draw % 23 == 0 ? error : 0;
     });
     drops_are_durable_ = error == 0;
@@ -119,13 +123,16 @@ class Trial {
 TEST(PowerCut, EveryAcknowledgedShardSurvivesAndNothingWrongIsServed) {
   spdlog::set_level(spdlog::level::critical);
   std::size_t survivors = 0;
+  std::size_t recycled = 0;
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Trial trial(seed);
     for (int life = 0; life < 6; ++life) trial.live();
     survivors += trial.survivors_checked;
+    recycled += trial.recycled_files;
   }
   EXPECT_GT(survivors, 1000);
+  EXPECT_GT(recycled, 10);
 }
 
 }  // namespace

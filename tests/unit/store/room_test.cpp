@@ -114,16 +114,79 @@ TEST_F(Room, ASyncThatFindsTheDiskFullIsNotRetried) {
   EXPECT_TRUE(serves(restarted, shard(2, 1), 10));
 }
 
-TEST(EvictAhead, KeepsRoomFreeWhileShardsArrive) {
-  Tuning tuning = quick_tuning(MiB);
-  tuning.evict_ahead_bytes = 128 * KiB;
-  ShardStore store({"buffer", MiB}, std::make_shared<FakeDisk>(), tuning);
-  fill(store, 1, 7, eighth);
-  store.allow_eviction(TxnId{1}, 0);
-  EXPECT_EQ(store.inventory(TxnId{1}).size(), 7);
-  fill(store, 2, 1, eighth);
-  EXPECT_EQ(store.inventory(TxnId{1}).size(), 6);
-  fill(store, 2, 8, eighth);
+/// Full of transaction 1, evictable, and one file of transaction 2. A file has four shards and a table.
+struct Recycling : testing::Test {
+  static constexpr std::uint32_t length = filling(4 * page_bytes);
+  static constexpr std::uint64_t capacity_bytes = 4 * 17 * page_bytes;
+
+  static Tuning tuning() {
+    Tuning tuning = quick_tuning(GiB);
+    tuning.file_bytes = 16 * page_bytes;
+    tuning.seal_from_bytes = 16 * page_bytes;
+    tuning.seal_after = 1h;
+    return tuning;
+  }
+
+  std::shared_ptr<FakeDisk> disk = std::make_shared<FakeDisk>();
+  ShardStore store{{"buffer", capacity_bytes}, disk, tuning()};
+
+  void SetUp() override {
+    fill(store, 1, 12, length);
+    fill(store, 2, 4, length);
+    ASSERT_TRUE(eventually([&] { return disk->total_bytes() == capacity_bytes; }));
+    store.allow_eviction(TxnId{1}, 0);
+  }
+  void TearDown() override { EXPECT_LE(disk->peak_bytes(), capacity_bytes); }
+};
+
+TEST_F(Recycling, OverwritesEvictedFilesAndRevivesNothing) {
+  fill(store, 2, 9, length);
+  EXPECT_EQ(disk->count(Op::rename), 2);
+  EXPECT_EQ(disk->count(Op::remove), 0);
+  EXPECT_EQ(store.usage().used_bytes, (3 * 17 + 4) * page_bytes);
+  EXPECT_EQ(store.usage().pinned_bytes, (2 * 17 + 4) * page_bytes);
+
+  ShardStore restarted = open_store(disk->durable_part());
+  EXPECT_EQ(restarted.inventory(TxnId{1}).size(), 4);
+  EXPECT_TRUE(usage_of(restarted, 1).trimmed);
+  for (std::uint32_t number = 0; number < 9; ++number)
+    EXPECT_TRUE(serves(restarted, shard(2, number), length));
+}
+
+TEST_F(Recycling, GivesUpItsSlackBeforeAPutIsRefused) {
+  fill(store, 2, 13, length);
+  EXPECT_EQ(disk->count(Op::rename), 3);
+  fill(store, 3, 3, length);
+  EXPECT_EQ(put(store, shard(3, 3), length), Errc::buffer_full);
+}
+
+TEST_F(Recycling, AReadThatItOvertakesGetsNotFound) {
+  Gate gate(*disk, Op::read);
+  auto reading =
+      std::async(std::launch::async, [&] { return read(store, shard(1, 0), 0, length, false).code(); });
+  ASSERT_TRUE(gate.await(1));
+  fill(store, 2, 5, length);
+  gate.open();
+  EXPECT_EQ(reading.get(), Errc::not_found);
+}
+
+TEST_F(Recycling, WritesNothingWhileTheOldNameCouldReturn) {
+  std::atomic<bool> old_name_durable = true;
+  const std::string old_name = disk->names_ending(".shards").at(0);
+  disk->set_hook([&](Op op, const std::string&) {
+    if (op == Op::write) old_name_durable = !disk->durable_part()->names_ending(old_name).empty();
+    return 0;
+  });
+  fill(store, 2, 5, length);
+  disk->set_hook({});
+  EXPECT_FALSE(old_name_durable);
+}
+
+TEST_F(Recycling, FallsBackToAFreshFile) {
+  fail_once(*disk, Op::rename, ENOSPC);
+  fill(store, 2, 8, length);
+  EXPECT_TRUE(serves(store, shard(2, 4), length));
+  EXPECT_EQ(store.usage().disk_failure, "");
 }
 
 }  // namespace
