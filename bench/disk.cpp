@@ -1,17 +1,12 @@
 // Measures the shard store on one disk: write rate, CPU, put and small-read latency, start-up.
 // Prints one line of figures for each run.
-#include <fcntl.h>
-#include <liburing.h>
 #include <sys/resource.h>
-#include <unistd.h>
 #include <CLI/CLI.hpp>
 
-#include <atomic>
 #include <condition_variable>
 #include <future>
 #include <thread>
 
-#include "base/file.hpp"
 #include "store/disk.hpp"
 #include "store/shard_store.hpp"
 #include "store/tuning.hpp"
@@ -23,7 +18,6 @@ namespace fs = std::filesystem;
 
 struct Settings {
   fs::path folder;
-  std::string path = "store";
   std::uint64_t bytes = 2 * GiB;
   std::uint64_t record_bytes = 512 * KiB;
   std::uint64_t txns = 1;
@@ -164,102 +158,6 @@ void run_store(const Settings& settings) {
   fmt::print(" usage_ms={:.3f}", seconds_since(start) * 1e3);
 }
 
-// BEGIN bare paths
-// Bare write paths, with no index, checksum or acknowledgement: the best that each could do in the store.
-class BarePath {
- public:
-  explicit BarePath(const Settings& settings)
-      : settings_(settings),
-        records_(make_records(settings.bytes / settings.record_bytes, settings.record_bytes, 1, 1)),
-        per_file_(settings.tuning.file_bytes / settings.record_bytes),
-        depth_(settings.tuning.lanes * settings.tuning.batch_bytes / settings.record_bytes),
-        files_(divide_up(records_.size(), per_file_)),
-        dirty_(files_.size()) {}
-
-  void run() {
-    const Descriptor source = open_file(settings_.folder / "read", O_CREAT | O_RDWR | O_DIRECT);
-    write_at(source, make_records(1, 8 * MiB, 1, 1)[0], 0);
-    write_at(source, make_records(1, 8 * MiB, 1, 1)[0], 8 * MiB);
-    if (settings_.path.ends_with("recycled")) write_and_sync();
-    const Buffer page = Buffer::allocate(small_read_bytes);
-    measure(
-        records_.size() * settings_.record_bytes, [&] { write_and_sync(); },
-        [&](std::uint32_t number) {
-          read_at(source, page.span(), std::uint64_t{number} * small_read_bytes);
-        });
-  }
-
- private:
-  void write_and_sync() {
-    for (std::size_t file = 0; file < files_.size(); ++file) {
-      files_[file] = open_file(settings_.folder / std::to_string(file), O_CREAT | O_RDWR | O_DIRECT);
-      if (settings_.path.ends_with("append")) continue;
-      require(::fallocate(files_[file].get(), 0, 0, settings_.tuning.file_bytes) == 0, "fallocate works");
-    }
-    sync_folder(settings_.folder);
-    std::jthread syncer([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        if (!sync_dirty()) std::this_thread::sleep_for(100us);
-      }
-      sync_dirty();
-    });
-    settings_.path.starts_with("uring") ? write_by_ring() : write_by_threads();
-  }
-
-  bool sync_dirty() {
-    bool any = false;
-    for (std::size_t file = 0; file < files_.size(); ++file) {
-      if (!dirty_[file].exchange(false)) continue;
-      require(::fdatasync(files_[file].get()) == 0, "the sync works");
-      any = true;
-    }
-    return any;
-  }
-
-  std::uint64_t offset_of(std::size_t record) const { return record % per_file_ * settings_.record_bytes; }
-
-  void write_by_threads() {
-    std::atomic<std::size_t> next = 0;
-    std::vector<std::jthread> threads(depth_);
-    for (auto& thread : threads) {
-      thread = std::jthread([&] {
-        for (std::size_t record = next++; record < records_.size(); record = next++) {
-          write_at(files_[record / per_file_], records_[record], offset_of(record));
-          dirty_[record / per_file_] = true;
-        }
-      });
-    }
-  }
-
-  void write_by_ring() {
-    io_uring ring{};
-    require(::io_uring_queue_init(depth_, &ring, 0) == 0, "io_uring is allowed");
-    for (std::size_t sent = 0, done = 0; done < records_.size();) {
-      for (; sent < records_.size() && sent - done < depth_; ++sent) {
-        io_uring_sqe* request = ::io_uring_get_sqe(&ring);
-        ::io_uring_prep_write(request, files_[sent / per_file_].get(), records_[sent].data(),
-                              records_[sent].size(), offset_of(sent));
-        request->user_data = sent;
-      }
-      ::io_uring_submit_and_wait(&ring, 1);
-      for (io_uring_cqe* reply = nullptr; ::io_uring_peek_cqe(&ring, &reply) == 0; ++done) {
-        require(reply->res == static_cast<int>(settings_.record_bytes), "the write works");
-        dirty_[reply->user_data / per_file_] = true;
-        ::io_uring_cqe_seen(&ring, reply);
-      }
-    }
-    ::io_uring_queue_exit(&ring);
-  }
-
-  const Settings& settings_;
-  std::vector<Buffer> records_;
-  std::size_t per_file_;
-  std::size_t depth_;
-  std::vector<Descriptor> files_;
-  std::vector<std::atomic<bool>> dirty_;
-};
-// END bare paths
-
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -273,9 +171,6 @@ int main(int argc, char** argv) {
   app.add_option("folder", settings.folder, "A folder on the disk; the benchmark cleans up after itself")
       ->required()
       ->check(CLI::ExistingDirectory);
-  app.add_option("--path", settings.path, "The store, or a bare write path")
-      ->check(CLI::IsMember({"store", "threads-append", "threads-fresh", "threads-recycled", "uring-append",
-                             "uring-fresh", "uring-recycled"}));
   add_size("--bytes", settings.bytes, "How much to write");
   add_size("--record", settings.record_bytes, "One record, with its header")
       ->check(CLI::Range(format::shard_header_bytes, limits::segment_bytes));
@@ -292,7 +187,7 @@ int main(int argc, char** argv) {
   settings.folder /= "disk-bench-" + random_token(4);
   auto outcome = attempt([&] {
     fs::create_directory(settings.folder);
-    settings.path == "store" ? run_store(settings) : BarePath(settings).run();
+    run_store(settings);
     return Done{};
   });
   fmt::print("\n");

@@ -15,7 +15,7 @@ struct Tuning {
 
   /// Writes in flight. Each has a file to itself, because a file system runs one append to a file at a time.
   std::size_t lanes = 4;
-  std::uint64_t batch_bytes = 2 * MiB;       ///< Only a write of one record is longer.
+  std::uint64_t batch_bytes = 1 * MiB;       ///< Only a write of one record is longer.
   std::uint64_t new_lane_bytes = 256 * KiB;  ///< A shorter write waits for a busy file, and starts none.
   std::size_t unsynced_files = 32;           ///< Each holds a descriptor.
 
