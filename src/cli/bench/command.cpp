@@ -1,6 +1,3 @@
-#include <fmt/format.h>
-#include <CLI/CLI.hpp>
-
 #include "base/ids.hpp"
 #include "base/units.hpp"
 #include "cli/bench.hpp"
@@ -155,27 +152,6 @@ Command bench_command() {
           {"cairn bench --ranks 32 --bytes 4GiB --data field",
            "cairn bench --ranks 512 --hosts 4 --listen head:7100", "cairn bench --join head:7100"},
           bench::run};
-}
-
-void add_bench(CLI::App& app) {
-  Command command = bench_command();
-  command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
-  command.parameters.push_back({"--timeout TIME", "How long the store or another host may be silent [60s]"});
-  CLI::App& parser = *app.add_subcommand(command.name, command.summary);
-  std::map<std::string, const CLI::Option*> options;
-  for (const auto& [usage, help] : command.parameters) {
-    const std::string name = usage.substr(0, usage.find(' '));
-    CLI::Option* option =
-        name == usage ? parser.add_flag(name)->disable_flag_override()
-                      : parser.add_option(name)->take_last()->option_text(usage.substr(name.size() + 1));
-    options[name] = option->description(help);
-  }
-  parser.footer(fmt::format("Examples:\n  {}", fmt::join(command.examples, "\n  ")));
-  parser.callback([options, run = command.run] {
-    std::map<std::string, std::vector<std::string>> values;
-    for (const auto& [name, option] : options) values[name] = option->results();
-    run(Arguments(std::move(values)));
-  });
 }
 
 }  // namespace cairn::cli
