@@ -12,7 +12,7 @@
 namespace cairn {
 
 namespace client {
-class Session;
+class Context;
 class RunHandle;
 class VersionReader;
 class Writer;
@@ -167,8 +167,8 @@ class CAIRN_API Store {
   RecoverReport recover() const;
 
  private:
-  explicit Store(std::shared_ptr<client::Session> session) : session_(std::move(session)) {}
-  std::shared_ptr<client::Session> session_;
+  explicit Store(std::shared_ptr<client::Context> context) : context_(std::move(context)) {}
+  std::shared_ptr<client::Context> context_;
 };
 
 }  // namespace cairn

@@ -1,1 +1,52 @@
+// What it takes to talk to a cluster. A Store has one, and so has each node, for its own reads and writes.
 #pragma once
+
+#include "base/threads.hpp"
+#include "client/links.hpp"
+#include "commit/queries.hpp"
+
+namespace cairn::client {
+
+/// How long to keep trying while the store does not answer.
+struct Patience {
+  Millis timeout{0};
+  std::stop_token stop;
+};
+
+/// Paces the tries of one operation.
+class Retry {
+ public:
+  explicit Retry(Patience patience) : patience_(std::move(patience)), deadline_(after(patience_.timeout)) {}
+
+  /// Longer with each try, so that a node that is only slow gets its chance.
+  Millis silence() const;
+  Millis left() const { return until(deadline_); }
+  /// Waits a little. Throws Unavailable when the time is up, and any other failure at once.
+  void again(const Status& failure);
+
+ private:
+  Patience patience_;
+  Instant deadline_;
+  int tries_ = 0;
+};
+
+class Session {
+ public:
+  Session(const ClientConfig& config, unsigned threads);
+  ~Session() { network.stop(); }
+
+  /// Asks the coordinator, through any node. Throws the answer's failure.
+  commit::Answer ask(const commit::Query& query, const Patience& patience);
+  /// The node that this process uses when any would do.
+  NodeId contact() const { return contact_; }
+  /// Picks another, if that is still the one.
+  void leave_contact(NodeId failed) { contact_.compare_exchange_strong(failed, links.next_usable(failed)); }
+
+  net::Network network;
+  Links links;
+
+ private:
+  std::atomic<NodeId> contact_;
+};
+
+}  // namespace cairn::client

@@ -1,1 +1,123 @@
+// What the catalog and the archive's log hold. These are stored: see base/serial.hpp before changing one.
 #pragma once
+
+#include <cairn/types.hpp>
+
+#include "base/serial.hpp"
+#include "format/segment.hpp"
+
+namespace cairn::commit {
+
+/// What a rank, or a whole version, adds up to.
+struct Totals {
+  std::uint64_t bytes = 0;
+  std::uint64_t stored_bytes = 0;  ///< Segments' lengths.
+  std::uint64_t footprint = 0;     ///< Disk bytes in the buffer, parity included.
+  std::uint64_t blocks = 0;
+
+  Totals& operator+=(const Totals& other) {
+    bytes += other.bytes;
+    stored_bytes += other.stored_bytes;
+    footprint += other.footprint;
+    blocks += other.blocks;
+    return *this;
+  }
+  bool operator==(const Totals&) const = default;
+};
+
+/// One attempt at one version. In the archive's log it is the version's manifest.
+struct Record {
+  TxnId txn = TxnId::none;
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  State state = State::open;  ///< Never stored as finished.
+  std::uint64_t order = 0;    ///< Its turn among all records: when it opened, and then when it committed.
+  Status ending;              ///< Why it was aborted or lost.
+
+  format::FrameRef root;  ///< Of its index.
+  Totals totals;
+  Attributes attributes;
+  Term commit_term = 0;
+
+  bool unfit = false;
+  bool pinned = false;
+  std::uint32_t revision = 0;   ///< Rises with each change that the archive must learn. The highest wins.
+  std::uint32_t published = 0;  ///< The highest revision in the archive's log.
+
+  bool readable() const { return state == State::committed || state == State::persisted; }
+  bool operator==(const Record&) const = default;
+};
+
+VersionInfo describe(const Record& record);
+/// "version 7 of run "a"", for messages.
+std::string name_of(const Record& record);
+
+/// The version that every rank of the owner gets from its `round`th restart call.
+struct Pick {
+  std::uint32_t round = 0;
+  TxnId txn = TxnId::none;
+};
+
+struct RunRecord {
+  std::string owner;
+  std::optional<Pick> pick;
+};
+
+/// One place in a placement group. The first node holds its shards now. The others did before, and still
+/// serve those that repair has not yet moved.
+using Slot = std::vector<NodeId>;
+using Group = std::vector<Slot>;
+
+struct ClusterRecord {
+  std::uint64_t founding = 0;      ///< Random; tells this catalog's entry in the log from another cluster's.
+  bool founded = false;            ///< The archive's versions have been taken in.
+  std::uint64_t log_position = 0;  ///< No entry of the log before it is unknown to the catalog.
+  std::string halted;              ///< Why the cluster may not go on until it is recovered.
+};
+
+constexpr std::string_view superseded_message =
+    "another cluster has been recovered from this archive, so this one has stopped";
+
+/// A committed version as a node notes it, with the incarnation whose coordinator said so.
+struct Testimony {
+  Incarnation incarnation = 0;
+  Record record;
+};
+
+/// The payload of an entry in the archive's log.
+struct LogPayload {
+  std::uint64_t founding = 0;
+  std::vector<Record> records;
+};
+
+constexpr std::uint8_t record_format = 1;
+
+template <class T>
+std::string encode_stored(const T& value) {
+  std::string bytes(1, static_cast<char>(record_format));
+  serial::put(bytes, value);
+  return bytes;
+}
+
+/// Throws Corrupt, or Refused for a newer format.
+template <class T>
+T decode_stored(std::string_view bytes) {
+  serial::Reader in(bytes);
+  const auto format = in.varint();
+  if (format == 0) fail(Errc::corrupt, "a record has no format version");
+  if (format > record_format) {
+    fail(Errc::refused, "a record has format {}, but this release reads up to {}; upgrade Cairn", format,
+         record_format);
+  }
+  return serial::decode<T>(in.rest());
+}
+
+/// Throws Corrupt unless the record can be used as it is.
+void check(const Record& record);
+/// Decodes and checks.
+LogPayload parse_log_payload(std::string_view bytes);
+
+}  // namespace cairn::commit

@@ -1,0 +1,69 @@
+#include "base/threads.hpp"
+
+#include <csignal>
+#include <memory>
+
+#include "base/result.hpp"
+
+namespace cairn {
+
+std::jthread start_thread(std::function<void(std::stop_token)> work) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const std::shared_ptr<sigset_t> restore(
+      &before, [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); });
+  return std::jthread(std::move(work));
+}
+
+bool sleep_for(Millis time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, stop, after(time), [] { return false; });
+  return !stop.stop_requested();
+}
+
+void check_stop(const std::stop_token& stop) {
+  if (stop.stop_requested()) fail(Errc::unavailable, "the work was cancelled");
+}
+
+void Pool::run(std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  if (stopped_) return;
+  jobs_.push_back(std::move(job));
+  if (jobs_.size() > idle_ && threads_.size() < most_) {
+    threads_.push_back(start_thread([this](const std::stop_token&) { work(); }));
+  }
+  wake_.notify_one();
+}
+
+void Pool::stop() {
+  std::deque<std::function<void()>> dropped;
+  {
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+    dropped.swap(jobs_);
+  }
+  wake_.notify_all();
+  dropped.clear();
+  threads_.clear();
+}
+
+void Pool::work() {
+  std::unique_lock lock(mutex_);
+  for (;;) {
+    ++idle_;
+    wake_.wait(lock, [this] { return stopped_ || !jobs_.empty(); });
+    --idle_;
+    if (stopped_) return;
+    std::function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+  }
+}
+
+}  // namespace cairn

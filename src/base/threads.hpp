@@ -1,0 +1,48 @@
+// Threads that take no signals, and waits that a stop request cuts short.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <stop_token>
+#include <thread>
+#include <vector>
+
+#include "base/clock.hpp"
+
+namespace cairn {
+
+/// Starts a thread with every signal blocked, so that signals go to the application's own threads.
+std::jthread start_thread(std::function<void(std::stop_token)> work);
+
+/// Returns false if a stop was requested.
+bool sleep_for(Millis time, const std::stop_token& stop);
+
+/// Throws Unavailable if a stop was requested.
+void check_stop(const std::stop_token& stop);
+
+/// Runs jobs in the order given, on up to a fixed number of threads, which it starts as they are needed.
+class Pool {
+ public:
+  explicit Pool(unsigned threads) : most_(threads) {}
+  ~Pool() { stop(); }
+
+  /// The job must not throw. After stop, it is dropped.
+  void run(std::function<void()> job);
+  /// Drops the jobs that have not begun, and waits for the others.
+  void stop();
+
+ private:
+  void work();
+
+  const unsigned most_;
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::function<void()>> jobs_;
+  std::size_t idle_ = 0;
+  bool stopped_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace cairn

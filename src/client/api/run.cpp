@@ -1,0 +1,162 @@
+#include "base/text.hpp"
+#include "client/api/run_handle.hpp"
+#include "client/tiers.hpp"
+#include "client/version_reader.hpp"
+#include "client/writer.hpp"
+
+namespace cairn {
+namespace {
+
+namespace query = commit::query;
+using client::RunHandle;
+
+Participant with_token(const client::Context& context, Participant me) {
+  if (me.job.empty() && me.ranks > 1) {
+    fail(Errc::invalid,
+         "a job with several ranks needs a job token, the same in all ranks and new for each launch");
+  }
+  if (me.job.empty()) me.job = context.token;
+  return me;
+}
+
+std::optional<commit::Record> find(const RunHandle& run, const commit::Query& query) {
+  commit::Answer answer = run.context->ask(query);
+  if (answer.records.empty()) return std::nullopt;
+  return std::move(answer.records.front());
+}
+
+commit::Record readable(const RunHandle& run, VersionId version) {
+  return find(run, query::Open{run.name, version}).value();
+}
+
+std::optional<VersionId> id_of(const std::optional<commit::Record>& record) {
+  return record ? std::optional(record->version) : std::nullopt;
+}
+
+// Asks until `done`, more rarely the longer it takes. Returns false if `limit` passed first.
+bool poll(Millis limit, const std::function<bool()>& done) {
+  const Instant began = Clock::now();
+  const Instant end = after(limit);
+  while (!done()) {
+    if (until(end) == 0ms) return false;
+    const Millis pause = std::clamp(std::chrono::ceil<Millis>(Clock::now() - began) / 20, 2ms, 200ms);
+    std::this_thread::sleep_for(std::min(pause, until(end)));
+  }
+  return true;
+}
+
+}  // namespace
+
+const std::string& Run::name() const { return handle_->name; }
+
+Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
+  const auto& context = handle_->context;
+  const Participant me = with_token(*context, given);
+  auto writer = std::make_shared<client::Writer>(*context, name(), version, me, options);
+  context->keep(writer);
+  handle_->claim(me);
+  // The writer refers to the context, so a handle owns both and lets the writer go first.
+  const auto both =
+      std::make_shared<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(context, writer);
+  return Transaction({both, writer.get()});
+}
+
+std::optional<Version> Run::restart(const Participant& given) const {
+  const auto& context = handle_->context;
+  const Participant me = with_token(*context, given);
+  try {
+    handle_->claim(me)->admission(context->options.timeout);
+  } catch (const Error&) {
+    handle_->withdraw(me.job);
+    throw;
+  }
+  const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job)});
+  context->count_restart(name(), me.job);
+  if (!record) return std::nullopt;
+  return Version(std::make_shared<client::VersionReader>(context, *record, true));
+}
+
+std::optional<VersionId> Run::newest() const { return id_of(find(*handle_, query::Newest{name(), false})); }
+
+std::optional<VersionId> Run::newest_fit() const {
+  return id_of(find(*handle_, query::Newest{name(), true}));
+}
+
+Version Run::open(VersionId version) const {
+  return Version(
+      std::make_shared<client::VersionReader>(handle_->context, readable(*handle_, version), false));
+}
+
+std::optional<VersionId> Run::wait_next(std::optional<VersionId> seen, Millis limit) const {
+  client::Context& context = *handle_->context;
+  const Instant end = after(limit);
+  std::optional<VersionId> next;
+  poll(limit, [&] {
+    const Millis patience = std::min(context.options.timeout, std::max<Millis>(until(end), 1s));
+    const auto records = context.session.ask(query::Next{name(), seen}, {patience}).records;
+    if (!records.empty()) next = records.front().version;
+    return next.has_value();
+  });
+  return next;
+}
+
+std::vector<VersionInfo> Run::versions() const {
+  std::vector<commit::Record> records;
+  for (query::Versions next{name()};;) {
+    const auto page = handle_->context->ask(next).records;
+    if (page.empty()) break;
+    records.insert(records.end(), page.begin(), page.end());
+    next.after = page.back().version;
+  }
+  const std::vector<bool> buffered = client::find_buffered(*handle_->context, records);
+  std::vector<VersionInfo> infos;
+  for (std::size_t i = 0; i < records.size(); ++i)
+    infos.emplace_back(commit::describe(records[i])).buffered = buffered[i];
+  return infos;
+}
+
+VersionInfo Run::outcome(VersionId version, const std::string& job,
+                         std::optional<std::uint32_t> attempt) const {
+  return commit::describe(
+      find(*handle_, query::Outcome{name(), version, job.empty() ? handle_->context->token : job, attempt})
+          .value());
+}
+
+void Run::abort(VersionId version, std::string_view reason) const {
+  const auto latest =
+      find(*handle_, query::Versions{name(), version == 0 ? std::nullopt : std::optional(version - 1)});
+  if (!latest || latest->version != version)
+    fail(Errc::not_found, "run {} has no version {}", quote(name()), version);
+  handle_->context->ask(query::Abort{latest->txn, std::string(reason.substr(0, limits::reason_bytes))});
+}
+
+void Run::mark(VersionId version, const Marks& marks) const {
+  const TxnId txn = readable(*handle_, version).txn;
+  handle_->context->ask(query::Mark{txn, marks});
+  // The mark is in force now. Giving it a moment to reach the archive lets it outlive the buffer too.
+  poll(2s, [&] {
+    const auto record = find(*handle_, query::ByTxn{txn});
+    return !record || record->state != State::persisted || record->published >= record->revision;
+  });
+}
+
+bool Run::persist(VersionId version, Millis limit) const {
+  const TxnId txn = readable(*handle_, version).txn;
+  return poll(limit, [&] {
+    const auto record = find(*handle_, query::ByTxn{txn});
+    if (!record)
+      fail(Errc::lost, "version {} of run {} was lost before it was persisted", version, quote(name()));
+    if (!record->ending.ok()) raise(record->ending);
+    return record->state == State::persisted;
+  });
+}
+
+void Run::evict(VersionId version) const { client::evict(*handle_->context, readable(*handle_, version)); }
+
+void Run::stage(VersionId version) const { client::stage(*handle_->context, readable(*handle_, version)); }
+
+VerifyReport Run::verify(VersionId version) const {
+  return client::verify(*handle_->context, readable(*handle_, version));
+}
+
+}  // namespace cairn

@@ -1,0 +1,62 @@
+#include "client/writer.hpp"
+
+namespace cairn {
+namespace {
+
+client::Writer& usable(const std::shared_ptr<client::Writer>& writer) {
+  if (!writer) fail(Errc::invalid, "this Transaction has been moved from");
+  return *writer;
+}
+
+ByteView view(const void* data, std::size_t size) {
+  if (data == nullptr && size > 0) fail(Errc::invalid, "a block's data is a null pointer");
+  return {static_cast<const std::byte*>(data), size};
+}
+
+}  // namespace
+
+WriteStats Commit::wait() const {
+  if (const Status outcome = writer_->outcome(); !outcome.ok()) raise(outcome);
+  return writer_->stats();
+}
+
+bool Commit::ready(Millis limit) const { return writer_->ready(limit); }
+
+Transaction& Transaction::operator=(Transaction&& other) noexcept {
+  const Transaction replaced(std::exchange(writer_, std::move(other.writer_)));
+  return *this;
+}
+
+Transaction::~Transaction() {
+  if (writer_ && !writer_->committing()) writer_->abort("a rank dropped its transaction without committing");
+}
+
+void Transaction::put(std::string_view key, const void* data, std::size_t size, const Layout& layout) {
+  usable(writer_).put(key, view(data, size), layout, false);
+}
+
+void Transaction::put_borrowed(std::string_view key, const void* data, std::size_t size,
+                               const Layout& layout) {
+  usable(writer_).put(key, view(data, size), layout, true);
+}
+
+void Transaction::put_stream(std::string_view key,
+                             const std::function<std::size_t(void*, std::size_t)>& source,
+                             const Layout& layout) {
+  usable(writer_).put_stream(key, source, layout);
+}
+
+Commit Transaction::commit_async() {
+  usable(writer_).commit();
+  return Commit(writer_);
+}
+
+void Transaction::abort(std::string_view reason) {
+  const Status outcome = usable(writer_).abort(reason);
+  if (outcome.ok()) fail(Errc::refused, "the version has already committed; mark it unfit instead");
+  if (outcome.code == Errc::outcome_unknown) raise(outcome);
+}
+
+WriteStats Transaction::stats() const { return usable(writer_).stats(); }
+
+}  // namespace cairn

@@ -1,0 +1,52 @@
+#include "client/context.hpp"
+
+#include "client/writer.hpp"
+
+namespace cairn::client {
+namespace {
+
+// Enough segments to keep the links busy while the next is filled. Any further memory holds copies.
+constexpr std::size_t segments_in_flight = 5;
+constexpr std::size_t largest_shard_bytes = 512 * KiB;
+constexpr std::size_t widest_stripe = limits::data_shards + limits::parity_shards;
+
+std::size_t segment_share(const StoreOptions& options) {
+  return std::min(options.memory_bytes / 8 * 5, segments_in_flight * widest_stripe * largest_shard_bytes);
+}
+
+// Codec scratch, socket buffers and the allocator's own waste.
+std::size_t overhead_share(const StoreOptions& options) {
+  return std::min(options.memory_bytes / 8, 8 * MiB);
+}
+
+}  // namespace
+
+Context::Context(const ClientConfig& config, const StoreOptions& given)
+    : options(given),
+      session(config, 1),
+      segment_memory(segment_share(options)),
+      intake_memory(options.memory_bytes - segment_share(options) - overhead_share(options)),
+      shard_bytes(round_up(segment_share(options) / segments_in_flight / widest_stripe, page_bytes)) {}
+
+Context::~Context() {
+  writers_.clear();
+  session.network.stop();
+}
+
+void Context::keep(std::shared_ptr<Writer> writer) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(writers_, [](const auto& kept) { return kept->ready(0ms); });
+  writers_.push_back(std::move(writer));
+}
+
+std::uint32_t Context::restart_round(const std::string& run, const std::string& job) {
+  const std::lock_guard lock(mutex_);
+  return restart_rounds_[{run, job}];
+}
+
+void Context::count_restart(const std::string& run, const std::string& job) {
+  const std::lock_guard lock(mutex_);
+  ++restart_rounds_[{run, job}];
+}
+
+}  // namespace cairn::client

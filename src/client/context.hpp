@@ -1,0 +1,42 @@
+// What the handles of one Store share.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "client/home.hpp"
+#include "client/memory_pool.hpp"
+#include "client/page_cache.hpp"
+
+namespace cairn::client {
+
+class Writer;
+
+class Context {
+ public:
+  Context(const ClientConfig& config, const StoreOptions& options);
+  ~Context();
+
+  Patience patience() const { return {options.timeout}; }
+  commit::Answer ask(const commit::Query& query) { return session.ask(query, patience()); }
+  /// Keeps the writer until it has ended, though its handles may go sooner.
+  void keep(std::shared_ptr<Writer> writer);
+  /// How many restarts of this run this job has made through this Store.
+  std::uint32_t restart_round(const std::string& run, const std::string& job);
+  void count_restart(const std::string& run, const std::string& job);
+
+  const StoreOptions options;
+  const std::string token = random_token(12);
+  Session session;
+  Home home{session};
+  MemoryPool segment_memory;  ///< For segments being filled or sent.
+  MemoryPool intake_memory;   ///< For copies that wait to be packed.
+  const std::size_t shard_bytes;
+  PageCache pages{16 * MiB};
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Writer>> writers_;
+  std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;
+};
+
+}  // namespace cairn::client

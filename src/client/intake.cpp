@@ -1,0 +1,128 @@
+#include "client/intake.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/text.hpp"
+#include "commit/validate.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::size_t batch_bytes = 1 * MiB;
+constexpr std::size_t batch_pieces = 1024;
+static_assert(batch_bytes >= limits::frame_bytes);
+
+}  // namespace
+
+void Intake::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
+  commit::check_key(key);
+  if (layout.type > Type::f64) fail(Errc::invalid, "the block {} has an unknown element type", quote(key));
+  if (layout.shape.size() > limits::dimensions) {
+    fail(Errc::invalid, "the block {} has {} dimensions; the limit is {}", quote(key), layout.shape.size(),
+         limits::dimensions);
+  }
+  if (!size) return;
+  std::uint64_t expected = size_of(layout.type);
+  bool overflow = false;
+  for (const std::uint64_t extent : layout.shape)
+    overflow |= __builtin_mul_overflow(expected, extent, &expected);
+  if (layout.shape.empty() ? *size % expected != 0 : overflow || *size != expected) {
+    fail(Errc::invalid, "the block {} has {} bytes, which does not fit shape {} with elements of {} bytes",
+         quote(key), *size, layout.shape, size_of(layout.type));
+  }
+}
+
+void Intake::copy(std::string_view key, ByteView bytes, const Layout& layout) {
+  const std::size_t frame = format::plan_frames(layout).frame_bytes;
+  Piece piece{std::string(key), layout};
+  do {
+    const ByteSpan free = room(std::min(bytes.size(), frame));
+    const std::size_t size = bytes.size() <= free.size() ? bytes.size() : free.size() / frame * frame;
+    std::ranges::copy(bytes.first(size), free.begin());
+    copied_ += size;
+    piece.bytes = free.first(size);
+    piece.whole = !piece.key.empty() && size == bytes.size();
+    bytes = bytes.subspan(size);
+    add(std::exchange(piece, {}));
+  } while (!bytes.empty());
+}
+
+void Intake::borrow(std::string_view key, ByteView bytes, const Layout& layout) {
+  check_stop(stop_);
+  add({std::string(key), layout, bytes, true});
+}
+
+std::uint64_t Intake::stream(std::string_view key, const Source& source, const Layout& layout) {
+  const std::size_t frame = format::plan_frames(layout).frame_bytes;
+  Piece piece{std::string(key), layout};
+  std::uint64_t total = 0;
+  for (bool ended = false; !ended;) {
+    ByteSpan free = room(frame);
+    free = free.first(free.size() / frame * frame);
+    std::size_t size = 0;
+    while (!ended && size < free.size()) {
+      const std::size_t got = source(free.data() + size, free.size() - size);
+      if (got > free.size() - size)
+        fail(Errc::invalid, "the source of {} gave more than it was asked for", quote(key));
+      size += got;
+      ended = got == 0;
+      check_stop(stop_);
+    }
+    copied_ += size;
+    total += size;
+    piece.bytes = free.first(size);
+    piece.whole = !piece.key.empty() && ended;
+    add(std::exchange(piece, {}));
+  }
+  return total;
+}
+
+ByteSpan Intake::room(std::size_t bytes) {
+  check_stop(stop_);
+  if (open_.copies.size() - copied_ < bytes) {
+    hand_over();
+    open_.memory = memory_.take(batch_bytes, account_, stop_);
+    open_.copies = Buffer::allocate(batch_bytes);
+  }
+  return open_.copies.span().subspan(copied_);
+}
+
+void Intake::add(Piece piece) {
+  open_bytes_ += piece.bytes.size();
+  open_.pieces.push_back(std::move(piece));
+  if (open_bytes_ >= batch_bytes || open_.pieces.size() >= batch_pieces) hand_over();
+}
+
+void Intake::hand_over() {
+  Batch full = std::exchange(open_, {});
+  copied_ = open_bytes_ = 0;
+  const std::lock_guard lock(mutex_);
+  if (full.pieces.empty() || closed_) return;
+  queue_.push_back(std::move(full));
+  filled_.notify_one();
+}
+
+void Intake::close() {
+  hand_over();
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  filled_.notify_one();
+}
+
+std::optional<Intake::Batch> Intake::take() {
+  std::unique_lock lock(mutex_);
+  filled_.wait(lock, stop_, [this] { return closed_ || !queue_.empty(); });
+  check_stop(stop_);
+  if (queue_.empty()) return std::nullopt;
+  Batch batch = std::move(queue_.front());
+  queue_.pop_front();
+  return batch;
+}
+
+void Intake::discard() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  queue_.clear();
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,118 @@
+#include "client/key_list.hpp"
+
+#include <algorithm>
+
+#include "base/text.hpp"
+
+namespace cairn::client {
+namespace {
+
+// A home seeks to a key by chunk and then walks, so chunks are small.
+constexpr std::size_t chunk_bytes = 16 * KiB;
+
+class Chunker {
+ public:
+  template <class Value>
+  void add(const std::string& key, const Value& value) {
+    if (run_.bytes() == 0) sorted_.chunks.push_back({key});
+    value_.clear();
+    serial::put(value_, value);
+    run_.add(key, value_);
+    ++sorted_.entries;
+    if (run_.bytes() >= chunk_bytes) cut();
+  }
+
+  SortedKeys finish() {
+    if (run_.bytes() > 0) cut();
+    return std::move(sorted_);
+  }
+
+ private:
+  void cut() {
+    sorted_.bytes += run_.bytes();
+    sorted_.chunks.back().run = run_.finish();
+  }
+
+  format::RunBuilder run_;
+  std::string value_;
+  SortedKeys sorted_;
+};
+
+}  // namespace
+
+std::size_t KeyList::add_block(std::string_view key, const Layout& layout) {
+  const auto [known, fresh] = layout_numbers_.try_emplace({layout.type, layout.shape}, layouts_.size());
+  if (fresh) layouts_.push_back(layout);
+  blocks_.push_back({.key_offset = keys_.size(),
+                     .key_length = static_cast<std::uint32_t>(key.size()),
+                     .layout = known->second});
+  keys_ += key;
+  return blocks_.size() - 1;
+}
+
+std::size_t KeyList::add_frame(std::uint32_t offset, std::uint32_t stored) {
+  frames_.push_back({static_cast<std::uint32_t>(segments_.size()), offset, stored});
+  return frames_.size() - 1;
+}
+
+void KeyList::extend(std::size_t number, std::size_t frame, std::uint32_t skip, std::uint32_t length) {
+  Block& block = blocks_[number];
+  if (block.stretches == 0) {
+    block.first_stretch = stretches_.size();
+  } else if (Stretch& last = stretches_.back(); frames_[last.first_frame].segment == frames_[frame].segment &&
+                                                last.first_frame + last.frames == frame &&
+                                                last.frames < format::extent_frames) {
+    if (last.frames++ == 1) last.frame_bytes = last.length;
+    last.length += length;
+    return;
+  }
+  stretches_.push_back({frame, 1, skip, length, 0});
+  ++block.stretches;
+}
+
+std::string_view KeyList::key_of(const Block& block) const {
+  return std::string_view(keys_).substr(block.key_offset, block.key_length);
+}
+
+format::Extent KeyList::extent_of(const Stretch& stretch) const {
+  const Frame& first = frames_[stretch.first_frame];
+  format::Extent extent{segments_[first.segment], first.offset, stretch.skip, stretch.length,
+                        stretch.frame_bytes};
+  for (std::size_t i = 0; i < stretch.frames; ++i)
+    extent.frames.push_back(frames_[stretch.first_frame + i].stored);
+  return extent;
+}
+
+SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party) const {
+  std::vector<const Block*> order;
+  order.reserve(blocks_.size());
+  for (const Block& block : blocks_) order.push_back(&block);
+  const auto key = [this](const Block* block) { return key_of(*block); };
+  std::ranges::sort(order, {}, key);
+  if (const auto twice = std::ranges::adjacent_find(order, {}, key); twice != order.end()) {
+    fail(Errc::aborted, "rank {} put the key {} twice", rank, quote(key(*twice)));
+  }
+
+  // The kinds of entry follow each other in the order of their first bytes.
+  Chunker out;
+  for (const Block* block : order) {
+    format::BlockEntry entry{rank, 0, layouts_[block->layout]};
+    for (std::size_t i = 0; i < block->stretches; ++i)
+      entry.size += stretches_[block->first_stretch + i].length;
+    if (block->stretches > 0) entry.first = extent_of(stretches_[block->first_stretch]);
+    out.add(format::block_key(key(block)), entry);
+  }
+  for (const Block* block : order) {
+    std::uint64_t end = 0;
+    for (std::size_t i = 0; i < block->stretches; ++i) {
+      const Stretch& stretch = stretches_[block->first_stretch + i];
+      end += stretch.length;
+      if (i > 0) out.add(format::extent_key(key(block), end), extent_of(stretch));
+    }
+  }
+  for (const format::SegmentRef& segment : segments_) out.add(format::segment_key(segment.id), segment);
+  out.add(format::writer_key(rank), party);
+  return out.finish();
+}
+
+}  // namespace cairn::client

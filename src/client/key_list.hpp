@@ -1,0 +1,60 @@
+// Where one rank's blocks went, kept compactly until it can be sorted into index entries.
+#pragma once
+
+#include <deque>
+
+#include "client/protocol.hpp"
+#include "format/entry.hpp"
+
+namespace cairn::client {
+
+struct SortedKeys {
+  std::vector<protocol::KeyChunk> chunks;
+  std::uint64_t entries = 0;
+  std::uint64_t bytes = 0;
+};
+
+class KeyList {
+ public:
+  /// Blocks, frames and segments are numbered from 0, each in the order added.
+  std::size_t add_block(std::string_view key, const Layout& layout);
+  /// The frame lies in the segment that will be added next.
+  std::size_t add_frame(std::uint32_t offset, std::uint32_t stored);
+  void add_segment(const format::SegmentRef& segment) { segments_.push_back(segment); }
+  /// The block goes on with `length` raw bytes of the frame, from `skip`. A block of several frames fills
+  /// each but its last alike, and no other block is extended meanwhile.
+  void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);
+
+  std::size_t blocks() const { return blocks_.size(); }
+  /// Throws Aborted if a key was put twice.
+  SortedKeys sort(std::uint32_t rank, commit::PartyId party) const;
+
+ private:
+  struct Block {
+    std::size_t key_offset = 0;
+    std::size_t first_stretch = 0;
+    std::uint32_t key_length = 0;
+    std::uint32_t layout = 0;
+    std::uint32_t stretches = 0;
+  };
+  struct Frame {
+    std::uint32_t segment, offset, stored;
+  };
+  struct Stretch {
+    std::size_t first_frame;
+    std::uint32_t frames, skip, length, frame_bytes;
+  };
+
+  std::string_view key_of(const Block& block) const;
+  format::Extent extent_of(const Stretch& stretch) const;
+
+  std::string keys_;
+  std::vector<Layout> layouts_;
+  std::map<std::pair<Type, std::vector<std::uint64_t>>, std::uint32_t> layout_numbers_;
+  std::deque<Block> blocks_;
+  std::deque<Stretch> stretches_;
+  std::deque<Frame> frames_;
+  std::vector<format::SegmentRef> segments_;
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,60 @@
+#include "client/links.hpp"
+
+namespace cairn::client {
+
+Links::Links(net::Network& network, std::vector<Address> nodes)
+    : network_(network), addresses_(std::move(nodes)), suspected_until_(addresses_.size()) {}
+
+std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
+  if (node >= size()) {
+    fail(Errc::invalid, "the cluster has a node {}, but the configuration lists only {} nodes", node, size());
+  }
+  const std::lock_guard lock(mutex_);
+  auto& link = channels_[{node, lane}];
+  if (!link)
+    link = network_.connect(addresses_[node], {.on_broken = [this, node](const Status&) { suspect(node); }});
+  return link;
+}
+
+void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
+                  const std::weak_ptr<Done>& pending, Millis silence) {
+  network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {
+    if (pending.expired()) return;
+    if (link->silence() < silence) return watch(node, link, ticket, pending, silence);
+    suspect(node);
+    link->cancel(ticket);
+  });
+}
+
+std::shared_ptr<const commit::ClusterMap> Links::map() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void Links::adopt(commit::ClusterMap map) {
+  const std::lock_guard lock(mutex_);
+  if (map.stamp <= map_->stamp) return;
+  for (NodeId node = 0; node < size(); ++node) {
+    if (map.up(node) && !map_->up(node) && !map_->nodes.empty()) suspected_until_[node] = {};
+  }
+  map_ = std::make_shared<commit::ClusterMap>(std::move(map));
+}
+
+void Links::suspect(NodeId node, Millis time) {
+  const std::lock_guard lock(mutex_);
+  suspected_until_[node] = std::max(suspected_until_[node], after(time));
+}
+
+bool Links::usable(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  return node < size() && (map_->nodes.empty() || map_->up(node)) && Clock::now() >= suspected_until_[node];
+}
+
+NodeId Links::next_usable(NodeId node) const {
+  for (std::uint32_t step = 1; step < size(); ++step) {
+    if (usable((node + step) % size())) return (node + step) % size();
+  }
+  return (node + 1) % size();
+}
+
+}  // namespace cairn::client

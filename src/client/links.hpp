@@ -1,0 +1,91 @@
+// A process's connections to the buffer nodes, and what it believes about them.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "commit/cluster_map.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::client {
+
+/// Each has its own connection, so that a small message never waits behind a checkpoint's bytes.
+enum class Lane : std::uint8_t { small, bulk_read, bulk_write };
+
+/// How long a node may give no sign of life before its work goes to another.
+constexpr Millis silence_grace = 500ms;
+
+struct Wait {
+  Millis timeout = std::chrono::hours(1);
+  Millis silence = silence_grace;
+};
+
+/// Safe on many threads. The network must stop before this is destroyed.
+class Links {
+ public:
+  Links(net::Network& network, std::vector<Address> nodes);
+
+  net::Network& network() const { return network_; }
+  std::uint32_t size() const { return addresses_.size(); }
+  const Address& address(NodeId node) const { return addresses_[node]; }
+  /// Throws Invalid for a node that the configuration lacks.
+  std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
+
+  /// Fails with Unavailable once the node has been silent for `wait.silence`.
+  template <class Request>
+  void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
+            std::vector<Buffer> body = {}) {
+    const auto link = channel(node, lane);
+    const auto pending = std::make_shared<Done>();
+    const auto ticket = net::call(
+        *link, request, wait.timeout,
+        [pending, done = std::move(done)](auto result) { done(std::move(result)); }, std::move(body));
+    watch(node, link, ticket, pending, wait.silence);
+  }
+
+  template <class Request>
+  std::future<Result<net::ReplyOf<Request>>> start(NodeId node, Lane lane, const Request& request,
+                                                   Wait wait = {}, std::vector<Buffer> body = {}) {
+    auto promise = std::make_shared<std::promise<Result<net::ReplyOf<Request>>>>();
+    call(
+        node, lane, request, wait, [promise](auto result) { promise->set_value(std::move(result)); },
+        std::move(body));
+    return promise->get_future();
+  }
+
+  /// Sends the request to every node at once, and returns the results by node.
+  template <class Request>
+  std::vector<Result<net::ReplyOf<Request>>> ask_all(const Request& request, Wait wait) {
+    std::vector<std::future<Result<net::ReplyOf<Request>>>> calls;
+    calls.reserve(size());
+    for (NodeId node = 0; node < size(); ++node) calls.push_back(start(node, Lane::small, request, wait));
+    std::vector<Result<net::ReplyOf<Request>>> results;
+    results.reserve(size());
+    for (auto& call : calls) results.push_back(call.get());
+    return results;
+  }
+
+  /// The newest map seen. It has no nodes until one has come.
+  std::shared_ptr<const commit::ClusterMap> map() const;
+  void adopt(commit::ClusterMap map);
+
+  /// Steers work away from a node for a while.
+  void suspect(NodeId node, Millis time = 2s);
+  /// Not down by the map, and not suspected. Only a hint: the others are tried when these are not enough.
+  bool usable(NodeId node) const;
+  /// The first usable node after `node`, or simply the next one.
+  NodeId next_usable(NodeId node) const;
+
+ private:
+  void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
+             const std::weak_ptr<Done>& pending, Millis silence);
+
+  net::Network& network_;
+  const std::vector<Address> addresses_;
+  mutable std::mutex mutex_;
+  std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
+  std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
+  std::vector<Instant> suspected_until_;
+};
+
+}  // namespace cairn::client

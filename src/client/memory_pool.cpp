@@ -1,0 +1,23 @@
+#include "client/memory_pool.hpp"
+
+#include "base/threads.hpp"
+
+namespace cairn::client {
+
+MemoryPool::Piece MemoryPool::take(std::size_t bytes, const Account& account, const std::stop_token& stop) {
+  {
+    std::unique_lock lock(shared_->mutex);
+    shared_->freed.wait(lock, stop, [&] { return *account == 0 || shared_->used + bytes <= shared_->total; });
+    check_stop(stop);
+    shared_->used += bytes;
+    ++*account;
+  }
+  return {shared_.get(), [shared = shared_, bytes, account](void*) {
+            const std::lock_guard lock(shared->mutex);
+            shared->used -= bytes;
+            --*account;
+            shared->freed.notify_all();
+          }};
+}
+
+}  // namespace cairn::client

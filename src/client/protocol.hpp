@@ -1,0 +1,114 @@
+// The calls that a buffer node serves, apart from the commit protocol's.
+#pragma once
+
+#include "base/priority.hpp"
+#include "commit/messages.hpp"
+
+namespace cairn::protocol {
+
+struct Stored {
+  BootId boot = 0;
+};
+
+/// The body is a shard's header and bytes. The reply comes when they are durable.
+struct PutShard {
+  static constexpr std::uint16_t type = 10;
+  using Reply = Stored;
+  Priority priority = Priority::checkpoint;
+};
+
+/// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.
+struct ReadShard {
+  static constexpr std::uint16_t type = 11;
+  using Reply = Buffer;
+  format::ShardId id;
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+  Priority priority = Priority::checkpoint;
+  bool verify = false;
+  bool may_redirect = false;
+};
+
+/// Reads whole frames of an evicted segment through its owner node.
+struct ReadArchived {
+  static constexpr std::uint16_t type = 12;
+  using Reply = Buffer;
+  format::FrameRef range;
+  bool bulk = false;  ///< The rest of the segment will be wanted too, so stage it if there is room.
+  Millis patience{0};
+  bool may_redirect = false;
+};
+
+/// Reads whole frames through a node's memory, for bytes that many ranks want.
+struct ReadShared {
+  static constexpr std::uint16_t type = 13;
+  using Reply = Buffer;
+  format::FrameRef range;
+  Millis patience{0};
+};
+
+/// Checks the archive's own copy of a segment.
+struct VerifyArchived {
+  static constexpr std::uint16_t type = 14;
+  using Reply = Done;
+  format::SegmentRef segment;
+};
+
+/// Has the owner node keep a copy of the segment on its disk.
+struct StageSegment {
+  static constexpr std::uint16_t type = 15;
+  using Reply = Done;
+  format::SegmentRef segment;
+};
+
+/// Drops a version from the node, which first makes sure that it is persisted.
+struct Evict {
+  static constexpr std::uint16_t type = 16;
+  using Reply = Done;
+  TxnId txn = TxnId::none;
+};
+
+struct KeyChunk {
+  std::string first_key;
+  std::string run;
+};
+
+/// Some of a writer's sorted index entries, for its home to hold until the version is decided.
+struct PutKeys {
+  static constexpr std::uint16_t type = 17;
+  using Reply = Done;
+  commit::PartyId party = 0;
+  std::uint32_t first_chunk = 0;
+  std::uint32_t total_chunks = 0;
+  std::vector<KeyChunk> chunks;
+};
+
+struct Held {
+  TxnId txn = TxnId::none;
+  std::uint64_t shard_bytes = 0;
+  std::uint64_t staged_bytes = 0;
+  bool trimmed = false;
+};
+
+struct ListHeld {
+  static constexpr std::uint16_t type = 18;
+  using Reply = std::vector<Held>;
+};
+
+struct NodeReport {
+  NodeStatus status;
+  bool in_touch = false;  ///< With a coordinator.
+  bool catalog_full_strength = false;
+};
+
+struct GetStatus {
+  static constexpr std::uint16_t type = 19;
+  using Reply = NodeReport;
+};
+
+struct Recover {
+  static constexpr std::uint16_t type = 20;
+  using Reply = RecoverReport;
+};
+
+}  // namespace cairn::protocol

@@ -1,0 +1,57 @@
+// Reads frames of one version from whichever tier has them, and returns only bytes that pass their checksums.
+#pragma once
+
+#include "client/page_cache.hpp"
+#include "client/session.hpp"
+#include "client/shard_fetch.hpp"
+
+namespace cairn::client {
+
+struct ReadMode {
+  Priority priority = Priority::small_read;
+  bool stage = false;  ///< If the segment is evicted, the rest of it will be wanted too.
+  /// Whether to go through a node's memory: for index pages, when told to, or never, as that node does.
+  enum class Sharing : std::uint8_t { always, if_hot, never } sharing = Sharing::if_hot;
+};
+
+/// The node that fetches a segment from the archive, or with `skip` the ones that stand in for it.
+NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip = 0);
+
+/// Safe on many threads.
+class SegmentReader {
+ public:
+  /// A read whose first try is under way.
+  struct Pending {
+    format::FrameRef range;
+    ReadMode mode;
+    std::optional<ShardFetch> from_buffer;
+    std::future<Result<Buffer>> from_node;
+    NodeId node = 0;
+  };
+
+  SegmentReader(Session& session, Patience patience) : session_(session), patience_(std::move(patience)) {}
+
+  /// `range` is whole frames.
+  Pending start(const format::FrameRef& range, const ReadMode& mode);
+  /// Throws Unavailable, Lost or Corrupt.
+  Buffer finish(Pending pending);
+  Buffer read(const format::FrameRef& range, const ReadMode& mode) { return finish(start(range, mode)); }
+
+ private:
+  Result<Buffer> first_try(Pending& pending);
+  Result<Buffer> try_buffer(const Pending& read, Millis silence);
+  Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
+  void start_shared(Pending& pending);
+  /// Both tiers say that they lack the segment. Asks the coordinator what that means.
+  Status explain_absence(TxnId txn, const Status& from_archive);
+
+  Session& session_;
+  const Patience patience_;
+  std::atomic<bool> evicted_ = false;  ///< So the archive's owners are asked first.
+};
+
+/// The index under `root`. The reader and the cache must outlive it. With no cache, pages are read directly
+/// rather than through a node's memory.
+format::IndexReader open_index(SegmentReader& reader, const format::FrameRef& root, PageCache* cache);
+
+}  // namespace cairn::client

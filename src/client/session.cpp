@@ -1,0 +1,46 @@
+#include "client/session.hpp"
+
+#include "base/units.hpp"
+
+namespace cairn::client {
+
+Millis Retry::silence() const {
+  return std::min(silence_grace * (1 + tries_ / 2), std::max(left(), silence_grace));
+}
+
+void Retry::again(const Status& failure) {
+  if (failure.code != Errc::unavailable) raise(failure);
+  if (left() == 0ms) {
+    fail(Errc::unavailable, "no answer from the store within {}: {}; `cairn status` shows what is down",
+         format_duration(patience_.timeout), failure.message);
+  }
+  sleep_for(std::min({left(), 5ms * tries_++, 200ms}), patience_.stop);
+  check_stop(patience_.stop);
+}
+
+Session::Session(const ClientConfig& config, unsigned threads)
+    : network(config.secret, threads),
+      links(network, config.nodes),
+      contact_(random_u64() % config.nodes.size()) {}
+
+commit::Answer Session::ask(const commit::Query& query, const Patience& patience) {
+  for (Retry retry(patience);;) {
+    const NodeId node = contact();
+    const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
+    auto reply = links.start(node, Lane::small, commit::Ask{query, links.map()->stamp}, wait).get();
+    if (!reply.ok()) {
+      leave_contact(node);
+      retry.again(reply.failure());
+      continue;
+    }
+    commit::Answer& answer = reply.value();
+    if (answer.map) links.adopt(std::move(*answer.map));
+    if (!answer.status.ok()) raise(answer.status);
+    for (const commit::Record& record : answer.records) {
+      if (record.state != State::finished) commit::check(record);
+    }
+    return std::move(answer);
+  }
+}
+
+}  // namespace cairn::client

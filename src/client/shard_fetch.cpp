@@ -1,0 +1,159 @@
+#include "client/shard_fetch.hpp"
+
+#include <algorithm>
+
+#include "format/parity.hpp"
+
+namespace cairn::client {
+namespace {
+
+bool surely_gone(const Status& failure) {
+  return failure.code == Errc::not_found || failure.code == Errc::corrupt;
+}
+
+}  // namespace
+
+ShardFetch::Span ShardFetch::Span::with(const Span& other) const {
+  if (empty() || other.empty()) return empty() ? other : *this;
+  return {std::min(begin, other.begin), std::max(end, other.end)};
+}
+
+ShardFetch::ShardFetch(Links& links, const format::FrameRef& range, const FetchOptions& options)
+    : links_(links),
+      range_(range),
+      options_(options),
+      map_(links.map()),
+      shards_(range.segment.placement.shards()) {
+  const std::uint32_t size = range.segment.shard_bytes();
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    const std::uint32_t start = index * size;
+    const auto within = [&](std::uint32_t offset) { return std::clamp(offset, start, start + size) - start; };
+    shard.wanted = {within(range.offset), within(range.offset + range.length)};
+    const auto holders = map_->holders(range.segment, index);
+    if (holders.empty()) {
+      shard.failure = {map_->groups.empty() ? Errc::unavailable : Errc::not_found, "no node has its slot"};
+    } else {
+      shard.avoided = !links.usable(holders.front());
+    }
+  }
+  plan();
+}
+
+ShardFetch::Span ShardFetch::missing() const {
+  Span span;
+  for (const Shard& shard : shards_) {
+    if (shard.out()) span = span.with(shard.wanted);
+  }
+  return span;
+}
+
+bool ShardFetch::plan() {
+  const Span rebuilt = missing();
+  const std::uint32_t needed = rebuilt.empty() ? 0 : range_.segment.placement.data_shards();
+  if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.out(); }) < needed) {
+    if (std::ranges::none_of(shards_, &Shard::avoided)) return false;
+    for (Shard& shard : shards_) shard.avoided = false;
+    return plan();
+  }
+  // Shards that are wanted for their own sake, or already asked for, are the cheapest helpers.
+  std::uint32_t helpers = 0;
+  for (const bool involved : {true, false}) {
+    for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+      Shard& shard = shards_[index];
+      if (shard.out() || involved == shard.wanted.with(shard.asked).empty()) continue;
+      const Span span = helpers++ < needed ? shard.wanted.with(rebuilt) : shard.wanted;
+      if (!span.empty() && (shard.asked.empty() || !shard.asked.covers(span))) ask(index, span);
+    }
+  }
+  return true;
+}
+
+void ShardFetch::ask(std::uint32_t index, Span span) {
+  Shard& shard = shards_[index];
+  shard.asked = span;
+  shard.bytes = {};
+  const protocol::ReadShard request{{range_.segment.id, static_cast<std::uint8_t>(index)},
+                                    span.begin,
+                                    span.end - span.begin,
+                                    options_.priority,
+                                    options_.verify,
+                                    options_.may_redirect};
+  shard.reply = links_.start(map_->holders(range_.segment, index)[shard.holder], lane_for(options_.priority),
+                             request, {.silence = options_.silence});
+}
+
+bool ShardFetch::collect() {
+  bool all_came = true;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    Status failure;
+    while (shard.reply.valid()) {
+      Result<Buffer> reply = shard.reply.get();
+      if (reply.ok() && reply.value().size() == shard.asked.end - shard.asked.begin) {
+        shard.bytes = std::move(reply.value());
+      } else if (reply.ok()) {
+        redirected_ = true;
+      } else {
+        if (failure.ok() || surely_gone(failure)) failure = reply.failure();
+        if (++shard.holder < map_->holders(range_.segment, index).size()) {
+          ask(index, shard.asked);
+        } else {
+          shard.failure = failure;
+          all_came = false;
+        }
+      }
+    }
+  }
+  return all_came;
+}
+
+Result<Buffer> ShardFetch::finish() {
+  while (plan()) {
+    const bool all_came = collect();
+    if (redirected_) return Buffer();
+    if (all_came) return assemble();
+  }
+  return explain();
+}
+
+bool ShardFetch::found_any() const {
+  return std::ranges::any_of(shards_, [](const Shard& shard) { return !shard.bytes.empty(); });
+}
+
+Buffer ShardFetch::assemble() const {
+  const auto cut = [](const Buffer& bytes, Span has, Span want) {
+    return bytes.slice(want.begin - has.begin, want.end - want.begin);
+  };
+  const Span rebuilt = missing();
+  std::vector<Buffer> columns(shards_.size());
+  for (std::size_t index = 0; index < shards_.size() && !rebuilt.empty(); ++index) {
+    const Shard& shard = shards_[index];
+    if (!shard.bytes.empty() && shard.asked.covers(rebuilt))
+      columns[index] = cut(shard.bytes, shard.asked, rebuilt);
+  }
+  std::vector<Buffer> parts;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    const Shard& shard = shards_[index];
+    if (shard.wanted.empty()) continue;
+    parts.push_back(shard.out() ? cut(format::rebuild(columns, index), rebuilt, shard.wanted)
+                                : cut(shard.bytes, shard.asked, shard.wanted));
+  }
+  if (parts.size() == 1) return parts.front();
+  const Buffer whole = Buffer::allocate(range_.length);
+  std::byte* next = whole.data();
+  for (const Buffer& part : parts) next = std::copy_n(part.data(), part.size(), next);
+  return whole;
+}
+
+Status ShardFetch::explain() const {
+  const auto gone = std::ranges::count_if(shards_, surely_gone, &Shard::failure);
+  if (gone > limits::parity_shards)
+    return {Errc::not_found, "too few of a segment's shards are left in the buffer"};
+  const auto unsure = std::ranges::find_if(
+      shards_, [](const Shard& shard) { return !shard.failure.ok() && !surely_gone(shard.failure); });
+  return failure(Errc::unavailable, "too few of a segment's shards can be reached ({})",
+                 unsure->failure.message);
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,37 @@
+// Reads one committed version by key.
+#pragma once
+
+#include "client/context.hpp"
+#include "client/frame_reads.hpp"
+
+namespace cairn::client {
+
+class VersionReader {
+ public:
+  /// With `restart`, whole segments are staged at the first touch.
+  VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart);
+
+  const VersionInfo& info() const { return info_; }
+  std::optional<BlockInfo> stat(std::string_view key) const;
+  /// Throws NotFound.
+  std::uint64_t size_of(std::string_view key) const { return block(key).size; }
+  void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
+  void read(std::span<const ReadRequest> requests);
+  void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
+              const std::function<void(const void*, std::size_t)>& sink);
+
+ private:
+  format::BlockEntry block(std::string_view key) const;
+  void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
+                   std::uint64_t size) const;
+  void plan(const ReadRequest& request, FrameReads& reads) const;
+
+  const std::shared_ptr<Context> context_;
+  const VersionInfo info_;
+  const std::string name_;
+  const bool restart_;
+  SegmentReader segments_;
+  const format::IndexReader index_;
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,133 @@
+#include "commit/admission.hpp"
+
+#include "base/text.hpp"
+#include "commit/timing.hpp"
+#include "commit/validate.hpp"
+
+namespace cairn::commit {
+
+void Admission::consider(Party& party) {
+  const Report& report = party.report;
+  const Ledger& ledger = state_.ledger;
+  const TxnId known = report.writing ? report.writing->txn : TxnId::none;
+  const auto checked = attempt([&] { return check_report(report), Done{}; });
+  if (!checked.ok()) return refuse(party, checked.failure());
+
+  if (known != TxnId::none && (ledger.find(known) == nullptr || !ledger.cluster().halted.empty())) {
+    const Status why = failure(Errc::outcome_unknown, "the store lost its catalog while version {} was open",
+                               report.writing->version);
+    return state_.parties.tell(party, {known, State::lost, why});
+  }
+  if (known != TxnId::none) return continue_version(party, ledger.at(known));
+  if (!ledger.cluster().halted.empty()) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
+  if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
+  if (report.gone) return state_.parties.dismiss(party);
+
+  if (!report.writing) {
+    if (!claim(party)) return;
+    state_.parties.admit(party, TxnId::none);
+    return state_.parties.tell(party, {.term = state_.settings.term});
+  }
+
+  const Writing& writing = *report.writing;
+  const Record* earlier = ledger.find(report.run, writing.version, report.job, writing.attempt);
+  const bool fenced = ledger.run(report.run).fenced.contains(report.job);
+  if (earlier != nullptr && earlier->state == State::aborted) {
+    return state_.parties.tell(party, final_verdict(*earlier));
+  }
+  if (earlier != nullptr && earlier->state == State::open && !fenced)
+    return continue_version(party, *earlier);
+
+  // These checks come before the claim, so that a refused begin fences no one.
+  if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
+  if (!claim(party)) return;
+  const auto& open = ledger.run(report.run).open;
+  if (const auto old = open.find(writing.version); old != open.end()) {
+    versions_.abort(old->second, Errc::aborted, fmt::format("attempt {} replaced it", writing.attempt));
+  }
+  versions_.update(party, versions_.open(report));
+}
+
+void Admission::reconsider() {
+  for (const PartyId id : std::exchange(waiting_, {})) {
+    Party* party = state_.parties.find(id);
+    if (party != nullptr && party->standing == Standing::present) consider(*party);
+  }
+}
+
+void Admission::continue_version(Party& party, const Record& record) {
+  if (record.state != State::open) return state_.parties.tell(party, final_verdict(record));
+  const Writing& writing = *party.report.writing;
+  if (writing.ranks != record.ranks) {
+    return refuse(party, failure(Errc::invalid, "{} was opened for {} ranks, but rank {} says there are {}",
+                                 name_of(record), record.ranks, writing.rank, writing.ranks));
+  }
+  versions_.update(party, record.txn);
+}
+
+Status Admission::check_new_version(const Report& report) const {
+  const Writing& writing = *report.writing;
+  const Ledger::Run& run = state_.ledger.run(report.run);
+  if (!run.readable.empty() && writing.version <= run.readable.rbegin()->first) {
+    return failure(
+        Errc::refused,
+        "version {} is out of order: run {} already has version {}, and IDs only rise; use a higher ID",
+        writing.version, quote(report.run), run.readable.rbegin()->first);
+  }
+  const Record* latest = state_.ledger.find(report.run, writing.version, report.job, std::nullopt);
+  if (latest != nullptr && latest->attempt > writing.attempt) {
+    return failure(Errc::refused, "attempt {} at {} is older than attempt {}; use a higher attempt",
+                   writing.attempt, name_of(*latest), latest->attempt);
+  }
+  if (versions_.all().size() >= limits::open_versions) {
+    return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
+                   limits::open_versions);
+  }
+  return {};
+}
+
+bool Admission::claim(Party& party) {
+  const Report& report = party.report;
+  const Ledger::Run& run = state_.ledger.run(report.run);
+  const std::string owner = run.record.owner;
+  const auto owners = [&](Standing standing) { return state_.parties.count(report.run, owner, standing); };
+  if (run.fenced.contains(report.job)) {
+    refuse(party, failure(Errc::refused,
+                          "job {} has lost run {} for good, and job {} has it now; use a new job token",
+                          quote(report.job), quote(report.run), quote(owner)));
+    return false;
+  }
+  if (owner == report.job) {
+    // With none of its processes left, this is a new launch under an old token. It must see new marks.
+    const auto& pick = run.record.pick;
+    const Record* picked = pick ? state_.ledger.find(pick->txn) : nullptr;
+    if (picked != nullptr && picked->unfit && owners(Standing::present) + owners(Standing::orphaned) == 0) {
+      state_.ledger.save(report.run, RunRecord{owner});
+    }
+    return true;
+  }
+
+  if (!report.take_over && owners(Standing::present) + owners(Standing::orphaned) > 0) {
+    if (owners(Standing::present) > 0 && state_.now - party.arrived >= timing::exit_grace) {
+      refuse(party,
+             failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
+                     quote(report.run), quote(owner)));
+    } else {
+      waiting_.insert(report.party);
+    }
+    return false;
+  }
+  while (!run.open.empty()) {
+    versions_.abort(run.open.begin()->second, Errc::aborted,
+                    fmt::format("job {} took the run", quote(report.job)));
+  }
+  if (!owner.empty()) state_.ledger.fence(report.run, owner);
+  state_.ledger.save(report.run, RunRecord{report.job});
+  return true;
+}
+
+void Admission::refuse(Party& party, Status why) {
+  state_.parties.tell(party, {.state = State::aborted, .ending = std::move(why)});
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,29 @@
+// Who may write: a run's owner, ID order and attempts.
+#pragma once
+
+#include "commit/open_versions.hpp"
+
+namespace cairn::commit {
+
+class Admission {
+ public:
+  Admission(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {}
+
+  /// Acts on a party's newest report.
+  void consider(Party& party);
+  /// Looks again at those who wait to see whether a run's owner is alive.
+  void reconsider();
+
+ private:
+  void continue_version(Party& party, const Record& record);
+  Status check_new_version(const Report& report) const;
+  /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
+  bool claim(Party& party);
+  void refuse(Party& party, Status why);
+
+  CoordinatorState& state_;
+  OpenVersions& versions_;
+  std::set<PartyId> waiting_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,134 @@
+#include "commit/coordinator.hpp"
+
+#include "commit/answers.hpp"
+#include "commit/decision.hpp"
+#include "commit/room.hpp"
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+
+Coordinator::Coordinator(const Settings& settings, Ledger ledger)
+    : state_(settings, std::move(ledger)),
+      versions_(state_),
+      admission_(state_, versions_),
+      drain_(state_),
+      repair_(state_) {}
+
+void Coordinator::receive(Batch batch) {
+  const Roster::Arrival arrival = state_.roster.arrive(batch, state_.now);
+  if (arrival == Roster::Arrival::ignore) return;
+  const NodeId node = batch.node;
+  if (arrival == Roster::Arrival::new_session) {
+    lose_touch(node);
+    for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+      state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
+    }
+  }
+  // A catalog that may be behind the archive must not have anything deleted on its word.
+  if (batch.facts && serving_ && state_.ledger.cluster().halted.empty()) {
+    for (const TxnId txn : batch.facts->unsettled) {
+      if (const auto fate = state_.fate_of(txn)) state_.roster.ruling(node).fates.push_back(*fate);
+    }
+  }
+  for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
+  for (Report& report : batch.reports) {
+    Party* party = state_.parties.update(node, std::move(report), state_.now);
+    if (party == nullptr) continue;
+    if (serving_) {
+      admission_.consider(*party);
+    } else {
+      unread_.insert(party->report.party);
+    }
+  }
+}
+
+void Coordinator::disconnected(NodeId node, const SessionMark& mark) {
+  if (state_.roster.disconnect(node, mark)) lose_touch(node);
+}
+
+void Coordinator::lose_touch(NodeId node) {
+  state_.tasks.fail_all_on(node);
+  for (const PartyId id : state_.parties.orphan_all_at(node, state_.now)) {
+    unread_.erase(id);
+    versions_.orphaned(*state_.parties.find(id));
+  }
+}
+
+void Coordinator::pass(Millis elapsed) {
+  elapsed = std::min(elapsed, timing::longest_tick);
+  state_.now += elapsed;
+  for (const NodeId node : state_.roster.expire(state_.now)) lose_touch(node);
+  if (state_.now - confirmed_ >= timing::coordinator_silence) {
+    confirmed_ = state_.now;
+    outbox_.want_confirmation();
+  }
+  if (!serving_) return;
+
+  for (const PartyId id : state_.parties.take_lapsed(state_.now)) {
+    Party* party = state_.parties.find(id);
+    if (party == nullptr) continue;
+    if (party->txn == TxnId::none) {
+      state_.parties.dismiss(*party);
+    } else {
+      versions_.lapsed(*party);
+    }
+  }
+  // While a write to the catalog is under way, it is the store that holds the ranks back.
+  if (!outbox_.writing()) versions_.pass(elapsed);
+}
+
+bool Coordinator::may_serve() const {
+  const Settings& settings = state_.settings;
+  const bool halted = !state_.ledger.cluster().halted.empty();
+  if (settings.cold_start && !halted && !drain_.tried_archive() && state_.now < timing::cold_archive_check) {
+    return false;
+  }
+  for (NodeId node = 0; node < settings.nodes && state_.now < timing::node_silence; ++node) {
+    if (!state_.roster.connected(node) && (node != settings.predecessor || node == settings.self))
+      return false;
+  }
+  return true;
+}
+
+void Coordinator::step() {
+  drain_.advance();
+  if (!serving_ && may_serve()) {
+    serving_ = true;
+    // A run's owner is counted first, so that a rival does not find the run deserted.
+    for (const bool owners : {true, false}) {
+      for (const PartyId id : unread_) {
+        Party* party = state_.parties.find(id);
+        if (party == nullptr) continue;
+        if ((state_.ledger.run(party->report.run).record.owner == party->report.job) == owners) {
+          admission_.consider(*party);
+        }
+      }
+    }
+    unread_.clear();
+  }
+  if (serving_ && state_.ledger.cluster().halted.empty()) {
+    admission_.reconsider();
+    repair_.observe();
+    for (const TxnId txn : decide(state_, versions_)) repair_.add(txn);
+    share_room(state_, versions_);
+    repair_.advance();
+    drain_.advance();
+  }
+  if (serving_) answer_all();
+  outbox_.add(state_.ledger.take_changes());
+  state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.now);
+}
+
+void Coordinator::answer_all() {
+  for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
+    Answer reply = answer(state_, versions_, ask.query);
+    if (std::holds_alternative<query::Health>(ask.query)) {
+      drain_.describe(reply.health);
+      repair_.describe(reply.health);
+    }
+    if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map();
+    outbox_.add(ticket, std::move(reply));
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,45 @@
+// The coordinator for one term, as a state machine: events in, catalog writes and messages out. It has no
+// socket, file, thread or clock.
+#pragma once
+
+#include "commit/admission.hpp"
+#include "commit/drain_plan.hpp"
+#include "commit/repair_plan.hpp"
+
+namespace cairn::commit {
+
+class Coordinator {
+ public:
+  /// The ledger must be founded.
+  Coordinator(const Settings& settings, Ledger ledger);
+
+  void receive(Batch batch);
+  /// The connection that carried that session has closed.
+  void disconnected(NodeId node, const SessionMark& mark);
+  void ask(Ticket ticket, Ask ask) { asked_.emplace_back(ticket, std::move(ask)); }
+  /// Call it every few tens of milliseconds.
+  void pass(Millis elapsed);
+
+  /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
+  void step();
+  Outbox& outbox() { return outbox_; }
+
+ private:
+  void lose_touch(NodeId node);
+  bool may_serve() const;
+  void answer_all();
+
+  CoordinatorState state_;
+  OpenVersions versions_;
+  Admission admission_;
+  DrainPlan drain_;
+  RepairPlan repair_;
+  Outbox outbox_;
+
+  bool serving_ = false;
+  std::set<PartyId> unread_;  ///< Parties whose reports came before it was serving.
+  std::vector<std::pair<Ticket, Ask>> asked_;
+  Millis confirmed_{0};
+};
+
+}  // namespace cairn::commit

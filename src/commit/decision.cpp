@@ -1,0 +1,109 @@
+#include "commit/decision.hpp"
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+namespace {
+
+BuildTask plan_build(const OpenVersion& version) {
+  BuildTask task{version.record.txn};
+  std::map<NodeId, std::vector<PartyId>> homes;
+  for (const auto& [number, rank] : version.ranks.present()) {
+    homes[*rank.finished_at].push_back(rank.party);
+    task.entries += rank.receipt.index_entries;
+  }
+  for (auto& [home, writers] : homes) task.sources.push_back({home, std::move(writers)});
+  return task;
+}
+
+void take_index(OpenVersion& version, const TaskResult& built) {
+  version.record.root = built.root;
+  version.record.totals = built.totals;
+  version.record.attributes = version.options.attributes;
+  version.holdings.insert(built.holdings.begin(), built.holdings.end());
+  for (const auto& [number, rank] : version.ranks.present()) {
+    version.record.totals += rank.receipt.totals;
+    version.holdings.insert(rank.receipt.holdings.begin(), rank.receipt.holdings.end());
+  }
+}
+
+// Returns why the version must be aborted, if it must.
+Status build_index(CoordinatorState& state, OpenVersion& version) {
+  if (version.build && version.build->result()) {
+    const TaskResult built = *version.build->result();
+    version.build.reset();
+    if (built.status.code == Errc::invalid) return {Errc::aborted, built.status.message};
+    if (built.status.ok()) {
+      take_index(version, built);
+      version.trouble = {};
+      return {};
+    }
+    version.trouble = failure(built.status.code, "its index could not be stored: {}", built.status.message);
+    version.build_at = state.now + timing::task_retry;
+  }
+  if (!version.build && state.now >= version.build_at) {
+    // The coordinator's own node is the nearest, and the surest to be alive.
+    const auto first_choice = version.trouble.ok() ? std::optional(state.settings.self) : std::nullopt;
+    version.build = state.tasks.start(plan_build(version), first_choice);
+    if (!version.build) version.trouble = {Errc::unavailable, "no buffer node is up"};
+  }
+  return {};
+}
+
+int least_spare(const Roster& roster, const OpenVersion& version) {
+  int least = limits::parity_shards;
+  for (const Holding& holding : version.holdings) least = std::min(least, spare_shards(roster, holding));
+  return least;
+}
+
+// A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.
+Status repair_first(CoordinatorState& state, OpenVersion& version) {
+  version.trouble = {Errc::unavailable,
+                     "too few of the nodes that took its shards are up for it to survive a failure"};
+  if (!version.repair && state.now >= version.repair_at) {
+    version.repair.emplace(version.record, state.roster.up_nodes().size(), make_task<RepairTask>);
+  }
+  if (!version.repair) return {};
+  if (version.repair->advance(state.tasks, state.now)) {
+    version.holdings = {version.repair->holdings().begin(), version.repair->holdings().end()};
+    version.repair.reset();
+    version.repair_at = state.now + timing::task_retry;
+  } else if (const Status trouble = version.repair->trouble(); trouble.code == Errc::lost) {
+    return {Errc::aborted, trouble.message};
+  }
+  return {};
+}
+
+}  // namespace
+
+int spare_shards(const Roster& roster, const Holding& holding) {
+  return static_cast<int>(roster.live_shards(holding)) - static_cast<int>(holding.placement.data_shards());
+}
+
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions) {
+  std::map<std::pair<std::string_view, VersionId>, TxnId> finished;
+  for (const auto& [txn, version] : versions.all()) {
+    if (version.finished()) finished[{state.ledger.at(txn).run, version.record.version}] = txn;
+  }
+  std::vector<TxnId> in_order;
+  in_order.reserve(finished.size());
+  for (const auto& [place, txn] : finished) in_order.push_back(txn);
+
+  std::vector<TxnId> degraded;
+  for (const TxnId txn : in_order) {
+    OpenVersion& version = versions.all().at(txn);
+    Status fatal = version.indexed() ? Status{} : build_index(state, version);
+    const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
+    if (next && least_spare(state.roster, version) < 1) fatal = repair_first(state, version);
+
+    if (!fatal.ok()) {
+      versions.abort(txn, fatal.code, fatal.message);
+    } else if (const int spare = next ? least_spare(state.roster, version) : 0; spare >= 1) {
+      if (spare < static_cast<int>(limits::parity_shards)) degraded.push_back(txn);
+      versions.commit(txn);
+    }
+  }
+  return degraded;
+}
+
+}  // namespace cairn::commit

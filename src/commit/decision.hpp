@@ -1,0 +1,14 @@
+// Takes finished versions through index, protection and ID order to their commit.
+#pragma once
+
+#include "commit/open_versions.hpp"
+
+namespace cairn::commit {
+
+/// How many more nodes the worst-off segment could lose: 2 when whole, negative when it cannot be read.
+int spare_shards(const Roster& roster, const Holding& holding);
+
+/// Returns the versions that it committed with a shard still missing.
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions);
+
+}  // namespace cairn::commit

@@ -1,0 +1,121 @@
+#include "commit/drain_plan.hpp"
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_draining = 4;
+constexpr std::size_t most_published = 64;
+
+}  // namespace
+
+void DrainPlan::advance() {
+  if (publishing_ && publishing_->result()) {
+    const TaskResult result = *publishing_->result();
+    publishing_.reset();
+    finish_publishing(result);
+  }
+  if (!state_.ledger.cluster().halted.empty()) return draining_.clear();
+  if (checked_) drain_data();
+  if (!publishing_ && state_.now >= publish_at_) start_publishing();
+}
+
+void DrainPlan::drain_data() {
+  const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
+  std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
+  std::erase_if(drained_, settled);
+
+  // The next version starts when the one before begins to wind down. That keeps the archive's link full
+  // without delaying the version that frees room first.
+  std::size_t active = 0;
+  bool may_start = true;
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+    if (active == most_draining) break;
+    if (drained_.contains(txn)) continue;
+    if (!draining_.contains(txn)) {
+      if (!may_start) break;
+      draining_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(),
+                            make_task<DrainTask>);
+    }
+    Spread& spread = draining_.at(txn);
+    if (spread.advance(state_.tasks, state_.now)) {
+      draining_.erase(txn);
+      drained_.insert(txn);
+    } else if (spread.trouble().code != Errc::lost) {
+      ++active;
+      may_start =
+          spread.any_done() || !spread.trouble().ok() || state_.ledger.at(txn).totals.stored_bytes < 4 * MiB;
+    }
+  }
+}
+
+void DrainPlan::start_publishing() {
+  const Ledger& ledger = state_.ledger;
+  published_.clear();
+  for (const TxnId txn : ledger.unpublished()) {
+    if (checked_ && published_.size() < most_published) published_.push_back(ledger.at(txn));
+  }
+  std::set<std::string_view> held_up;
+  std::size_t seen = 0;
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    if (seen == drained_.size() || published_.size() == most_published) break;
+    const Record& record = ledger.at(txn);
+    seen += drained_.count(txn);
+    if (!drained_.contains(txn)) held_up.insert(record.run);
+    if (!held_up.contains(record.run)) published_.emplace_back(record).state = State::persisted;
+  }
+  if (published_.empty() && checked_) return;
+  for (Record& record : published_) record.published = record.revision;
+  const ClusterRecord& cluster = ledger.cluster();
+  publishing_ = state_.tasks.start(
+      PublishTask{state_.settings.incarnation, cluster.log_position, {cluster.founding, published_}},
+      trouble_.ok() ? std::optional(state_.settings.self) : std::nullopt);
+}
+
+void DrainPlan::finish_publishing(const TaskResult& result) {
+  trouble_ = result.status;
+  if (!result.status.ok()) {
+    publish_at_ = state_.now + timing::task_retry;
+    return;
+  }
+  if (result.superseded) return halt(std::string(superseded_message));
+  for (const Record& met : result.met) {
+    const Record* known = state_.ledger.find(met.txn);
+    if (known == nullptr || known->revision < met.revision) {
+      return halt(
+          fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
+    }
+  }
+  checked_ = true;
+  for (const Record& sent : published_) {
+    Record record = state_.ledger.at(sent.txn);
+    if (record.state == State::committed) record.state = State::persisted;
+    record.published = sent.revision;
+    state_.announce(record);
+  }
+  if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
+    cluster.log_position = result.position;
+    state_.ledger.save(cluster);
+  }
+}
+
+void DrainPlan::halt(std::string reason) {
+  ClusterRecord cluster = state_.ledger.cluster();
+  cluster.halted = std::move(reason);
+  state_.ledger.save(cluster);
+}
+
+void DrainPlan::describe(Health& health) const {
+  health.unpersisted_versions = state_.ledger.unpersisted().size();
+  health.drain_backlog_bytes = state_.ledger.unpersisted_totals().stored_bytes;
+  if (!trouble_.ok()) health.problems.push_back("the archive's log cannot be reached: " + trouble_.message);
+  for (const auto& [txn, spread] : draining_) {
+    if (const Status trouble = spread.trouble(); !trouble.ok()) {
+      health.problems.push_back(
+          fmt::format("{} cannot drain: {}", name_of(state_.ledger.at(txn)), trouble.message));
+    }
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,34 @@
+// Moves committed versions to the archive: data first, in commit order, then the manifest into the log.
+#pragma once
+
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+class DrainPlan {
+ public:
+  explicit DrainPlan(CoordinatorState& state) : state_(state) {}
+
+  void advance();
+  /// Whether this term has read the log to its end, or has tried and failed.
+  bool tried_archive() const { return checked_ || !trouble_.ok(); }
+  void describe(Health& health) const;
+
+ private:
+  void drain_data();
+  void start_publishing();
+  void finish_publishing(const TaskResult& result);
+  void halt(std::string reason);
+
+  CoordinatorState& state_;
+  std::map<TxnId, Spread> draining_;
+  std::set<TxnId> drained_;
+
+  TaskBoard::Handle publishing_;
+  std::vector<Record> published_;  ///< What that task carries.
+  Millis publish_at_{0};
+  bool checked_ = false;
+  Status trouble_;
+};
+
+}  // namespace cairn::commit

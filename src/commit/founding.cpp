@@ -1,0 +1,46 @@
+#include "commit/founding.hpp"
+
+#include <set>
+
+#include "commit/cluster_map.hpp"
+
+namespace cairn::commit {
+
+void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
+  std::map<TxnId, Record> latest;
+  std::map<std::pair<std::string, VersionId>, TxnId> by_id;
+  const auto take = [&](const Record& record) {
+    const auto [known, fresh] = latest.try_emplace(record.txn, record);
+    if (fresh) by_id[{record.run, record.version}] = record.txn;
+    if (record.revision > known->second.revision) known->second = record;
+  };
+  for (const Record& record : remains.archived) take(record);
+
+  // What an earlier incarnation committed was either taken over by the last one, or given up.
+  std::set<TxnId> archived;
+  for (const auto& [txn, record] : latest) archived.insert(txn);
+  std::multimap<std::uint64_t, const Record*> attested;
+  for (const Testimony& testimony : remains.testimonies) {
+    if (testimony.incarnation >= remains.last_incarnation && !archived.contains(testimony.record.txn)) {
+      attested.emplace(testimony.record.order, &testimony.record);
+    }
+  }
+  for (const auto& [order, record] : attested) {
+    const auto rival = by_id.find({record->run, record->version});
+    const bool written_again =
+        rival != by_id.end() && archived.contains(rival->second) && latest[rival->second].readable();
+    if (!written_again) take(*record);
+  }
+
+  for (const auto& [id, txn] : by_id) {
+    if (ledger.find(txn) != nullptr || ledger.run(id.first).readable.contains(id.second)) continue;
+    Record record = latest.at(txn);
+    record.order = ledger.next_order();
+    ledger.save(record);
+  }
+  ledger.save(first_groups(nodes));
+  ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
+                            std::string(remains.superseded ? superseded_message : "")});
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,20 @@
+// Fills a new catalog from what outlived the last one.
+#pragma once
+
+#include "commit/ledger.hpp"
+
+namespace cairn::commit {
+
+struct Remains {
+  std::vector<Record> archived;  ///< From the archive's log, in its order.
+  std::vector<Testimony> testimonies;
+  Incarnation last_incarnation = 0;  ///< The last in the log before this one.
+  std::uint64_t log_position = 0;
+  bool superseded = false;  ///< The log has another cluster of this incarnation or a later one.
+};
+
+/// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be
+/// repeated after a crash.
+void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes);
+
+}  // namespace cairn::commit

@@ -1,0 +1,123 @@
+#include "commit/ledger.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::string_view txn_prefix = "txn/";
+constexpr std::string_view run_prefix = "run/";
+constexpr std::string_view fence_prefix = "fence/";
+constexpr std::string_view cluster_key = "cluster";
+constexpr std::string_view groups_key = "groups";
+
+using Fence = std::pair<std::string, std::string>;
+
+}  // namespace
+
+Ledger::Ledger(const std::map<std::string, std::string>& stored) {
+  std::vector<Record> records;
+  for (const auto& [key, value] : stored) {
+    if (key.starts_with(txn_prefix)) {
+      check(records.emplace_back(decode_stored<Record>(value)));
+    } else if (key.starts_with(run_prefix)) {
+      runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
+    } else if (key.starts_with(fence_prefix)) {
+      const auto [run, job] = decode_stored<Fence>(value);
+      runs_[run].fenced.insert(job);
+    } else if (key == cluster_key) {
+      cluster_ = decode_stored<ClusterRecord>(value);
+    } else if (key == groups_key) {
+      groups_ = decode_stored<std::vector<Group>>(value);
+    } else {
+      fail(Errc::refused, "the catalog holds {}, which this release does not know; upgrade Cairn",
+           quote(key));
+    }
+  }
+  std::ranges::sort(records, {}, &Record::order);
+  for (const Record& record : records) index(record);
+}
+
+const Record* Ledger::find(TxnId txn) const {
+  const auto found = records_.find(txn);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+const Ledger::Run& Ledger::run(const std::string& name) const {
+  static const Run none;
+  const auto found = runs_.find(name);
+  return found == runs_.end() ? none : found->second;
+}
+
+const Record* Ledger::find(const std::string& run_name, VersionId version, const std::string& job,
+                           std::optional<std::uint32_t> attempt) const {
+  const auto& attempts = run(run_name).attempts;
+  const auto found = attempts.find(version);
+  if (found == attempts.end()) return nullptr;
+  for (auto txn = found->second.rbegin(); txn != found->second.rend(); ++txn) {
+    const Record& record = at(*txn);
+    if (record.job == job && record.attempt == attempt.value_or(record.attempt)) return &record;
+  }
+  return nullptr;
+}
+
+void Ledger::index(const Record& record) {
+  Run& run = runs_[record.run];
+  const auto [place, fresh] = records_.try_emplace(record.txn);
+  if (fresh) {
+    run.attempts[record.version].push_back(record.txn);
+  } else {
+    const Record& old = place->second;
+    if (old.state == State::open) run.open.erase(old.version);
+    if (old.readable()) run.readable.erase(old.version);
+    if (old.state == State::committed) {
+      unpersisted_.erase(old.order);
+      unpersisted_totals_.footprint -= old.totals.footprint;
+      unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
+    }
+    unpublished_.erase(old.txn);
+  }
+  place->second = record;
+  last_order_ = std::max(last_order_, record.order);
+
+  if (record.state == State::open) run.open[record.version] = record.txn;
+  if (record.readable()) run.readable[record.version] = record.txn;
+  if (record.state == State::committed) {
+    unpersisted_[record.order] = record.txn;
+    unpersisted_totals_.footprint += record.totals.footprint;
+    unpersisted_totals_.stored_bytes += record.totals.stored_bytes;
+  } else if (record.published < record.revision) {
+    unpublished_.insert(record.txn);
+  }
+}
+
+void Ledger::save(const Record& record) {
+  changes_.push_back({fmt::format("{}{:016x}", txn_prefix, number_of(record.txn)), encode_stored(record)});
+  index(record);
+}
+
+void Ledger::save(const std::string& run, const RunRecord& record) {
+  changes_.push_back({std::string(run_prefix) + run, encode_stored(record)});
+  runs_[run].record = record;
+}
+
+void Ledger::save(const ClusterRecord& cluster) {
+  changes_.push_back({std::string(cluster_key), encode_stored(cluster)});
+  cluster_ = cluster;
+}
+
+void Ledger::save(const std::vector<Group>& groups) {
+  changes_.push_back({std::string(groups_key), encode_stored(groups)});
+  groups_ = groups;
+}
+
+void Ledger::fence(const std::string& run, const std::string& job) {
+  changes_.push_back(
+      {fmt::format("{}{}/{}/{}", fence_prefix, run.size(), run, job), encode_stored(Fence(run, job))});
+  runs_[run].fenced.insert(job);
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,65 @@
+// The catalog's records in memory. A change shows here at once and is queued for the catalog, in an order
+// of which every prefix is a valid state. The Outbox keeps its effects inside until it is durable.
+#pragma once
+
+#include <set>
+
+#include "catalog/catalog.hpp"
+#include "commit/records.hpp"
+
+namespace cairn::commit {
+
+class Ledger {
+ public:
+  struct Run {
+    RunRecord record;
+    std::set<std::string> fenced;
+    std::map<VersionId, std::vector<TxnId>> attempts;  ///< Oldest first.
+    std::map<VersionId, TxnId> readable;
+    std::map<VersionId, TxnId> open;
+  };
+
+  /// Throws Corrupt, or Refused for a newer format.
+  explicit Ledger(const std::map<std::string, std::string>& stored);
+
+  const Record* find(TxnId txn) const;
+  const Record& at(TxnId txn) const { return records_.at(txn); }
+  /// An empty one if there is no such run.
+  const Run& run(const std::string& name) const;
+  const std::map<std::string, Run>& runs() const { return runs_; }
+  /// The job's attempt at a version, or its latest if none is given.
+  const Record* find(const std::string& run, VersionId version, const std::string& job,
+                     std::optional<std::uint32_t> attempt) const;
+
+  /// Committed versions by commit order, which within a run is ID order.
+  const std::map<std::uint64_t, TxnId>& unpersisted() const { return unpersisted_; }
+  const Totals& unpersisted_totals() const { return unpersisted_totals_; }
+  /// Persisted or lost versions with a change that the archive lacks.
+  const std::set<TxnId>& unpublished() const { return unpublished_; }
+  const ClusterRecord& cluster() const { return cluster_; }
+  const std::vector<Group>& groups() const { return groups_; }
+
+  std::uint64_t next_order() { return ++last_order_; }
+  void save(const Record& record);
+  void save(const std::string& run, const RunRecord& record);
+  void save(const ClusterRecord& cluster);
+  void save(const std::vector<Group>& groups);
+  void fence(const std::string& run, const std::string& job);
+
+  std::vector<catalog::Change> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  void index(const Record& record);
+
+  std::map<TxnId, Record> records_;
+  std::map<std::string, Run> runs_;
+  std::map<std::uint64_t, TxnId> unpersisted_;
+  Totals unpersisted_totals_;
+  std::set<TxnId> unpublished_;
+  ClusterRecord cluster_;
+  std::vector<Group> groups_;
+  std::uint64_t last_order_ = 0;
+  std::vector<catalog::Change> changes_;
+};
+
+}  // namespace cairn::commit

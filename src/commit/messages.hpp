@@ -1,0 +1,195 @@
+// What writers, home nodes and the coordinator tell each other. Any of these may be lost, late or repeated.
+#pragma once
+
+#include "base/clock.hpp"
+#include "commit/cluster_map.hpp"
+
+namespace cairn::commit {
+
+/// Random. Names one rank's part in one version, or one process's claim on a run.
+using PartyId = std::uint64_t;
+
+struct Holder {
+  std::uint8_t slot = 0;
+  NodeId node = 0;
+  BootId boot = 0;
+
+  auto operator<=>(const Holder&) const = default;
+};
+
+/// Who synced the shards of a segment. Segments that went the same way share one.
+struct Holding {
+  format::Placement placement;
+  std::vector<Holder> holders;
+
+  auto operator<=>(const Holding&) const = default;
+};
+
+struct Receipt {
+  Totals totals;
+  std::uint64_t index_entries = 0;
+  std::vector<Holding> holdings;
+};
+
+struct Writing {
+  VersionId version = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 0;
+  WriteOptions options;
+  TxnId txn = TxnId::none;  ///< Once admitted.
+
+  std::uint64_t progress = 0;  ///< Changes whenever the rank gets anything done.
+  std::uint64_t spent = 0;     ///< The room that it has used.
+  std::uint64_t wanted = 0;    ///< The same, with what it is ready to send.
+  bool held = false;           ///< It waits for nodes that are down or full.
+  std::optional<Receipt> receipt;
+  std::optional<Status> abort;
+};
+
+/// A party's whole state, so the newest one replaces all before it.
+struct Report {
+  PartyId party = 0;
+  std::uint64_t serial = 0;  ///< Rises with each change, and with each change of home.
+  std::string run;
+  std::string job;
+  std::string host;
+  bool take_over = false;
+  std::optional<Writing> writing;  ///< Empty for a claim.
+  bool gone = false;               ///< It left, its connection closed, or its lease lapsed.
+};
+
+struct Verdict {
+  TxnId txn = TxnId::none;
+  /// Open means admitted, for a claim too. A party that is refused gets aborted, with no txn.
+  State state = State::open;
+  Status ending;
+  Term term = 0;              ///< In which it was admitted, or committed.
+  std::uint64_t allowed = 0;  ///< The room that the rank may use in all. It can be lowered.
+  format::FrameRef root;
+
+  bool final() const { return state != State::open; }
+  bool operator==(const Verdict&) const = default;
+};
+
+/// Writer to home.
+struct ReportNotice {
+  static constexpr std::uint16_t type = 1;
+  Report report;
+  MapStamp map;
+};
+
+/// Home to writer: the answer to each report, and news as it comes.
+struct VerdictNotice {
+  static constexpr std::uint16_t type = 2;
+  PartyId party = 0;
+  std::optional<Verdict> verdict;
+  bool in_touch = false;  ///< With a coordinator that is serving.
+  Millis lease{0};
+  bool has_keys = false;
+  std::optional<ClusterMap> map;
+  std::string problem;  ///< Why not in touch, if the home knows.
+};
+
+/// The writers whose sorted keys a home holds.
+struct KeySource {
+  NodeId home = 0;
+  std::vector<PartyId> writers;
+};
+
+struct BuildTask {
+  TxnId txn = TxnId::none;
+  std::vector<KeySource> sources;
+  std::uint64_t entries = 0;
+};
+
+/// One node's share of a version's packs.
+struct Portion {
+  format::FrameRef root;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+
+  bool covers(const format::PackId& pack) const { return format::hash_of(pack) % parts == part; }
+};
+
+struct RepairTask {
+  Portion portion;
+};
+
+struct DrainTask {
+  Portion portion;
+};
+
+/// Appends the records to the archive's log, at or after `position`. With none, it only reads to the end.
+struct PublishTask {
+  Incarnation incarnation = 0;
+  std::uint64_t position = 0;
+  LogPayload payload;
+};
+
+using TaskId = std::uint64_t;
+using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask>;
+
+struct TaskResult {
+  /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.
+  Status status;
+  std::vector<Holding> holdings;  ///< Build and repair.
+  format::FrameRef root;          ///< Build.
+  Totals totals;                  ///< Build.
+  std::uint64_t position = 0;     ///< Publish: the first free one.
+  std::vector<Record> met;        ///< Publish: from entries that it had to pass.
+  bool superseded = false;        ///< Publish: another cluster has taken the archive.
+};
+
+struct NodeFacts {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t pinned_bytes = 0;
+  std::uint64_t damage = 0;  ///< Changes when shards are found bad.
+  bool disk_failed = false;
+  std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict.
+};
+
+/// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new
+/// one, and both sides say everything again.
+struct SessionMark {
+  BootId boot = 0;
+  std::uint64_t session = 0;
+  std::uint64_t number = 0;
+};
+
+/// Node to coordinator.
+struct Batch {
+  static constexpr std::uint16_t type = 3;
+  NodeId node = 0;
+  Term term = 0;
+  SessionMark mark;
+  std::optional<NodeFacts> facts;  ///< At least in the first batch of a session.
+  std::vector<Report> reports;
+  std::vector<std::pair<TaskId, TaskResult>> results;
+};
+
+/// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
+struct Fate {
+  TxnId txn = TxnId::none;
+  bool persisted = false;
+  std::uint64_t order = 0;
+};
+
+/// Coordinator to node.
+struct Ruling {
+  static constexpr std::uint16_t type = 4;
+  Term term = 0;
+  SessionMark mark;
+  bool restart_session = false;
+  bool serving = false;
+  std::string halted;
+  std::optional<ClusterMap> map;
+  std::vector<std::pair<PartyId, Verdict>> verdicts;
+  std::vector<std::pair<PartyId, std::uint64_t>> dismissed;  ///< Reports, by serial, that no longer matter.
+  std::vector<Testimony> committed;                          ///< For `cairn recover`, should the catalog die.
+  std::vector<Fate> fates;
+  std::vector<std::pair<TaskId, Task>> started;
+  std::vector<TaskId> cancelled;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,140 @@
+#include "commit/open_versions.hpp"
+
+#include "base/text.hpp"
+#include "base/units.hpp"
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+
+Verdict final_verdict(const Record& record) {
+  return {record.txn, record.state, record.ending, record.commit_term, 0, record.root};
+}
+
+OpenVersions::OpenVersions(CoordinatorState& state) : state_(state) {
+  for (const auto& [name, run] : state.ledger.runs()) {
+    for (const auto& [version, txn] : run.open) versions_.try_emplace(txn, state.ledger.at(txn));
+  }
+}
+
+TxnId OpenVersions::open(const Report& report) {
+  const Writing& writing = *report.writing;
+  Record record{.run = report.run,
+                .version = writing.version,
+                .job = report.job,
+                .attempt = writing.attempt,
+                .ranks = writing.ranks,
+                .order = state_.ledger.next_order()};
+  do {
+    record.txn = make_txn(state_.settings.incarnation, state_.random());
+  } while (state_.ledger.find(record.txn) != nullptr);
+  state_.ledger.save(record);
+  versions_.try_emplace(record.txn, record);
+  return record.txn;
+}
+
+void OpenVersions::update(Party& party, TxnId txn) {
+  OpenVersion& version = versions_.at(txn);
+  const Report& report = party.report;
+  const Writing& writing = *report.writing;
+  const auto holder = version.ranks.present().find(writing.rank);
+  std::optional<Status> ending = writing.abort;
+  if (holder != version.ranks.present().end() && holder->second.party != report.party) {
+    ending = failure(Errc::aborted, "two processes claimed rank {}, on {} and {}", writing.rank,
+                     quote(holder->second.host), quote(report.host));
+  }
+  if (ending) {
+    const PartyId id = report.party;
+    abort(txn, ending->code == Errc::buffer_full ? Errc::buffer_full : Errc::aborted, ending->message);
+    if (Party* untold = state_.parties.find(id))
+      state_.parties.tell(*untold, final_verdict(state_.ledger.at(txn)));
+    return;
+  }
+
+  state_.parties.admit(party, txn);
+  if (version.ranks.present().empty() || writing.rank == 0) version.options = writing.options;
+  if (version.ranks.update(report, party.home)) version.build.reset();
+  tell_room(version, writing.rank);
+}
+
+void OpenVersions::orphaned(const Party& party) {
+  const auto found = versions_.find(party.txn);
+  if (found != versions_.end() && found->second.ranks.unfinish(party.report.writing->rank)) {
+    found->second.build.reset();
+  }
+}
+
+void OpenVersions::lapsed(const Party& party) {
+  // Once every rank has finished, the version needs none of them.
+  if (versions_.at(party.txn).finished()) return;
+  abort(party.txn, Errc::aborted,
+        fmt::format("rank {} on {} died or lost contact", party.report.writing->rank,
+                    quote(party.report.host)));
+}
+
+void OpenVersions::pass(Millis elapsed) {
+  std::vector<std::pair<TxnId, std::string>> overdue;
+  for (auto& [txn, version] : versions_) {
+    const Millis deadline = version.options.deadline;
+    if (version.blocked) version.waited_for_room += elapsed;
+    if (version.ranks.present().empty()) {
+      if (state_.now > state_.settings.lease)
+        overdue.emplace_back(txn, "all its writers died or lost contact");
+    } else if (version.finished()) {
+      if (!version.trouble.ok()) version.stuck += elapsed;
+      if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);
+    } else {
+      version.ranks.pass(elapsed);
+      if (const std::string ranks = version.ranks.overdue(deadline); !ranks.empty()) {
+        overdue.emplace_back(txn, fmt::format("the deadline of {} passed with no progress from {}",
+                                              format_duration(deadline), ranks));
+      }
+    }
+  }
+  for (const auto& [txn, reason] : overdue) abort(txn, Errc::aborted, reason);
+}
+
+void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
+  const RankSet::Rank& rank = version.ranks.present().at(number);
+  Party* party = state_.parties.find(rank.party);
+  if (party == nullptr) return;
+  // A rank that waits gets no slack, or it would pass those before it in the line.
+  const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
+  state_.parties.tell(
+      *party, {.txn = version.record.txn, .term = state_.settings.term, .allowed = rank.room + slack});
+}
+
+void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {
+  Record record = state_.ledger.at(txn);
+  record.state = State::aborted;
+  record.ending =
+      failure(code, "{} was aborted: {}", name_of(record), reason.substr(0, limits::reason_bytes));
+  state_.announce(record);
+  close(txn);
+}
+
+void OpenVersions::commit(TxnId txn) {
+  const OpenVersion& version = versions_.at(txn);
+  Record record = version.record;
+  const Ledger::Run& run = state_.ledger.run(record.run);
+  require(run.record.owner == record.job, "only a run's owner commits");
+  require(run.readable.empty() || run.readable.rbegin()->first < record.version,
+          "versions commit in ID order");
+  // The pick goes first, so that no restart can get an older version than this one.
+  if (run.record.pick) state_.ledger.save(record.run, RunRecord{run.record.owner});
+  record.state = State::committed;
+  record.order = state_.ledger.next_order();
+  record.commit_term = state_.settings.term;
+  record.revision = 1;
+  state_.announce(record);
+  close(txn);
+}
+
+void OpenVersions::close(TxnId txn) {
+  const Verdict verdict = final_verdict(state_.ledger.at(txn));
+  for (const auto& [number, rank] : versions_.at(txn).ranks.present()) {
+    if (Party* party = state_.parties.find(rank.party)) state_.parties.tell(*party, verdict);
+  }
+  versions_.erase(txn);
+}
+
+}  // namespace cairn::commit

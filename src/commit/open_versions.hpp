@@ -1,0 +1,67 @@
+// Versions between their open record and their outcome. All that is here besides the record is soft: a new
+// coordinator gets it again from the writers.
+#pragma once
+
+#include "commit/rank_set.hpp"
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+struct OpenVersion {
+  explicit OpenVersion(const Record& opened) : record(opened), ranks(opened.ranks) {}
+
+  Record record;  ///< Gains its root and totals when the index is built.
+  RankSet ranks;
+  WriteOptions options;
+
+  std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
+  Millis waited_for_room{0};
+  bool blocked = false;
+
+  TaskBoard::Handle build;
+  Millis build_at{0};
+  std::set<Holding> holdings;
+  std::optional<Spread> repair;
+  Millis repair_at{0};
+  Status trouble;   ///< Why it is finished but cannot commit.
+  Millis stuck{0};  ///< For how long.
+
+  bool indexed() const { return record.root.valid(); }
+  bool finished() const { return indexed() || ranks.all_finished(); }
+};
+
+class OpenVersions {
+ public:
+  explicit OpenVersions(CoordinatorState& state);
+
+  std::map<TxnId, OpenVersion>& all() { return versions_; }
+  const std::map<TxnId, OpenVersion>& all() const { return versions_; }
+
+  /// Writes the open record for a party's version.
+  TxnId open(const Report& report);
+  /// Takes in the newest report of a party to an open version.
+  void update(Party& party, TxnId txn);
+  /// The party's home is out of touch.
+  void orphaned(const Party& party);
+  /// The party did not come back in time.
+  void lapsed(const Party& party);
+  /// Runs the deadlines.
+  void pass(Millis elapsed);
+
+  /// Tells a rank how much room it has.
+  void tell_room(const OpenVersion& version, std::uint32_t rank);
+  /// These record the outcome, tell the ranks, and destroy the OpenVersion.
+  void abort(TxnId txn, Errc code, std::string_view reason);
+  void commit(TxnId txn);
+
+ private:
+  void close(TxnId txn);
+
+  CoordinatorState& state_;
+  std::map<TxnId, OpenVersion> versions_;
+};
+
+/// What a party to a version that is no longer open is told.
+Verdict final_verdict(const Record& record);
+
+}  // namespace cairn::commit

@@ -1,0 +1,54 @@
+// The coordinator's one safety gate. A ruling leaves only when every change made before it is durable. An
+// answer also waits for proof that the term was still held after its question arrived.
+#pragma once
+
+#include <deque>
+
+#include "catalog/catalog.hpp"
+#include "commit/messages.hpp"
+#include "commit/queries.hpp"
+
+namespace cairn::commit {
+
+/// Chosen by whoever passes a question in, to match the answer to it.
+using Ticket = std::uint64_t;
+
+struct Output {
+  std::vector<std::pair<NodeId, Ruling>> rulings;
+  std::vector<std::pair<Ticket, Answer>> answers;
+};
+
+class Outbox {
+ public:
+  void add(std::vector<catalog::Change> changes);
+  void add(NodeId node, Ruling ruling) { rulings_.push_back({last_write_, {node, std::move(ruling)}}); }
+  void add(Ticket ticket, Answer answer);
+  /// Asks for a check of the term, though nothing waits for it.
+  void want_confirmation() { wanted_ = true; }
+
+  /// The next write for the catalog, if there is one and none is under way. With no changes, the term is
+  /// only to be confirmed.
+  std::optional<std::vector<catalog::Change>> begin_flush();
+  /// That write is durable.
+  void end_flush() { done_ = begun_; }
+  bool writing() const { return done_ < last_write_; }
+
+  Output release();
+
+ private:
+  template <class Item>
+  struct Held {
+    std::uint64_t flush;
+    Item item;
+  };
+
+  std::uint64_t begun_ = 0;  ///< Flushes are numbered from 1.
+  std::uint64_t done_ = 0;
+  std::uint64_t last_write_ = 0;
+  bool wanted_ = false;
+  std::vector<catalog::Change> changes_;
+  std::deque<Held<std::pair<NodeId, Ruling>>> rulings_;
+  std::deque<Held<std::pair<Ticket, Answer>>> answers_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,101 @@
+#include "commit/parties.hpp"
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+
+Party* Parties::update(NodeId home, Report report, Millis now) {
+  const auto [place, fresh] = parties_.try_emplace(report.party);
+  Party& party = place->second;
+  const bool same_party = fresh || (report.run == party.report.run && report.job == party.report.job &&
+                                    report.writing.has_value() == party.report.writing.has_value());
+  if (!same_party || report.serial < party.report.serial) {
+    roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
+    return nullptr;
+  }
+  if (fresh) party.arrived = now;
+  if (party.home != home || party.standing != Standing::present) party.told.reset();
+  party.home = home;
+  party.report = std::move(report);
+  set_standing(party, party.report.gone ? Standing::gone : Standing::present, now);
+  return &party;
+}
+
+Party* Parties::find(PartyId id) {
+  const auto found = parties_.find(id);
+  return found == parties_.end() ? nullptr : &found->second;
+}
+
+std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
+  std::vector<PartyId> orphans;
+  for (auto& [id, party] : parties_) {
+    if (party.home != home) continue;
+    if (party.standing == Standing::present) set_standing(party, Standing::orphaned, now);
+    orphans.push_back(id);
+  }
+  return orphans;
+}
+
+std::vector<PartyId> Parties::take_lapsed(Millis now) {
+  std::vector<PartyId> lapsed;
+  for (const auto& [id, when] : lapses_) {
+    if (when <= now) lapsed.push_back(id);
+  }
+  for (const PartyId id : lapsed) {
+    set_standing(parties_.at(id), Standing::gone, now);
+    lapses_.erase(id);
+  }
+  return lapsed;
+}
+
+void Parties::admit(Party& party, TxnId txn) {
+  party.txn = txn;
+  if (!std::exchange(party.admitted, true)) tally(party, 1);
+}
+
+std::size_t Parties::count(const std::string& run, const std::string& job, Standing standing) const {
+  const auto found = jobs_.find({run, job});
+  return found == jobs_.end() ? 0 : found->second[static_cast<std::size_t>(standing)];
+}
+
+void Parties::tell(Party& party, const Verdict& verdict) {
+  if (party.told != verdict && party.standing != Standing::orphaned) {
+    roster_.ruling(party.home).verdicts.emplace_back(party.report.party, verdict);
+    party.told = verdict;
+  }
+  if (verdict.final()) forget(party);
+}
+
+void Parties::dismiss(Party& party) {
+  if (party.report.gone)
+    roster_.ruling(party.home).dismissed.emplace_back(party.report.party, party.report.serial);
+  forget(party);
+}
+
+void Parties::tally(const Party& party, int change) {
+  if (!party.admitted) return;
+  const auto job = jobs_.try_emplace({party.report.run, party.report.job}).first;
+  job->second[static_cast<std::size_t>(party.standing)] += change;
+  if (job->second == Counts{}) jobs_.erase(job);
+}
+
+void Parties::set_standing(Party& party, Standing standing, Millis now) {
+  if (party.standing == standing) return;
+  tally(party, -1);
+  party.standing = standing;
+  tally(party, 1);
+  if (standing == Standing::present) {
+    lapses_.erase(party.report.party);
+  } else {
+    lapses_[party.report.party] = now + (standing == Standing::gone ? timing::return_grace : lease_);
+  }
+}
+
+void Parties::forget(Party& party) {
+  const PartyId id = party.report.party;
+  tally(party, -1);
+  lapses_.erase(id);
+  parties_.erase(id);
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,62 @@
+// The writers and claims that the coordinator knows of, and where each was last seen.
+#pragma once
+
+#include <array>
+
+#include "commit/roster.hpp"
+
+namespace cairn::commit {
+
+enum class Standing : std::uint8_t {
+  present,
+  orphaned,  ///< Its home is out of touch. It has a lease's time to find another.
+  gone,      ///< Its home lost it. It has a short grace to turn up elsewhere.
+};
+
+struct Party {
+  Report report;
+  NodeId home = 0;
+  Standing standing = Standing::present;
+  Millis arrived{0};
+  bool admitted = false;
+  TxnId txn = TxnId::none;
+  std::optional<Verdict> told;
+};
+
+class Parties {
+ public:
+  Parties(Roster& roster, Millis lease) : roster_(roster), lease_(lease) {}
+
+  /// Takes in a report. Null if a newer one is known.
+  Party* update(NodeId home, Report report, Millis now);
+  Party* find(PartyId id);
+  /// Orphans the parties of a home, and returns them.
+  std::vector<PartyId> orphan_all_at(NodeId home, Millis now);
+  /// Returns those whose time to come back has run out, each once.
+  std::vector<PartyId> take_lapsed(Millis now);
+
+  /// From now on it counts as a writer of its job.
+  void admit(Party& party, TxnId txn);
+  /// How many admitted parties of the job have that standing.
+  std::size_t count(const std::string& run, const std::string& job, Standing standing) const;
+
+  /// Sends a verdict that is news. After a final one the party is forgotten.
+  void tell(Party& party, const Verdict& verdict);
+  /// Forgets it without a verdict.
+  void dismiss(Party& party);
+
+ private:
+  using Counts = std::array<std::size_t, 3>;
+
+  void tally(const Party& party, int change);
+  void set_standing(Party& party, Standing standing, Millis now);
+  void forget(Party& party);
+
+  Roster& roster_;
+  Millis lease_;
+  std::map<PartyId, Party> parties_;
+  std::map<PartyId, Millis> lapses_;
+  std::map<std::pair<std::string, std::string>, Counts> jobs_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,99 @@
+// Questions and orders for the coordinator. Each may safely be repeated.
+#pragma once
+
+#include "commit/cluster_map.hpp"
+
+namespace cairn::commit {
+namespace query {
+
+/// These three find at most one readable record.
+struct Newest {
+  std::string run;
+  bool fit = false;
+};
+struct Next {
+  std::string run;
+  std::optional<VersionId> after;
+};
+struct Restart {
+  std::string run;
+  std::string job;
+  std::uint32_t round = 0;
+};
+
+/// Fails with NotFound or Lost unless the version is readable.
+struct Open {
+  std::string run;
+  VersionId version = 0;
+};
+struct Outcome {
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::optional<std::uint32_t> attempt;
+};
+/// Finds nothing if the catalog does not know the transaction.
+struct ByTxn {
+  TxnId txn = TxnId::none;
+};
+
+/// These return a page; an empty one is the end.
+struct Versions {
+  std::string run;
+  std::optional<VersionId> after;
+};
+struct Runs {
+  std::string after;
+};
+struct Unpersisted {
+  std::uint64_t after_order = 0;
+};
+
+struct Abort {
+  TxnId txn = TxnId::none;
+  std::string reason;
+};
+struct Mark {
+  TxnId txn = TxnId::none;
+  Marks marks;
+};
+/// Gives up a committed version that cannot be read.
+struct Lose {
+  TxnId txn = TxnId::none;
+  std::string reason;
+};
+struct Health {};
+
+}  // namespace query
+
+using Query = std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome,
+                           query::ByTxn, query::Versions, query::Runs, query::Unpersisted, query::Abort,
+                           query::Mark, query::Lose, query::Health>;
+
+struct Health {
+  std::uint64_t open_versions = 0;
+  std::uint64_t readable_versions = 0;
+  std::uint64_t unpersisted_versions = 0;
+  std::uint64_t drain_backlog_bytes = 0;
+  std::uint64_t versions_awaiting_repair = 0;
+  std::vector<std::string> problems;
+};
+
+struct Answer {
+  Status status;  ///< The coordinator's word, so unlike a failed call it is not worth retrying.
+  std::vector<Record> records;
+  std::vector<std::string> runs;
+  Health health;
+  std::optional<ClusterMap> map;
+};
+
+/// Client to any node, which passes it to the coordinator.
+struct Ask {
+  static constexpr std::uint16_t type = 5;
+  using Reply = Answer;
+  Query query;
+  MapStamp map;
+  bool forwarded = false;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,106 @@
+#include "commit/rank_set.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_named = 12;
+
+// Such as "ranks 2, 5-9".
+std::string name_ranks(const std::vector<std::pair<std::uint32_t, std::uint32_t>>& spans) {
+  std::vector<std::string> names;
+  std::uint64_t unnamed = 0;
+  for (const auto& [first, last] : spans) {
+    if (names.size() == most_named) {
+      unnamed += last - first + 1;
+    } else {
+      names.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
+    }
+  }
+  const bool one = spans.size() == 1 && spans[0].first == spans[0].second;
+  return fmt::format("rank{} {}{}", one ? "" : "s", fmt::join(names, ", "),
+                     unnamed > 0 ? fmt::format(" and {} more", unnamed) : "");
+}
+
+}  // namespace
+
+bool RankSet::update(const Report& report, NodeId home) {
+  const Writing& writing = *report.writing;
+  const auto [place, fresh] = ranks_.try_emplace(writing.rank, Rank{report.party, report.host});
+  Rank& rank = place->second;
+  if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
+
+  if (writing.spent > rank.room) room_ += writing.spent - std::exchange(rank.room, writing.spent);
+  rank.wanted = writing.wanted;
+  if (rank.wanted > rank.room) {
+    wanting_.insert(writing.rank);
+  } else {
+    wanting_.erase(writing.rank);
+  }
+  held_ += static_cast<int>(writing.held) - static_cast<int>(std::exchange(rank.held, writing.held));
+
+  if (!writing.receipt) return unfinish(writing.rank);
+  if (!rank.finished_at) ++finished_;
+  rank.receipt = *writing.receipt;
+  return std::exchange(rank.finished_at, home) != home;
+}
+
+bool RankSet::unfinish(std::uint32_t number) {
+  Rank& rank = ranks_.at(number);
+  if (!std::exchange(rank.finished_at, std::nullopt)) return false;
+  --finished_;
+  rank.progressed = clock_;
+  return true;
+}
+
+std::uint64_t RankSet::shortfall() const {
+  std::uint64_t sum = 0;
+  for (const std::uint32_t number : wanting_) sum += ranks_.at(number).wanted - ranks_.at(number).room;
+  return sum;
+}
+
+std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
+  std::vector<std::uint32_t> granted;
+  for (; !wanting_.empty(); wanting_.erase(wanting_.begin())) {
+    Rank& rank = ranks_.at(*wanting_.begin());
+    const std::uint64_t more = rank.wanted - rank.room;
+    if (more > free) break;
+    free -= more;
+    room_ += more;
+    rank.room = rank.wanted;
+    granted.push_back(*wanting_.begin());
+  }
+  return granted;
+}
+
+void RankSet::pass(Millis elapsed) {
+  if (held_ == 0 && wanting_.empty()) clock_ += elapsed;
+}
+
+std::string RankSet::overdue(Millis limit) const {
+  if (clock_ < limit) return {};
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> absent;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> stalled;
+  std::set<std::string> hosts;
+  std::uint32_t next = 0;
+  for (const auto& [number, rank] : ranks_) {
+    if (number > next) absent.emplace_back(next, number - 1);
+    next = number + 1;
+    if (rank.finished_at || clock_ - rank.progressed < limit) continue;
+    if (stalled.empty() || stalled.back().second + 1 != number) stalled.emplace_back(number, number);
+    stalled.back().second = number;
+    if (hosts.size() < most_named) hosts.insert(quote(rank.host));
+  }
+  if (next < size_) absent.emplace_back(next, size_ - 1);
+
+  std::vector<std::string> parts;
+  if (!absent.empty()) parts.push_back(fmt::format("{} of {} (never arrived)", name_ranks(absent), size_));
+  if (!stalled.empty())
+    parts.push_back(fmt::format("{} (on {})", name_ranks(stalled), fmt::join(hosts, ", ")));
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
+}  // namespace cairn::commit

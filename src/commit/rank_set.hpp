@@ -1,0 +1,54 @@
+// The ranks of one open version: who has come, what room each has, and who has finished.
+#pragma once
+
+#include <set>
+
+#include "commit/messages.hpp"
+
+namespace cairn::commit {
+
+class RankSet {
+ public:
+  struct Rank {
+    PartyId party = 0;
+    std::string host;
+    std::uint64_t progress = 0;
+    Millis progressed{0};    ///< On the version's clock.
+    std::uint64_t room = 0;  ///< Used or granted.
+    std::uint64_t wanted = 0;
+    bool held = false;
+    std::optional<NodeId> finished_at;  ///< The home that holds its keys.
+    Receipt receipt;
+  };
+
+  explicit RankSet(std::uint32_t size) : size_(size) {}
+
+  const std::map<std::uint32_t, Rank>& present() const { return ranks_; }
+  /// Takes in a report of a rank that no other party holds. Returns whether its keys moved.
+  bool update(const Report& report, NodeId home);
+  /// The home that held the rank's keys is out of touch. Returns whether it had finished.
+  bool unfinish(std::uint32_t rank);
+  bool all_finished() const { return finished_ == size_; }
+
+  std::uint64_t room() const { return room_; }
+  /// The room that ranks are waiting for.
+  std::uint64_t shortfall() const;
+  /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
+  std::vector<std::uint32_t> grant(std::uint64_t& free);
+
+  /// Runs the clock that deadlines use, unless the store is holding a rank back.
+  void pass(Millis elapsed);
+  /// Names the ranks that have been absent or without progress for `limit`. Empty if there are none.
+  std::string overdue(Millis limit) const;
+
+ private:
+  std::uint32_t size_;
+  std::map<std::uint32_t, Rank> ranks_;
+  std::set<std::uint32_t> wanting_;
+  std::uint32_t finished_ = 0;
+  std::uint32_t held_ = 0;
+  std::uint64_t room_ = 0;
+  Millis clock_{0};
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,39 @@
+#include "commit/records.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+
+VersionInfo describe(const Record& record) {
+  return {.version = record.version,
+          .state = record.state,
+          .unfit = record.unfit,
+          .pinned = record.pinned,
+          .bytes = record.totals.bytes,
+          .stored_bytes = record.totals.stored_bytes,
+          .blocks = record.totals.blocks,
+          .ranks = record.ranks,
+          .job = record.job,
+          .attempt = record.attempt,
+          .attributes = record.attributes,
+          .reason = record.ending.message};
+}
+
+std::string name_of(const Record& record) {
+  return fmt::format("version {} of run {}", record.version, quote(record.run));
+}
+
+void check(const Record& record) {
+  if (record.txn == TxnId::none || record.state > State::lost || record.state == State::finished ||
+      (record.readable() && !record.root.valid())) {
+    fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
+  }
+}
+
+LogPayload parse_log_payload(std::string_view bytes) {
+  auto payload = decode_stored<LogPayload>(bytes);
+  for (const Record& record : payload.records) check(record);
+  return payload;
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,154 @@
+#include "commit/relay.hpp"
+
+#include <algorithm>
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+
+void Relay::follow(Term term) {
+  if (term <= term_) return;
+  term_ = term;
+  restart_session();
+}
+
+void Relay::restart_session() {
+  ++mark_.session;
+  mark_.number = 0;
+  rulings_ = 0;
+  for (const auto& [party, entry] : entries_) changed_.insert(party);
+  tasks_.clear();
+  results_.clear();
+  effects_.started.clear();
+  effects_.cancel_all_tasks = true;
+}
+
+void Relay::receive(Ruling ruling) {
+  if (ruling.term != term_ || ruling.mark.boot != mark_.boot || ruling.mark.session != mark_.session) return;
+  if (ruling.restart_session || ruling.mark.number > rulings_) return restart_session();
+  if (ruling.mark.number < rulings_) return;
+  ++rulings_;
+  heard_ = now_;
+  if (ruling.serving) served_ = now_;
+  halted_ = std::move(ruling.halted);
+  if (ruling.map) map_ = std::move(*ruling.map);
+
+  for (auto& [party, verdict] : ruling.verdicts) {
+    const auto found = entries_.find(party);
+    if (found == entries_.end() || !found->second.report) continue;
+    Entry& entry = found->second;
+    entry.verdict = std::move(verdict);
+    if (!entry.report->gone) {
+      notify(party, entry);
+    } else if (entry.verdict->final() && !changed_.contains(party)) {
+      forget(party);
+    }
+  }
+  for (const auto& [party, serial] : ruling.dismissed) {
+    const auto found = entries_.find(party);
+    if (found != entries_.end() && found->second.report && found->second.report->serial == serial)
+      forget(party);
+  }
+  for (const auto& [id, task] : ruling.started) tasks_.insert(id);
+  for (const TaskId id : ruling.cancelled) tasks_.erase(id);
+  const auto append = [](auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); };
+  append(ruling.started, effects_.started);
+  append(ruling.cancelled, effects_.cancelled);
+  append(ruling.committed, effects_.committed);
+  append(ruling.fates, effects_.fates);
+}
+
+void Relay::receive(PeerId peer, ReportNotice notice) {
+  const PartyId party = notice.report.party;
+  Entry& entry = entries_[party];
+  if (entry.report && notice.report.serial < entry.report->serial) return;
+  const bool leaving = std::exchange(notice.report.gone, false);
+  entry.peer = peer;
+  entry.heard = now_;
+  entry.map = notice.map;
+  if (!entry.report || entry.report->gone || notice.report.serial > entry.report->serial) {
+    entry.report = std::move(notice.report);
+    changed_.insert(party);
+  }
+  if (leaving) return lose(party);
+  notify(party, entry);
+}
+
+void Relay::disconnected(PeerId peer) {
+  std::vector<PartyId> lost;
+  for (const auto& [party, entry] : entries_) {
+    if (entry.report && entry.peer == peer) lost.push_back(party);
+  }
+  for (const PartyId party : lost) lose(party);
+}
+
+void Relay::keys_arrived(PartyId party, bool all) {
+  Entry& entry = entries_[party];
+  entry.has_keys = all;
+  if (!entry.report) entry.heard = now_;
+  if (all) changed_.insert(party);
+  std::erase(effects_.forgotten, party);
+}
+
+void Relay::finished(TaskId task, TaskResult result) {
+  if (tasks_.erase(task) > 0) results_.emplace_back(task, std::move(result));
+}
+
+void Relay::pass(Millis elapsed) {
+  now_ += std::min(elapsed, timing::longest_tick);
+  // The coordinator adds its own grace, and the two together make the lease.
+  const Millis limit = std::max(lease_ - timing::return_grace / 2, lease_ / 2);
+  std::vector<PartyId> silent;
+  for (const auto& [party, entry] : entries_) {
+    if (now_ - entry.heard > limit && !(entry.report && entry.report->gone)) silent.push_back(party);
+  }
+  for (const PartyId party : silent) lose(party);
+}
+
+bool Relay::heartbeat_due() const {
+  return term_ != 0 && (mark_.number == 0 || now_ - beaten_ >= timing::node_beat);
+}
+
+bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
+
+Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
+  if (term_ != 0 && (facts || (mark_.number > 0 && !(changed_.empty() && results_.empty())))) {
+    if (facts) beaten_ = now_;
+    Batch& batch =
+        effects_.batch.emplace(Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {})});
+    ++mark_.number;
+    for (const PartyId party : std::exchange(changed_, {})) {
+      const Entry& entry = entries_.at(party);
+      if (!entry.report) continue;
+      Report& report = batch.reports.emplace_back(*entry.report);
+      if (report.writing && !entry.has_keys) report.writing->receipt.reset();
+    }
+  }
+  return std::exchange(effects_, {});
+}
+
+void Relay::notify(PartyId party, Entry& entry) {
+  VerdictNotice notice{party, entry.verdict, in_touch(), lease_, entry.has_keys};
+  if (entry.map < map_.stamp) {
+    notice.map = map_;
+    entry.map = map_.stamp;
+  }
+  effects_.notices.emplace_back(entry.peer, std::move(notice));
+}
+
+void Relay::lose(PartyId party) {
+  Entry& entry = entries_.at(party);
+  // A refusal may be older than the admission that the party got elsewhere. An outcome cannot be.
+  if (!entry.report || (entry.verdict && entry.verdict->final() && entry.verdict->txn != TxnId::none)) {
+    return forget(party);
+  }
+  if (!std::exchange(entry.report->gone, true)) changed_.insert(party);
+}
+
+void Relay::forget(PartyId party) {
+  entries_.erase(party);
+  changed_.erase(party);
+  effects_.forgotten.push_back(party);
+}
+
+}  // namespace cairn::commit

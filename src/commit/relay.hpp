@@ -1,0 +1,87 @@
+// A node's side of the commit protocol, as a state machine: it keeps the leases of the writers that call it
+// home, batches their reports for the coordinator, and passes the verdicts back. It decides nothing.
+#pragma once
+
+#include <set>
+
+#include "commit/messages.hpp"
+
+namespace cairn::commit {
+
+class Relay {
+ public:
+  /// Names a writer's connection.
+  using PeerId = std::uint64_t;
+
+  struct Effects {
+    std::optional<Batch> batch;
+    std::vector<std::pair<PeerId, VerdictNotice>> notices;
+    std::vector<PartyId> forgotten;  ///< Their keys are no longer needed.
+    bool cancel_all_tasks = false;   ///< Comes before the next two.
+    std::vector<std::pair<TaskId, Task>> started;
+    std::vector<TaskId> cancelled;  ///< May name tasks that have just been started.
+    std::vector<Testimony> committed;
+    std::vector<Fate> fates;  ///< Come after `committed`.
+  };
+
+  Relay(NodeId self, BootId boot, Millis lease) : self_(self), mark_{boot}, lease_(lease) {}
+
+  /// Follows a coordinator, if its term is later than any so far.
+  void follow(Term term);
+  void receive(Ruling ruling);
+
+  void receive(PeerId peer, ReportNotice notice);
+  void disconnected(PeerId peer);
+  /// Some of the party's keys have come. Its receipt is passed on only when the node holds `all`.
+  void keys_arrived(PartyId party, bool all);
+  void finished(TaskId task, TaskResult result);
+
+  /// Call it every few tens of milliseconds.
+  void pass(Millis elapsed);
+  /// Whether the next take wants fresh facts.
+  bool heartbeat_due() const;
+  Effects take(std::optional<NodeFacts> facts);
+
+  Term term() const { return term_; }
+  /// Since the last ruling.
+  Millis silence() const { return now_ - heard_; }
+  bool in_touch() const;
+  const std::string& halted() const { return halted_; }
+  const ClusterMap& map() const { return map_; }
+
+ private:
+  struct Entry {
+    std::optional<Report> report;  ///< Keys can come before it.
+    PeerId peer = 0;
+    Millis heard{0};
+    bool has_keys = false;
+    MapStamp map;
+    std::optional<Verdict> verdict;
+  };
+
+  void restart_session();
+  void notify(PartyId party, Entry& entry);
+  /// Marks the party as gone, or forgets it if the coordinator has no more use for it.
+  void lose(PartyId party);
+  void forget(PartyId party);
+
+  NodeId self_;
+  SessionMark mark_;  ///< Of the next batch.
+  Millis lease_;
+  Term term_ = 0;
+  std::uint64_t rulings_ = 0;
+  Millis now_ = std::chrono::hours(1);  ///< So that it starts out long silent.
+  Millis heard_{0};
+  Millis served_{0};
+  Millis beaten_{0};
+  std::string halted_;
+  ClusterMap map_;
+
+  std::map<PartyId, Entry> entries_;
+  std::set<PartyId> changed_;
+  std::set<TaskId> tasks_;
+  std::vector<std::pair<TaskId, TaskResult>> results_;
+  Effects effects_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,76 @@
+#include "commit/repair_plan.hpp"
+
+#include <algorithm>
+
+#include "commit/decision.hpp"
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_running = 4;
+
+}  // namespace
+
+void RepairPlan::observe() {
+  regroup_nodes();
+  if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
+  // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
+  running_.clear();
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) due_[txn].at = state_.now;
+}
+
+void RepairPlan::regroup_nodes() {
+  if (state_.ledger.groups().size() == 1 || state_.now - regrouped_ < 1s) return;
+  regrouped_ = state_.now;
+  const Roster& roster = state_.roster;
+  const std::vector<Group> groups = regroup(state_.ledger.groups(), roster.map().nodes, [&](NodeId node) {
+    return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
+  });
+  if (groups == state_.ledger.groups()) return;
+  state_.ledger.save(groups);
+  state_.roster.set_groups(groups);
+}
+
+void RepairPlan::advance() {
+  const auto settled = [this](const auto& entry) {
+    return state_.ledger.at(entry.first).state != State::committed;
+  };
+  std::erase_if(running_, settled);
+  std::erase_if(due_, settled);
+
+  for (const auto& [txn, due] : due_) {
+    if (running_.size() == most_running) break;
+    if (due.at > state_.now || running_.contains(txn)) continue;
+    running_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(), make_task<RepairTask>);
+  }
+  for (auto entry = running_.begin(); entry != running_.end();) {
+    auto& [txn, spread] = *entry;
+    const bool done = spread.advance(state_.tasks, state_.now);
+    const Status trouble = spread.trouble();
+    if (!done && trouble.code != Errc::lost) {
+      ++entry;
+      continue;
+    }
+    const auto whole = [this](const Holding& holding) {
+      return spare_shards(state_.roster, holding) == limits::parity_shards;
+    };
+    if (done && std::ranges::all_of(spread.holdings(), whole)) {
+      due_.erase(txn);
+    } else {
+      due_[txn] = {state_.now + timing::repair_retry, trouble};
+    }
+    entry = running_.erase(entry);
+  }
+}
+
+void RepairPlan::describe(Health& health) const {
+  health.versions_awaiting_repair = due_.size();
+  for (const auto& [txn, due] : due_) {
+    if (due.trouble.ok() || health.problems.size() >= 20) continue;
+    health.problems.push_back(
+        fmt::format("{} cannot be repaired: {}", name_of(state_.ledger.at(txn)), due.trouble.message));
+  }
+}
+
+}  // namespace cairn::commit

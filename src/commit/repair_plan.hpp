@@ -1,0 +1,34 @@
+// Brings unpersisted versions back to full parity, and gives the places of long-dead nodes to others.
+#pragma once
+
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+class RepairPlan {
+ public:
+  explicit RepairPlan(CoordinatorState& state) : state_(state) {}
+
+  /// Notes what has happened to the nodes. Call it before commits are decided.
+  void observe();
+  /// The version has just committed with a shard missing.
+  void add(TxnId txn) { due_[txn] = {}; }
+  void advance();
+  void describe(Health& health) const;
+
+ private:
+  struct Due {
+    Millis at{0};
+    Status trouble;
+  };
+
+  void regroup_nodes();
+
+  CoordinatorState& state_;
+  std::uint64_t upheavals_ = 0;
+  std::map<TxnId, Due> due_;  ///< Versions not known to have every shard.
+  std::map<TxnId, Spread> running_;
+  Millis regrouped_{0};
+};
+
+}  // namespace cairn::commit

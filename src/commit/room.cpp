@@ -1,0 +1,94 @@
+#include "commit/room.hpp"
+
+#include <algorithm>
+
+#include "base/units.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using Line = std::vector<OpenVersion*>;
+
+// Runs take their places in opening order, and each fills its places in ID order.
+Line form_line(const CoordinatorState& state, OpenVersions& versions) {
+  Line line;
+  for (auto& [txn, version] : versions.all()) line.push_back(&version);
+  std::ranges::sort(line, {}, [](const OpenVersion* version) { return version->record.order; });
+  std::map<std::string_view, std::map<VersionId, TxnId>::const_iterator> next;
+  for (OpenVersion*& place : line) {
+    const std::string& run = place->record.run;
+    auto& lowest = next.try_emplace(run, state.ledger.run(run).open.begin()).first->second;
+    place = &versions.all().at(lowest++->second);
+  }
+  return line;
+}
+
+// Slack saves a round trip for each segment. It is not counted as used, so it is kept to a fraction of the
+// free room and taken back as that shrinks.
+void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share) {
+  const std::uint64_t slack = share / 4 / version.record.ranks;
+  if (slack > version.slack / 2 && slack / 2 <= version.slack) return;
+  if (std::exchange(version.slack, slack) == slack) return;
+  for (const auto& [number, rank] : version.ranks.present()) versions.tell_room(version, number);
+}
+
+std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line) {
+  const std::uint64_t whole = writable(state.roster.full_capacity());
+  for (const OpenVersion* version : line) {
+    if (!version->blocked) continue;
+    const TxnId txn = version->record.txn;
+    if (whole > 0 && version->ranks.room() + version->ranks.shortfall() > whole) {
+      return {
+          {txn, fmt::format("with its parity it can never fit in the buffer, which takes {}; write less or "
+                            "enlarge the buffer",
+                            format_size(whole))}};
+    }
+    if (version->options.when_full == WhenFull::refuse) {
+      return {
+          {txn,
+           "the buffer is full of data that is not yet persisted; try again when the drain has caught up"}};
+    }
+    if (version->waited_for_room > version->options.room_wait) {
+      return {{txn, fmt::format("the buffer stayed full for {}; see what `cairn status` says of the drain",
+                                format_duration(version->options.room_wait))}};
+    }
+  }
+  if (line.empty() || !line.front()->blocked || !state.ledger.unpersisted().empty()) return std::nullopt;
+  // Nothing can drain. A finished version of another run will commit and then drain, though.
+  const auto will_commit = [&](const OpenVersion* version) {
+    return version->finished() &&
+           state.ledger.run(version->record.run).open.begin()->second == version->record.txn;
+  };
+  if (std::ranges::any_of(line, will_commit)) return std::nullopt;
+  for (auto last = line.rbegin(); last + 1 != line.rend(); ++last) {
+    if ((*last)->ranks.room() == 0) continue;
+    return {{(*last)->record.txn,
+             fmt::format("the buffer is full, and {} needs the room first", name_of(line.front()->record))}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void share_room(CoordinatorState& state, OpenVersions& versions) {
+  while (!versions.all().empty()) {
+    const Line line = form_line(state, versions);
+    std::uint64_t used = state.ledger.unpersisted_totals().footprint;
+    for (const OpenVersion* version : line) used += version->ranks.room();
+    std::uint64_t free = writable(state.roster.live_capacity());
+    free -= std::min(free, used);
+
+    for (OpenVersion* version : line) {
+      for (const std::uint32_t rank : version->ranks.grant(free)) versions.tell_room(*version, rank);
+      version->blocked = version->ranks.shortfall() > 0;
+      if (version->blocked) free = 0;
+    }
+    for (OpenVersion* version : line) set_slack(versions, *version, free / line.size());
+
+    const auto victim = find_victim(state, line);
+    if (!victim) return;
+    versions.abort(victim->first, Errc::buffer_full, victim->second);
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,155 @@
+#include "commit/roster.hpp"
+
+#include <algorithm>
+#include <bitset>
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+
+Roster::Roster(std::uint32_t nodes, Term term, NodeId self, std::vector<Group> groups)
+    : nodes_(nodes), map_{{term, 1}, self, std::vector<NodeView>(nodes), std::move(groups)} {}
+
+Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
+  if (batch.node >= nodes_.size() || batch.term != map_.stamp.term) return Arrival::ignore;
+  Node& node = nodes_[batch.node];
+  const SessionMark& mark = batch.mark;
+  const bool same_boot = mark.boot == node.mark.boot;
+  const bool same_session = same_boot && mark.session == node.mark.session;
+  if (same_boot && mark.session < node.mark.session) return Arrival::ignore;
+  if (same_session && mark.number <= node.mark.number) return Arrival::ignore;
+
+  const bool starts = mark.number == 0 && batch.facts;
+  if (!starts && !(same_session && node.connected && mark.number == node.mark.number + 1)) {
+    node.broken = mark;
+    return Arrival::ignore;
+  }
+  if (starts) {
+    node.connected = true;
+    node.rulings = 0;
+    node.map = {};
+    node.draft.reset();
+    ++upheavals_;
+  }
+  node.mark = mark;
+  node.heard = now;
+  if (batch.facts) {
+    if (batch.facts->damage != node.facts.damage) ++upheavals_;
+    node.facts = *batch.facts;
+    ruling(batch.node);
+    refresh(batch.node);
+  }
+  if (map_.up(batch.node)) node.last_up = now;
+  return starts ? Arrival::new_session : Arrival::next;
+}
+
+bool Roster::disconnect(NodeId id, const SessionMark& mark) {
+  if (id >= nodes_.size()) return false;
+  Node& node = nodes_[id];
+  if (!node.connected || node.mark.boot != mark.boot || node.mark.session != mark.session) return false;
+  node.connected = false;
+  refresh(id);
+  return true;
+}
+
+std::vector<NodeId> Roster::expire(Millis now) {
+  std::vector<NodeId> silent;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (now - nodes_[id].heard > timing::node_silence && disconnect(id, nodes_[id].mark))
+      silent.push_back(id);
+  }
+  return silent;
+}
+
+void Roster::refresh(NodeId id) {
+  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed;
+  if (std::exchange(map_.nodes[id].up, up) == up) return;
+  ++map_.stamp.serial;
+  ++upheavals_;
+}
+
+std::vector<NodeId> Roster::up_nodes() const {
+  std::vector<NodeId> up;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (map_.up(id)) up.push_back(id);
+  }
+  return up;
+}
+
+void Roster::set_groups(std::vector<Group> groups) {
+  map_.groups = std::move(groups);
+  ++map_.stamp.serial;
+  ++upheavals_;
+}
+
+std::uint64_t Roster::live_capacity() const {
+  std::uint64_t sum = 0;
+  for (NodeId id = 0; id < nodes_.size(); ++id) sum += map_.up(id) ? nodes_[id].facts.capacity_bytes : 0;
+  return sum;
+}
+
+std::uint64_t Roster::full_capacity() const {
+  // A node that is down is taken to be as large as the largest.
+  std::uint64_t largest = 0;
+  for (const Node& node : nodes_) largest = std::max(largest, node.facts.capacity_bytes);
+  return live_capacity() + largest * (nodes_.size() - up_nodes().size());
+}
+
+std::uint32_t Roster::live_shards(const Holding& holding) const {
+  if (holding.placement.group >= map_.groups.size()) return 0;
+  const Group& group = map_.groups[holding.placement.group];
+  std::bitset<256> slots;
+  for (const Holder& holder : holding.holders) {
+    if (holder.slot < group.size() && group[holder.slot].front() == holder.node && map_.up(holder.node) &&
+        nodes_[holder.node].mark.boot == holder.boot) {
+      slots.set(holder.slot);
+    }
+  }
+  return slots.count();
+}
+
+Ruling& Roster::ruling(NodeId node) {
+  auto& draft = nodes_[node].draft;
+  return draft ? *draft : draft.emplace();
+}
+
+void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Millis now) {
+  // Fills matter only where writers have a choice of groups.
+  if (map_.groups.size() > 1 && now - fills_shared_ >= 250ms) {
+    fills_shared_ = now;
+    bool changed = false;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      const NodeFacts& facts = nodes_[id].facts;
+      const std::uint8_t fill =
+          std::min<std::uint64_t>(100, facts.pinned_bytes * 100 / (facts.capacity_bytes + 1));
+      changed |= std::exchange(map_.nodes[id].fill, fill) != fill;
+    }
+    if (changed) ++map_.stamp.serial;
+  }
+  const bool news = std::exchange(was_serving_, serving) != serving;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    if (const auto broken = std::exchange(node.broken, {})) {
+      outbox.add(id, {.term = map_.stamp.term, .mark = *broken, .restart_session = true});
+    }
+    if (!node.connected) {
+      node.draft.reset();
+      continue;
+    }
+    // Until every node has had time to report, the map would show too few.
+    if (serving && node.map != map_.stamp) {
+      ruling(id).map = map_;
+      node.map = map_.stamp;
+    }
+    if (!node.draft && !news) continue;
+    Ruling& ready = ruling(id);
+    ready.term = map_.stamp.term;
+    ready.mark = {node.mark.boot, node.mark.session, node.rulings++};
+    ready.serving = serving;
+    ready.halted = halted;
+    outbox.add(id, std::move(ready));
+    node.draft.reset();
+  }
+}
+
+}  // namespace cairn::commit

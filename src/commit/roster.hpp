@@ -1,0 +1,64 @@
+// The coordinator's view of the nodes: who is in touch, and what each is about to be told.
+#pragma once
+
+#include "commit/messages.hpp"
+#include "commit/outbox.hpp"
+
+namespace cairn::commit {
+
+class Roster {
+ public:
+  Roster(std::uint32_t nodes, Term term, NodeId self, std::vector<Group> groups);
+
+  enum class Arrival : std::uint8_t { ignore, next, new_session };
+  /// Says whether the batch is to be used, and takes in its facts if so.
+  Arrival arrive(const Batch& batch, Millis now);
+  /// Ends the node's session, if it is that one. Returns whether it was.
+  bool disconnect(NodeId node, const SessionMark& mark);
+  /// Ends the sessions of silent nodes, and returns those nodes.
+  std::vector<NodeId> expire(Millis now);
+
+  std::uint32_t size() const { return nodes_.size(); }
+  bool connected(NodeId node) const { return nodes_[node].connected; }
+  Millis last_up(NodeId node) const { return nodes_[node].last_up; }
+  const ClusterMap& map() const { return map_; }
+  std::vector<NodeId> up_nodes() const;
+  void set_groups(std::vector<Group> groups);
+
+  /// The sum over nodes that are up, and over all that have ever reported.
+  std::uint64_t live_capacity() const;
+  std::uint64_t full_capacity() const;
+
+  /// How many of a segment's shards are on live nodes that have not restarted and still have the slot.
+  std::uint32_t live_shards(const Holding& holding) const;
+  /// Rises whenever shards may have gone missing, or a place for them has come back.
+  std::uint64_t upheavals() const { return upheavals_; }
+
+  /// The ruling being put together for a node. What is added for one out of touch is dropped.
+  Ruling& ruling(NodeId node);
+  /// Passes on every ruling that has news or answers a heartbeat.
+  void send(Outbox& outbox, bool serving, const std::string& halted, Millis now);
+
+ private:
+  struct Node {
+    bool connected = false;
+    SessionMark mark;  ///< Of the last batch used.
+    std::uint64_t rulings = 0;
+    Millis heard{0};
+    Millis last_up{0};
+    NodeFacts facts;
+    MapStamp map;
+    std::optional<Ruling> draft;
+    std::optional<SessionMark> broken;  ///< A session that must be told to start again.
+  };
+
+  void refresh(NodeId node);
+
+  std::vector<Node> nodes_;
+  ClusterMap map_;
+  std::uint64_t upheavals_ = 1;
+  Millis fills_shared_{0};
+  bool was_serving_ = false;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,28 @@
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+void CoordinatorState::announce(const Record& record) {
+  ledger.save(record);
+  const std::optional<Fate> fate = fate_of(record.txn);
+  for (NodeId node = 0; node < roster.size(); ++node) {
+    if (fate) {
+      roster.ruling(node).fates.push_back(*fate);
+    } else {
+      roster.ruling(node).committed.push_back({settings.incarnation, record});
+    }
+  }
+}
+
+std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
+  const Record* record = ledger.find(txn);
+  if (record == nullptr) {
+    // A recovery ended all that it did not take in. Otherwise, a missing record proves nothing.
+    if (incarnation_of(txn) < settings.incarnation) return Fate{txn};
+    return std::nullopt;
+  }
+  if (record->state == State::open || record->state == State::committed) return std::nullopt;
+  return Fate{txn, record->state == State::persisted, record->order};
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,47 @@
+// What the coordinator's duties share.
+#pragma once
+
+#include <random>
+
+#include "commit/ledger.hpp"
+#include "commit/parties.hpp"
+#include "commit/task_board.hpp"
+
+namespace cairn::commit {
+
+struct Settings {
+  std::uint32_t nodes = 0;
+  NodeId self = 0;
+  Term term = 0;
+  Incarnation incarnation = 0;
+  std::optional<NodeId> predecessor;  ///< The coordinator before, which is probably down.
+  bool cold_start = false;            ///< Compare the catalog with the archive before serving.
+  Millis lease{0};
+  Millis replace_after{0};
+  std::uint64_t seed = 0;
+};
+
+struct CoordinatorState {
+  CoordinatorState(const Settings& given, Ledger records)
+      : settings(given),
+        ledger(std::move(records)),
+        roster(given.nodes, given.term, given.self, ledger.groups()),
+        tasks(roster),
+        parties(roster, given.lease),
+        random(given.seed) {}
+
+  /// Saves a record that has left the open state or changed since, and tells every node.
+  void announce(const Record& record);
+  /// What a node may do with a transaction's shards, if that is settled.
+  std::optional<Fate> fate_of(TxnId txn) const;
+
+  const Settings settings;
+  Millis now{0};  ///< Since taking office, its own pauses apart.
+  Ledger ledger;
+  Roster roster;
+  TaskBoard tasks;
+  Parties parties;
+  std::mt19937_64 random;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,27 @@
+// The protocol's timers. Safety depends on none of them.
+#pragma once
+
+#include "base/clock.hpp"
+
+namespace cairn::commit::timing {
+
+/// A state machine's clock gains at most this from one tick, so that its own pause condemns no one else.
+constexpr Millis longest_tick = 200ms;
+
+constexpr Millis node_beat = 100ms;
+constexpr Millis node_silence = 1s;            ///< Then the coordinator counts the node as down.
+constexpr Millis coordinator_silence = 500ms;  ///< Then a node looks for another.
+constexpr Millis out_of_touch = 2s;            ///< Then a node sends its writers elsewhere.
+
+constexpr Millis writer_beat = 200ms;
+constexpr Millis home_silence = 600ms;  ///< Then a writer picks another home.
+constexpr Millis return_grace = 1s;     ///< For a writer that left one home to turn up at another.
+constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.
+
+constexpr Millis task_retry = 250ms;
+constexpr Millis repair_retry = 5s;
+constexpr Millis cold_archive_check = 3s;  ///< How long a starting cluster waits to compare with the archive.
+/// How long past its deadline a finished version may lack an index or enough live shards.
+constexpr Millis seal_grace = 10s;
+
+}  // namespace cairn::commit::timing

@@ -1,0 +1,46 @@
+#include "commit/validate.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+void check_name(const char* what, std::string_view name, std::size_t most) {
+  if (name.empty()) fail(Errc::invalid, "the {} is empty", what);
+  if (name.size() > most) {
+    fail(Errc::invalid, "the {} {} has {} bytes; the limit is {}", what, quote(name), name.size(), most);
+  }
+  if (name.find('\0') != std::string_view::npos) {
+    fail(Errc::invalid, "the {} {} contains a zero byte", what, quote(name));
+  }
+}
+
+void check_writing(const Writing& writing) {
+  if (writing.ranks == 0 || writing.ranks > limits::ranks) {
+    fail(Errc::invalid, "the rank count is {}; it must be from 1 to {}", writing.ranks, limits::ranks);
+  }
+  if (writing.rank >= writing.ranks) {
+    fail(Errc::invalid, "rank {} is not among {} ranks, which count from 0", writing.rank, writing.ranks);
+  }
+  if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
+  std::size_t bytes = 0;
+  for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
+  if (bytes > limits::attribute_bytes) {
+    fail(Errc::invalid, "the attributes have {} bytes; the limit is {}, so put large ones in a block", bytes,
+         limits::attribute_bytes);
+  }
+}
+
+}  // namespace
+
+void check_run_name(std::string_view run) { check_name("run name", run, limits::run_name_bytes); }
+
+void check_key(std::string_view key) { check_name("key", key, limits::key_bytes); }
+
+void check_report(const Report& report) {
+  check_run_name(report.run);
+  check_name("job token", report.job, limits::job_token_bytes);
+  if (report.writing) check_writing(*report.writing);
+}
+
+}  // namespace cairn::commit

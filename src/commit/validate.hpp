@@ -1,0 +1,13 @@
+// Checks of users' input against the limits. Clients run them for a quick answer, and nodes for safety.
+#pragma once
+
+#include "commit/messages.hpp"
+
+namespace cairn::commit {
+
+/// These throw Invalid.
+void check_run_name(std::string_view run);
+void check_key(std::string_view key);
+void check_report(const Report& report);
+
+}  // namespace cairn::commit

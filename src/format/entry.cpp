@@ -1,0 +1,107 @@
+#include "format/entry.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "base/serial.hpp"
+
+namespace cairn::format {
+namespace {
+
+constexpr char block_kind = 'b';
+constexpr char extent_kind = 'e';
+constexpr char segment_kind = 's';
+constexpr char writer_kind = 'w';
+
+template <class Number>
+void append_big_endian(std::string& key, Number value) {
+  for (int shift = 8 * sizeof value - 8; shift >= 0; shift -= 8)
+    key.push_back(static_cast<char>(value >> shift));
+}
+
+void check(const Extent& extent) {
+  const std::uint64_t stored = std::accumulate(extent.frames.begin(), extent.frames.end(), std::uint64_t{0});
+  const std::uint64_t raw_end = std::uint64_t{extent.skip} + extent.length;
+  const bool frames_fit = extent.frames.size() == 1
+                              ? raw_end <= limits::frame_bytes && extent.frame_bytes == 0
+                              : extent.frame_bytes > 0 && extent.frame_bytes <= limits::frame_bytes &&
+                                    divide_up(raw_end, extent.frame_bytes) == extent.frames.size();
+  if (!extent.segment.valid() || extent.length == 0 || !frames_fit ||
+      std::ranges::count(extent.frames, 0) > 0 || extent.offset + stored > extent.segment.length) {
+    fail(Errc::corrupt, "an index entry points outside its segment");
+  }
+}
+
+}  // namespace
+
+std::string block_key(std::string_view key) { return std::string(1, block_kind).append(key); }
+
+std::optional<std::string_view> block_named_by(std::string_view index_key) {
+  if (!index_key.starts_with(block_kind)) return std::nullopt;
+  return index_key.substr(1);
+}
+
+std::string extent_key(std::string_view key, std::uint64_t end) {
+  std::string index_key = std::string(1, extent_kind).append(key).append(1, '\0');
+  append_big_endian(index_key, end);
+  return index_key;
+}
+
+std::uint64_t extent_end(std::string_view index_key) {
+  std::uint64_t end = 0;
+  if (index_key.size() < sizeof end) fail(Errc::corrupt, "an index key is cut short");
+  for (const char byte : index_key.substr(index_key.size() - sizeof end)) {
+    end = end << 8 | static_cast<std::uint8_t>(byte);
+  }
+  return end;
+}
+
+std::string segment_key(const SegmentId& id) {
+  std::string key(1, segment_kind);
+  for (const std::uint32_t part : {id.pack.rank, id.pack.nonce, id.pack.number, id.offset}) {
+    append_big_endian(key, part);
+  }
+  return key;
+}
+
+std::string writer_key(std::uint32_t rank) {
+  std::string key(1, writer_kind);
+  append_big_endian(key, rank);
+  return key;
+}
+
+std::string prefix_end(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+BlockEntry parse_block(std::string_view value) {
+  auto entry = serial::decode<BlockEntry>(value);
+  if (entry.first) check(*entry.first);
+  if (entry.layout.type > Type::f64 || (entry.first ? entry.first->length > entry.size : entry.size > 0)) {
+    fail(Errc::corrupt, "a block's index entry makes no sense");
+  }
+  return entry;
+}
+
+Extent parse_extent(std::string_view value) {
+  auto extent = serial::decode<Extent>(value);
+  check(extent);
+  return extent;
+}
+
+void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit) {
+  const std::string kind(1, segment_kind);
+  for (const auto table = index.scan(kind, prefix_end(kind)); table->next();) {
+    const auto segment = serial::decode<SegmentRef>(table->value());
+    if (!segment.valid()) fail(Errc::corrupt, "the segment table names an impossible segment");
+    visit(segment);
+  }
+  std::set<SegmentRef> pages;
+  index.visit_pages([&](const FrameRef& page) { pages.insert(page.segment); });
+  for (const SegmentRef& segment : pages) visit(segment);
+}
+
+}  // namespace cairn::format

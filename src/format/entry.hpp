@@ -1,0 +1,52 @@
+// The entries of a version's index. A key's first byte says what kind of entry it is.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include "format/index.hpp"
+
+namespace cairn::format {
+
+/// So that an entry stays small however well its block compresses.
+constexpr std::size_t extent_frames = 256;
+
+/// A stretch of a block in consecutive frames of one segment.
+struct Extent {
+  SegmentRef segment;
+  std::uint32_t offset = 0;           ///< Of the first frame, in the segment.
+  std::uint32_t skip = 0;             ///< Raw bytes in the first frame that belong to other blocks.
+  std::uint32_t length = 0;           ///< Raw bytes of the block.
+  std::uint32_t frame_bytes = 0;      ///< Raw bytes in each frame but the last. 0 if there is one frame.
+  std::vector<std::uint32_t> frames;  ///< Stored lengths.
+};
+
+struct BlockEntry {
+  std::uint32_t rank = 0;
+  std::uint64_t size = 0;
+  Layout layout;
+  std::optional<Extent> first;  ///< Empty for an empty block.
+};
+
+/// Holds a BlockEntry.
+std::string block_key(std::string_view key);
+/// The block's own key, if the entry is a block's.
+std::optional<std::string_view> block_named_by(std::string_view index_key);
+/// Holds the later Extent of a block that ends at byte `end`. These sort by `end`.
+std::string extent_key(std::string_view key, std::uint64_t end);
+std::uint64_t extent_end(std::string_view index_key);
+/// Holds a SegmentRef. These sort by pack, then offset.
+std::string segment_key(const SegmentId& id);
+/// Holds the random ID of the process that wrote as that rank.
+std::string writer_key(std::uint32_t rank);
+
+/// The lowest key above all that start with `prefix`, which starts with the byte of a kind.
+std::string prefix_end(std::string prefix);
+
+/// These throw Corrupt unless every place that the entry names lies inside its segment.
+BlockEntry parse_block(std::string_view value);
+Extent parse_extent(std::string_view value);
+
+/// Visits every segment that the version's writers and index builders made, a pack's together and in order.
+void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit);
+
+}  // namespace cairn::format

@@ -1,0 +1,41 @@
+#include "node/background.hpp"
+
+#include "format/entry.hpp"
+
+namespace cairn::node {
+
+std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader) {
+  std::vector<format::SegmentRef> segments;
+  format::visit_segments(client::open_index(reader, portion.root, nullptr),
+                         [&](const format::SegmentRef& segment) {
+                           if (portion.covers(segment.id.pack)) segments.push_back(segment);
+                         });
+  return segments;
+}
+
+void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::condition_variable ended;
+  std::size_t left = jobs.size();
+  Status trouble;
+  const auto run = [&](const Job& job) {
+    std::unique_lock lock(mutex);
+    if (trouble.ok()) {
+      lock.unlock();
+      const auto result = attempt([&] { return check_stop(stop), job.work(), Done{}; });
+      lock.lock();
+      if (!result.ok() && trouble.ok()) trouble = result.failure();
+    }
+    if (--left == 0) ended.notify_one();
+  };
+  for (const Job& job : jobs) {
+    memory_.acquire(job.memory_bytes, [this, &run, &job](const Budget::Share& share) {
+      pool_.run([&run, &job, share] { run(job); });
+    });
+  }
+  std::unique_lock lock(mutex);
+  ended.wait(lock, [&] { return left == 0; });
+  if (!trouble.ok()) raise(trouble);
+}
+
+}  // namespace cairn::node

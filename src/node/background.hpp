@@ -1,0 +1,34 @@
+// What the drain and the repair have in common: a portion's segments, and bounded parallel work on them.
+#pragma once
+
+#include "client/segment_reader.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+constexpr client::ReadMode background_read{Priority::background, false, client::ReadMode::Sharing::never};
+/// A portion that meets a dead node or archive fails after this long, and the coordinator tries it again.
+constexpr Millis background_patience = 2s;
+
+/// A pack's segments come together and in order.
+std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader);
+
+/// Runs jobs in the order given, across all callers, within a memory budget.
+class Background {
+ public:
+  struct Job {
+    std::size_t memory_bytes = 0;
+    std::function<void()> work;
+  };
+
+  Background(std::size_t memory_bytes, unsigned threads) : memory_(memory_bytes), pool_(threads) {}
+
+  /// Returns when none is running. After a job throws, the rest are skipped and its failure is thrown.
+  void run_all(const std::vector<Job>& jobs, const std::stop_token& stop);
+
+ private:
+  Budget memory_;
+  Pool pool_;
+};
+
+}  // namespace cairn::node

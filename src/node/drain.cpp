@@ -1,0 +1,76 @@
+#include "node/drain.hpp"
+
+#include "archive/log.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis archive_patience = 10s;
+
+using Pack = std::span<const format::SegmentRef>;
+
+std::uint64_t size_of(Pack pack) {
+  std::uint64_t size = 0;
+  for (const format::SegmentRef& segment : pack) {
+    if (segment.id.offset != size)
+      fail(Errc::corrupt, "the segment table has a gap in {}", object_name(segment.id.pack));
+    size += segment.length;
+  }
+  return size;
+}
+
+void upload(Resources& node, client::SegmentReader& reader, Pack pack, const archive::Patience& patience) {
+  const std::string name = object_name(pack.front().id.pack);
+  if (node.archive->size_of(name, patience) == size_of(pack)) return;
+
+  // Reading a little ahead hides the round trips without bursting into a checkpoint's bandwidth.
+  constexpr std::size_t ahead_bytes = 4 * MiB;
+  std::vector<Buffer> parts;
+  std::deque<client::SegmentReader::Pending> pending;
+  auto next = pack.begin();
+  for (const format::SegmentRef& segment : pack) {
+    for (; next != pack.end() && next->id.offset <= segment.id.offset + ahead_bytes; ++next) {
+      pending.push_back(reader.start({*next, 0, next->length}, background_read));
+    }
+    parts.push_back(reader.finish(std::move(pending.front())));
+    pending.pop_front();
+  }
+  node.archive->put(name, parts, patience);
+}
+
+}  // namespace
+
+void drain(Resources& node, Background& background, const commit::Portion& portion,
+           const std::stop_token& stop) {
+  client::SegmentReader reader(node.session, {background_patience, stop});
+  const std::vector<format::SegmentRef> segments = segments_of(portion, reader);
+  std::vector<Background::Job> jobs;
+  for (auto first = segments.begin(); first != segments.end();) {
+    const auto end = std::find_if(first, segments.end(),
+                                  [&](const auto& other) { return other.id.pack != first->id.pack; });
+    const Pack pack(std::exchange(first, end), end);
+    jobs.push_back({size_of(pack), [&, pack] { upload(node, reader, pack, {archive_patience, stop}); }});
+  }
+  background.run_all(jobs, stop);
+}
+
+commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
+                           const std::stop_token& stop) {
+  const archive::Patience patience{archive_patience, stop};
+  const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
+  commit::TaskResult result{.position = task.position};
+  for (;; ++result.position) {
+    const std::optional<archive::LogEntry> there =
+        task.payload.records.empty() ? archive::read_log(archive, result.position, patience)
+                                     : archive::append_log(archive, result.position, own, patience);
+    if (!there) return result;
+    if (*there == own) return ++result.position, result;
+    // An entry of our own founding is an earlier try, by this coordinator or one before it.
+    commit::LogPayload payload = commit::parse_log_payload(there->payload);
+    result.superseded = payload.founding != task.payload.founding;
+    if (result.superseded) return result;
+    std::ranges::move(payload.records, std::back_inserter(result.met));
+  }
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,105 @@
+#include "node/housekeeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/file.hpp"
+#include "format/checksum.hpp"
+#include "node/peer_protocol.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A testimony's bytes, and their checksum.
+using Sealed = std::pair<std::string, std::uint32_t>;
+
+std::string seal(const commit::Testimony& testimony) {
+  const std::string bytes = serial::encode(testimony);
+  return commit::encode_stored(Sealed(bytes, format::checksum(bytes_of(bytes))));
+}
+
+commit::Testimony unseal(std::string_view contents) {
+  const auto [bytes, checksum] = commit::decode_stored<Sealed>(contents);
+  if (checksum != format::checksum(bytes_of(bytes))) fail(Errc::corrupt, "it fails its checksum");
+  auto testimony = serial::decode<commit::Testimony>(bytes);
+  commit::check(testimony.record);
+  return testimony;
+}
+
+}  // namespace
+
+Housekeeper::Housekeeper(Resources& node, net::Router& router)
+    : node_(node), folder_(node.own().folder / "committed") {
+  fs::create_directories(folder_);
+  for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
+    auto testimony = attempt([&] { return unseal(read_file(file)); });
+    if (testimony.ok() && file == file_of(testimony.value().record.txn)) {
+      testimonies_[testimony.value().record.txn] = testimony.value();
+    } else {
+      fs::remove(file);  // The coordinator sends every record again.
+    }
+  }
+  serve_now<protocol::GetTestimonies>(router, [this](protocol::GetTestimonies) {
+    const std::lock_guard lock(mutex_);
+    std::vector<commit::Testimony> all;
+    all.reserve(testimonies_.size());
+    for (const auto& [txn, testimony] : testimonies_) all.push_back(testimony);
+    return all;
+  });
+}
+
+fs::path Housekeeper::file_of(TxnId txn) const { return folder_ / fmt::format("{:016x}", number_of(txn)); }
+
+void Housekeeper::chore(std::function<void()> work) {
+  chores_.run([work = std::move(work)] {
+    const auto result = attempt([&] { return work(), Done{}; });
+    if (!result.ok()) spdlog::warn("housekeeping failed: {}", result.failure().message);
+  });
+}
+
+void Housekeeper::note(commit::Testimony testimony) {
+  const TxnId txn = testimony.record.txn;
+  const std::lock_guard lock(mutex_);
+  commit::Testimony& known = testimonies_[txn];
+  if (known.incarnation == testimony.incarnation && known.record == testimony.record) return;
+  known = std::move(testimony);
+  chore([this, txn, contents = seal(known)] {
+    std::unique_lock still(mutex_);
+    if (!testimonies_.contains(txn)) return;
+    still.unlock();
+    write_file_durably(file_of(txn), contents);
+  });
+}
+
+void Housekeeper::settle(const commit::Fate& fate) {
+  const TxnId txn = fate.txn;
+  if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
+  const std::lock_guard lock(mutex_);
+  if (testimonies_.erase(txn) > 0) chore([this, txn] { fs::remove(file_of(txn)); });
+  if (fate.persisted || !dropping_.insert(txn).second) return;
+  chore([this, txn] {
+    {
+      const std::lock_guard begun(mutex_);
+      dropping_.erase(txn);
+    }
+    node_.store.drop(txn);
+  });
+}
+
+commit::NodeFacts Housekeeper::facts() const {
+  const store::Usage usage = node_.store.usage();
+  std::set<TxnId> unsettled;
+  for (const store::TxnUsage& txn : usage.txns) {
+    if (!txn.evictable) unsettled.insert(txn.txn);
+  }
+  const std::lock_guard lock(mutex_);
+  for (const auto& [txn, testimony] : testimonies_) unsettled.insert(txn);
+  return {usage.capacity_bytes,
+          usage.pinned_bytes,
+          usage.damage,
+          !usage.disk_failure.empty(),
+          {unsettled.begin(), unsettled.end()}};
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,34 @@
+// Acts on the outcomes of versions: frees what was aborted, lets what is persisted be evicted, and keeps a
+// note of what is committed but not yet persisted, so that `cairn recover` can prove it without the catalog.
+#pragma once
+
+#include <set>
+
+#include "commit/messages.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads. No method but the constructor and stop waits for the disk.
+class Housekeeper {
+ public:
+  Housekeeper(Resources& node, net::Router& router);
+
+  void note(commit::Testimony testimony);
+  void settle(const commit::Fate& fate);
+  commit::NodeFacts facts() const;
+  void stop() { chores_.stop(); }
+
+ private:
+  std::filesystem::path file_of(TxnId txn) const;
+  void chore(std::function<void()> work);
+
+  Resources& node_;
+  const std::filesystem::path folder_;
+  mutable std::mutex mutex_;
+  std::map<TxnId, commit::Testimony> testimonies_;
+  std::set<TxnId> dropping_;
+  Pool chores_{1};
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,32 @@
+// Merges the writers' sorted keys into a version's index: on their homes first, then by key range.
+#pragma once
+
+#include "node/key_shelf.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+class Indexer {
+ public:
+  Indexer(Resources& node, KeyShelf& shelf, net::Router& router);
+
+  /// Throws Invalid, naming the ranks, if two wrote one key.
+  commit::TaskResult build(const commit::BuildTask& task, const std::stop_token& stop);
+  void stop();
+
+ private:
+  class PageWriter;
+
+  /// Where the ranges meet.
+  std::vector<std::string> split(const commit::BuildTask& task, std::size_t ranges);
+  /// Adds the range's entries to `built`, and its pages to `pages`.
+  void merge_range(const protocol::BuildRange& range, PageWriter& pages, protocol::BuiltRange& built);
+
+  Resources& node_;
+  client::MemoryPool memory_{node_.memory.index_pages};
+  // A range waits for pages of keys, which wait for nothing.
+  Pool key_pages_{4};
+  Pool ranges_{16};
+};
+
+}  // namespace cairn::node

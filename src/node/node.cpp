@@ -1,0 +1,132 @@
+#include "node/node.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "archive/log.hpp"
+#include "base/file.hpp"
+#include "node/office.hpp"
+#include "node/recovery.hpp"
+#include "node/repair.hpp"
+#include "node/shared_reads.hpp"
+#include "node/stager.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+
+Descriptor lock_folder(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  Descriptor lock = open_file(folder / "lock", O_RDWR | O_CREAT);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
+    fail(Errc::refused, "another node is using {}", folder.string());
+  return lock;
+}
+
+class Node {
+ public:
+  Node(const ClusterConfig& config, NodeId self) : node_(config, self) {
+    serve_inventory(node_, orders_, router_);
+    serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
+    serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, keeper_, relay_); });
+    serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
+  }
+
+  // The duties refer to each other, so every thread ends before any of them is destroyed.
+  ~Node() {
+    node_.stopping.request_stop();
+    server_.stop();
+    office_.stop();
+    relay_.stop();
+    tasks_.stop();
+    indexer_.stop();
+    shared_reads_.stop();
+    stager_.stop();
+    housekeeper_.stop();
+    orders_.stop();
+    recoveries_.stop();
+    node_.session.network.stop();
+    shards_.stop();
+  }
+
+  void start() {
+    server_.listen(node_.own().address, {[this](const auto& peer, net::Incoming in, net::Respond respond) {
+                                           router_.route(peer, std::move(in), std::move(respond));
+                                         },
+                                         [this](std::uint64_t peer) {
+                                           relay_.disconnected(peer);
+                                           office_.disconnected(peer);
+                                         },
+                                         node_.memory.incoming_shards});
+    keeper_.start();
+    relay_.start();
+    office_.start();
+    spdlog::info("node {} listens on {}", node_.self, to_string(node_.own().address));
+  }
+
+ private:
+  Done evict(TxnId txn) {
+    const auto records = node_.session.ask(commit::query::ByTxn{txn}, {5s, node_.stop()}).records;
+    if (records.empty() || records.front().state != State::persisted) {
+      fail(Errc::refused, "the version is not persisted, so it cannot be evicted");
+    }
+    node_.store.drop(txn);
+    stager_.forget(txn);
+    shared_reads_.forget(txn);
+    return {};
+  }
+
+  NodeReport report() const {
+    const store::Usage usage = node_.store.usage();
+    const catalog::KeeperStatus catalog = keeper_.status();
+    const RelayHost::Contact contact = relay_.contact();
+    const archive::Counters& counters = node_.archive->counters;
+    NodeStatus status{.catalog_member = catalog.member,
+                      .capacity_bytes = usage.capacity_bytes,
+                      .used_bytes = usage.used_bytes,
+                      .unpersisted_bytes = usage.pinned_bytes,
+                      .archive_bytes_read = counters.bytes_read,
+                      .archive_bytes_written = counters.bytes_written,
+                      .archive_reads = counters.reads};
+    if (!usage.disk_failure.empty()) {
+      status.problem = "its disk has failed: " + usage.disk_failure;
+    } else {
+      status.problem = contact.in_touch ? contact.halted : office_.problem();
+    }
+    status.serving = status.problem.empty();
+    status.needs_operator =
+        !status.serving && (contact.in_touch || catalog.needs_recovery || !usage.disk_failure.empty());
+    return {status, contact.in_touch, catalog.full_strength};
+  }
+
+  Resources node_;
+  net::Router router_;
+  net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U)};
+  catalog::Keeper keeper_{node_.config, node_.self, node_.session.network, router_, [this] {
+                            return archive::awaits_first_cluster(*node_.archive, {2s, node_.stop()});
+                          }};
+  ShardService shards_{node_, router_};
+  Stager stager_{node_, shards_, router_};
+  SharedReads shared_reads_{node_, router_};
+  KeyShelf shelf_;
+  Indexer indexer_{node_, shelf_, router_};
+  TaskRunner tasks_{node_, indexer_};
+  Housekeeper housekeeper_{node_, router_};
+  RelayHost relay_{node_, shelf_, tasks_, housekeeper_, router_, [this] { return office_.problem(); }};
+  Office office_{node_, keeper_, relay_, router_};
+  Pool orders_{4};
+  Pool recoveries_{1};
+};
+
+}  // namespace
+
+void serve(const ClusterConfig& config, NodeId self, std::stop_token stop) {
+  const Descriptor lock = lock_folder(config.nodes.at(self).folder);
+  Node node(config, self);
+  node.start();
+  sleep_for(Millis::max(), stop);
+}
+
+}  // namespace cairn::node

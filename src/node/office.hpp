@@ -1,0 +1,43 @@
+// Stands for coordinator when there is none, and holds the role while the catalog lets it. Safety rests on
+// the catalog's term alone; the rest only keeps nodes from deposing a coordinator that is doing its job.
+#pragma once
+
+#include "catalog/keeper.hpp"
+#include "node/relay_host.hpp"
+#include "node/term.hpp"
+
+namespace cairn::node {
+
+class Office {
+ public:
+  Office(Resources& node, catalog::Keeper& keeper, RelayHost& relay, net::Router& router);
+
+  void start() {
+    thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+  }
+  void stop() { thread_ = {}; }
+
+  void disconnected(std::uint64_t peer);
+  /// Why this node is out of touch with a coordinator, as far as it knows.
+  std::string problem() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  /// The office to be claimed, if no one answers for it.
+  std::optional<catalog::Office> find_vacancy(catalog::Catalog& catalog, const std::stop_token& stop);
+  void hold(catalog::Catalog& catalog, const catalog::Office& vacant, const std::stop_token& stop);
+  void ask(commit::Ask ask, Callback<commit::Answer> reply);
+  std::shared_ptr<TermHost> term() const;
+
+  Resources& node_;
+  catalog::Keeper& keeper_;
+  RelayHost& relay_;
+
+  mutable std::mutex mutex_;
+  std::optional<Term> claimed_;  ///< From just before the claim until the term ends.
+  std::shared_ptr<TermHost> term_;
+  std::string trouble_;
+  std::jthread thread_;
+};
+
+}  // namespace cairn::node

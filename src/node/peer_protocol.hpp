@@ -1,0 +1,76 @@
+// The calls that only nodes make of each other.
+#pragma once
+
+#include "client/protocol.hpp"
+#include "format/index.hpp"
+
+namespace cairn::protocol {
+
+/// About every `stride`th index key of those writers, in no order.
+struct SampleKeys {
+  static constexpr std::uint16_t type = 100;
+  using Reply = std::vector<std::string>;
+  std::vector<commit::PartyId> writers;
+  std::uint64_t stride = 1;
+};
+
+struct KeyPage {
+  std::string run;
+  std::optional<std::string> next;  ///< Where to go on, unless the range is used up.
+};
+
+/// The start of those writers' merged entries with `from` <= key < `to`. An empty `to` has no end.
+struct FetchKeys {
+  static constexpr std::uint16_t type = 101;
+  using Reply = KeyPage;
+  std::vector<commit::PartyId> writers;
+  std::string from;
+  std::string to;
+};
+
+struct BuiltRange {
+  std::vector<format::PageLink> links;
+  std::vector<commit::Holding> holdings;
+  commit::Totals totals;
+  std::uint64_t entries = 0;
+};
+
+/// Builds and stores the index pages for one range of keys.
+struct BuildRange {
+  static constexpr std::uint16_t type = 102;
+  using Reply = BuiltRange;
+  commit::BuildTask task;
+  std::string from;
+  std::string to;
+};
+
+struct Inventory {
+  BootId boot = 0;
+  std::vector<format::ShardId> shards;
+};
+
+struct GetInventory {
+  static constexpr std::uint16_t type = 103;
+  using Reply = Inventory;
+  commit::Portion portion;
+};
+
+/// A node tells the others that it has become the coordinator.
+struct Announce {
+  static constexpr std::uint16_t type = 104;
+  Term term = 0;
+  NodeId coordinator = 0;
+};
+
+/// Asks whether the node is a coordinator, or has just heard from one.
+struct FindCoordinator {
+  static constexpr std::uint16_t type = 105;
+  using Reply = std::optional<Announce>;
+};
+
+struct GetTestimonies {
+  static constexpr std::uint16_t type = 106;
+  using Reply = std::vector<commit::Testimony>;
+};
+
+}  // namespace cairn::protocol

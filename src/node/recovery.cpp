@@ -1,0 +1,103 @@
+#include "node/recovery.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/log.hpp"
+#include "commit/founding.hpp"
+#include "node/repair.hpp"
+#include "node/term.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace query = commit::query;
+
+// Long enough for a failover, a rejoin and a restart, so that a catalog which would come back is not
+// replaced.
+constexpr Millis catalog_wait = 20s;
+constexpr Millis founding_wait = 10min;
+
+bool catalog_is_lost(Resources& node, const catalog::Keeper& keeper, const RelayHost& relay) {
+  for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
+    if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
+    if (keeper.status().needs_recovery || !relay.contact().halted.empty()) break;
+  }
+  check_stop(node.stop());
+  return true;
+}
+
+void replace_catalog(Resources& node, catalog::Keeper& keeper) {
+  Incarnation last = keeper.status().incarnation;
+  const auto end =
+      archive::scan_log(*node.archive, 0, {.stop = node.stop()},
+                        [&](const archive::LogEntry& entry) { last = std::max(last, entry.incarnation); });
+  if (end == 0)
+    fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
+  spdlog::warn("replacing the catalog with incarnation {}", last + 1);
+  keeper.refound(last + 1, node.stop());
+
+  // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
+  for (client::Retry retry({founding_wait, node.stop()});;) {
+    const auto health = attempt([&] { return node.session.ask(query::Health{}, {1s, node.stop()}); });
+    if (health.ok()) return;
+    retry.again(health.failure());
+  }
+}
+
+}  // namespace
+
+void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incarnation,
+                   commit::Ledger& ledger, const std::stop_token& stop) {
+  if (ledger.cluster().founding == 0) {
+    ledger.save(commit::ClusterRecord{random_u64() | 1});
+    flush(catalog, ledger.take_changes(), stop);
+  }
+  const std::uint64_t founding = ledger.cluster().founding;
+  const archive::LogEntry own{incarnation, commit::encode_stored(commit::LogPayload{founding})};
+
+  commit::Remains remains;
+  bool entered = false;
+  const auto take = [&](const archive::LogEntry& entry) {
+    if (entry.incarnation == 0) return;
+    commit::LogPayload payload = commit::parse_log_payload(entry.payload);
+    entered |= payload.founding == founding;
+    if (payload.founding == founding) return;
+    remains.superseded |= entry.incarnation >= incarnation;
+    remains.last_incarnation = entry.incarnation;
+    std::ranges::move(payload.records, std::back_inserter(remains.archived));
+  };
+  const archive::Patience patience{.stop = stop};
+  remains.log_position = archive::scan_log(*node.archive, 0, patience, take);
+  if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
+  while (!entered && !remains.superseded)
+    take(archive::append_log(*node.archive, remains.log_position++, own, patience));
+
+  for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
+    if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));
+  }
+  commit::found(ledger, remains, node.links().size());
+  flush(catalog, ledger.take_changes(), stop);
+}
+
+RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
+  RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, keeper, relay)};
+  if (report.rebuilt_catalog) replace_catalog(node, keeper);
+
+  const client::Patience patience{catalog_wait, node.stop()};
+  for (query::Unpersisted next;;) {
+    const std::vector<commit::Record> page = node.session.ask(next, patience).records;
+    if (page.empty()) break;
+    next.after_order = page.back().order;
+    for (const commit::Record& record : page) {
+      if (can_be_read(node, record)) continue;
+      const query::Lose lose{record.txn, "more nodes failed than its parity covers before it was persisted"};
+      if (node.session.ask(lose, patience).records.at(0).state != State::lost) continue;
+      spdlog::warn("{} is lost", commit::name_of(record));
+      report.lost.emplace_back(record.run, record.version);
+    }
+  }
+  report.kept_versions = node.session.ask(query::Health{}, patience).health.readable_versions;
+  return report;
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,55 @@
+// Connects the Relay to this node's writers, its coordinator, its tasks and a clock.
+#pragma once
+
+#include "commit/relay.hpp"
+#include "node/housekeeper.hpp"
+#include "node/task_runner.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class RelayHost {
+ public:
+  struct Contact {
+    protocol::Announce coordinator;  ///< Term 0 if it has never known one.
+    Millis silence{0};
+    bool in_touch = false;
+    std::string halted;
+  };
+
+  /// `problem` says why there is no coordinator, for writers that ask.
+  RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper,
+            net::Router& router, std::function<std::string()> problem);
+
+  void start() {
+    thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+  }
+  void stop() { thread_ = {}; }
+
+  void follow(const protocol::Announce& coordinator);
+  void disconnected(std::uint64_t peer);
+  Contact contact() const;
+
+ private:
+  template <class Event>
+  void feed(const Event& event);
+  void run(const std::stop_token& stop);
+  void carry_out(commit::Relay::Effects effects, const std::string& problem);
+
+  Resources& node_;
+  KeyShelf& shelf_;
+  TaskRunner& tasks_;
+  Housekeeper& housekeeper_;
+  const std::function<std::string()> problem_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any fed_;
+  bool news_ = false;
+  commit::Relay relay_;
+  NodeId coordinator_ = 0;
+  std::shared_ptr<net::Channel> channel_;
+  std::map<std::uint64_t, std::shared_ptr<net::Peer>> writers_;
+  std::jthread thread_;
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,62 @@
+// What a node's duties share.
+#pragma once
+
+#include "archive/archive.hpp"
+#include "base/budget.hpp"
+#include "client/memory_pool.hpp"
+#include "client/session.hpp"
+#include "store/shard_store.hpp"
+
+namespace cairn::node {
+
+/// How a node divides its memory budget.
+struct MemoryPlan {
+  std::size_t total;
+  std::size_t incoming_shards = total / 4;
+  std::size_t bulk_reads = total / 8;
+  std::size_t small_reads = total / 32;
+  std::size_t background = total / 4;  ///< Packs being drained and segments being repaired.
+  std::size_t archive_cache = total / 8;
+  std::size_t shared_cache = total / 8;
+  std::size_t index_pages = total / 32;
+};
+
+struct Resources {
+  Resources(const ClusterConfig& cluster, NodeId node);
+
+  const NodeConfig& own() const { return config.nodes[self]; }
+  client::Links& links() { return session.links; }
+  std::stop_token stop() const { return stopping.get_token(); }
+
+  const ClusterConfig config;
+  const NodeId self;
+  const BootId boot = random_u64();
+  const MemoryPlan memory{config.node_memory_bytes};
+  std::stop_source stopping;
+
+  const std::unique_ptr<archive::Archive> archive;
+  store::ShardStore store;
+  client::Session session;  ///< For its calls to nodes, itself included.
+};
+
+/// The name of a pack's object in the archive.
+std::string object_name(const format::PackId& pack);
+
+/// Answers a call with what `work` returns or throws, on one of the pool's threads.
+template <class Request, class Work>
+void serve_on(Pool& pool, net::Router& router, Work work) {
+  router.on_call<Request>([&pool, work](Request request, net::Call<Request> call) {
+    pool.run([work, request = std::move(request), reply = std::move(call.reply)] {
+      reply(attempt([&] { return work(request); }));
+    });
+  });
+}
+
+/// The same for work that does not block.
+template <class Request, class Work>
+void serve_now(net::Router& router, Work work) {
+  router.on_call<Request>(
+      [work](Request request, const net::Call<Request>& call) { call.reply(work(std::move(request))); });
+}
+
+}  // namespace cairn::node

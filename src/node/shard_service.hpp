@@ -1,0 +1,27 @@
+// Stores and serves the shards on this node's disk.
+#pragma once
+
+#include "node/hot_spots.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+class ShardService {
+ public:
+  ShardService(Resources& node, net::Router& router);
+
+  /// Reads from the disk once the memory for the reply is free.
+  void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+            Priority priority, Callback<Buffer> done);
+  /// Waits for the reads under way, whose callbacks may refer to other duties. No new one may come.
+  void stop();
+
+ private:
+  Resources& node_;
+  Budget small_reads_{node_.memory.small_reads};
+  Budget bulk_reads_{node_.memory.bulk_reads};
+  HotSpots hot_;
+  std::atomic<std::size_t> reading_ = 0;
+};
+
+}  // namespace cairn::node

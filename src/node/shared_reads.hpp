@@ -1,0 +1,34 @@
+// Serves index pages, and blocks that every rank reads, from this node's memory.
+#pragma once
+
+#include "client/segment_reader.hpp"
+#include "node/fetch_cache.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+class SharedReads {
+ public:
+  SharedReads(Resources& node, net::Router& router) : cache_(node.memory.shared_cache) {
+    using protocol::ReadShared;
+    router.on_call<ReadShared>([this, &node](const ReadShared& request, net::Call<ReadShared> call) {
+      if (!request.range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
+      const auto load = [&node, request] {
+        const Priority priority =
+            request.range.length <= 2 * limits::frame_bytes ? Priority::small_read : Priority::checkpoint;
+        return client::SegmentReader(node.session, {request.patience, node.stop()})
+            .read(request.range, {priority, false, client::ReadMode::Sharing::never});
+      };
+      cache_.get(request.range, loads_, load, std::move(call.reply));
+    });
+  }
+
+  void forget(TxnId txn) { cache_.forget(txn); }
+  void stop() { loads_.stop(); }
+
+ private:
+  FetchCache cache_;
+  Pool loads_{32};
+};
+
+}  // namespace cairn::node

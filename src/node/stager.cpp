@@ -1,0 +1,119 @@
+#include "node/stager.hpp"
+
+#include "format/frame.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+
+constexpr Millis longest_patience = 20s;
+
+format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
+
+void check(const format::FrameRef& range) {
+  if (!range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
+}
+
+}  // namespace
+
+Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : node_(node), shards_(shards) {
+  router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
+    check(request.range);
+    const bool hot =
+        request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
+    hot ? call.reply(Buffer()) : read(request, call.reply);
+  });
+  serve_on<StageSegment>(orders_, router, [this](const StageSegment& request) {
+    stage(request.segment);
+    return Done{};
+  });
+  serve_on<VerifyArchived>(orders_, router, [this](const VerifyArchived& request) {
+    download(whole(request.segment), longest_patience);
+    return Done{};
+  });
+}
+
+void Stager::stop() {
+  small_fetches_.stop();
+  bulk_fetches_.stop();
+  orders_.stop();
+}
+
+void Stager::read(const ReadArchived& request, const Callback<Buffer>& done) {
+  const format::FrameRef& range = request.range;
+  const format::ShardId copy{range.segment.id, format::staged_copy};
+  if (!node_.store.holds(copy)) return read_archive(request, done);
+  const Priority priority = request.bulk ? Priority::checkpoint : Priority::small_read;
+  shards_.read(copy, range.offset, range.length, false, priority, [=, this](Result<Buffer> bytes) {
+    const auto good =
+        attempt([&] { return format::check_frames(bytes.value(), copy.segment, range.offset), Done{}; });
+    if (good.ok()) return done(std::move(bytes));
+    // Checking the whole copy makes the store forget it if it is damaged.
+    shards_.read(copy, 0, 1, true, priority,
+                 [=, this](const Result<Buffer>&) { read_archive(request, done); });
+  });
+}
+
+void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
+  const format::FrameRef& range = request.range;
+  const format::FrameRef all = whole(range.segment);
+  const format::FrameRef fetched =
+      cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
+  const auto load = [this, fetched, all, patience = request.patience] {
+    Buffer bytes = download(fetched, patience);
+    // The reader has its bytes whether or not the copy can be kept.
+    if (fetched == all && has_room(all.segment)) (void)keep(all.segment, bytes);
+    return bytes;
+  };
+  cache_.get(fetched, request.bulk ? bulk_fetches_ : small_fetches_, load,
+             [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+               bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length))
+                          : done(bytes.failure());
+             });
+}
+
+void Stager::stage(const format::SegmentRef& segment) {
+  check(whole(segment));
+  const format::ShardId copy{segment.id, format::staged_copy};
+  if (node_.store.holds(copy)) return;
+  if (!has_room(segment))
+    fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
+  const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
+  auto future = fetched->get_future();
+  read_archive({whole(segment), true, longest_patience},
+               [fetched](Result<Buffer> bytes) { fetched->set_value(std::move(bytes)); });
+  while (future.wait_for(100ms) != std::future_status::ready) check_stop(node_.stop());
+  const Buffer bytes = future.get().value();
+  if (!node_.store.holds(copy)) keep(segment, bytes).value();
+}
+
+Buffer Stager::download(const format::FrameRef& range, Millis patience) {
+  check(range);
+  const format::SegmentId& id = range.segment.id;
+  const std::string name = object_name(id.pack);
+  auto bytes = node_.archive->get_range(name, id.offset + range.offset, range.length,
+                                        {std::clamp<Millis>(patience, 1s, longest_patience), node_.stop()});
+  if (!bytes) fail(Errc::not_found, "the archive has no object {}", name);
+  format::check_frames(*bytes, id, range.offset);
+  return *bytes;
+}
+
+bool Stager::has_room(const format::SegmentRef& segment) const {
+  const store::Usage usage = node_.store.usage();
+  const auto own = std::ranges::find(usage.txns, segment.id.pack.txn, &store::TxnUsage::txn);
+  const std::uint64_t taken = usage.pinned_bytes + (own == usage.txns.end() ? 0 : own->staged_bytes);
+  return taken + format::disk_bytes(segment.length) <= usage.capacity_bytes;
+}
+
+Result<Done> Stager::keep(const format::SegmentRef& segment, const Buffer& bytes) {
+  const Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
+  format::write_shard_header({segment.id, format::staged_copy}, bytes, record.span());
+  std::copy_n(bytes.data(), bytes.size(), record.data() + format::shard_header_bytes);
+  const auto stored = std::make_shared<std::promise<Result<Done>>>();
+  node_.store.put(record, Priority::checkpoint,
+                  [stored](Result<Done> result) { stored->set_value(std::move(result)); });
+  return stored->get_future().get();
+}
+
+}  // namespace cairn::node

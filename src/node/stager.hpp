@@ -1,0 +1,37 @@
+// Serves evicted segments that this node owns: from a staged copy, or from the archive, fetched once.
+#pragma once
+
+#include "client/protocol.hpp"
+#include "node/fetch_cache.hpp"
+#include "node/shard_service.hpp"
+
+namespace cairn::node {
+
+class Stager {
+ public:
+  Stager(Resources& node, ShardService& shards, net::Router& router);
+
+  void forget(TxnId txn) { cache_.forget(txn); }
+  void stop();
+
+ private:
+  void read(const protocol::ReadArchived& request, const Callback<Buffer>& done);
+  void read_archive(const protocol::ReadArchived& request, Callback<Buffer> done);
+  void stage(const format::SegmentRef& segment);
+  /// Throws NotFound or Corrupt if the archive lacks these frames.
+  Buffer download(const format::FrameRef& range, Millis patience);
+  bool has_room(const format::SegmentRef& segment) const;
+  Result<Done> keep(const format::SegmentRef& segment, const Buffer& bytes);
+
+  Resources& node_;
+  ShardService& shards_;
+  FetchCache cache_{node_.memory.archive_cache};
+  HotSpots hot_;
+  // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
+  // disk, never for another node, so nodes that stage from each other cannot deadlock.
+  Pool small_fetches_{16};
+  Pool bulk_fetches_{8};
+  Pool orders_{8};
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,53 @@
+#include "node/task_runner.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "node/drain.hpp"
+#include "node/repair.hpp"
+
+namespace cairn::node {
+
+void TaskRunner::start(commit::TaskId id, commit::Task task,
+                       std::function<void(commit::TaskResult, const std::stop_token&)> done) {
+  const std::lock_guard lock(mutex_);
+  const std::stop_source source = running_[id] = std::stop_source();
+  tasks_.run([this, id, source, task = std::move(task), done = std::move(done)] {
+    auto result = attempt([&] { return run(task, source.get_token()); });
+    if (!result.ok() && !source.stop_requested()) {
+      constexpr std::array names = {"index build", "repair", "drain", "publication"};
+      spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
+    }
+    done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
+    const std::lock_guard ended(mutex_);
+    if (const auto own = running_.find(id); own != running_.end() && own->second == source)
+      running_.erase(own);
+  });
+}
+
+commit::TaskResult TaskRunner::run(const commit::Task& task, const std::stop_token& stop) {
+  check_stop(stop);
+  if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
+  if (const auto* log = std::get_if<commit::PublishTask>(&task)) return publish(*node_.archive, *log, stop);
+  if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
+    return {.holdings = repair(node_, repairs_, mend->portion, stop)};
+  }
+  drain(node_, drains_, std::get<commit::DrainTask>(task).portion, stop);
+  return {};
+}
+
+void TaskRunner::cancel(commit::TaskId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto task = running_.extract(id)) task.mapped().request_stop();
+}
+
+void TaskRunner::cancel_all() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, source] : std::exchange(running_, {})) source.request_stop();
+}
+
+void TaskRunner::stop() {
+  cancel_all();
+  tasks_.stop();
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,34 @@
+// Runs the tasks that the coordinator gives this node.
+#pragma once
+
+#include "node/background.hpp"
+#include "node/indexer.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class TaskRunner {
+ public:
+  TaskRunner(Resources& node, Indexer& indexer) : node_(node), indexer_(indexer) {}
+
+  /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
+  void start(commit::TaskId id, commit::Task task,
+             std::function<void(commit::TaskResult, const std::stop_token&)> done);
+  void cancel(commit::TaskId id);
+  void cancel_all();
+  void stop();
+
+ private:
+  commit::TaskResult run(const commit::Task& task, const std::stop_token& stop);
+
+  Resources& node_;
+  Indexer& indexer_;
+  std::mutex mutex_;
+  std::map<commit::TaskId, std::stop_source> running_;
+  // Apart, so that a slow archive never holds up a repair.
+  Background drains_{node_.memory.background / 4 * 3, 8};
+  Background repairs_{node_.memory.background / 4, 4};
+  Pool tasks_{256};
+};
+
+}  // namespace cairn::node

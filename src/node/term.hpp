@@ -1,0 +1,46 @@
+// Runs the Coordinator for one term: feeds it messages and time, and writes its changes to the catalog.
+#pragma once
+
+#include "commit/coordinator.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+/// Writes the changes, or confirms the term if there are none, riding out a change of catalog leader.
+void flush(catalog::Catalog& catalog, const std::vector<catalog::Change>& changes,
+           const std::stop_token& stop);
+
+class TermHost {
+ public:
+  TermHost(const commit::Settings& settings, commit::Ledger ledger)
+      : coordinator_(settings, std::move(ledger)) {}
+
+  /// Returns when a stop is requested. Throws why the term has ended otherwise.
+  void serve(catalog::Catalog& catalog, const std::stop_token& stop);
+
+  /// These are safe on any thread.
+  void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
+  void disconnected(std::uint64_t peer);
+  void ask(commit::Ask ask, Callback<commit::Answer> reply);
+
+ private:
+  struct Link {
+    std::shared_ptr<net::Peer> peer;
+    commit::SessionMark mark;
+  };
+
+  void post(std::function<void()> event);
+  void send(commit::Output output);
+
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::vector<std::function<void()>> events_;
+
+  // Only the serving thread touches these.
+  commit::Coordinator coordinator_;
+  std::map<NodeId, Link> links_;
+  std::map<commit::Ticket, Callback<commit::Answer>> askers_;
+  commit::Ticket last_ticket_ = 0;
+};
+
+}  // namespace cairn::node
