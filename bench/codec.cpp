@@ -245,6 +245,8 @@ void measure_files(const std::vector<std::string>& paths) {
   measure("files as bytes", files);
 }
 
+constexpr TxnId some_txn{0x1234'5678'9abc};
+
 /// Keys like a mesh's, dealt out to the ranks; values like the places of small blocks.
 std::vector<std::string> make_runs(std::uint64_t keys, std::uint64_t ranks, const auto& key_of) {
   std::vector<RunBuilder> builders(ranks);
@@ -252,7 +254,7 @@ std::vector<std::string> make_runs(std::uint64_t keys, std::uint64_t ranks, cons
     const auto rank = static_cast<std::uint32_t>(mix(i / 7) % ranks);
     const auto nth = static_cast<std::uint32_t>(i / ranks);
     const SegmentRef segment{
-        {{TxnId{0x1234'5678'9abc}, rank, static_cast<std::uint32_t>(mix(rank))}}, 8'000'000, {3, 0xffff}};
+        {{some_txn, rank, static_cast<std::uint32_t>(mix(rank))}}, 8'000'000, {3, 0xffff}};
     builders[rank].add(
         key_of(i),
         serial::encode(FrameRef{segment, nth * 21'000, 21'000 + static_cast<std::uint32_t>(mix(i) % 999)}));

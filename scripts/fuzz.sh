@@ -20,8 +20,8 @@ for source in "$root"/tests/fuzz/*_fuzz.cpp; do
   name=$(basename "$source" .cpp)
   folder=$build/fuzz/$name
   mkdir -p "$folder/corpus"
-  "$build/bin/$name" -max_total_time="$seconds" -timeout=30 -artifact_prefix="$folder/" "$folder/corpus" \
-    >"$folder/log" 2>&1 &
+  "$build/bin/$name" -max_total_time="$seconds" -timeout=30 -len_control=0 \
+    -artifact_prefix="$folder/" "$folder/corpus" >"$folder/log" 2>&1 &
   running[$name]=$!
 done
 

@@ -36,8 +36,10 @@ class Contest {
     const double margin = effort == Effort::best ? 1.03 : 1.25;
     const double entropy = codec::entropy_share(raw_);
     const auto prospect = codec::find_grid(raw_, hint);
-    if (prospect && hint.type == Type::bytes && entropy * margin < prospect->share) {
-      // Text has rows and columns too, and is seldom worth predicting.
+    // Text and packed structs have rows and columns too, but their short repeats escape the samples.
+    constexpr double structured_entropy = 0.7;
+    const bool structured = effort == Effort::best && entropy < structured_entropy;
+    if (prospect && hint.type == Type::bytes && (structured || entropy * margin < prospect->share)) {
       try_zstd();
       if (prospect->share / 2 < share()) try_prediction(prospect->grid, effort);
       return copy_if_raw();
@@ -46,7 +48,11 @@ class Contest {
     copy_if_raw();
     constexpr double repeat_cost = 0.05;
     const double repeated = codec::repeated_share(raw_);
-    if (((1 - repeated) * entropy + repeated * repeat_cost) * margin < share()) try_zstd();
+    const double promised = (1 - repeated) * entropy + repeated * repeat_cost;
+    // In a hurry, a frame that is already small is not worth a second pass.
+    constexpr double least_hurried_gain = 0.2;
+    if (effort == Effort::best ? promised * margin < share() : promised + least_hurried_gain < share())
+      try_zstd();
   }
 
  private:

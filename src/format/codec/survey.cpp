@@ -109,12 +109,12 @@ template <class U>
 CAIRN_KERNEL inline void try_alignments(ByteView raw, std::size_t period, Grid& best, std::uint32_t& lowest) {
   constexpr std::uint32_t length_bits = 4;
   if (period % sizeof(U) != 0) return;
-  for (std::uint8_t head = 0; head < sizeof(U); ++head) {
+  for (std::size_t head = 0; head < sizeof(U); ++head) {
     const CloseSampler<U> sampler(raw.subspan(head, raw.size() - sizeof(U)), period / sizeof(U));
     const std::uint32_t cost = (sampler.cost(period / sizeof(U)) + samples * length_bits) * (8 / sizeof(U));
     if (cost < lowest) {
       lowest = cost;
-      best = {sizeof(U), head};
+      best = {sizeof(U), static_cast<std::uint8_t>(head)};
     }
   }
 }
@@ -228,7 +228,7 @@ double repeated_share(ByteView raw) {
   constexpr int slot_bits = 11;
   constexpr std::uint64_t golden = 0x9e3779b97f4a7c15;
   const std::size_t words = raw.size() / 8;
-  const std::size_t stride = std::bit_floor(static_cast<std::size_t>(std::sqrt(words) / 3));
+  const std::size_t stride = std::size_t{1} << std::ilogb(std::sqrt(words) / 3);
   const std::size_t taken = words / stride;
   // The words are fetched in a loop of their own, so that their cache misses overlap.
   std::array<std::uint64_t, 1 << slot_bits> hashes;

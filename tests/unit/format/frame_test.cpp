@@ -164,7 +164,7 @@ TEST_F(Frame, AnyFlippedBitOrOtherSeedIsCorrupt) {
 }
 
 TEST_F(Frame, ASegmentsFramesAreBoundToTheirPlaces) {
-  const SegmentId id{{TxnId{1}, 2, 3, 4}, 5};
+  const SegmentId id{{TxnId::none, 2, 3, 4}, 5};
   const std::string first = encode("first", {}, Effort::fast, frame_seed(id, 100));
   const std::string second = encode("other", {}, Effort::fast, frame_seed(id, 100 + first.size()));
   EXPECT_NO_THROW(check_frames(bytes_of(first + second), id, 100));

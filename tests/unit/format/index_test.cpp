@@ -16,6 +16,8 @@ namespace {
 
 using Model = std::map<std::string, std::string>;
 
+constexpr TxnId first_txn{1};
+
 class Index : public testing::Test {
  protected:
   /// Starts a new range before about one entry in `range_entries`.
@@ -90,7 +92,7 @@ TEST_F(Index, KeepsItsStoredForm) {
             "01010600022900012903616262520000000000000000000000000000000000000000000000000100"
             "00000000070000000000010000000000000000000000000000000000000000010000000000000001"
             "00000000000700000000000100000000");
-  EXPECT_EQ(hex(encode_child({{{{{TxnId{1}, 2, 3, 4}, 5}, 6, {7, 8}}, 9, 10}, 11})),
+  EXPECT_EQ(hex(encode_child({{{{{first_txn, 2, 3, 4}, 5}, 6, {7, 8}}, 9, 10}, 11})),
             "0100000000000000020000000300000004000000050000000600000007000800090000000a0000000b");
 }
 
@@ -121,6 +123,7 @@ TEST_F(Index, TakesTheLongestEntriesAndJoinsUnequalHeights) {
 
 TEST_F(Index, AMillionLeavesNeedOnlyTwoLevelsAboveThem) {
   std::vector<PageLink> links;
+  links.reserve(1'000'000);
   for (std::size_t i = 0; i < 1'000'000; ++i)
     links.push_back({fmt::format("level3/box{:09}/density", i * 143), MemoryPages::place_of(0)});
   EXPECT_EQ(memory.source()(join_index(links, memory.sink()))->height(), 2);
