@@ -1,0 +1,25 @@
+# Room: count only what cannot be evicted
+
+## The problem
+
+The design grants room as credit and evicts "piece by piece, when room is needed". Done at the coordinator, that
+means tracking which pieces of which versions are on which node, and a round trip between a full node and its
+next write. Credit granted ahead must also be taken back, and 8,000 ranks with 64 MiB each is 512 GB.
+
+## What we chose
+
+The coordinator counts unpersisted bytes only. To a node, persisted data is a cache: it unlinks the oldest file
+when a write needs the space, and tells no one. Readers that miss go to the archive. Whether a version is wholly
+buffered is asked of the nodes when someone lists it, so there is no flag to go stale.
+
+| Credit | Against it |
+|---|---|
+| A fixed amount ahead | Idle credit makes a version look too large, or the buffer full |
+| Exactly each sealed segment | A round trip for each segment, and a failover stops all writers |
+| Exact, plus slack that is not counted | Can overshoot by the slack in use |
+
+We took the third. All slack together starts at a quarter of the free room and is cut when that halves. A node's
+own capacity is the hard limit behind it, so an overshoot delays a shard and drops nothing.
+
+With no unused credit, "can never fit" and "nothing can drain" are exact, and there is nothing to take back before
+aborting the last in line.
