@@ -2,11 +2,10 @@
 
 import errno
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
+from faults.cluster import Cluster, wait_for
 from support import (FULL, LARGE, UNAVAILABLE, MiB, Start, begin_and_put, check, damage, drain_held, job_of,
                      newest, put, put_cold, shard_files, used_bytes)
 
@@ -153,9 +152,9 @@ def test_damage_in_the_archive_is_an_error_never_wrong_bytes(cluster: Cluster) -
 def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
     cluster.wipe(0)
     cluster.node_dir(0).mkdir()
-    script = 'mount -t tmpfs -o size=400m tmpfs "$0/node-0" && "$1" up "$0"'
-    private_mounts = ["unshare", "--map-root-user", "--mount"]
-    subprocess.run([*private_mounts, "sh", "-c", script, cluster.dir, BIN / "cairn"], check=True)
+    script = 'mount -t tmpfs -o size=400m tmpfs "$0" && exec "$@"'
+    cluster.start_node(0, "unshare", "--map-root-user", "--mount", "sh", "-c", script, cluster.node_dir(0))
+    cluster.wait_healthy()
     put(cluster, "r", 1, LARGE)
     cluster.run("persist", "r", 1)
     filler = Path(f"/proc/{cluster.group(0)}/root{cluster.node_dir(0)}/filler")

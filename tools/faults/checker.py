@@ -136,6 +136,8 @@ def absence_is_true(facts: Facts) -> Findings:
 def excused(facts: Facts, call: Call) -> bool:
     if call.op in WRITES:
         return call.txn in facts.doomed and call.error in ("aborted", "refused")
+    if call.op == "next":  # The caller's own limit may be shorter than a failover.
+        return call.error == "unavailable" and call.end - call.start >= call.args["limit_ms"] / 1000
     allowed = {"evict": ("not_found", "refused"), "stage": ("not_found", "buffer_full"),
                "open": ("not_found",), "outcome": ("not_found",), "versions": ("not_found",)}
     return call.error in allowed.get(call.op, ())

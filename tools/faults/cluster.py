@@ -123,10 +123,10 @@ class Cluster:
         self.started[name] = process
         self.pid_file(name).write_text(f"{process.pid}\n")
 
-    def start_node(self, node: int) -> None:
+    def start_node(self, node: int, *wrapper: object) -> None:
         """Starts just this node. `cairn up` and `cairn down` will not know of it."""
-        self.start_process(f"node-{node}", [*self.on_host(node), BIN / "cairn", "node", "--node", str(node),
-                                            "--config", self.dir / "cluster.toml"])
+        argv = [BIN / "cairn", "node", "--node", str(node), "--config", self.dir / "cluster.toml"]
+        self.start_process(f"node-{node}", [*self.on_host(node), *wrapper, *argv])
 
     def set_archive(self, *settings: str) -> Any:
         """Changes the object service's faults or rate, and returns its counters."""

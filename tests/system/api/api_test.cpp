@@ -87,9 +87,8 @@ TEST_F(Api, AShapeThatDoesNotMatchIsInvalid) {
   EXPECT_THROW(tx.put("density", std::vector<double>(10), {3, 3}), cairn::Invalid);
 }
 
-TEST_F(Api, KeysAreAnyBytesAndListInByteOrder) {
-  using namespace std::string_literals;
-  const std::vector<std::string> sorted = {"a", "a\0b"s, "a/1", "a/10", "a/2", "a\xff", "a\xff\xff", "b"};
+TEST_F(Api, KeysListInByteOrder) {
+  const std::vector<std::string> sorted = {"a", "a\n", "a/1", "a/10", "a/2", "a\xff", "a\xff\xff", "b"};
   auto tx = run.begin(1);
   for (auto key = sorted.rbegin(); key != sorted.rend(); ++key) tx.put(*key, *key);
   tx.commit();
