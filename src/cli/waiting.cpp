@@ -50,7 +50,7 @@ Progress::Progress(std::string activity, std::optional<std::uint64_t> total_byte
 TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message) {
   if (!limit) return;
   timer_ = std::jthread([limit = *limit, message = std::move(message)](const std::stop_token& stop) {
-    if (!sleep_for(limit + std::clamp<Millis>(limit, 2s, 5s), stop)) return;
+    if (!sleep_for(limit + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
     tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
     _exit(exit_code(Errc::unavailable));
   });

@@ -20,7 +20,7 @@ void outcome(const Arguments& arguments) {
     print_line("{}", name_of(info.state));
   }
   const std::string reason = info.reason.empty() ? "" : ": " + info.reason;
-  if (info.state == State::aborted) fail(Errc::aborted, "version {} was aborted{}", version, reason);
+  if (info.state == State::aborted) raise({Errc::aborted, info.reason});
   if (info.state == State::lost) fail(Errc::lost, "version {} was lost{}", version, reason);
   if (info.state == State::open || info.state == State::finished) {
     fail(Errc::outcome_unknown, "version {} has no outcome yet{}", version, reason);

@@ -58,7 +58,6 @@ void print_nodes(const ClusterStatus& status) {
     std::string notes;
     if (node.catalog_member) notes += "  catalog";
     if (status.coordinator == node.node) notes += "  coordinator";
-    if (!node.problem.empty()) notes += "  " + printable(node.problem);
     const auto size = [&](std::uint64_t bytes) { return node.reachable ? format_size(bytes) : "-"; };
     const char* idle = node.reachable ? "not serving" : "unreachable";
     print_line(row, node.node, printable(node.address), width, node.serving ? "serving" : idle,
