@@ -108,8 +108,8 @@ def test_boxes_are_dealt_out_and_cut(shared: Cluster, tmp_path: Path) -> None:
     assert sizes(shared, whole)[:4] == [61440, 40000, 61440, 40000]
     keys = [block["key"] for block in shared.json("ls", whole["run"], 1)[0:3:2]]
     assert len({shared.run("get", whole["run"], version, key).out for version in (1, 2) for key in keys}) == 4
-    assert sizes(shared, shared.json("bench", *flags, "--block-size", 25000))[:5] == [
-        24576, 24576, 12288, 25000, 15000]
+    cut = shared.json("bench", *flags, "--block-size", 10000)
+    assert sizes(shared, cut)[:12] == [4 * 2048] * 7 + [2 * 2048] + [10000] * 4  # 30 planes, then a list.
 
 
 def test_more_ranks_than_blocks(shared: Cluster) -> None:
@@ -123,7 +123,7 @@ def test_wrong_bytes_fail_the_run(shared: Cluster, tmp_path: Path) -> None:
                          "--json")
     await_line(bench, "version 1 begins")
     bench.process.send_signal(signal.SIGSTOP)
-    write_npy(tmp_path / "a.npy", (64, 64), scale=2)  # One bit of each double, for the restarts alone.
+    write_npy(tmp_path / "a.npy", (64, 64), scale=-1)  # One bit of each double, for the restarts alone.
     bench.process.send_signal(signal.SIGCONT)
     assert "bytes were wrong" in bench.finish(1).err
     assert json.loads(bench.out)["wrong_bytes"] == 3 * 4 * MiB // 8

@@ -68,8 +68,8 @@ class Field final : public Source {
   void fill(std::size_t form, std::uint64_t salt, std::uint64_t offset, ByteSpan out) const override {
     const auto& shape = forms_[form].layout.shape;
     const std::uint64_t box = mix(salt);
-    // Noise of about 1e-6 to 1e-4 of the value: some regions of a flow are rougher than others.
-    const unsigned noise_bits = 33 + (box >> 48) % 8;
+    // Noise of about 1e-5 to 1e-3 of the value: some regions of a flow are rougher than others.
+    const unsigned noise_bits = 36 + (box >> 48) % 8;
     std::uint64_t cell = offset / 8;
     for (std::size_t at = 0; at < out.size();) {
       const std::uint64_t row = cell / shape[2];
