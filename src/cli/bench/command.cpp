@@ -1,8 +1,8 @@
+#include "cli/command.hpp"
 #include "base/ids.hpp"
 #include "base/units.hpp"
 #include "cli/bench/report.hpp"
 #include "cli/bench/worker.hpp"
-#include "cli/command.hpp"
 
 namespace cairn::cli {
 namespace bench {

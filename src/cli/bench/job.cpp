@@ -81,9 +81,14 @@ class Job {
       due = after(plan_.period);
       write_version(first_ + i);
     }
-    // After the writes, so that the second copy of the data does not count as the client's memory.
-    for (int i = 0; plan_.async && i < 5; ++i) seen_.copies.push_back(fleet_.run(Role::writer, Step::copy));
+    if (plan_.async) time_copies();
     fleet_.run(Role::writer, Step::dismiss);
+  }
+
+  /// Comes after the writes, so that the second copy of the data does not count as the client's memory.
+  void time_copies() {
+    fleet_.run(Role::writer, Step::copy);  // The first one also maps its target.
+    for (int i = 0; i < 5; ++i) seen_.copies.push_back(fleet_.run(Role::writer, Step::copy));
   }
 
   /// Returns the tally of the attempt that committed.

@@ -30,7 +30,6 @@ class Rank {
 
   Tally obey(const Order& order) {
     Tally tally;
-    if (order.step == Step::copy) spare_.resize(memory_.size());  // Its pages are touched here, untimed.
     const Stamp now = stamp_now(order.clock_offset);
     if (now < order.start_at) std::this_thread::sleep_for(std::chrono::nanoseconds(order.start_at - now));
 
@@ -81,7 +80,7 @@ class Rank {
           workload_.check(order.version, i, 0, bytes_of(i), tally);
         break;
       case Step::copy:
-        std::ranges::copy(memory_, spare_.begin());
+        spare_ = memory_;
         break;
       case Step::write:
         return write(order, tally);
