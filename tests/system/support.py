@@ -91,6 +91,10 @@ def used_bytes(cluster: Cluster) -> int:
     return sum(node["used_bytes"] for node in cluster.json("status")["nodes"])
 
 
+def members(cluster: Cluster) -> list[int]:
+    return [node["node"] for node in cluster.json("status")["nodes"] if node["catalog_member"]]
+
+
 def archive_bytes_read(cluster: Cluster) -> int:
     return int(cluster.json("status")["archive"]["bytes_read"])
 

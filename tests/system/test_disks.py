@@ -7,11 +7,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (FULL, LARGE, UNAVAILABLE, MiB, Start, begin_and_put, check, damage, drain_held, job_of,
-                     newest, put, put_cold, shard_files, used_bytes)
-
-
-def members(cluster: Cluster) -> list[int]:
-    return [node["node"] for node in cluster.json("status")["nodes"] if node["catalog_member"]]
+                     members, newest, put, put_cold, shard_files, used_bytes)
 
 
 def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
@@ -176,3 +172,23 @@ def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
     assert used_bytes(cluster) > before
     for version in (2, 3) if saved == 0 else (3,):
         check(cluster, "r", version, LARGE)
+
+
+def test_a_persisted_version_damaged_beyond_parity_reads_from_the_archive(cluster: Cluster) -> None:
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    for file in [file for node in range(4) for file in shard_files(cluster, node)]:
+        damage(file)
+    check(cluster, "r", 1, LARGE)
+
+
+def test_a_node_that_returns_with_another_nodes_disk_gives_no_wrong_answer(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        cluster.wait_healthy()
+        first, second = members(cluster)[:2]
+        cluster.roll_back(first, cluster.snapshot(second))
+        cluster.up("--timeout", "20s", code=None)
+        put(cluster, "r", 2, MiB)
+        check(cluster, "r", 1, LARGE)
+        check(cluster, "r", 2, MiB)

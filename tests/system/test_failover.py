@@ -1,12 +1,15 @@
 """One node fails in the middle of things: nothing aborts, and no read fails."""
 
 import contextlib
+import os
+import signal
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (LARGE, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, digests, info, job_of,
-                     newest, put, put_cold, succeed)
+from support import (LARGE, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, digests, fail,
+                     info, job_of, members, newest, put, put_cold, succeed)
 
 
 @contextlib.contextmanager
@@ -94,11 +97,60 @@ def test_a_writer_that_loses_contact_is_told_outcome_unknown_and_can_ask_later(c
 def test_a_node_that_stays_dead_is_replaced_and_a_second_can_then_fail(start: Start) -> None:
     cluster = start("--nodes", 7, "--capacity", "768MiB", "--replace-after", "5s")
     put(cluster, "r", 1, 9 * MiB)
-    members = [node["node"] for node in cluster.status()["nodes"] if node["catalog_member"]]
-    cluster.kill(members[0])
+    first, second = members(cluster)[:2]
+    cluster.kill(first)
     cluster.wait_status("five catalog members again", lambda status: 5 == sum(
         node["catalog_member"] and node["serving"] for node in status["nodes"]))
-    cluster.kill(members[1])
+    cluster.kill(second)
     put(cluster, "r", 2, 9 * MiB)
     check(cluster, "r", 1, 9 * MiB)
     check(cluster, "r", 2, 9 * MiB)
+
+
+@pytest.mark.parametrize("victim", ["node", "catalog member"])
+def test_only_one_of_a_nodes_two_processes_dies(cluster: Cluster, victim: str) -> None:
+    put(cluster, "r", 1, MiB)
+    group = cluster.group(members(cluster)[0])
+    children = [int(child) for file in Path(f"/proc/{group}/task").glob("*/children")
+                for child in file.read_text().split()]
+    (doomed,) = [group] if victim == "node" else children
+    os.kill(doomed, signal.SIGKILL)
+    put(cluster, "r", 2, MiB)
+    if victim == "node":
+        cluster.up()
+    cluster.wait_healthy()
+    cluster.kill(members(cluster)[1])
+    put(cluster, "r", 3, MiB)
+    check(cluster, "r", 1, MiB)
+
+
+def test_a_fence_and_a_restarts_choice_outlive_the_coordinator(cluster: Cluster) -> None:
+    put(cluster, "r", 1, MiB, "--job", "old")
+    with job_of(cluster, "r", 2, "new") as job:
+        succeed(job.step("restart", [0]))
+        cluster.run("mark", "r", 1, "--unfit")
+        cluster.kill(cluster.coordinator())
+        assert "new" in put(cluster, "r", 2, 100, "--job", "third", code=REFUSED).err
+        put(cluster, "r", 2, 100, "--job", "old", "--take-over", code=REFUSED)
+        assert succeed(job.step("restart", [1]))[0]["version"] == 1
+
+
+def test_a_writer_that_dies_with_the_coordinator_is_still_noticed(cluster: Cluster) -> None:
+    with job_of(cluster, "r", 3) as job:
+        begin_and_put(job, 1, deadline_ms=3_600_000)
+        coordinator = cluster.coordinator()
+        with cluster.paused(coordinator):
+            job.ranks[1].kill()
+            for message in fail(commit(job, 1, [0, 2]), "aborted"):
+                assert "rank 1" in message
+
+
+def test_a_new_job_that_arrives_during_a_failover(cluster: Cluster) -> None:
+    put(cluster, "r", 1, MiB)
+    for number in range(3):
+        with job_of(cluster, "r", 8, f"job-{number}") as job:
+            succeed(job.step("newest"))
+            with cluster.paused(cluster.coordinator()):
+                restarts = succeed(job.step("restart", take_over=True))
+        assert [opened["version"] for opened in restarts] == [1] * 8
+        cluster.wait_healthy()

@@ -1,8 +1,8 @@
 """Who owns a run, and where a restart starts."""
 
 from faults.cluster import Cluster
-from support import (NOT_FOUND, REFUSED, begin_and_put, block, check, commit, content, digests, fail, info,
-                     job_of, newest, put, succeed)
+from support import (ABORTED, NOT_FOUND, REFUSED, UNAVAILABLE, begin_and_put, block, check, commit, content,
+                     digests, fail, info, job_of, newest, put, start_rank, succeed)
 
 
 def test_a_second_job_is_refused_by_name(shared: Cluster, run: str) -> None:
@@ -87,3 +87,13 @@ def test_a_reader_waiting_for_a_dead_job_keeps_its_timeout(shared: Cluster, run:
         (call,) = reader.step("next", version=1, limit_ms=1500)
         assert succeed([call]) == [None] and 1.4 < call.end - call.start < 60
     assert newest(shared, run) == 1
+
+
+def test_watch_follows_the_committed_versions_in_order(shared: Cluster, run: str) -> None:
+    watcher = shared.spawn("watch", run, "--all", "--count", 3)
+    put(shared, run, 1, 100)
+    start_rank(shared, run, 2, 0, 2, "--deadline", "1s").finish(ABORTED)
+    put(shared, run, 3, 100)
+    put(shared, run, 7, 100)
+    assert watcher.finish().text.split() == ["1", "3", "7"]
+    shared.run("watch", run, "--timeout", "1s", code=UNAVAILABLE)

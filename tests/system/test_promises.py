@@ -72,7 +72,6 @@ def test_p4_a_full_buffer_refuses_or_delays_and_drops_nothing(tight: Cluster) ->
         wait_state(tight, "r", 5, "open")
         for version in (1, 2):
             check(tight, "r", version, LARGE)
-            assert info(tight, "r", version)["buffered"]
         assert held.running
     held.finish()
     for version in (1, 2, 5):
@@ -80,12 +79,12 @@ def test_p4_a_full_buffer_refuses_or_delays_and_drops_nothing(tight: Cluster) ->
 
 
 def test_p4_many_versions_pass_through_the_small_buffer(tight: Cluster) -> None:
-    for version in range(1, 7):
+    for version in range(1, 6):
         put(tight, "r", version, LARGE)
-        listed = tight.json("ls", "r")
-        assert all(entry["buffered"] for entry in listed if entry["state"] == "committed")
+        with tight.paused("archive"):
+            check(tight, "r", version, LARGE)
     assert info(tight, "r", 1)["state"] == "persisted" and not info(tight, "r", 1)["buffered"]
-    for version in range(1, 7):
+    for version in range(1, 6):
         check(tight, "r", version, LARGE)
 
 

@@ -1,11 +1,12 @@
 """Losses beyond what the buffer survives, and the way back."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, check, content, drain_held, fail,
-                     info, job_of, newest, put, shard_files, succeed)
+from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit,
+                     content, digests, drain_held, fail, info, job_of, newest, put, shard_files, succeed)
 
 
 def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
@@ -106,3 +107,54 @@ def test_shards_lost_under_a_living_catalog_are_reported_and_marked(cluster: Clu
     put(cluster, "r", 2, MiB)
     cluster.run("persist", "r", 2)
     cluster.wait_healthy()
+
+
+def test_a_catalog_that_is_behind_the_archive_is_refused(cluster: Cluster) -> None:
+    put(cluster, "r", 1, MiB)
+    old = [cluster.snapshot(node) for node in range(6)]
+    put(cluster, "r", 2, MiB)
+    cluster.run("persist", "r", 2)
+    cluster.kill(*range(6))
+    for node in range(6):
+        cluster.roll_back(node, old[node])
+    cluster.up(code=None)
+    answer = cluster.run("newest", "r", "--timeout", "5s", code=None)
+    assert answer.code == UNAVAILABLE or answer.text == "2\n"
+    cluster.run("recover", "--yes")
+    assert newest(cluster, "r") == 2
+    check(cluster, "r", 1, MiB)
+    check(cluster, "r", 2, MiB)
+
+
+def test_recover_keeps_an_unpersisted_version_when_only_the_catalog_is_lost(cluster: Cluster) -> None:
+    with job_of(cluster, "r", 2) as job, drain_held(cluster):
+        sent = begin_and_put(job, 1)
+        succeed(commit(job, 1))
+        begin_and_put(job, 2)
+        succeed(job.step("finish", [0], version=2))
+        cluster.wait_healthy()
+        job.kill()
+        cluster.down()
+        for node in range(6):
+            shutil.rmtree(cluster.node_dir(node) / "catalog")
+        cluster.up()
+    cluster.run("recover", "--yes")
+    assert newest(cluster, "r") == 1 and digests(cluster, "r", 1) == sent
+    cluster.run("persist", "r", 1)
+
+
+def test_a_disk_from_before_the_recovery_brings_nothing_back(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 9 * MiB, "--job", "job")
+        put(cluster, "r", 2, MiB, "--job", "job")
+        old = cluster.snapshot(0)
+        cluster.wipe(*range(6))
+    cluster.up()
+    cluster.run("recover", "--yes")
+    put(cluster, "r", 1, 9 * MiB + 1, "--job", "job")
+    cluster.wait_healthy()
+    cluster.roll_back(0, old)
+    cluster.up()
+    cluster.wait_healthy()
+    assert newest(cluster, "r") == 1
+    check(cluster, "r", 1, 9 * MiB + 1)

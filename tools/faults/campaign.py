@@ -41,8 +41,8 @@ def instance(args: Namespace) -> bool:
     problems = []
     with contextlib.closing(HostedCluster(args.dir, args.nodes or nodes)) as cluster:
         try:
-            cluster.create(node_capacity=64 * args.version_bytes, replace_after_s=draw.choice([5, 30]))
-            cluster.set_archive(f"rate={draw.choice([4, 8, 40]) * args.version_bytes}")
+            cluster.create(node_capacity=32 * args.version_bytes, replace_after_s=draw.choice([5, 30]))
+            cluster.set_archive(f"rate={draw.choice([2, 3, 20]) * args.version_bytes}")
             exercise(cluster, recorder, args)
         except TimeoutError as error:
             problems.append(f"no progress: {error}")

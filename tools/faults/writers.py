@@ -69,7 +69,7 @@ class Writers:
 
     def fill(self, version: int, attempt: int = 0, who: list[int] | None = None) -> bool:
         """Writes uneven amounts, with pauses that keep a version open when a fault comes."""
-        share = self.version_bytes // len(self.job.ranks) * self.random.choices([1, 12], [30, 1])[0]
+        share = self.version_bytes // len(self.job.ranks) * self.random.choices([1, 8], [30, 1])[0]
         for rank in range(len(self.job.ranks)) if who is None else who:
             sizes = [self.random.randint(0, share), self.random.randint(0, share) // 8 * 8,
                      self.random.randint(1, 300), 0]
