@@ -32,7 +32,7 @@ struct File : std::enable_shared_from_this<File> {
   bool busy = false;     ///< A write or a sync is under way.
   bool closed = false;   ///< It takes no more records.
   bool sealed = false;   ///< It has a table, or is about to.
-  bool suspect = false;  ///< It may hold a bad record, so it must have no table: a restart will scan it.
+  bool suspect = false;  ///< It gets no table, so a restart will scan it. It may hold a bad record.
   bool retired = false;  ///< It has left the holdings, and is to be deleted.
   bool deleted = false;
 };

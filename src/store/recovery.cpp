@@ -172,6 +172,10 @@ void recover(State& state) {
       state.holdings.mark_trimmed(*txn);
     }
   }
+  // A power cut can bring back deleted files. Tables must not add to a folder that is then overfull.
+  if (state.holdings.used_bytes() > state.options.capacity_bytes) {
+    for (const auto& [serial, file] : state.holdings.files()) file->suspect = !file->sealed;
+  }
   disk.sync_folder();
   state.ceiling_bytes = state.holdings.used_bytes() + disk.free_bytes();
 }

@@ -48,6 +48,15 @@ TEST_F(Restart, SealsAFileThatWasLeftIdle) {
   EXPECT_TRUE(eventually([&] { return disk->total_bytes() == 9 * page_bytes; }));
 }
 
+TEST_F(Restart, AddsNoTableToAFolderThatHasNoRoomForIt) {
+  {
+    ShardStore store = open_store(disk);
+    fill(store, 1, 8, two_pages);
+  }
+  EXPECT_EQ(ShardStore({"buffer", 16 * page_bytes}, disk, sealing()).inventory(TxnId{1}).size(), 8);
+  EXPECT_EQ(disk->peak_bytes(), 16 * page_bytes);
+}
+
 TEST_F(Restart, ADamagedTableCostsOnlyAScan) {
   write_sealed_files(2);
   flip(*disk, 0, 32 * page_bytes + 5);
