@@ -136,8 +136,9 @@ def test_a_fence_and_a_restarts_choice_outlive_the_coordinator(cluster: Cluster)
 
 
 def test_a_writer_that_dies_with_the_coordinator_is_still_noticed(cluster: Cluster) -> None:
+    """If that node was also its home, nobody else knew of the writer, and only the deadline is left."""
     with job_of(cluster, "r", 3) as job:
-        begin_and_put(job, 1, deadline_ms=3_600_000)
+        begin_and_put(job, 1, deadline_ms=20_000)
         coordinator = cluster.coordinator()
         with cluster.paused(coordinator):
             job.ranks[1].kill()

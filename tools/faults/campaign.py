@@ -26,15 +26,17 @@ def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace
     nemesis = Nemesis(cluster, recorder, args.seed, args.kinds)
     with load.running(args.seed, args.version_bytes, peers=[]):
         time.sleep(2)
-        for _ in range(args.faults):
+        for number in range(args.faults):
+            # A prompt drain would hide what the buffer loses, so at times the archive rejects all uploads.
+            cluster.set_archive(f"damage_upload={int(number % 10 < 6)}")
             nemesis.strike()
-        cluster.set_archive("rate=0")
+        cluster.set_archive("clear=1", "rate=0")
     cluster.wait_healthy()
     load.read_everything()
 
 
 def instance(args: Namespace) -> bool:
-    """The seed picks the cluster too. Its drain is often too slow, so that the buffer stays full."""
+    """The seed picks the cluster too."""
     draw = random.Random(args.seed)
     nodes = draw.choice([4, 5, 6, 6, 7, 8])
     recorder = history.Recorder(args.dir / "history.jsonl")
@@ -42,7 +44,7 @@ def instance(args: Namespace) -> bool:
     with contextlib.closing(HostedCluster(args.dir, args.nodes or nodes)) as cluster:
         try:
             cluster.create(node_capacity=32 * args.version_bytes, replace_after_s=draw.choice([5, 30]))
-            cluster.set_archive(f"rate={draw.choice([2, 3, 20]) * args.version_bytes}")
+            cluster.set_archive(f"rate={draw.choice([8, 40]) * args.version_bytes}")
             exercise(cluster, recorder, args)
         except TimeoutError as error:
             problems.append(f"no progress: {error}")
