@@ -22,13 +22,18 @@ std::vector<char*> pointers_to(std::vector<std::string>& words) {
   return pointers;
 }
 
+void redirect(int from, int to) {
+  if (from >= 0) dup2(from, to);
+}
+
 /// Runs between vfork and exec, so it makes system calls only.
 [[noreturn]] void become(char* const* arguments, char* const* environment, const char* log, pid_t parent) {
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent) {
-    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    redirect(open("/dev/null", O_RDONLY), STDIN_FILENO);
     // A full disk may refuse the log, which is no reason not to run.
-    if (dup2(open(log, O_WRONLY | O_CREAT | O_APPEND, 0600), STDOUT_FILENO) >= 0)
-      dup2(STDOUT_FILENO, STDERR_FILENO);
+    const int output = open(log, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    redirect(output, STDOUT_FILENO);
+    redirect(output, STDERR_FILENO);
     closefrom(STDERR_FILENO + 1);
     execve(arguments[0], arguments, environment);
   }
@@ -44,10 +49,10 @@ Child::Child(const std::filesystem::path& program, std::vector<std::string> argu
   const auto envp = pointers_to(environment);
   const pid_t parent = getpid();
   // posix_spawn cannot ask for the parent's death signal, and fork would copy the node's page tables.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
   const pid_t pid = vfork();
   if (pid == 0) become(argv.data(), envp.data(), log.c_str(), parent);
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
   if (pid < 0) fail_errno("cannot start " + program.string());
   pid_ = pid;
 }

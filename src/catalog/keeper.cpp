@@ -225,7 +225,7 @@ void Keeper::refound(Incarnation incarnation, std::stop_token stop) {
   };
   impl.refounding = incarnation;
   std::unique_lock lock(impl.mutex);
-  impl.changed.wait(lock, stop, decided);
+  impl.changed.wait(lock, std::move(stop), decided);
   impl.refounding = 0;
   if (!outcome) fail(Errc::unavailable, "the new catalog does not serve yet: {}", impl.status.problem);
   if (!outcome->ok()) raise(*outcome);

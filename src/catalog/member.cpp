@@ -4,6 +4,7 @@
 #include <netdb.h>
 
 #include <array>
+#include <fstream>
 
 #include "base/file.hpp"
 #include "catalog/catalog.hpp"
@@ -93,6 +94,7 @@ Member::Member(const ClusterConfig& config, const Folder& folder, const Roster& 
     : config_(config),
       self_(seat.node),
       log_(folder.file("etcd.log")),
+      log_start_(exists(log_) ? file_size(log_) : 0),
       gateway_(config, seat.node, roster.catalog),
       child_(find_program("etcd"), prepare(config, folder, roster, seat), {"GOMAXPROCS=4"}, log_) {}
 
@@ -100,9 +102,25 @@ Result<etcd::Json> Member::call(const etcd::Request& request) {
   return gateway_.call(self_, request, call_timeout);
 }
 
+std::string Member::last_words() const {
+  std::ifstream log(log_);
+  log.seekg(static_cast<std::streamoff>(log_start_));
+  std::string words = "it gave no reason";
+  for (std::string line; std::getline(log, line);) {
+    const auto entry = etcd::Json::parse(line, nullptr, false);
+    if (entry.is_object() && (entry.value("level", "") == "fatal" || entry.value("level", "") == "panic"))
+      words = entry.value("msg", "") + " " + entry.value("error", "");
+    if (line.starts_with("panic:")) words = line;
+  }
+  return fmt::format("{} (see {})", words.substr(0, 300), log_.string());
+}
+
 std::optional<Member::Sighting> Member::look() {
   std::error_code no_log;
-  if (file_size(log_, no_log) > log_bytes && !no_log) resize_file(log_, 0, no_log);
+  if (file_size(log_, no_log) > log_bytes && !no_log) {
+    resize_file(log_, 0, no_log);
+    log_start_ = 0;
+  }
 
   auto listed_before = call(etcd::list_members());
   auto status = call(etcd::status());

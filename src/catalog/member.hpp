@@ -21,6 +21,8 @@ class Member {
   Member(const ClusterConfig& config, const Folder& folder, const Roster& roster, const Seat& seat);
 
   bool running() { return child_.running(); }
+  /// Why the process ended, as far as its log tells, and where the log is.
+  std::string last_words() const;
   /// Nothing if it does not answer, as before it has first caught up. Blocks for a second or two at most.
   std::optional<Sighting> look();
   /// Throws Unavailable if the change is refused or its outcome is unknown.
@@ -32,6 +34,7 @@ class Member {
   const ClusterConfig& config_;
   NodeId self_;
   std::filesystem::path log_;
+  std::uintmax_t log_start_;  ///< Where this process's output begins.
   Gateway gateway_;
   Child child_;
   etcd::Members members_;  ///< As last listed.

@@ -124,9 +124,12 @@ std::vector<NodeId> resumers(const View& view) {
   const auto voters = roster.voters();
   if (!std::ranges::all_of(voters, [&](const Seat& seat) { return was_asked(view, seat.node); })) return {};
 
-  // A running majority counts as a quorum even with no leader: it may be in the middle of an election.
+  // A running majority counts as a quorum until it has stalled: it may be in the middle of an election.
   const std::size_t running = count_voters(view, roster, runs);
-  if (anyone(view, &Report::serving) || running >= majority(voters.size())) return {};
+  const std::size_t stalled = count_voters(view, roster, [](const Seat& seat, const Report& report) {
+    return runs(seat, report) && report.stalled;
+  });
+  if (anyone(view, &Report::serving) || (running >= majority(voters.size()) && stalled < running)) return {};
   auto waiting = select(view, voters, [](const Seat& seat, const Report& report) {
     return has_disk(seat, report) && !runs(seat, report) && !report.resting;
   });
@@ -139,7 +142,8 @@ std::vector<NodeId> resumers(const View& view) {
   });
   std::vector<NodeId> chosen;
   for (const Seat& seat : waiting) {
-    const bool needed = running + chosen.size() < majority(voters.size());
+    // A majority is too few: a restarted etcd may have forgotten that the last change of voters committed.
+    const bool needed = running + chosen.size() < guard_count(voters.size());
     if (current(seat) || (needed && old_voters_accounted_for(view, disk_of(seat))))
       chosen.push_back(seat.node);
   }

@@ -31,6 +31,9 @@ struct Disk {
   bool operator==(const Disk&) const = default;
 };
 
+/// Far longer than an election takes.
+constexpr Millis stall_time = 3s;
+
 /// What a node says about itself.
 struct Report {
   Knowledge knows;
@@ -41,6 +44,7 @@ struct Report {
   bool serving = false;             ///< Its member votes, and has just answered a linearizable read.
   bool behind = false;              ///< That answer was below the floor. It then does not count as serving.
   bool resting = false;             ///< Its member failed to start, and it will not try again for a while.
+  bool stalled = false;             ///< Its member runs, but has not served for `stall_time`.
   std::vector<Token> resumed_with;  ///< If its member resumed: the offers of all who were to resume then.
 };
 

@@ -36,11 +36,12 @@ void Warden::watch(const View& view) {
   }
   if (!member_) return;
   if (!member_->running()) {
-    const auto why = fmt::format("etcd has exited; see {}", folder_.file("etcd.log").string());
+    const auto why = "etcd has exited: " + member_->last_words();
     return caught_up_ ? stop(why) : rest(why);
   }
   if (const auto sighting = member_->look()) take_in(*sighting);
   report_.serving = Clock::now() < served_until_ && !report_.behind;
+  report_.stalled = Clock::now() > std::max(started_, served_until_) + stall_time;
 
   const bool others_serve =
       std::ranges::any_of(view.reports, [](const auto& entry) { return entry.second.serving; });
@@ -126,6 +127,7 @@ void Warden::start(const View& view, MemberAction action) {
       std::this_thread::sleep_for(5ms);
   }
   report_.running = seat.token;
+  started_ = Clock::now();
   hung_at_ = after(hung_after);
   if (action == MemberAction::resume) {
     for (const NodeId node : resumers(view)) report_.resumed_with.push_back(view.reports.at(node).offer);
@@ -138,7 +140,7 @@ void Warden::start(const View& view, MemberAction action) {
 void Warden::stop(const std::string& why) {
   if (member_) spdlog::info("catalog: the member on node {} stops: {}", self_, why);
   member_.reset();
-  caught_up_ = leads_ = report_.serving = report_.behind = false;
+  caught_up_ = leads_ = report_.serving = report_.behind = report_.stalled = false;
   served_until_ = {};
   report_.running = 0;
   report_.resumed_with.clear();

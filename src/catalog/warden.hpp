@@ -44,6 +44,7 @@ class Warden {
   std::unique_ptr<Member> member_;
   bool caught_up_ = false;
   bool leads_ = false;
+  Instant started_;
   Instant served_until_;
   Instant hung_at_;
   Instant rest_until_;

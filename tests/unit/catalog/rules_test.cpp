@@ -86,6 +86,20 @@ TEST(Rules, DisksResumeOnlyWithNoQuorumAndEnoughPresent) {
   EXPECT_THAT(resumers(unfinished), IsEmpty());
 }
 
+TEST(Rules, ARunningMajorityThatCannotElectGetsHelp) {
+  View view = view_of("DRRRx", roster_of(5));
+  view.reports[1].stalled = view.reports[2].stalled = true;
+  EXPECT_THAT(resumers(view), IsEmpty());
+  view.reports[3].stalled = true;
+  EXPECT_THAT(resumers(view), UnorderedElementsAre(0));
+}
+
+TEST(Rules, EnoughResumeForAQuorumOfTheVotersBeforeTheLastChange) {
+  View view = view_of("DDDD", roster_of(3, 11));
+  view.reports[0].disk.roster = roster_of(4);
+  EXPECT_THAT(resumers(view), UnorderedElementsAre(0, 1, 2));
+}
+
 TEST(Rules, ALateKeeperFollowsAnEarlyOneUntilSomeoneServes) {
   View view = view_of("DRRRR", roster_of(5));
   EXPECT_EQ(decide_member(view), MemberAction::none);
