@@ -23,6 +23,7 @@ class Coordinator {
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();
   Outbox& outbox() { return outbox_; }
+  std::size_t parties() const { return state_.parties.size(); }
 
  private:
   void lose_touch(NodeId node);

@@ -30,6 +30,7 @@ class Parties {
   /// Takes in a report. Null if a newer one is known.
   Party* update(NodeId home, Report report, Millis now);
   Party* find(PartyId id);
+  std::size_t size() const { return parties_.size(); }
   /// Orphans the parties of a home, and returns them.
   std::vector<PartyId> orphan_all_at(NodeId home, Millis now);
   /// Returns those whose time to come back has run out, each once.

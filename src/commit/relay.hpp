@@ -48,6 +48,7 @@ class Relay {
   bool in_touch() const;
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
+  std::size_t parties() const { return entries_.size(); }
 
  private:
   struct Entry {

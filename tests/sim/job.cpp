@@ -1,0 +1,127 @@
+#include "sim/job.hpp"
+
+#include "sim/user.hpp"
+
+namespace cairn::sim {
+
+Job& Job::launch(World& world, const Script& script) {
+  return *world.jobs.emplace_back(std::make_unique<Job>(world, script));
+}
+
+Job::Job(World& world, const Script& script)
+    : world_(world),
+      script_(script),
+      claim_{.run = World::run_name(script.run),
+             .job = fmt::format("j{}", world.jobs.size()),
+             .take_over = script.take_over},
+      size_(script.probe ? 2 : world.random.between(1, world.plan.most_ranks)),
+      began_(world.now()) {
+  ++world.counts["jobs"];
+  world.trace("job {} starts on run {} with {} ranks{}", claim_.job, claim_.run, size_,
+              script.take_over ? ", taking over" : "");
+  const Millis spread = world.random.one_of({50ms, 50ms, 1500ms});
+  for (std::uint32_t i = 0; i < size_; ++i) {
+    Rank& rank = *ranks_.emplace_back(std::make_unique<Rank>(world));
+    world.schedule.after(rank.process, world.random.between(0ms, spread), [this, &rank] { restart(rank); });
+  }
+  world.schedule.after(world.outside, 100ms, [this] { tick(); });
+}
+
+void Job::restart(Rank& rank) {
+  Rank::Party& party = rank.join(claim_, {});
+  party.advance = [this, &rank, &party] {
+    if (!party.verdict) return;
+    party.advance = [] {};
+    if (party.decided()) return kill(true);
+    ask(world_, rank.process, commit::query::Restart{claim_.run, claim_.job},
+        [this](const commit::Answer& answer, Incarnation incarnation) { restarted(answer, incarnation); });
+  };
+}
+
+void Job::restarted(const commit::Answer& answer, Incarnation incarnation) {
+  if (!answer.status.ok()) return kill(true);
+  world_.oracle.restarted(incarnation, claim_, answer);
+  ++restarted_;
+  last_ = std::max(last_, world_.oracle.newest(claim_.run).version);
+}
+
+void Job::kill(bool loudly) {
+  if (std::exchange(over_, true)) return;
+  world_.trace("job {} ends", claim_.job);
+  for (const auto& rank : ranks_) rank->die(loudly);
+}
+
+void Job::tick() {
+  if (over_) return;
+  world_.schedule.after(world_.outside, 100ms, [this] { tick(); });
+  const bool rank_died = std::any_of(ranks_.begin(), ranks_.begin() + size_,
+                                     [](const auto& rank) { return !rank->process.alive; });
+  if (restarted_ < size_) {
+    if (rank_died || world_.now() - began_ > world_.plan.patience + 2s) kill(true);
+    return;
+  }
+  for (const Attempt* attempt : std::exchange(open_, {})) {
+    bool ended = true;
+    for (std::uint32_t i = 0; i < size_; ++i) {
+      ended &= attempt->writers[i] != nullptr ? attempt->writers[i]->over() : !ranks_[i]->process.alive;
+    }
+    ended ? finish(*attempt) : open_.push_back(attempt);
+  }
+  const bool stopping = script_.probe ? !attempts_.empty() : world_.calm || rank_died;
+  if (stopping && open_.empty()) kill(true);
+  if (over_ || stopping || world_.now() < next_at_ || open_.size() >= 2) return;
+
+  next_at_ = world_.now() + world_.random.between(0ms, world_.plan.pace);
+  last_ += world_.random.between(2, 3);
+  begin(last_, 0);
+  // It may come too late for its turn, and then it is refused.
+  if (misbehaves()) begin(last_ - 1, 0);
+}
+
+void Job::finish(const Attempt& attempt) {
+  const auto any = [&](Errc code) {
+    return std::ranges::any_of(attempt.writers,
+                               [&](const Writer* writer) { return writer && writer->outcome() == code; });
+  };
+  saved_any_ |= any(Errc::ok);
+  if (any(Errc::ok) || script_.probe || world_.calm) return;
+  if (any(Errc::refused) && world_.random.percent(50)) return kill(true);
+  if (world_.random.percent(50)) begin(attempt.version, attempt.number + 1);
+}
+
+void Job::begin(VersionId version, std::uint32_t number) {
+  Random& random = world_.random;
+  Attempt& attempt = attempts_.emplace_back(Attempt{version, number, std::vector<Writer*>(size_)});
+  open_.push_back(&attempt);
+  if (number > 0) ++world_.counts["second attempts"];
+
+  WriteOptions options{.deadline = 10s, .room_wait = 20s};
+  if (!script_.probe && !world_.plan.single_failure) {
+    options = {random.one_of({1s, 4s}), random.percent(15) ? WhenFull::refuse : WhenFull::wait,
+               random.one_of({2s, 6s})};
+  }
+  commit::Report report = claim_;
+  for (std::uint32_t i = 0; i < size_; ++i) {
+    report.writing = {version, number, i, size_, options};
+    begin(*ranks_[i], report, &attempt.writers[i]);
+  }
+  if (misbehaves()) {
+    ++world_.counts["repeated ranks"];
+    report.writing->rank = random.below(size_);
+    begin(*ranks_.emplace_back(std::make_unique<Rank>(world_)), report, nullptr);
+  }
+}
+
+void Job::begin(Rank& rank, const commit::Report& report, Writer** slot) {
+  Random& random = world_.random;
+  const Writer::Script script{static_cast<std::uint32_t>(script_.probe ? 1 : random.one_of({0, 1, 1, 2, 4})),
+                              misbehaves() && random.percent(30), misbehaves(),
+                              misbehaves() && random.percent(30)};
+  const Millis delay = random.between(0ms, slot == nullptr || misbehaves() ? 1500ms : 80ms);
+  world_.schedule.after(rank.process, delay, [this, &rank, report, script, slot] {
+    Writer& writer = writers_.emplace_back(world_, rank, report, script);
+    if (slot != nullptr) *slot = &writer;
+  });
+}
+
+}  // namespace cairn::sim

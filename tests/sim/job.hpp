@@ -1,0 +1,58 @@
+// One launch of an application: its ranks restart, then write version after version.
+#pragma once
+
+#include "sim/writer.hpp"
+
+namespace cairn::sim {
+
+class Job {
+ public:
+  struct Script {
+    std::uint32_t run = 0;
+    bool take_over = false;
+    bool probe = false;  ///< Writes one small version, behaves well, and exits.
+  };
+
+  /// Adds a job to the world, and starts it.
+  static Job& launch(World& world, const Script& script);
+  Job(World& world, const Script& script);
+
+  void kill(bool loudly);
+  Rank& any_rank() { return *ranks_[world_.random.below(ranks_.size())]; }
+  bool over() const { return over_; }
+  bool saved_any() const { return saved_any_; }
+  std::uint32_t run() const { return script_.run; }
+
+ private:
+  struct Attempt {
+    VersionId version = 0;
+    std::uint32_t number = 0;
+    std::vector<Writer*> writers;  ///< Null until the rank begins.
+  };
+
+  void restart(Rank& rank);
+  void restarted(const commit::Answer& answer, Incarnation incarnation);
+  void tick();
+  void begin(VersionId version, std::uint32_t number);
+  void begin(Rank& rank, const commit::Report& report, Writer** slot);
+  void finish(const Attempt& attempt);
+  bool misbehaves() { return !script_.probe && world_.random.percent(world_.plan.mischief); }
+
+  World& world_;
+  Script script_;
+  commit::Report claim_;
+  std::uint32_t size_;
+  std::vector<std::unique_ptr<Rank>> ranks_;  ///< Any beyond size_ repeat a rank.
+  std::deque<Writer> writers_;
+  std::deque<Attempt> attempts_;
+  std::vector<const Attempt*> open_;
+
+  std::uint32_t restarted_ = 0;
+  VersionId last_ = 0;
+  Millis began_;
+  Millis next_at_{0};
+  bool saved_any_ = false;
+  bool over_ = false;
+};
+
+}  // namespace cairn::sim

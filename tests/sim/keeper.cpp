@@ -1,0 +1,219 @@
+#include "sim/keeper.hpp"
+
+#include "sim/node.hpp"
+
+namespace cairn::sim {
+
+using catalog::Seat;
+
+Keeper::Keeper(World& world, Node& node) : world_(world), node_(node), member_(world.raft.members[node.id]) {
+  const Memory& memory = node.memory;
+  report_ = {.knows = {.roster = memory.roster, .floor = memory.floor}, .saved = true};
+  report_.offer = world.random.next() | 1;
+  if (member_.data.token == memory.disk.token) report_.disk = memory.disk;
+  world_.schedule.after(node_.process, world.random.between(0ms, 50ms), [this] { begin_round(); });
+}
+
+void Keeper::begin_round() {
+  watch();
+  survey();
+  // The others go on meanwhile, so the view is a little old when it is acted on.
+  world_.schedule.after(node_.process, world_.random.between(0ms, 20ms), [this] { end_round(); });
+}
+
+void Keeper::end_round() {
+  const auto state = [this] {
+    return std::tuple(report_.knows.roster.index, report_.running, report_.knows.settled.index);
+  };
+  const auto before = state();
+  view_.reports[node_.id] = report_;
+  adopt(learn(view_));
+  if (auto plan = founding()) {
+    world_.trace("keeper {} founds incarnation {}", node_.id, plan->incarnation);
+    adopt({.roster = std::move(*plan)});
+  }
+  act();
+  health_ = assess(view_, world_.tiers.log.size() > 1);
+  if (member_.leads) change_seats();
+
+  if (state() != before) quick_until_ = world_.now() + 200ms;
+  const Millis idle =
+      health_.full_strength || (report_.running == 0 && health_.problem.empty()) ? 600ms : 200ms;
+  world_.schedule.after(node_.process, world_.now() < quick_until_ ? 40ms : idle, [this] { begin_round(); });
+}
+
+void Keeper::watch() {
+  if (!member_.running) return;
+  const bool served = world_.raft.serve(node_.id).has_value();
+  const Entry* applied = member_.data.applied;
+  const auto seat = [&] { return std::ranges::find(*applied->seats, report_.running, &Seat::token); };
+  if (served && seat() != applied->seats->end()) {
+    report_.resumed_with.clear();
+    if (seat()->voter) {
+      served_until_ = world_.now() + 1s;
+      report_.behind = applied->revision < report_.knows.floor;
+    }
+    catalog::Roster& known = report_.knows.roster;
+    if (report_.disk.token != report_.running) report_.disk = {report_.running, known};
+    if (*applied->seats != known.seats || *applied->seats != report_.disk.roster.seats) {
+      catalog::Roster seen = known;
+      seen.index = applied->index;
+      seen.seats = *applied->seats;
+      if (seen.seats != known.seats) known = newest(known, seen);
+      if (seen.seats != report_.disk.roster.seats) report_.disk.roster = seen;
+      report_.saved = known == node_.memory.roster;
+    }
+    node_.memory.disk = report_.disk;
+  }
+  report_.serving = world_.now() < served_until_ && !report_.behind;
+  report_.stalled = world_.now() > std::max(started_, served_until_) + catalog::stall_time;
+}
+
+void Keeper::survey() {
+  constexpr NodeId first_nodes = 8;
+  const bool all = !health_.problem.empty() || refounding_ != 0 || (member_.leads && !health_.full_strength);
+  const std::vector<Seat>& seats = report_.knows.roster.seats;
+  view_.self = node_.id;
+  view_.nodes = world_.plan.nodes;
+  view_.silent.clear();
+  for (NodeId id = 0; id < view_.nodes; ++id) {
+    const bool asked = all || id < first_nodes || std::ranges::count(seats, id, &Seat::node) > 0;
+    if (asked && world_.schedule.answers(node_.process, world_.node(id).process)) {
+      view_.reports[id] = world_.node(id).keeper().report_;
+      silent_since_.erase(id);
+      continue;
+    }
+    view_.reports.erase(id);
+    if (asked) view_.silent[id] = world_.now() - silent_since_.try_emplace(id, world_.now()).first->second;
+  }
+}
+
+void Keeper::adopt(catalog::Knowledge knows) {
+  report_.knows = std::move(knows);
+  if (report_.knows.roster != node_.memory.roster || world_.random.percent(30)) {
+    node_.memory.roster = report_.knows.roster;
+    node_.memory.floor = report_.knows.floor;
+  }
+  report_.saved = true;
+  view_.reports[node_.id] = report_;
+}
+
+std::optional<catalog::Roster> Keeper::founding() {
+  const catalog::Roster& roster = view_.roster();
+  if (roster.established && roster.incarnation >= refounding_) {
+    refounding_ = 0;
+    return std::nullopt;
+  }
+  const bool vacant = !roster.exists() || founding_failed(view_);
+  if (refounding_ > roster.incarnation || (refounding_ != 0 && refounding_ == roster.incarnation && vacant)) {
+    return view_.all_asked() ? plan_founding(view_, refounding_, world_.random.next()) : std::nullopt;
+  }
+  if (vacant && should_found(view_) && world_.tiers.archive_up && world_.tiers.log.size() == 1) {
+    return plan_founding(view_, 1, world_.random.next());
+  }
+  return std::nullopt;
+}
+
+void Keeper::act() {
+  using enum catalog::MemberAction;
+  const bool others_serve =
+      std::ranges::any_of(view_.reports, [](const auto& entry) { return entry.second.serving; });
+  if (report_.serving || !others_serve || !member_.running) hung_at_ = world_.now() + 30s;
+  const catalog::MemberAction action = world_.now() > hung_at_ ? stop : decide_member(view_);
+  if (action == none) return;
+  world_.trace("keeper {} {} its member", node_.id,
+               action == stop   ? "stops"
+               : action == take ? "starts"
+                                : "resumes");
+  started_ = world_.now();
+  if (action == stop) {
+    member_.running = member_.leads = report_.serving = report_.behind = report_.stalled = false;
+    served_until_ = {};
+    report_.running = 0;
+    report_.resumed_with.clear();
+  } else if (const catalog::Token offer = std::exchange(report_.offer, world_.random.next() | 1);
+             action == take) {
+    node_.memory.disk = report_.disk = {};
+    world_.raft.take(view_.roster(), *view_.roster().find(offer));
+    report_.running = offer;
+  } else {
+    ++world_.counts["members resumed"];
+    member_.running = true;
+    report_.running = report_.disk.token;
+    for (const NodeId id : resumers(view_)) report_.resumed_with.push_back(view_.reports.at(id).offer);
+  }
+  view_.reports[node_.id] = report_;
+}
+
+void Keeper::change_seats() {
+  using enum catalog::SeatChange::Kind;
+  const auto change = decide_seats(view_, world_.plan.replace_after);
+  if (!change || world_.raft.serve(node_.id) != node_.id) return;
+  std::vector<Seat> seats = *member_.data.last->seats;
+  const auto seat = std::ranges::find(seats, change->seat.token, &Seat::token);
+  if (change->kind == add_learner) {
+    // etcd allows one learner, and one member at an address.
+    if (!std::ranges::all_of(seats, &Seat::voter) ||
+        std::ranges::count(seats, change->seat.node, &Seat::node) > 0)
+      return;
+    seats.insert(std::ranges::upper_bound(seats, change->seat.node, {}, &Seat::node), change->seat);
+  } else if (seat == seats.end()) {
+    return;
+  } else if (change->kind == promote) {
+    seat->voter = true;
+  } else {
+    seats.erase(seat);
+  }
+  world_.trace("keeper {} {} the member on node {}", node_.id,
+               change->kind == add_learner ? "adds"
+               : change->kind == promote   ? "promotes"
+                                           : "removes",
+               change->seat.node);
+  ++world_.counts["changes of members"];
+  world_.raft.propose(node_.id, std::move(seats));
+  world_.raft.serve(node_.id);
+  quick_until_ = world_.now() + 200ms;
+}
+
+std::optional<NodeId> Keeper::ask() {
+  const catalog::Knowledge& knows = report_.knows;
+  if (!knows.settled.exists()) return std::nullopt;
+  const std::vector<Seat>& seats = knows.roster.seats;
+  for (std::size_t i = 0, first = world_.random.below(seats.size()); i < seats.size(); ++i) {
+    const NodeId id = seats[(first + i) % seats.size()].node;
+    const Member& member = world_.raft.members[id];
+    if (!member.running || member.data.catalog != knows.roster.catalog ||
+        !world_.schedule.answers(node_.process, world_.node(id).process)) {
+      continue;
+    }
+    const auto leader = world_.raft.serve(id);
+    if (leader && member.data.applied->revision >= knows.floor) return leader;
+  }
+  return std::nullopt;
+}
+
+bool Keeper::guard(const Entry& entry) {
+  std::set<catalog::Token> holders;
+  const Entry* listing = nullptr;
+  for (NodeId id = 0; id < world_.plan.nodes; ++id) {
+    const Member& member = world_.raft.members[id];
+    if (!member.running || member.data.catalog != report_.knows.roster.catalog ||
+        !world_.schedule.answers(node_.process, world_.node(id).process)) {
+      continue;
+    }
+    const auto has_it = [&] {
+      return member.data.applied != nullptr && member.data.applied->revision >= entry.revision;
+    };
+    if (!has_it()) world_.raft.serve(id);
+    if (!has_it()) continue;
+    holders.insert(member.data.token);
+    if (listing == nullptr || world_.random.percent(30)) listing = member.data.applied;
+  }
+  if (listing == nullptr || !guarded({.seats = *listing->seats}, report_.knows.settled, holders))
+    return false;
+  report_.knows.floor = std::max(report_.knows.floor, entry.revision);
+  world_.oracle.guarded(report_.knows.roster.incarnation, entry);
+  return true;
+}
+
+}  // namespace cairn::sim

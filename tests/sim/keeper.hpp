@@ -1,0 +1,55 @@
+// A node's keeper of the catalog. It stands for catalog::Keeper, Warden and Quorum, and leaves every
+// decision to the real rules.
+#pragma once
+
+#include "catalog/rules.hpp"
+#include "sim/world.hpp"
+
+namespace cairn::sim {
+
+/// What a keeper has on disk.
+struct Memory {
+  catalog::Roster roster;
+  std::uint64_t floor = 0;
+  catalog::Disk disk;
+};
+
+class Keeper {
+ public:
+  Keeper(World& world, Node& node);
+
+  /// A leader's node, through some member that answers at or above the floor.
+  std::optional<NodeId> ask();
+  /// Whether a committed entry is on enough disks. If so, it becomes the floor.
+  bool guard(const Entry& entry);
+  /// Replaces the catalog.
+  void refound(Incarnation incarnation) { refounding_ = incarnation; }
+
+  const catalog::Report& report() const { return report_; }
+  const catalog::Health& health() const { return health_; }
+
+ private:
+  void begin_round();
+  void end_round();
+  void watch();
+  void survey();
+  void adopt(catalog::Knowledge knows);
+  std::optional<catalog::Roster> founding();
+  void act();
+  void change_seats();
+
+  World& world_;
+  Node& node_;
+  Member& member_;
+  catalog::Report report_;
+  catalog::View view_;
+  catalog::Health health_{.problem = "starting"};
+  std::map<NodeId, Millis> silent_since_;
+  Millis started_{0};
+  Millis served_until_{0};
+  Millis quick_until_{0};
+  Millis hung_at_{0};
+  Incarnation refounding_ = 0;
+};
+
+}  // namespace cairn::sim

@@ -1,0 +1,139 @@
+#include "sim/node.hpp"
+
+#include "sim/job.hpp"
+#include "sim/tasks.hpp"
+
+namespace cairn::sim {
+namespace {
+
+commit::Relay::PeerId peer_of(const Rank& rank, std::uint64_t stay) { return rank.number << 20 | stay; }
+
+}  // namespace
+
+void Node::start() {
+  world_.trace("node {} starts", id);
+  process.alive = true;
+  process.paused_until = process.inbox_until = {};
+  ++process.life;
+  world_.tiers.mount(id);
+  running_.emplace(world_, *this);
+  world_.schedule.after(process, world_.random.between(0ms, 50ms), [this, now = world_.now()] { tick(now); });
+}
+
+void Node::crash(bool loudly) {
+  if (!process.alive) return;
+  world_.trace("node {} crashes", id);
+  if (loudly) {
+    for (const auto& [peer, link] : running_->peers) {
+      world_.schedule.send(process, link.first->process, [link] { link.first->broken(link.second); });
+    }
+    Node& coordinator = world_.node(running_->coordinator);
+    world_.schedule.send(process, coordinator.process, [&coordinator, id = id, boot = boot()] {
+      coordinator.office().disconnected(id, boot);
+    });
+  }
+  process.alive = world_.raft.members[id].running = world_.raft.members[id].leads = false;
+  running_.reset();
+}
+
+void Node::follow(const Announcement& announcement) {
+  if (announcement.term <= relay().term()) return;
+  running_->coordinator = announcement.coordinator;
+  running_->relay.follow(announcement.term);
+  carry_out();
+}
+
+void Node::receive(commit::Ruling ruling) {
+  running_->relay.receive(std::move(ruling));
+  carry_out();
+}
+
+void Node::receive(Rank& rank, std::uint64_t stay, commit::ReportNotice notice) {
+  running_->peers.try_emplace(peer_of(rank, stay), &rank, stay);
+  running_->relay.receive(peer_of(rank, stay), std::move(notice));
+  carry_out();
+}
+
+void Node::receive(commit::PartyId party, Keys keys) {
+  running_->shelf[party] = std::move(keys);
+  running_->relay.keys_arrived(party, true);
+  carry_out();
+}
+
+void Node::disconnected(Rank& rank, std::uint64_t stay) {
+  if (running_->peers.erase(peer_of(rank, stay)) > 0) running_->relay.disconnected(peer_of(rank, stay));
+  carry_out();
+}
+
+void Node::tick(Millis last) {
+  running_->relay.pass(world_.now() - last);
+  carry_out();
+  running_->office.tick();
+  world_.schedule.after(process, 100ms, [this, now = world_.now()] { tick(now); });
+}
+
+void Node::carry_out() {
+  Running& run = *running_;
+  auto effects = run.relay.take(run.relay.heartbeat_due() ? std::optional(facts()) : std::nullopt);
+  if (effects.batch) {
+    Node& to = world_.node(run.coordinator);
+    world_.schedule.send(process, to.process,
+                         [&to, life = process.life, batch = std::move(*effects.batch)]() mutable {
+                           to.office().receive(std::move(batch), life);
+                         });
+  }
+  for (auto& [peer, notice] : effects.notices) {
+    const auto link = run.peers.find(peer);
+    if (link == run.peers.end()) continue;
+    world_.schedule.send(
+        process, link->second.first->process,
+        [to = link->second, notice = std::move(notice)] { to.first->hear(to.second, notice); });
+  }
+  for (const commit::PartyId party : effects.forgotten) run.shelf.erase(party);
+
+  if (effects.cancel_all_tasks) {
+    for (const auto& [task, cancelled] : std::exchange(run.cancelled, {})) *cancelled = true;
+  }
+  for (auto& [task_id, task] : effects.started) start(task_id, std::move(task));
+  for (const commit::TaskId task : effects.cancelled) {
+    if (const auto known = run.cancelled.extract(task)) *known.mapped() = true;
+  }
+  for (commit::Testimony& testimony : effects.committed) {
+    world_.oracle.shown(testimony.incarnation, testimony.record);
+    world_.tiers.disks[id].testimonies[testimony.record.txn] = std::move(testimony);
+  }
+  for (const commit::Fate& fate : effects.fates) settle(fate);
+}
+
+void Node::start(commit::TaskId task_id, commit::Task task) {
+  const auto cancelled = running_->cancelled[task_id] = std::make_shared<bool>(false);
+  run_task(world_, *this, std::move(task), cancelled, [this, task_id, cancelled](commit::TaskResult result) {
+    if (*cancelled) return;
+    running_->cancelled.erase(task_id);
+    running_->relay.finished(task_id, std::move(result));
+    carry_out();
+  });
+}
+
+void Node::settle(const commit::Fate& fate) {
+  world_.oracle.settled(fate);
+  Disk& disk = world_.tiers.disks[id];
+  disk.testimonies.erase(fate.txn);
+  if (!fate.persisted) {
+    disk.txns.erase(fate.txn);
+  } else if (const auto held = disk.txns.find(fate.txn); held != disk.txns.end()) {
+    held->second.evictable = fate.order;
+  }
+}
+
+commit::NodeFacts Node::facts() const {
+  const Disk& disk = world_.tiers.disks[id];
+  commit::NodeFacts facts{world_.plan.node_bytes, world_.tiers.bytes(id, true), disk.damage, disk.failed};
+  for (const auto& [txn, held] : disk.txns) {
+    if (!held.evictable && !disk.testimonies.contains(txn)) facts.unsettled.push_back(txn);
+  }
+  for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
+  return facts;
+}
+
+}  // namespace cairn::sim

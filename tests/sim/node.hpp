@@ -1,0 +1,64 @@
+// A buffer node around the real Relay. Stands for node::RelayHost and node::Housekeeper.
+#pragma once
+
+#include "commit/relay.hpp"
+#include "sim/keeper.hpp"
+#include "sim/office.hpp"
+
+namespace cairn::sim {
+
+class Rank;
+
+class Node {
+ public:
+  Node(World& world, NodeId self) : id(self), world_(world) {}
+
+  void start();
+  /// With `loudly`, its connections close. Otherwise it only goes silent.
+  void crash(bool loudly);
+
+  void follow(const Announcement& announcement);
+  void receive(commit::Ruling ruling);
+  /// A connection is one rank's stay at this home.
+  void receive(Rank& rank, std::uint64_t stay, commit::ReportNotice notice);
+  void receive(commit::PartyId party, Keys keys);
+  void disconnected(Rank& rank, std::uint64_t stay);
+
+  BootId boot() const { return mix(std::uint64_t{id} << 32 | process.life); }
+
+  // These are for a node that is alive.
+  const commit::Relay& relay() const { return running_->relay; }
+  Announcement followed() const { return {relay().term(), running_->coordinator}; }
+  const std::map<commit::PartyId, Keys>& shelf() const { return running_->shelf; }
+  Keeper& keeper() { return running_->keeper; }
+  Office& office() { return running_->office; }
+
+  const NodeId id;
+  Process process{.alive = false};
+  Memory memory;
+
+ private:
+  struct Running {
+    Running(World& world, Node& node)
+        : relay(node.id, node.boot(), world.plan.lease), keeper(world, node), office(world, node) {}
+
+    commit::Relay relay;
+    Keeper keeper;
+    Office office;
+    NodeId coordinator = 0;
+    std::map<commit::PartyId, Keys> shelf;
+    std::map<commit::Relay::PeerId, std::pair<Rank*, std::uint64_t>> peers;
+    std::map<commit::TaskId, std::shared_ptr<bool>> cancelled;
+  };
+
+  void tick(Millis last);
+  void carry_out();
+  void start(commit::TaskId task_id, commit::Task task);
+  void settle(const commit::Fate& fate);
+  commit::NodeFacts facts() const;
+
+  World& world_;
+  std::optional<Running> running_;
+};
+
+}  // namespace cairn::sim

@@ -1,0 +1,73 @@
+// How a node finds or becomes the coordinator, and hosts the real one. Stands for node::Office,
+// node::TermHost, node::found_catalog and catalog::Catalog.
+#pragma once
+
+#include "commit/coordinator.hpp"
+#include "sim/world.hpp"
+
+namespace cairn::sim {
+
+struct Announcement {
+  Term term = 0;
+  NodeId coordinator = 0;
+};
+
+class Office {
+ public:
+  /// With the incarnation that answered.
+  using Reply = std::function<void(const commit::Answer&, Incarnation)>;
+
+  Office(World& world, Node& node) : world_(world), node_(node) {}
+
+  void tick();
+  /// `life` is the sender's.
+  void receive(commit::Batch batch, std::uint32_t life);
+  void disconnected(NodeId from, BootId boot);
+  void ask(commit::Ask question, Process& asker, Reply reply);
+
+  /// Null unless it holds a term, or believes so.
+  const commit::Coordinator* coordinator() const { return held_ ? held_->coordinator.get() : nullptr; }
+
+ private:
+  /// From the claim to the end of the term.
+  struct Held {
+    catalog::Office vacant;
+    catalog::CatalogId catalog = 0;
+    Head head;
+    const Entry* entry = nullptr;  ///< The last that it wrote and saw committed.
+    std::optional<commit::Ledger> ledger;
+    std::unique_ptr<commit::Coordinator> coordinator;
+
+    std::map<NodeId, commit::SessionMark> links;
+    std::map<commit::Ticket, std::pair<Process*, Reply>> askers;
+    commit::Ticket last_ticket = 0;
+    bool step_due = false;
+
+    Millis clock{0};  ///< As the coordinator counts it.
+    Millis flushed{0};
+    Oracle::Heard heard;
+  };
+
+  /// Runs the action unless the term has ended.
+  void later(Millis delay, Schedule::Action action);
+  std::optional<Announcement> probe(NodeId other);
+  std::optional<catalog::Office> find_vacancy();
+  void claim(const catalog::Office& vacant);
+  void found();
+  void serve(bool cold_start);
+  void resign(const char* why);
+
+  void pass(Millis last);
+  void step_soon();
+  void step();
+  void flush(std::vector<catalog::Change> changes, Schedule::Action done);
+  void write(Head next, std::vector<catalog::Change> changes, Millis give_up, Schedule::Action done);
+
+  World& world_;
+  Node& node_;
+  std::optional<Held> held_;
+  std::uint64_t holds_ = 0;
+  Millis idle_until_{0};
+};
+
+}  // namespace cairn::sim

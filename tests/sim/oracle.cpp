@@ -1,0 +1,301 @@
+#include "sim/oracle.hpp"
+
+#include "commit/timing.hpp"
+#include "sim/world.hpp"
+
+namespace cairn::sim {
+namespace {
+
+using commit::decode_stored;
+using commit::Record;
+
+bool may_follow(State before, State after) {
+  if (before == State::open) return after == State::committed || after == State::aborted;
+  if (before == State::committed) return after != State::open && after != State::aborted;
+  return before == after;
+}
+
+}  // namespace
+
+void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since) {
+  for (const catalog::Change& change : changes) {
+    if (!change.key.starts_with("txn/")) continue;
+    const auto record = decode_stored<Record>(*change.value);
+    if (record.state != State::committed || record.revision != 1) continue;
+    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+      // A failure that the coordinator cannot have noticed yet is the one that P1 covers.
+      const Segment& segment = world_.tiers.segment(number);
+      std::set<std::uint8_t> slots;
+      std::set<NodeId> nodes;
+      for (const auto& [slot, node, life] : segment.copies) {
+        const auto last = heard.find({node, life});
+        if (last == heard.end() || since - last->second > commit::timing::node_silence) continue;
+        slots.insert(slot);
+        nodes.insert(node);
+      }
+      const std::size_t live = std::min(slots.size(), nodes.size());
+      demand(live > segment.ref.placement.data_shards(),
+             "P1: {} commits with {} live shards of a segment with k = {}", name_of(record), live,
+             segment.ref.placement.data_shards());
+    }
+  }
+}
+
+void Oracle::guarded(Incarnation incarnation, const Entry& entry) {
+  Book& book = books_[incarnation];
+  std::vector<const Entry*> fresh;
+  const Entry* own = &entry;
+  const Entry* known = book.tip;
+  for (; own != nullptr && (known == nullptr || own->index > known->index); own = own->parent)
+    fresh.push_back(own);
+  while (known != nullptr && known->index > entry.index) known = known->parent;
+  // With every disk gone before the archive has heard of it, the first catalog is simply founded again.
+  if (own != known && !book.founded && disasters > 1)
+    return books_.erase(incarnation), guarded(incarnation, entry);
+  demand(own == known, "P6: the catalog has lost a guarded record");
+  for (auto next = fresh.rbegin(); next != fresh.rend(); ++next) {
+    book.tip = *next;
+    for (const catalog::Change& change : book.tip->changes) apply(book, incarnation, change);
+  }
+}
+
+void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
+  const std::string& value = change.value.value();
+  if (change.key.starts_with("txn/")) {
+    take_record(book, decode_stored<Record>(value));
+  } else if (change.key.starts_with("run/")) {
+    take_owner(book, change.key.substr(4), decode_stored<commit::RunRecord>(value).owner);
+  } else if (change.key.starts_with("fence/")) {
+    book.fenced.insert(decode_stored<std::pair<std::string, std::string>>(value));
+  } else if (change.key == "groups") {
+    book.groups = decode_stored<std::vector<commit::Group>>(value);
+    if (book.founded) ++world_.counts["regroupings"];
+  } else if (const auto cluster = decode_stored<commit::ClusterRecord>(value); !cluster.halted.empty()) {
+    world_.trace("catalog {}: halted: {}", incarnation, cluster.halted);
+    ++world_.counts["halts"];
+    demand(disasters > 1, "the cluster halted for no reason: {}", cluster.halted);
+  } else if (cluster.founded && !book.founded) {
+    take_founding(book, incarnation);
+  }
+}
+
+void Oracle::take_record(Book& book, const Record& record) {
+  world_.trace("catalog: {} v{} {} by {} attempt {} is {}{} {}", record.run, record.version,
+               label(record.txn), record.job, record.attempt, name_of(record.state),
+               record.unfit ? ", unfit" : "", record.ending.message);
+  const auto [place, fresh] = book.records.try_emplace(record.txn, record);
+  const Record before = place->second;
+  if (!book.founded) {
+    const auto& origin = books_[incarnation_of(record.txn)].records;
+    demand(origin.contains(record.txn) && origin.at(record.txn).root == record.root && record.root.valid(),
+           "P2: a recovery takes in {}, which never committed", name_of(record));
+    return;
+  }
+  demand(fresh ? record.state == State::open : may_follow(before.state, record.state),
+         "{} goes from {} to {}", name_of(record), name_of(before.state), name_of(record.state));
+  demand(!before.root.valid() || before.root == record.root, "P2: {} changes its contents", name_of(record));
+  if (fresh || (before.state == State::open && record.readable())) {
+    demand(book.owners[record.run] == record.job && !book.fenced.contains({record.run, record.job}),
+           "job {} writes {} without owning the run", record.job, name_of(record));
+  }
+  if (before.state == State::open && record.readable()) take_commit(book, record);
+  place->second = record;
+  note_choice(book, record.run);
+  if (before.state == record.state) return;
+
+  if (record.state == State::persisted) {
+    ++world_.counts["versions persisted"];
+    demand(logged_.contains(record.txn), "P1: {} is persisted, but not in the archive's log",
+           name_of(record));
+  } else if (record.state == State::lost) {
+    ++world_.counts["versions lost"];
+    book.lost_any = true;
+    given_up_.insert(record.txn);
+  } else if (record.state == State::aborted) {
+    ++world_.counts[record.ending.code == Errc::buffer_full ? "aborts for room" : "other aborts"];
+    given_up_.insert(record.txn);
+    demand(!world_.plan.single_failure, "one node failed, and {}", record.ending.message);
+  }
+}
+
+void Oracle::take_commit(Book& book, const Record& record) {
+  ++world_.counts["commits"];
+  for (const auto& [txn, other] : book.records) {
+    if (other.run != record.run || txn == record.txn) continue;
+    demand(other.readable() ? other.version < record.version
+                            : other.state != State::open || other.version > record.version,
+           "P3: {} commits while version {} is {}", name_of(record), other.version, name_of(other.state));
+  }
+  const Index& index = world_.tiers.index(record.root);
+  demand(index.authors.size() == record.ranks, "P2: {} commits without all its ranks", name_of(record));
+  for (const auto& [rank, party] : index.authors) {
+    demand(!told_unsaved_.contains(party), "{} commits after rank {} was told that it had not",
+           name_of(record), rank);
+    authors_.insert(party);
+  }
+}
+
+void Oracle::take_owner(Book& book, const std::string& run, const std::string& owner) {
+  const std::string before = std::exchange(book.owners[run], owner);
+  if (before == owner) return;
+  world_.trace("catalog: run {} belongs to {}", run, owner);
+  demand(before.empty() || book.fenced.contains({run, before}), "job {} loses run {} unfenced", before, run);
+  demand(!book.fenced.contains({run, owner}), "job {} gets run {} back", owner, run);
+  for (const auto& [txn, record] : book.records) {
+    demand(record.run != run || record.state != State::open, "{} outlives its job", name_of(record));
+  }
+  if (!before.empty()) ++world_.counts["changes of owner"];
+  note_choice(book, run);
+}
+
+void Oracle::note_choice(Book& book, const std::string& run) {
+  std::pair<VersionId, TxnId> best{0, TxnId::none};
+  for (const auto& [txn, record] : book.records) {
+    if (record.run == run && record.readable() && !record.unfit) best = std::max(best, {record.version, txn});
+  }
+  book.choices[book.owners[run]].insert(best.second);
+}
+
+void Oracle::recovering() const {
+  demand(disasters > 1, "P6: the catalog needs a recovery after one failure");
+}
+
+void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {
+  std::set<TxnId>& attested = books_[incarnation].attested = {};
+  for (const commit::Testimony& testimony : testimonies) {
+    if (testimony.incarnation >= current_) attested.insert(testimony.record.txn);
+  }
+}
+
+void Oracle::take_founding(Book& book, Incarnation incarnation) {
+  world_.trace("catalog {} is founded", incarnation);
+  book.founded = true;
+  if (incarnation < current_) return;
+  if (current_ != 0) ++world_.counts["recoveries"];
+  const Book& old = books_[std::exchange(current_, incarnation)];
+  for (const auto& [txn, record] : old.records) {
+    const bool kept = book.records.contains(txn);
+    if (!kept) given_up_.insert(txn);
+    if (old.groups != book.groups) regrouped_.insert(txn);
+    demand(record.state != State::persisted || readable(incarnation, txn),
+           "P1: a recovery drops {}, which was persisted", name_of(record));
+    demand(kept || !record.readable() || !book.attested.contains(txn),
+           "a recovery drops {}, to which a node testified", name_of(record));
+    demand(!kept || book.records.at(txn).revision >= record.published, "a recovery drops a published mark");
+  }
+}
+
+void Oracle::published(Incarnation incarnation, const commit::LogPayload& payload) {
+  demand(world_.tiers.log.back().incarnation == incarnation, "an old cluster writes to the archive's log");
+  for (const Record& record : payload.records) {
+    demand(books_[incarnation].records.at(record.txn).revision >= record.revision,
+           "P6: {} is published before the catalog has it", name_of(record));
+    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+      demand(record.state == State::lost || world_.tiers.segment(number).archived,
+             "P1: {} is published before its data", name_of(record));
+    }
+    logged_[record.txn] = record;
+  }
+}
+
+void Oracle::ruled(Incarnation incarnation, const commit::Verdict& verdict) {
+  if (verdict.txn == TxnId::none || verdict.ending.code == Errc::outcome_unknown) return;
+  shown(incarnation, {.txn = verdict.txn, .state = verdict.state, .root = verdict.root});
+}
+
+void Oracle::shown(Incarnation incarnation, const Record& record) {
+  const auto& records = books_[incarnation].records;
+  const auto truth = records.find(record.txn);
+  demand(truth != records.end(), "P6: {} is shown before the catalog has it", label(record.txn));
+  if (record.state == State::open || record.state == State::finished) return;
+  demand(truth->second.state != State::open && may_follow(record.state, truth->second.state) &&
+             record.root == truth->second.root && record.revision <= truth->second.revision,
+         "P1: {} is shown as {}, but it is {}", name_of(truth->second), name_of(record.state),
+         name_of(truth->second.state));
+}
+
+void Oracle::settled(const commit::Fate& fate) {
+  if (fate.persisted)
+    return demand(logged_.contains(fate.txn), "P4: {} is evictable, but not persisted", label(fate.txn));
+  const bool ended_by_recovery = incarnation_of(fate.txn) < current_ && !records().contains(fate.txn);
+  demand(given_up_.contains(fate.txn) || ended_by_recovery, "P4: {} is dropped with no recorded abort",
+         label(fate.txn));
+}
+
+void Oracle::told(const commit::Report& report, Errc outcome) {
+  const bool author = authors_.contains(report.party);
+  if (outcome == Errc::ok) return demand(author, "P1: a writer is told of a commit that lacks its blocks");
+  demand(!world_.plan.single_failure, "one node failed, and a writer got error {}",
+         static_cast<int>(outcome));
+  if (outcome == Errc::outcome_unknown) return void(++world_.counts["outcomes unknown"]);
+  if (outcome == Errc::lost) return;
+  demand(!author, "a writer is told that version {} of run {} failed, but it committed",
+         report.writing->version, report.run);
+  told_unsaved_.insert(report.party);
+}
+
+void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, const commit::Answer& answer) {
+  Book& book = books_[incarnation];
+  const TxnId got = answer.records.empty() ? TxnId::none : answer.records[0].txn;
+  world_.trace("a rank of job {} restarts from {}", claim.job, label(got));
+  ++world_.counts["restarts"];
+  demand(book.choices[claim.job].contains(got),
+         "job {} restarts from {}, which was not the newest fit version", claim.job, label(got));
+  const TxnId first = book.picks.try_emplace(claim.job, got).first->second;
+  demand(first == got || (book.lost_any && !readable(incarnation, first)),
+         "the ranks of job {} restart from different versions", claim.job);
+}
+
+bool Oracle::exists(const Record& record) {
+  return std::ranges::all_of(world_.tiers.index(record.root).segments, [&](SegmentNumber number) {
+    return world_.tiers.exists(books_[current_].groups, number);
+  });
+}
+
+void Oracle::check_data() {
+  for (const auto& [txn, record] : records()) {
+    if (!record.readable() || given_up_.contains(txn) || regrouped_.contains(txn)) continue;
+    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+      demand(world_.tiers.exists(books_[current_].groups, number) ||
+                 (record.state == State::committed && world_.tiers.segment(number).blows.size() > 1),
+             "P1: {} cannot be read, though at most one failure hit it", name_of(record));
+    }
+  }
+}
+
+bool Oracle::repaired() {
+  Tiers& tiers = world_.tiers;
+  for (const auto& [txn, record] : records()) {
+    if (record.state != State::committed) continue;
+    const std::vector<SegmentNumber>& segments = tiers.index(record.root).segments;
+    // Without the archive, only a version that is whole in the buffer can be repaired.
+    const auto archived = [&](SegmentNumber number) { return tiers.segment(number).archived; };
+    const auto battered = [&](SegmentNumber number) { return tiers.segment(number).blows.size() > 1; };
+    if (!exists(record) ||
+        (std::ranges::any_of(segments, archived) && std::ranges::any_of(segments, battered)))
+      continue;
+    for (const SegmentNumber number : segments) {
+      for (const std::uint8_t slot : tiers.segment(number).slots()) {
+        const NodeId node = books_[current_].groups[tiers.segment(number).ref.placement.group][slot].front();
+        if (!tiers.holds(node, {number, slot}) && tiers.has_room(node, {number, slot})) return false;
+      }
+    }
+  }
+  return true;
+}
+
+Record Oracle::newest(const std::string& run) {
+  const Record* best = nullptr;
+  for (const auto& [txn, record] : records()) {
+    if (record.run == run && record.readable() && (best == nullptr || record.version > best->version))
+      best = &record;
+  }
+  return best == nullptr ? Record{} : *best;
+}
+
+bool Oracle::readable(Incarnation incarnation, TxnId txn) {
+  const auto& known = books_[incarnation].records;
+  return known.contains(txn) && known.at(txn).readable();
+}
+
+}  // namespace cairn::sim

@@ -1,0 +1,85 @@
+// Knows what is true, and throws Violation when the system says or does otherwise. It reads the catalog's
+// guarded records for itself, and shares no logic with the Ledger.
+#pragma once
+
+#include <set>
+
+#include "commit/queries.hpp"
+#include "sim/raft.hpp"
+#include "sim/tiers.hpp"
+
+namespace cairn::sim {
+
+class Oracle {
+ public:
+  /// When, on its own clock, a coordinator last heard each life of each node.
+  using Heard = std::map<std::pair<NodeId, std::uint32_t>, Millis>;
+
+  explicit Oracle(World& world) : world_(world) {}
+
+  /// A coordinator made these changes at some time after `since` on its clock.
+  void decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since);
+  /// The entry and all before it may now be acted on.
+  void guarded(Incarnation incarnation, const Entry& entry);
+  void published(Incarnation incarnation, const commit::LogPayload& payload);
+  void recovering() const;
+  void founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies);
+
+  // What leaves a coordinator.
+  void ruled(Incarnation incarnation, const commit::Verdict& verdict);
+  void shown(Incarnation incarnation, const commit::Record& record);
+  void settled(const commit::Fate& fate);
+
+  // What applications are told.
+  void told(const commit::Report& report, Errc outcome);
+  void restarted(Incarnation incarnation, const commit::Report& claim, const commit::Answer& answer);
+
+  /// Every readable version is still there, unless it has taken more blows than P1 covers.
+  void check_data();
+  /// Whether every unpersisted version has each shard on its node, where there is room.
+  bool repaired();
+
+  /// The latest catalog that has been founded, and what it holds.
+  Incarnation incarnation() const { return current_; }
+  const std::map<TxnId, commit::Record>& records() { return books_[current_].records; }
+  /// Version 0 with no txn if there is none.
+  commit::Record newest(const std::string& run);
+  bool readable(Incarnation incarnation, TxnId txn);
+  bool exists(const commit::Record& record);
+
+  /// Disks wiped or rolled back, and archives taken by another cluster. One alone may not need a recovery.
+  std::uint32_t disasters = 0;
+
+ private:
+  struct Book {
+    const Entry* tip = nullptr;
+    bool founded = false;
+    std::map<TxnId, commit::Record> records;
+    std::map<std::string, std::string> owners;
+    std::set<std::pair<std::string, std::string>> fenced;
+    std::vector<commit::Group> groups;
+    std::set<TxnId> attested;  ///< At its founding.
+    /// By job, as each took its run: the versions that its restart may get, and the one that it got.
+    std::map<std::string, std::set<TxnId>> choices;
+    std::map<std::string, TxnId> picks;
+    bool lost_any = false;
+  };
+
+  void apply(Book& book, Incarnation incarnation, const catalog::Change& change);
+  void take_record(Book& book, const commit::Record& record);
+  void take_commit(Book& book, const commit::Record& record);
+  void take_owner(Book& book, const std::string& run, const std::string& owner);
+  void take_founding(Book& book, Incarnation incarnation);
+  void note_choice(Book& book, const std::string& run);
+
+  World& world_;
+  std::map<Incarnation, Book> books_;
+  Incarnation current_ = 0;
+  std::map<TxnId, commit::Record> logged_;  ///< The highest revision in the archive's log.
+  std::set<TxnId> given_up_;
+  std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
+  std::set<commit::PartyId> authors_;
+  std::set<commit::PartyId> told_unsaved_;
+};
+
+}  // namespace cairn::sim

@@ -1,0 +1,47 @@
+// The limits of one seed, drawn at random.
+#pragma once
+
+#include "base/limits.hpp"
+#include "sim/schedule.hpp"
+
+namespace cairn::sim {
+
+struct Plan {
+  explicit Plan(Random& random)
+      : single_failure(random.percent(25)),
+        nodes(random.percent(6) ? random.between(17, 20) : random.one_of({4, 4, 5, 5, 6, 7, 9})),
+        runs(random.between(1, 3)),
+        most_ranks(random.one_of({1, 2, 3, 4})),
+        segment_bytes(random.one_of({MiB, 8 * MiB})),
+        node_bytes(single_failure ? 64 * GiB : segment_bytes * random.one_of({12, 24, 48, 4096})),
+        atomic_changes(random.one_of({1, 2, 3, 100})),
+        lease(random.one_of({3s, 5s})),
+        replace_after(random.one_of({1s, 3s, 600s})),
+        patience(single_failure ? 30s : random.one_of({2s, 5s, 30s})),
+        pace(random.one_of({100ms, 500ms, 1500ms})),
+        drain_time(random.one_of({20ms, 300ms, 2000ms})),
+        catalog_time(random.one_of({2ms, 10ms, 60ms})),
+        fault_gap(random.one_of({250ms, 700ms, 2000ms})),
+        storm(random.between(3000ms, 9000ms)),
+        mischief(single_failure ? 0 : random.one_of({0, 3, 10})) {}
+
+  /// One node fails once and nothing else goes wrong, so nothing may be aborted.
+  bool single_failure;
+  std::uint32_t nodes;
+  std::uint32_t runs;
+  std::uint32_t most_ranks;
+  std::uint64_t segment_bytes;
+  std::uint64_t node_bytes;
+  std::size_t atomic_changes;  ///< A longer list of changes to the catalog may be cut.
+  Millis lease;
+  Millis replace_after;
+  Millis patience;  ///< Of clients.
+  Millis pace;      ///< The longest gap between a job's versions.
+  Millis drain_time;
+  Millis catalog_time;
+  Millis fault_gap;
+  Millis storm;       ///< How long faults go on.
+  unsigned mischief;  ///< The percent chance of each way for a writer to misbehave.
+};
+
+}  // namespace cairn::sim

@@ -1,0 +1,174 @@
+#include "sim/scenario.hpp"
+
+#include "sim/faults.hpp"
+#include "sim/job.hpp"
+#include "sim/node.hpp"
+#include "sim/user.hpp"
+
+namespace cairn::sim {
+namespace {
+
+constexpr Millis beat = 100ms;
+constexpr Millis longest_wait = 60s;
+
+/// Says what is still wrong, or nothing.
+using Complaint = std::function<std::string()>;
+
+class Scenario {
+ public:
+  explicit Scenario(World& world) : world_(world), faults_(world) {}
+
+  void run() {
+    const Plan& plan = world_.plan;
+    world_.trace("{} nodes of {} MiB, {} runs, single failure {}", plan.nodes, plan.node_bytes / MiB,
+                 plan.runs, plan.single_failure);
+    faults_.heal();
+    if (plan.single_failure || world_.random.percent(90)) await("starting", [this] { return not_serving(); });
+    storm();
+
+    world_.calm = true;
+    if (plan.single_failure) await("outliving one failure", [this] { return jobs_running(); });
+    world_.trace("HEALING");
+    faults_.heal();
+    await("serving again", [this] { return not_serving(); });
+    await("repair",
+          [this] { return world_.tiers.archive_up || world_.oracle.repaired() ? "" : "shards are missing"; });
+    world_.tiers.archive_up = true;
+    await("ending the jobs", [this] { return jobs_running(); });
+    await("draining", [this] { return unsettled_versions(); });
+    write_again();
+    await("draining again", [this] { return unsettled_versions(); });
+    await("cleaning up", [this] { return leftovers(); });
+  }
+
+ private:
+  void advance() {
+    world_.schedule.run_until(world_.now() + beat);
+    if (world_.now() < operator_at_) return;
+    operator_at_ = world_.now() + 1s;
+    world_.oracle.check_data();
+    Node& node = world_.any_node();
+    if (world_.calm && node.process.alive && !node.keeper().health().problem.empty())
+      world_.tiers.archive_up = true;
+    recover_catalog(world_, node);
+    if (world_.calm || world_.random.percent(30)) give_up_unreadable(world_);
+  }
+
+  void await(const char* stage, const Complaint& complaint) {
+    const Millis end = world_.now() + longest_wait;
+    for (std::string left; !(left = complaint()).empty(); advance()) {
+      demand(world_.now() < end, "no progress in {}: {}", stage, left);
+    }
+    world_.trace("done with {}", stage);
+  }
+
+  void storm() {
+    const Plan& plan = world_.plan;
+    Random& random = world_.random;
+    const Millis end = world_.now() + plan.storm;
+    Millis strike_at = world_.now() + random.between(0ms, plan.single_failure ? plan.storm / 2 : 1500ms);
+    for (; world_.now() < end; advance()) {
+      for (std::uint32_t run = 0; run < plan.runs; ++run) {
+        const auto busy = [&](const auto& job) { return job->run() == run && !job->over(); };
+        if (std::ranges::none_of(world_.jobs, busy)) Job::launch(world_, {run});
+      }
+      if (random.percent(60)) browse(world_);
+      while (strike_at < world_.now() + beat) {
+        world_.schedule.run_until(std::max(strike_at, world_.now()));
+        plan.single_failure ? faults_.fail_one_node() : faults_.strike();
+        strike_at = plan.single_failure ? Millis::max() : strike_at + random.between(1ms, 2 * plan.fault_gap);
+      }
+    }
+  }
+
+  // A cluster learns that its archive was taken only when it next publishes, and then needs a recovery.
+  void write_again() {
+    for (std::uint32_t run = 0; run < world_.plan.runs; ++run)
+      Job::launch(world_, {.run = run, .probe = true});
+    const std::size_t first = world_.jobs.size() - world_.plan.runs;
+    const Incarnation incarnation = world_.oracle.incarnation();
+    const bool superseded = world_.tiers.log.back().incarnation != incarnation;
+    await("writing again", [this] { return jobs_running(); });
+    for (std::size_t job = first; job < world_.jobs.size(); ++job) {
+      if (world_.jobs[job]->saved_any()) continue;
+      // The last job's claim may have outlived it by a lease, and a paused node may only now have woken.
+      demand(++tries_ < 4 || (superseded && tries_ < 8), "no progress: a new version does not commit");
+      for (const Millis end = world_.now() + world_.plan.lease; world_.now() < end;) advance();
+      return write_again();
+    }
+  }
+
+  std::string not_serving() {
+    for (const auto& node : world_.nodes) {
+      if (!node->relay().in_touch())
+        return fmt::format("node {} is out of touch: {}", node->id, node->keeper().health().problem);
+      if (!node->keeper().health().full_strength)
+        return "the catalog is not at full strength: " + node->keeper().health().problem;
+    }
+    return {};
+  }
+
+  std::string jobs_running() const {
+    return std::ranges::all_of(world_.jobs, [](const auto& job) { return job->over(); })
+               ? ""
+               : "a job still waits";
+  }
+
+  std::string unsettled_versions() {
+    for (const auto& [txn, record] : world_.oracle.records()) {
+      if (record.state == State::open || record.state == State::committed ||
+          record.published < record.revision) {
+        return fmt::format("{} is {}", name_of(record), name_of(record.state));
+      }
+    }
+    return {};
+  }
+
+  std::string leftovers() {
+    std::uint32_t coordinators = 0;
+    for (const auto& node : world_.nodes) {
+      const Disk& disk = world_.tiers.disks[node->id];
+      if (world_.tiers.bytes(node->id, true) > 0) return fmt::format("node {} holds debris", node->id);
+      if (!disk.testimonies.empty()) return fmt::format("node {} keeps a testimony", node->id);
+      if (node->relay().parties() > 0 || !node->shelf().empty())
+        return fmt::format("node {} keeps a party", node->id);
+      const commit::Coordinator* coordinator = node->office().coordinator();
+      if (coordinator == nullptr) continue;
+      ++coordinators;
+      if (coordinator->parties() > 0) return "the coordinator keeps a party";
+    }
+    return coordinators == 1 ? not_serving() : fmt::format("there are {} coordinators", coordinators);
+  }
+
+  World& world_;
+  Faults faults_;
+  Millis operator_at_{0};
+  int tries_ = 0;
+};
+
+}  // namespace
+
+World::World(std::uint64_t seed, std::string* trace_into) : traced(trace_into), random(seed) {
+  for (NodeId id = 0; id < plan.nodes; ++id) nodes.push_back(std::make_unique<Node>(*this, id));
+}
+
+World::~World() = default;
+
+Outcome run_seed(std::uint64_t seed, std::string* trace) {
+  World world(seed, trace);
+  Outcome outcome;
+  try {
+    Scenario(world).run();
+  } catch (const Violation& violation) {
+    outcome.violation = violation.what;
+  } catch (const std::exception& error) {
+    outcome.violation = fmt::format("an exception: {}", error.what());
+  }
+  if (!outcome.violation.empty()) world.trace("VIOLATION: {}", outcome.violation);
+  world.counts["simulated seconds"] = world.now() / 1s;
+  outcome.counts = world.counts;
+  outcome.fingerprint = world.random.next();
+  return outcome;
+}
+
+}  // namespace cairn::sim

@@ -1,0 +1,158 @@
+#include "sim/tasks.hpp"
+
+#include "sim/flight.hpp"
+#include "sim/node.hpp"
+
+namespace cairn::sim {
+namespace {
+
+using commit::TaskResult;
+/// Empty to take another step.
+using Step = std::optional<TaskResult>;
+
+TaskResult failed(Errc code, std::string why) { return {.status = {code, std::move(why)}}; }
+
+class Work : public std::enable_shared_from_this<Work> {
+ public:
+  Work(World& world, Node& node, commit::Task task, std::shared_ptr<const bool> cancelled,
+       std::function<void(TaskResult)> done)
+      : world_(world),
+        node_(node),
+        task_(std::move(task)),
+        cancelled_(std::move(cancelled)),
+        done_(std::move(done)) {}
+
+  void go_on() {
+    const Millis longest = std::holds_alternative<commit::DrainTask>(task_) ? world_.plan.drain_time : 30ms;
+    world_.schedule.after(node_.process, world_.random.between(1ms, longest), [self = shared_from_this()] {
+      if (*self->cancelled_ && self->world_.random.percent(50)) return;
+      Step step = std::visit([&](const auto& task) { return self->step(task); }, self->task_);
+      step ? self->done_(std::move(*step)) : self->go_on();
+    });
+  }
+
+ private:
+  const commit::ClusterMap& map() const { return node_.relay().map(); }
+  bool answers(NodeId other) { return world_.schedule.answers(node_.process, world_.node(other).process); }
+  Errc read(SegmentNumber number) { return world_.tiers.read(node_.process, map(), number); }
+
+  Status gather(const commit::BuildTask& task) {
+    for (const commit::KeySource& source : task.sources) {
+      if (!answers(source.home)) return {Errc::unavailable, "a home does not answer"};
+      for (const commit::PartyId party : source.writers) {
+        const auto& shelf = world_.node(source.home).shelf();
+        const auto keys = shelf.find(party);
+        if (keys == shelf.end()) return {Errc::unavailable, "a home lacks a writer's keys"};
+        demand(keys->second.txn == task.txn, "P2: an index takes in the keys of another transaction");
+        if (keys->second.clash) return {Errc::invalid, "two ranks wrote one key"};
+        index_.authors[keys->second.rank] = party;
+        std::ranges::copy(keys->second.segments, std::back_inserter(index_.segments));
+      }
+    }
+    return {};
+  }
+
+  Step step(const commit::BuildTask& task) {
+    Tiers& tiers = world_.tiers;
+    if (!flight_) {
+      if (Status trouble = gather(task); !trouble.ok()) return TaskResult{std::move(trouble)};
+      const auto own = tiers.place(map(), task.txn, 4 * KiB);
+      if (!own) return failed(Errc::unavailable, "fewer than three nodes are up");
+      index_.segments.push_back(*own);
+      flight_ = std::make_shared<Flight>(world_, node_.process, *own, [] {});
+    }
+    if (const auto holding = flight_->advance(map())) {
+      const commit::Totals totals{.stored_bytes = 4 * KiB,
+                                  .footprint = tiers.footprint(index_.segments.back())};
+      return TaskResult{.holdings = {*holding}, .root = tiers.add_index(index_), .totals = totals};
+    }
+    return flight_->stalled() > 2s ? Step(failed(Errc::unavailable, "too few nodes took the index")) : Step();
+  }
+
+  // The first step surveys and the second reports, so the report can be out of date.
+  Step step(const commit::RepairTask& task) {
+    if (result_) return result_;
+    Tiers& tiers = world_.tiers;
+    const Index& index = tiers.index(task.portion.root);
+    if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
+    for (NodeId other = 0; other < world_.plan.nodes; ++other) {
+      if (map().up(other) && !answers(other)) return failed(Errc::unavailable, "a node gives no inventory");
+    }
+    if (map().groups.empty()) return failed(Errc::unavailable, "no map");
+    result_.emplace();
+    for (const SegmentNumber number : index.segments) {
+      const Segment& segment = tiers.segment(number);
+      if (!task.portion.covers(segment.ref.id.pack)) continue;
+      commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
+      for (const std::uint8_t slot : segment.slots()) {
+        const NodeId holder = map().groups[segment.ref.placement.group][slot].front();
+        if (!map().up(holder)) continue;
+        if (!tiers.holds(holder, {number, slot})) {
+          if (const Errc code = read(number); code != Errc::ok)
+            return failed(code, "a segment cannot be read");
+          if (tiers.put(holder, {number, slot}) != Errc::ok) continue;
+          ++world_.counts["shards repaired"];
+        }
+        holding.holders.push_back({slot, holder, world_.node(holder).boot()});
+      }
+    }
+    return {};
+  }
+
+  Step step(const commit::DrainTask& task) {
+    Tiers& tiers = world_.tiers;
+    const Index& index = tiers.index(task.portion.root);
+    if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
+    for (const SegmentNumber number : index.segments) {
+      if (!task.portion.covers(tiers.segment(number).ref.id.pack)) continue;
+      if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+      if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
+      tiers.segment(number).archived = true;
+    }
+    return TaskResult{};
+  }
+
+  Step step(const commit::PublishTask& task) {
+    if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+    if (!result_) result_ = {.position = task.position};
+    std::vector<LogEntry>& log = world_.tiers.log;
+    const LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
+    demand(result_->position <= log.size(), "a publication would leave a gap in the log");
+    if (result_->position == log.size()) {
+      if (task.payload.records.empty()) return result_;
+      world_.oracle.published(task.incarnation, task.payload);
+      log.push_back(own);
+      return {};  // Reading it back may fail.
+    }
+    const LogEntry& there = log[result_->position];
+    if (there == own) return ++result_->position, result_;
+    commit::LogPayload payload = commit::parse_log_payload(there.payload);
+    result_->superseded = payload.founding != task.payload.founding;
+    if (result_->superseded) return result_;
+    std::ranges::move(payload.records, std::back_inserter(result_->met));
+    ++result_->position;
+    return {};
+  }
+
+  bool archive_answers() {
+    return world_.tiers.archive_up && !world_.random.percent(world_.schedule.weather.lost);
+  }
+
+  World& world_;
+  Node& node_;
+  commit::Task task_;
+  std::shared_ptr<const bool> cancelled_;
+  std::function<void(TaskResult)> done_;
+  Index index_;
+  std::shared_ptr<Flight> flight_;
+  Step result_;
+};
+
+}  // namespace
+
+void run_task(World& world, Node& node, commit::Task task, std::shared_ptr<const bool> cancelled,
+              std::function<void(TaskResult)> done) {
+  std::make_shared<Work>(world, node, std::move(task), std::move(cancelled), std::move(done))->go_on();
+}
+
+}  // namespace cairn::sim

@@ -1,0 +1,100 @@
+// Where the bytes really are: the nodes' disks and the archive. Segments have sizes but no contents.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "commit/messages.hpp"
+#include "sim/schedule.hpp"
+
+namespace cairn::sim {
+
+struct World;
+
+/// Each segment is a pack of its own, and the pack's number is this.
+using SegmentNumber = std::uint32_t;
+using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its slot.
+
+struct Segment {
+  format::SegmentRef ref;
+  bool archived = false;
+  /// Every slot that a node has held, with each life of the node in which it did.
+  std::set<std::tuple<std::uint8_t, NodeId, std::uint32_t>> copies;
+  std::set<std::uint32_t> blows;  ///< The faults that destroyed one of its shards.
+
+  std::vector<std::uint8_t> slots() const;
+};
+
+/// What a home holds of a writer that has finished.
+struct Keys {
+  TxnId txn = TxnId::none;
+  std::uint32_t rank = 0;
+  std::vector<SegmentNumber> segments;
+  bool clash = false;  ///< It wrote a key of another rank.
+};
+
+struct Index {
+  std::vector<SegmentNumber> segments;  ///< Its own is the last.
+  std::map<std::uint32_t, commit::PartyId> authors;
+};
+
+/// The synced part of a node's shard store.
+struct Disk {
+  struct Held {
+    std::set<Shard> shards;
+    std::optional<std::uint64_t> evictable;  ///< Its age.
+  };
+
+  std::map<TxnId, Held> txns;
+  std::map<TxnId, commit::Testimony> testimonies;
+  std::uint64_t damage = 0;
+  bool failed = false;
+};
+
+struct LogEntry {
+  Incarnation incarnation = 0;
+  std::string payload;
+
+  bool operator==(const LogEntry&) const = default;
+};
+
+class Tiers {
+ public:
+  explicit Tiers(World& world);
+
+  /// Places a new segment on nodes that the map shows as up. Empty if they are too few.
+  std::optional<SegmentNumber> place(const commit::ClusterMap& map, TxnId txn, std::uint32_t length);
+  Segment& segment(SegmentNumber number) { return segments_[number]; }
+  std::uint64_t footprint(SegmentNumber number) const;
+  format::FrameRef add_index(Index index);
+  const Index& index(const format::FrameRef& root) const { return indexes_.at(root); }
+
+  /// Stores a shard, evicting if need be. Fails with BufferFull or IoError.
+  Errc put(NodeId node, Shard shard);
+  bool holds(NodeId node, Shard shard) const;
+  bool has_room(NodeId node, Shard shard) const;
+  std::uint64_t bytes(NodeId node, bool pinned_only) const;
+  /// The node has started again, with what its disk now holds.
+  void mount(NodeId node);
+  /// A fault leaves the node with that disk.
+  void replace(NodeId node, Disk disk);
+
+  /// Reads from either tier. Fails with Unavailable, or with Lost if the segment is surely gone.
+  Errc read(const Process& reader, const commit::ClusterMap& map, SegmentNumber number) const;
+  /// Whether it could be read with every node and the archive up.
+  bool exists(const std::vector<commit::Group>& groups, SegmentNumber number) const;
+
+  std::vector<Disk> disks;
+  std::vector<LogEntry> log{1};
+  bool archive_up = true;
+
+ private:
+  std::uint64_t shard_bytes(Shard shard) const { return segments_[shard.first].ref.shard_bytes(); }
+
+  World& world_;
+  std::deque<Segment> segments_;
+  std::map<format::FrameRef, Index> indexes_;
+  std::uint32_t blows_ = 0;
+};
+
+}  // namespace cairn::sim

@@ -1,0 +1,105 @@
+#include "sim/user.hpp"
+
+#include "sim/node.hpp"
+
+namespace cairn::sim {
+namespace {
+
+namespace query = commit::query;
+using commit::Answer;
+
+struct Question {
+  commit::Query query;
+  Office::Reply reply;
+  Millis give_up;
+  bool answered = false;
+};
+
+void repeat(World& world, Process& asker, const std::shared_ptr<Question>& question) {
+  if (question->answered || world.now() > question->give_up) return;
+  Node& node = world.any_node();
+  world.schedule.send(asker, node.process, [&node, &asker, question] {
+    node.office().ask({question->query}, asker, [question](const Answer& answer, Incarnation incarnation) {
+      if (!std::exchange(question->answered, true)) question->reply(answer, incarnation);
+    });
+  });
+  world.schedule.after(asker, 400ms, [&world, &asker, question] { repeat(world, asker, question); });
+}
+
+// Asks a query whose answer must show `known`, or for a newest version a later one.
+void ask_for(World& world, const commit::Query& query, const commit::Record& known) {
+  const bool or_later = std::holds_alternative<query::Newest>(query);
+  ask(world, world.user, query,
+      [&world, known, or_later, asked_in = world.oracle.incarnation()](const Answer& answer, Incarnation in) {
+        if (answer.status.code == Errc::unavailable || in != asked_in) return;
+        ++world.counts["answers checked"];
+        if (!world.oracle.readable(in, known.txn)) return;
+        demand(!answer.records.empty() && answer.records[0].readable(), "P3: {} has vanished",
+               name_of(known));
+        const commit::Record& got = answer.records[0];
+        demand(or_later ? got.version >= known.version : got.txn == known.txn,
+               "P3: the answer is version {}, though {} had committed", got.version, name_of(known));
+        demand(got.txn != known.txn || got.revision >= known.revision, "P6: an answer lacks a mark");
+      });
+}
+
+}  // namespace
+
+void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply) {
+  repeat(world, asker, std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience}));
+}
+
+void browse(World& world) {
+  Random& random = world.random;
+  const auto& records = world.oracle.records();
+  if (records.empty()) return;
+  const commit::Record& any = std::next(records.begin(), random.below(records.size()))->second;
+  const commit::Record newest = world.oracle.newest(any.run);
+  const auto ignore = [](const Answer&, Incarnation) {};
+  switch (random.below(8)) {
+    case 0:
+      return ask_for(world, query::Open{any.run, any.version}, any.readable() ? any : commit::Record{});
+    case 1:
+      return ask_for(world, query::Next{any.run, any.version - 1}, any.readable() ? any : commit::Record{});
+    case 2:
+      return ask_for(world, query::Outcome{any.run, any.version, any.job, any.attempt},
+                     any.readable() ? any : commit::Record{});
+    case 3:
+      return ask(world, world.user,
+                 query::Mark{(random.percent(70) ? newest : any).txn, {random.percent(60)}}, ignore);
+    case 4:
+      if (random.percent(world.plan.mischief * 5)) {
+        const auto open =
+            std::ranges::find(records, State::open, [](const auto& entry) { return entry.second.state; });
+        ask(world, world.user, query::Abort{open == records.end() ? any.txn : open->first, "by hand"},
+            ignore);
+      }
+      return ask(world, world.user, query::Versions{any.run}, ignore);
+    default:
+      return ask_for(world, query::Newest{any.run}, newest);
+  }
+}
+
+void recover_catalog(World& world, Node& node) {
+  if (!world.schedule.awake(node.process) || !world.tiers.archive_up) return;
+  const catalog::Roster& roster = node.keeper().report().knows.roster;
+  const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
+  if (!node.keeper().health().needs_recovery && !halted) return;
+  Incarnation last = roster.incarnation;
+  for (const LogEntry& entry : world.tiers.log) last = std::max(last, entry.incarnation);
+  world.trace("recover on node {}: {}{}", node.id, node.keeper().health().problem, node.relay().halted());
+  world.oracle.recovering();
+  node.keeper().refound(last + 1);
+}
+
+void give_up_unreadable(World& world) {
+  ask(world, world.user, query::Unpersisted{}, [&world](const Answer& answer, Incarnation) {
+    for (const commit::Record& record : answer.records) {
+      if (world.oracle.exists(record)) continue;
+      ask(world, world.user, query::Lose{record.txn, "too many nodes failed"},
+          [](const Answer&, Incarnation) {});
+    }
+  });
+}
+
+}  // namespace cairn::sim

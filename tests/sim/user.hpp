@@ -1,0 +1,19 @@
+// Readers and the operator.
+#pragma once
+
+#include "sim/office.hpp"
+
+namespace cairn::sim {
+
+/// Asks any node, again and again, and replies once unless the client's patience runs out.
+void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply);
+
+/// Makes one query, mark or abort at random, and checks the answer.
+void browse(World& world);
+
+/// The first half of `cairn recover`: replaces the catalog, if this node finds it lost or halted.
+void recover_catalog(World& world, Node& node);
+/// The second half: gives up the committed versions that cannot be read.
+void give_up_unreadable(World& world);
+
+}  // namespace cairn::sim

@@ -1,0 +1,123 @@
+#include "sim/writer.hpp"
+
+namespace cairn::sim {
+
+Writer::Writer(World& world, Rank& rank, commit::Report report, const Script& script)
+    : world_(world),
+      rank_(rank),
+      script_(script),
+      party_(&rank.join(std::move(report), [this] { advance(); })),
+      began_(world.now()) {}
+
+void Writer::advance() {
+  if (outcome_) return;
+  if (party_->decided() || world_.now() >= stop_waiting_at_) return conclude();
+  const Millis out_of_touch = world_.now() - std::max(began_, rank_.in_touch());
+  if (!party_->verdict) {
+    if (world_.now() - began_ > world_.plan.patience) end(Errc::unavailable);
+  } else if (out_of_touch > world_.plan.patience) {
+    writing().receipt || writing().abort ? conclude() : give_up({Errc::unavailable, "no answer"});
+  } else if (script_.aborts && !writing().abort && world_.random.percent(25)) {
+    give_up({Errc::aborted, "its user said so"});
+  } else if (writing().receipt) {
+    hand_in();
+  } else if (!writing().abort && !(script_.stalls && !keys_.segments.empty())) {
+    write();
+  }
+}
+
+void Writer::write() {
+  Tiers& tiers = world_.tiers;
+  if (flight_) {
+    const auto holding = flight_->advance(rank_.map());
+    const bool held = !holding && flight_->stalled() > 250ms;
+    party_->changed |= std::exchange(writing().held, held) != held;
+    if (!holding) {
+      const WriteOptions& options = writing().options;
+      const bool full = flight_->met_full_node();
+      const Millis limit = !full                                 ? world_.plan.patience
+                           : options.when_full == WhenFull::wait ? options.room_wait
+                                                                 : 1s;
+      if (flight_->stalled() > limit)
+        give_up({full ? Errc::buffer_full : Errc::unavailable, "too few nodes"});
+      return;
+    }
+    receipt_.holdings.push_back(*holding);
+    keys_.segments.push_back(*std::exchange(sealed_, {}));
+    flight_.reset();
+    ++writing().progress;
+    party_->changed = true;
+    busy_until_ = world_.now() + world_.random.between(0ms, 300ms) - 150ms;
+  }
+  if (world_.now() < busy_until_) return;
+
+  if (keys_.segments.size() == script_.segments) {
+    if (!await_room(receipt_.totals.footprint + 4 * KiB)) return;
+    keys_ = {writing().txn, writing().rank, keys_.segments, script_.clash};
+    writing().receipt = receipt_;
+    party_->changed = true;
+    rank_.send(*party_);
+    return hand_in();
+  }
+  if (!sealed_) {
+    const auto length = world_.random.between(world_.plan.segment_bytes / 4, world_.plan.segment_bytes);
+    sealed_ = tiers.place(rank_.map(), writing().txn, length);
+    ++writing().progress;
+    party_->changed = true;
+    if (!sealed_) return;
+    receipt_.totals += {length, length, tiers.footprint(*sealed_), 1};
+  }
+  if (!await_room(receipt_.totals.footprint)) return;
+  flight_ = std::make_shared<Flight>(world_, rank_.process, *sealed_, [this] { advance(); });
+  flight_->advance(rank_.map());
+}
+
+bool Writer::await_room(std::uint64_t wanted) {
+  const std::uint64_t allowed = party_->verdict->allowed;
+  const bool granted = allowed >= wanted;
+  if (std::exchange(writing().wanted, wanted) == wanted && !granted) return false;
+  if (granted) writing().spent = wanted;
+  party_->changed = true;
+  if (!granted || wanted - reported_ > allowed - wanted) {
+    reported_ = wanted;
+    rank_.send(*party_);
+  }
+  return granted;
+}
+
+void Writer::hand_in() {
+  if (party_->home_has_keys || (keys_sent_.first == rank_.stay() && world_.now() - keys_sent_.second < 1s))
+    return;
+  keys_sent_ = {rank_.stay(), world_.now()};
+  rank_.send(*party_, keys_);
+}
+
+void Writer::give_up(Status why) {
+  writing().abort = std::move(why);
+  party_->changed = true;
+  rank_.send(*party_);
+  stop_waiting_at_ = world_.now() + (writing().receipt ? world_.plan.patience : 2s);
+}
+
+void Writer::conclude() {
+  if (!party_->decided()) return end(writing().receipt ? Errc::outcome_unknown : Errc::aborted);
+  const commit::Verdict& verdict = *party_->verdict;
+  if (!verdict.ending.ok()) return end(verdict.ending.code);
+  if (writing().txn == TxnId::none) return end(Errc::refused);
+  // Within one term a second process for a rank aborts the version. Otherwise the index tells.
+  if (writing().receipt && party_->admitted_in == verdict.term) return end(Errc::ok);
+  const bool author = world_.tiers.index(verdict.root).authors.at(writing().rank) == party_->report.party;
+  end(author ? Errc::ok : Errc::refused);
+}
+
+void Writer::end(Errc outcome) {
+  world_.trace("process {}, rank {} of {} v{} {}: outcome {} {}", rank_.number, writing().rank,
+               party_->report.run, writing().version, label(writing().txn), static_cast<int>(outcome),
+               party_->verdict ? party_->verdict->ending.message : "");
+  world_.oracle.told(party_->report, outcome);
+  outcome_ = outcome;
+  flight_.reset();
+  rank_.leave(*std::exchange(party_, nullptr));
+}
+
+}  // namespace cairn::sim
