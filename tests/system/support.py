@@ -80,7 +80,7 @@ def put_cold(cluster: Cluster, run: str, version: int, size: int) -> None:
 
 def fill(cluster: Cluster, run: str, first: int, size: int = LARGE) -> list[int]:
     """Commits versions until one is refused for lack of room. The archive must be unable to take them."""
-    for version in range(first, first + 10):
+    for version in range(first, first + 50):
         if (code := put(cluster, run, version, size, "--when-full", "refuse", code=None).code) != 0:
             assert code == FULL
             return list(range(first, version))

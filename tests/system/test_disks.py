@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (FULL, LARGE, UNAVAILABLE, MiB, Start, begin_and_put, check, damage, drain_held, job_of,
-                     members, newest, put, put_cold, shard_files, used_bytes)
+from support import (FULL, LARGE, UNAVAILABLE, KiB, MiB, Start, begin_and_put, check, damage, drain_held,
+                     fill, job_of, members, newest, put, put_cold, shard_files, used_bytes)
 
 
 def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
@@ -192,3 +192,20 @@ def test_a_node_that_returns_with_another_nodes_disk_gives_no_wrong_answer(clust
         put(cluster, "r", 2, MiB)
         check(cluster, "r", 1, LARGE)
         check(cluster, "r", 2, MiB)
+
+
+def test_a_buffer_that_filled_unevenly_keeps_room_for_repair(start: Start) -> None:
+    """Each node but the last misses one version, so the last fills first."""
+    cluster = start("--nodes", 4, "--capacity", "32MiB")
+    with drain_held(cluster):
+        for node in range(3):
+            cluster.kill(node)
+            put(cluster, "r", node, 2 * MiB)
+            cluster.up()
+        saved = fill(cluster, "r", 3, 400 * KiB)
+        cluster.wait_healthy()
+        cluster.wipe(1)
+        cluster.up()
+        cluster.wait_healthy()
+        for version in saved:
+            check(cluster, "r", version, 400 * KiB)

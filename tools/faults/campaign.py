@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 from argparse import Namespace
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -22,17 +21,18 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--k
 
 
 def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace) -> None:
+    """The final read is made even if the cluster failed to heal, to tell that apart from a loss."""
     load = Load(cluster.dir / "client.toml", recorder, "load", timeout_s=90)
     nemesis = Nemesis(cluster, recorder, args.seed, args.kinds)
-    with load.running(args.seed, args.version_bytes, peers=[]):
-        time.sleep(2)
+    with contextlib.ExitStack() as ending:
+        ending.callback(load.read_everything)
+        ending.enter_context(load.running(args.seed, args.version_bytes, peers=[]))
+        ending.callback(cluster.set_archive, "clear=1", "rate=0")
         for number in range(args.faults):
             # A prompt drain would hide what the buffer loses, so at times the archive rejects all uploads.
             cluster.set_archive(f"damage_upload={int(number % 10 < 6)}")
             nemesis.strike()
-        cluster.set_archive("clear=1", "rate=0")
     cluster.wait_healthy()
-    load.read_everything()
 
 
 def instance(args: Namespace) -> bool:

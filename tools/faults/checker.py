@@ -186,8 +186,10 @@ def report(calls: list[Call], skew_s: float = 0, outages: bool = False) -> bool:
     """Prints the verdict. A history in which nothing was saved and read proves nothing, so it fails."""
     violations, counts = check(calls, skew_s, outages), tally(calls)
     faults = [call for call in calls if call.op == "fault"]
-    for violation in violations[:20]:
-        print(f"{violation.promise} {violation.rule}: {violation.text}\n    {violation.call}")
+    broken = Counter(violation.rule for violation in violations)
+    for violation in (next(each for each in violations if each.rule == rule) for rule in broken):
+        print(f"{violation.promise} {violation.rule}, first of {broken[violation.rule]}: {violation.text}")
+        print(f"    {violation.call}")
         for fault in [fault for fault in faults if fault.start < violation.call.end][-1:]:
             print(f"    after {fault}")
     counts["violations"] = len(violations)

@@ -35,6 +35,7 @@ class Nemesis:
         seconds = self.random.choices([0.6, 4, 14], [3, 8, 1])[0] * self.random.uniform(0.5, 1)
         settle, rest_s = self.random.random() < 0.5, self.random.uniform(0.2, 1.5)
 
+        time.sleep(rest_s)
         if aimed:
             node = self.cluster.coordinator()
         if kind == "roll-back" and node not in self.snapshots:
@@ -49,7 +50,6 @@ class Nemesis:
         if kind in DESTRUCTIVE or settle:
             self.cluster.wait_healthy()
         self.cluster.wait_serving()
-        time.sleep(rest_s)
 
     def inflict(self, kind: str, node: int, seconds: float) -> None:
         hold = partial(time.sleep, seconds)
