@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <semaphore.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -56,6 +57,8 @@ void run_node(const Arguments& arguments) {
     fail(Errc::invalid, "there is no node {}; the nodes are 0 to {}", self, config.nodes.size() - 1);
   }
 
+  // Made before any thread, since ThreadSanitizer cannot see how the system's spdlog guards its first use.
+  spdlog::default_logger();
   catch_stop_signals();
   std::stop_source stop;
   const std::jthread listener([&](const std::stop_token& finished) {
