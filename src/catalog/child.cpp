@@ -49,10 +49,10 @@ Child::Child(const std::filesystem::path& program, std::vector<std::string> argu
   const auto envp = pointers_to(environment);
   const pid_t parent = getpid();
   // posix_spawn cannot ask for the parent's death signal, and fork would copy the node's page tables.
-  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-security.*,clang-analyzer-unix.Vfork)
   const pid_t pid = vfork();
   if (pid == 0) become(argv.data(), envp.data(), log.c_str(), parent);
-  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-security.*,clang-analyzer-unix.Vfork)
   if (pid < 0) fail_errno("cannot start " + program.string());
   pid_ = pid;
 }

@@ -1,0 +1,71 @@
+# Guarding etcd against old disks
+
+All timings are from `Figures.DISABLED_Print` in `catalog_test`, on a 32-core virtual machine that other work kept
+at a load of 25 or more. Compare only within a table.
+
+## The problem
+
+`OldDisk.PlainEtcdLosesAnAcknowledgedWrite` shows it: two of three members acknowledge version 2, one stays down,
+the other returns with an old folder, and a linearizable read gives version 1 with no error. The design's answer
+was three rules that had only been reasoned. `docs/catalog.md` has them as they are now.
+
+## When is a record on a member's disk?
+
+In etcd 3.4.23, `etcdserver/raft.go` hands committed entries to the apply loop before it saves the same batch's new
+entries, which looked unsafe. But `shouldWaitWALSync` saves first whenever the two overlap, and earlier batches are
+saved before the next is taken. So a member that shows a revision has synced it. This is read from the source; the
+tests here cut no power. The *commit index* is not synced, which mattered later.
+
+## How to ask the members
+
+Median of 1,000 writes, two interleaved runs:
+
+| After the transaction | ms | With one member paused |
+|---|---|---|
+| Nothing (unsafe, for scale) | 4.8, 4.7 | 4.0 to 6.9 |
+| A local read on each member, repeated until it shows the revision | 6.6, 6.3 | 5.8 to 7.0 |
+| One linearizable read on each member | 6.5, 7.8 | 6.9 to 8.7 |
+
+The two differ by the argument of `read_revision` in `quorum.cpp`. Local reads stay: they are no slower, and need
+no leader. Neither waits for a heartbeat, because the leader sends out each new commit index at once.
+
+A lone linearizable read takes 2 to 3 ms, so the gateway and its two layers of TLS are most of a write. Wrong
+guesses: that connections were being remade (14 connects in a whole run), that it was the disk (5.5 to 6.0 ms on
+tmpfs), and that fewer Go threads would help (1, 2 and 4 gave 4.3 to 5.7, 6.2 to 6.4 and 5.5 to 5.7 ms).
+
+## What the three rules left open
+
+These were found by reasoning, before the code was written.
+
+- **Four of which five?** A promotion can precede a record while the writer still counts four voters. So each write
+  also lists the members, in parallel with the probes.
+- **Shrinking to regain writes.** With two of five dead, three of four may write. If the keepers then crash before
+  saving the smaller roster, the two dead and one old disk look like a majority. Hence *settled* rosters, and the
+  limits on disks with older voters.
+- **"The others have no quorum" is true during every election.** A leader that restarts quickly would vote with its
+  old disk. So a running majority counts as a quorum until it has stalled for 3 s.
+- **A new member takes its ID from whichever peer answers first,** by matching its URL. A lagging peer would give an
+  empty member its predecessor's ID and vote. A random token in the URL makes that match fail. It also lets a node be
+  added twice in one second, which etcd's IDs (a hash of the URL and the second) otherwise forbid.
+- **A late first claim could land in the next incarnation's empty catalog.** Each catalog has its own TLS authority.
+
+## What failed
+
+- **Resuming a bare majority.** To keep old disks out, the first version resumed them only until a majority ran. 3 of
+  48 runs of the `Storm` test never recovered from a restart of all nodes in the middle of a rejoin. The logs fit one
+  cause: a killed etcd forgets that the last change of voters committed, and needs a quorum of the voters before it.
+  G members are a quorum of either set, and still include at most one old disk once the new voters have confirmed a
+  write. With that, and help for a stalled majority, 80 of 80 runs passed.
+- **Founders that start together** sometimes took 4.3 s instead of 0.2 s. Each etcd listens, then asks the four others
+  whether it has run before, and waits a second for each that is doing the same. The first now goes ahead.
+- **Timeouts that grew for every member** left a write waiting 1.1 to 1.6 s when the leader paused. With two patient
+  tries and the rest short and spread out, it was 0.4 to 0.5 s on tmpfs. The shared disk adds stalls of its own.
+
+etcd's 5 s wait before a change of members is `--strict-reconfig-check`. With it off, and the keeper checking
+instead, a small catalog's remove, add and promote take 0.2 s.
+
+## Still open
+
+- A claim loads about 36,000 records a second from one member. Pages could be fetched from several at once.
+- A keeper saves its member's roster up to 0.1 s after the member applied it. A crash of all nodes in that gap, with a
+  disk rolled back as well and a removed member still running out of sight, is stopped only by the floor.
