@@ -84,7 +84,8 @@ std::vector<std::string> prepare(const ClusterConfig& config, const Folder& fold
   add("max-request-bytes", atomic_bytes + MiB);
   add("logger", "zap");
   add("log-outputs", "stderr");
-  add("log-level", "warn");
+  // At "warn", every request through the gateway logs a line about its certificate.
+  add("log-level", "error");
   return arguments;
 }
 
