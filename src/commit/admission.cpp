@@ -18,7 +18,7 @@ void Admission::consider(Party& party) {
                                report.writing->version);
     return state_.parties.tell(party, {known, State::lost, why});
   }
-  if (known != TxnId::none) return continue_version(party, ledger.at(known));
+  if (known != TxnId::none && party.txn == TxnId::none) return continue_version(party, ledger.at(known));
   if (!ledger.cluster().halted.empty()) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
   if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
   if (report.gone) return state_.parties.dismiss(party);
@@ -58,6 +58,10 @@ void Admission::reconsider() {
 void Admission::continue_version(Party& party, const Record& record) {
   if (record.state != State::open) return state_.parties.tell(party, final_verdict(record));
   const Writing& writing = *party.report.writing;
+  if (party.report.run != record.run || party.report.job != record.job || writing.version != record.version) {
+    return refuse(party, failure(Errc::invalid, "a writer of another version names the transaction of {}",
+                                 name_of(record)));
+  }
   if (writing.ranks != record.ranks) {
     return refuse(party, failure(Errc::invalid, "{} was opened for {} ranks, but rank {} says there are {}",
                                  name_of(record), record.ranks, writing.rank, writing.ranks));
@@ -101,9 +105,14 @@ bool Admission::claim(Party& party) {
     // With none of its processes left, this is a new launch under an old token. It must see new marks.
     const auto& pick = run.record.pick;
     const Record* picked = pick ? state_.ledger.find(pick->txn) : nullptr;
-    if (picked != nullptr && picked->unfit && owners(Standing::present) + owners(Standing::orphaned) == 0) {
-      state_.ledger.save(report.run, RunRecord{owner});
+    const bool deserted = !report.admitted && owners(Standing::present) + owners(Standing::orphaned) == 0;
+    if (picked == nullptr || !picked->unfit || !deserted) return true;
+    if (state_.now <= state_.settings.lease) {
+      // Its processes may be on their way to this coordinator.
+      waiting_.insert(report.party);
+      return false;
     }
+    state_.ledger.save(report.run, RunRecord{owner});
     return true;
   }
 

@@ -145,7 +145,7 @@ struct Answerer {
   Answer operator()(const query::Lose& query) {
     Record record = known(query.txn);
     if (record.state != State::committed) return found(query.txn);
-    if (const RunRecord& run = ledger.run(record.run).record; run.pick)
+    if (const RunRecord& run = ledger.run(record.run).record; run.pick && run.pick->txn == query.txn)
       ledger.save(record.run, RunRecord{run.owner});
     record.state = State::lost;
     record.ending =

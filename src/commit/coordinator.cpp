@@ -1,5 +1,7 @@
 #include "commit/coordinator.hpp"
 
+#include <algorithm>
+
 #include "commit/answers.hpp"
 #include "commit/decision.hpp"
 #include "commit/room.hpp"
@@ -95,16 +97,15 @@ void Coordinator::step() {
   if (!serving_ && may_serve()) {
     serving_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.
-    for (const bool owners : {true, false}) {
-      for (const PartyId id : unread_) {
-        Party* party = state_.parties.find(id);
-        if (party == nullptr) continue;
-        if ((state_.ledger.run(party->report.run).record.owner == party->report.job) == owners) {
-          admission_.consider(*party);
-        }
-      }
-    }
+    std::vector<PartyId> unread(unread_.begin(), unread_.end());
     unread_.clear();
+    std::ranges::partition(unread, [this](PartyId id) {
+      const Report& report = state_.parties.find(id)->report;
+      return state_.ledger.run(report.run).record.owner == report.job;
+    });
+    for (const PartyId id : unread) {
+      if (Party* party = state_.parties.find(id)) admission_.consider(*party);
+    }
   }
   if (serving_ && state_.ledger.cluster().halted.empty()) {
     admission_.reconsider();

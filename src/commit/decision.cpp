@@ -56,17 +56,25 @@ int least_spare(const Roster& roster, const OpenVersion& version) {
   return least;
 }
 
+// Only one survey is awaited, so that a disk which goes on rotting cannot hold up the commit.
+bool safe_to_commit(const Roster& roster, const OpenVersion& version) {
+  const bool doubted = version.damages != roster.damages() || version.repair;
+  return (version.surveyed || !doubted) && least_spare(roster, version) >= 1;
+}
+
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.
 Status repair_first(CoordinatorState& state, OpenVersion& version) {
   version.trouble = {Errc::unavailable,
                      "too few of the nodes that took its shards are up for it to survive a failure"};
   if (!version.repair && state.now >= version.repair_at) {
+    version.damages = state.roster.damages();
     version.repair.emplace(version.record, state.roster.up_nodes().size(), make_task<RepairTask>);
   }
   if (!version.repair) return {};
   if (version.repair->advance(state.tasks, state.now)) {
     version.holdings = {version.repair->holdings().begin(), version.repair->holdings().end()};
     version.repair.reset();
+    version.surveyed = true;
     version.repair_at = state.now + timing::task_retry;
   } else if (const Status trouble = version.repair->trouble(); trouble.code == Errc::lost) {
     return {Errc::aborted, trouble.message};
@@ -94,12 +102,15 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions) {
     OpenVersion& version = versions.all().at(txn);
     Status fatal = version.indexed() ? Status{} : build_index(state, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
-    if (next && least_spare(state.roster, version) < 1) fatal = repair_first(state, version);
+    if (next && !safe_to_commit(state.roster, version)) fatal = repair_first(state, version);
+    // Waiting for a lower version is no trouble of its own.
+    if (version.indexed() && !next) version.trouble = {};
 
     if (!fatal.ok()) {
       versions.abort(txn, fatal.code, fatal.message);
-    } else if (const int spare = next ? least_spare(state.roster, version) : 0; spare >= 1) {
-      if (spare < static_cast<int>(limits::parity_shards)) degraded.push_back(txn);
+    } else if (next && safe_to_commit(state.roster, version)) {
+      const bool whole = least_spare(state.roster, version) == limits::parity_shards;
+      if (!whole || version.damages != state.roster.damages()) degraded.push_back(txn);
       versions.commit(txn);
     }
   }

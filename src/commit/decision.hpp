@@ -8,7 +8,7 @@ namespace cairn::commit {
 /// How many more nodes the worst-off segment could lose: 2 when whole, negative when it cannot be read.
 int spare_shards(const Roster& roster, const Holding& holding);
 
-/// Returns the versions that it committed with a shard still missing.
+/// Returns the versions that it committed with a shard that is or may be missing.
 std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions);
 
 }  // namespace cairn::commit

@@ -16,12 +16,19 @@ void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
   };
   for (const Record& record : remains.archived) take(record);
 
-  // What an earlier incarnation committed was either taken over by the last one, or given up.
+  // What an earlier incarnation committed was either taken over by the last one that served, or given up.
+  // An entry in the log does not show that one served: its founding may have been cut short.
   std::set<TxnId> archived;
-  for (const auto& [txn, record] : latest) archived.insert(txn);
+  Incarnation served = 0;
+  for (const auto& [txn, record] : latest) {
+    archived.insert(txn);
+    served = std::max(served, incarnation_of(txn));
+  }
+  for (const Testimony& testimony : remains.testimonies) served = std::max(served, testimony.incarnation);
+  served = std::min(served, remains.last_incarnation);
   std::multimap<std::uint64_t, const Record*> attested;
   for (const Testimony& testimony : remains.testimonies) {
-    if (testimony.incarnation >= remains.last_incarnation && !archived.contains(testimony.record.txn)) {
+    if (testimony.incarnation >= served && !archived.contains(testimony.record.txn)) {
       attested.emplace(testimony.record.order, &testimony.record);
     }
   }

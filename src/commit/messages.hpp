@@ -57,6 +57,7 @@ struct Report {
   bool take_over = false;
   std::optional<Writing> writing;  ///< Empty for a claim.
   bool gone = false;               ///< It left, its connection closed, or its lease lapsed.
+  bool admitted = false;           ///< Some coordinator has admitted it, so it is no new launch.
 };
 
 struct Verdict {

@@ -28,7 +28,7 @@ TxnId OpenVersions::open(const Report& report) {
     record.txn = make_txn(state_.settings.incarnation, state_.random());
   } while (state_.ledger.find(record.txn) != nullptr);
   state_.ledger.save(record);
-  versions_.try_emplace(record.txn, record);
+  versions_.try_emplace(record.txn, record).first->second.damages = state_.roster.damages();
   return record.txn;
 }
 

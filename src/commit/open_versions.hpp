@@ -21,6 +21,8 @@ struct OpenVersion {
   TaskBoard::Handle build;
   Millis build_at{0};
   std::set<Holding> holdings;
+  std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
+  bool surveyed = false;      ///< A repair has replaced the receipts' holdings.
   std::optional<Spread> repair;
   Millis repair_at{0};
   Status trouble;   ///< Why it is finished but cannot commit.

@@ -4,16 +4,26 @@
 
 namespace cairn::commit {
 
+namespace {
+
+bool same_party(const Report& a, const Report& b) {
+  const auto seat = [](const Writing& w) { return std::tuple(w.version, w.attempt, w.rank, w.ranks); };
+  return a.run == b.run && a.job == b.job && a.writing.has_value() == b.writing.has_value() &&
+         (!a.writing || seat(*a.writing) == seat(*b.writing));
+}
+
+}  // namespace
+
 Party* Parties::update(NodeId home, Report report, Millis now) {
   const auto [place, fresh] = parties_.try_emplace(report.party);
   Party& party = place->second;
-  const bool same_party = fresh || (report.run == party.report.run && report.job == party.report.job &&
-                                    report.writing.has_value() == party.report.writing.has_value());
-  if (!same_party || report.serial < party.report.serial) {
+  if (!fresh && (!same_party(report, party.report) || report.serial < party.report.serial)) {
     roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
     return nullptr;
   }
   if (fresh) party.arrived = now;
+  if (!fresh && party.home != home)
+    roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
   if (party.home != home || party.standing != Standing::present) party.told.reset();
   party.home = home;
   party.report = std::move(report);

@@ -46,8 +46,9 @@ void Relay::receive(Ruling ruling) {
   }
   for (const auto& [party, serial] : ruling.dismissed) {
     const auto found = entries_.find(party);
-    if (found != entries_.end() && found->second.report && found->second.report->serial == serial)
-      forget(party);
+    if (found == entries_.end() || !found->second.report || changed_.contains(party)) continue;
+    // If it has come back meanwhile, the coordinator may count it as present until it hears that it is gone.
+    if (const Report& report = *found->second.report; report.gone && report.serial == serial) forget(party);
   }
   for (const auto& [id, task] : ruling.started) tasks_.insert(id);
   for (const TaskId id : ruling.cancelled) tasks_.erase(id);

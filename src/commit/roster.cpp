@@ -34,7 +34,10 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
   node.mark = mark;
   node.heard = now;
   if (batch.facts) {
-    if (batch.facts->damage != node.facts.damage) ++upheavals_;
+    if (batch.facts->damage != node.facts.damage) {
+      ++upheavals_;
+      ++damages_;
+    }
     node.facts = *batch.facts;
     ruling(batch.node);
     refresh(batch.node);
@@ -121,7 +124,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const NodeFacts& facts = nodes_[id].facts;
       const std::uint8_t fill =
-          std::min<std::uint64_t>(100, facts.pinned_bytes * 100 / (facts.capacity_bytes + 1));
+          std::min<std::uint64_t>(100, facts.pinned_bytes / (facts.capacity_bytes / 100 + 1));
       changed |= std::exchange(map_.nodes[id].fill, fill) != fill;
     }
     if (changed) ++map_.stamp.serial;

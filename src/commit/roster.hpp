@@ -33,6 +33,8 @@ class Roster {
   std::uint32_t live_shards(const Holding& holding) const;
   /// Rises whenever shards may have gone missing, or a place for them has come back.
   std::uint64_t upheavals() const { return upheavals_; }
+  /// Rises whenever a node says that it has found shards bad, which no receipt shows.
+  std::uint64_t damages() const { return damages_; }
 
   /// The ruling being put together for a node. What is added for one out of touch is dropped.
   Ruling& ruling(NodeId node);
@@ -57,6 +59,7 @@ class Roster {
   std::vector<Node> nodes_;
   ClusterMap map_;
   std::uint64_t upheavals_ = 1;
+  std::uint64_t damages_ = 0;
   Millis fills_shared_{0};
   bool was_serving_ = false;
 };

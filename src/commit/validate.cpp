@@ -23,6 +23,12 @@ void check_writing(const Writing& writing) {
     fail(Errc::invalid, "rank {} is not among {} ranks, which count from 0", writing.rank, writing.ranks);
   }
   if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
+  if (writing.receipt) {
+    for (const Holding& holding : writing.receipt->holdings) {
+      if (holding.placement.shards() <= limits::parity_shards)
+        fail(Errc::invalid, "a receipt names a segment with no data shard");
+    }
+  }
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
   if (bytes > limits::attribute_bytes) {

@@ -70,7 +70,6 @@ void Keeper::watch() {
 }
 
 void Keeper::survey() {
-  constexpr NodeId first_nodes = 8;
   const bool all = !health_.problem.empty() || refounding_ != 0 || (member_.leads && !health_.full_strength);
   const std::vector<Seat>& seats = report_.knows.roster.seats;
   view_.self = node_.id;
@@ -202,7 +201,9 @@ bool Keeper::guard(const Entry& entry) {
       continue;
     }
     const auto has_it = [&] {
-      return member.data.applied != nullptr && member.data.applied->revision >= entry.revision;
+      const Entry* applied = member.data.applied;
+      return applied != nullptr && applied->head.claimant == entry.head.claimant &&
+             applied->head.sequence >= entry.head.sequence;
     };
     if (!has_it()) world_.raft.serve(id);
     if (!has_it()) continue;

@@ -16,6 +16,9 @@ struct Memory {
 
 class Keeper {
  public:
+  /// Every keeper asks these in every round.
+  static constexpr NodeId first_nodes = 8;
+
   Keeper(World& world, Node& node);
 
   /// A leader's node, through some member that answers at or above the floor.

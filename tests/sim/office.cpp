@@ -132,6 +132,7 @@ void Office::serve(bool cold_start) {
     world_.schedule.send(node_.process, node->process,
                          [to = node.get(), term, self = node_.id] { to->follow({term, self}); });
   }
+  node_.follow({term, node_.id});
   pass(world_.now());
 }
 

@@ -156,8 +156,10 @@ void Oracle::note_choice(Book& book, const std::string& run) {
   book.choices[book.owners[run]].insert(best.second);
 }
 
-void Oracle::recovering() const {
-  demand(disasters > 1, "P6: the catalog needs a recovery after one failure");
+void Oracle::recovering(const catalog::Roster& roster) const {
+  // A catalog that other faults have brought down to three members has no disk to spare.
+  const std::uint32_t covered = roster.voters().size() > catalog::min_members ? 1 : 0;
+  demand(disasters > covered, "P6: the catalog needs a recovery after {} lost disks", disasters);
 }
 
 void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {

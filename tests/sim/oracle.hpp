@@ -22,7 +22,7 @@ class Oracle {
   /// The entry and all before it may now be acted on.
   void guarded(Incarnation incarnation, const Entry& entry);
   void published(Incarnation incarnation, const commit::LogPayload& payload);
-  void recovering() const;
+  void recovering(const catalog::Roster& roster) const;
   void founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies);
 
   // What leaves a coordinator.

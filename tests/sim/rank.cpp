@@ -17,8 +17,8 @@ void take_verdict(Rank::Party& party, const commit::Verdict& verdict) {
   party.verdict = verdict;
   if (verdict.final()) return;
   party.admitted_in = std::max(party.admitted_in, verdict.term);
-  if (writing && own == TxnId::none) {
-    writing->txn = verdict.txn;
+  if (!std::exchange(party.report.admitted, true)) {
+    if (writing) writing->txn = verdict.txn;
     ++party.report.serial;
   }
 }

@@ -48,15 +48,24 @@ class Scenario {
     operator_at_ = world_.now() + 1s;
     world_.oracle.check_data();
     Node& node = world_.any_node();
-    if (world_.calm && node.process.alive && !node.keeper().health().problem.empty())
-      world_.tiers.archive_up = true;
-    recover_catalog(world_, node);
+    if (world_.calm && node.process.alive) {
+      // A founding needs the archive.
+      const Keeper& keeper = node.keeper();
+      world_.tiers.archive_up |= !keeper.report().knows.roster.exists() || keeper.health().needs_recovery ||
+                                 !node.relay().halted().empty() ||
+                                 keeper.report().knows.roster.incarnation != world_.oracle.incarnation();
+    }
+    if (node.id < Keeper::first_nodes) recover_catalog(world_, node);
     if (world_.calm || world_.random.percent(30)) give_up_unreadable(world_);
   }
 
   void await(const char* stage, const Complaint& complaint) {
-    const Millis end = world_.now() + longest_wait;
+    Millis end = world_.now() + longest_wait;
+    std::uint64_t persisted = 0;
     for (std::string left; !(left = complaint()).empty(); advance()) {
+      // A slow archive may have a long backlog.
+      if (const auto count = world_.counts["versions persisted"]; std::exchange(persisted, count) != count)
+        end = world_.now() + longest_wait;
       demand(world_.now() < end, "no progress in {}: {}", stage, left);
     }
     world_.trace("done with {}", stage);

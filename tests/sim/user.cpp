@@ -88,7 +88,7 @@ void recover_catalog(World& world, Node& node) {
   Incarnation last = roster.incarnation;
   for (const LogEntry& entry : world.tiers.log) last = std::max(last, entry.incarnation);
   world.trace("recover on node {}: {}{}", node.id, node.keeper().health().problem, node.relay().halted());
-  world.oracle.recovering();
+  world.oracle.recovering(roster);
   node.keeper().refound(last + 1);
 }
 
