@@ -30,7 +30,7 @@ cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::tomlplusplus 
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
 cairn_part(net cairn_base OpenSSL::SSL PkgConfig::isal)
 cairn_part(archive cairn_base CURL::libcurl pugixml::pugixml PkgConfig::isal)
-cairn_part(store cairn_format PkgConfig::uring spdlog::spdlog)
+cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net CURL::libcurl nlohmann_json::nlohmann_json spdlog::spdlog)
 cairn_part(commit cairn_format)
 cairn_part(client cairn_commit cairn_net)
