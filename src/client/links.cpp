@@ -16,6 +16,18 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   return link;
 }
 
+std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
+  struct Held {
+    std::shared_ptr<net::Window::Turn> turn;
+    std::atomic_flag ended;
+  };
+  const auto end = [held = std::make_shared<Held>(std::move(turn))] {
+    if (!held->ended.test_and_set()) held->turn.reset();
+  };
+  network_.schedule(50ms, end);
+  return end;
+}
+
 void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
                   const std::weak_ptr<Done>& pending, Millis silence) {
   network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {

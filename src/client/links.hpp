@@ -53,6 +53,23 @@ class Links {
     return promise->get_future();
   }
 
+  /// The same for a reply of `bytes` that is background work, which first takes a turn on our own link.
+  template <class Request>
+  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait) {
+    auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+    channel(node, Lane::bulk_read);
+    inflow_->acquire(bytes, Priority::background, [=, this](std::shared_ptr<net::Window::Turn> turn) {
+      const auto end_turn = hold(std::move(turn));
+      call(node, Lane::bulk_read, request, wait, [=](Result<Buffer> result) {
+        end_turn();
+        promise->set_value(std::move(result));
+      });
+    });
+    return promise->get_future();
+  }
+  /// A node's server shares it, so that checkpoints pass its drain and repair.
+  const std::shared_ptr<net::Window>& inflow() const { return inflow_; }
+
   /// Sends the request to every node at once, and returns the results by node.
   template <class Request>
   std::vector<Result<net::ReplyOf<Request>>> ask_all(const Request& request, Wait wait) {
@@ -77,11 +94,14 @@ class Links {
   NodeId next_usable(NodeId node) const;
 
  private:
+  /// Keeps the turn until the function is called, or for a short while if the other node is slow.
+  std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
              const std::weak_ptr<Done>& pending, Millis silence);
 
   net::Network& network_;
   const std::vector<Address> addresses_;
+  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>();
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();

@@ -37,6 +37,7 @@ struct ReadArchived {
   bool bulk = false;  ///< The rest of the segment will be wanted too, so stage it if there is room.
   Millis patience{0};
   bool may_redirect = false;
+  Priority priority = Priority::checkpoint;
 };
 
 /// Reads whole frames through a node's memory, for bytes that many ranks want.
@@ -45,6 +46,7 @@ struct ReadShared {
   using Reply = Buffer;
   format::FrameRef range;
   Millis patience{0};
+  Priority priority = Priority::small_read;
 };
 
 /// Checks the archive's own copy of a segment.

@@ -44,9 +44,9 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
   if (mode.sharing == Sharing::always) {
     start_shared(pending);
   } else if (evicted_) {
-    pending.from_node =
-        session_.links.start(owner_of(session_.links, range.segment.id), lane_for(mode.priority),
-                             protocol::ReadArchived{range, mode.stage, patience_.timeout, may_redirect});
+    pending.from_node = session_.links.start(
+        owner_of(session_.links, range.segment.id), lane_for(mode.priority),
+        protocol::ReadArchived{range, mode.stage, patience_.timeout, may_redirect, mode.priority});
   } else {
     pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
   }
@@ -56,9 +56,9 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
 void SegmentReader::start_shared(Pending& pending) {
   pending.mode.sharing = Sharing::always;
   pending.node = session_.contact();
-  pending.from_node =
-      session_.links.start(pending.node, lane_for(pending.mode.priority),
-                           protocol::ReadShared{pending.range, std::min<Millis>(patience_.timeout, 1s)});
+  pending.from_node = session_.links.start(
+      pending.node, lane_for(pending.mode.priority),
+      protocol::ReadShared{pending.range, std::min<Millis>(patience_.timeout, 1s), pending.mode.priority});
 }
 
 Result<Buffer> SegmentReader::first_try(Pending& pending) {
@@ -83,7 +83,8 @@ Result<Buffer> SegmentReader::try_buffer(const Pending& read, Millis silence) {
 
 Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retry, std::uint32_t round) {
   const bool may_redirect = round == 0 && read.mode.sharing == Sharing::if_hot;
-  const protocol::ReadArchived request{read.range, read.mode.stage, retry.left(), may_redirect};
+  const protocol::ReadArchived request{read.range, read.mode.stage, retry.left(), may_redirect,
+                                       read.mode.priority};
   const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
   Result<Buffer> got =
       session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}).get();

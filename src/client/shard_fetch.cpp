@@ -79,8 +79,11 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
                                     options_.priority,
                                     options_.verify,
                                     options_.may_redirect};
-  shard.reply = links_.start(map_->holders(range_.segment, index)[shard.holder], lane_for(options_.priority),
-                             request, {.silence = options_.silence});
+  const NodeId node = map_->holders(range_.segment, index)[shard.holder];
+  const Wait wait{.silence = options_.silence};
+  shard.reply = options_.priority == Priority::background
+                    ? links_.pull(node, request, request.length, wait)
+                    : links_.start(node, lane_for(options_.priority), request, wait);
 }
 
 bool ShardFetch::collect() {

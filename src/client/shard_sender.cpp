@@ -2,6 +2,7 @@
 
 #include "format/parity.hpp"
 #include "format/shard.hpp"
+#include "net/tuning.hpp"
 
 namespace cairn::client {
 namespace {
@@ -97,15 +98,22 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
   settle_if_ready(flight);
 }
 
+// A node gives signs of life less often to a writer that has long been waiting for its turn.
+bool ShardSender::silent(const Shard& shard) const {
+  const Millis silence = shard.channel->silence();
+  const auto waited = std::chrono::floor<Millis>(Clock::now() - flights_.front()->began) - silence;
+  return silence >= silence_grace + std::clamp<Millis>(waited / 3, 0ms, net::tuning::slowest_pulse);
+}
+
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
   const auto waited = Clock::now() - flight.last_synced;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
   if (!shard.failure.ok() || !links_.map()->up(shard.node)) return true;
-  if (shard.channel->silence() >= silence_grace) {
+  if (silent(shard)) {
     links_.suspect(shard.node);
     return true;
   }
-  if (waited < slow_grace + 2 * (flight.last_synced - flight.began)) return false;
+  if (waited < slow_grace + (flight.last_synced - flight.began)) return false;
   links_.suspect(shard.node, slow_penalty);
   return true;
 }
@@ -143,8 +151,7 @@ bool ShardSender::held_up(const Flight& flight) {
   std::uint32_t stuck = 0;
   for (const Shard& shard : flight.shards) {
     Status trouble = shard.failure;
-    if (shard.channel && shard.channel->silence() >= silence_grace)
-      trouble = {Errc::unavailable, "it is silent"};
+    if (shard.channel && silent(shard)) trouble = {Errc::unavailable, "it is silent"};
     if (trouble.ok()) continue;
     ++stuck;
     if (worst.code == Errc::buffer_full) continue;

@@ -54,6 +54,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
 
   void put(const FlightPtr& flight, std::uint32_t index);
   void answered(const FlightPtr& flight, std::uint32_t index, Result<protocol::Stored> result);
+  bool silent(const Shard& shard) const;
   bool may_leave_out(const Flight& flight, const Shard& shard);
   void settle_if_ready(const FlightPtr& flight);
   void end(const FlightPtr& flight);

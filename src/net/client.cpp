@@ -105,7 +105,10 @@ class ClientConnection final : public Connection {
     switch (message.kind) {
       case Kind::pulse:
         return;
+      case Kind::go:
+        return release_body();
       case Kind::reply:
+        if (message.paced) send(Kind::got, 0, {});
         return answer(message.call, std::move(message.content));
       case Kind::failure:
         return answer(message.call, serial::decode<Status>(message.content.head));
@@ -117,9 +120,9 @@ class ClientConnection final : public Connection {
     }
   }
 
-  void on_body_needed(std::size_t bytes) override { give_body(Buffer::allocate(bytes)); }
+  void on_body_needed(std::size_t bytes, Priority) override { give_body(Buffer::allocate(bytes)); }
 
-  void on_bytes_heard() override {
+  void on_bytes_heard(std::size_t) override {
     quiet_since_ = loop()->awake();
     link_->silence.heard(quiet_since_);
     unacknowledged_ = !trusted();

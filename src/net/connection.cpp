@@ -54,7 +54,7 @@ void Connection::read() {
     if (bytes == 0) break;
     read_at_ = loop_->awake();
     loop_->watch(*this);
-    if (open()) on_bytes_heard();
+    if (open()) on_bytes_heard(bytes);
     const std::size_t placed = std::min(bytes, target.size());
     digest(placed, ByteView(ahead).first(bytes - placed));
     if (bytes < target.size() + ahead.size()) break;
@@ -65,7 +65,7 @@ void Connection::read() {
 
 void Connection::await_bytes() {
   if (!wants_bytes()) return;
-  stream_->expect(gap().size());
+  stream_->expect(std::min(gap().size(), unhurried_bytes()));
   if (std::exchange(awaiting_bytes_, true)) return;
   read_at_ = loop_->awake();
   stream_->when_readable([self = shared_from_this()] {
@@ -83,7 +83,7 @@ void Connection::digest(std::size_t placed, ByteView more) {
       if (inbox_.stage() == Inbox::Stage::complete) {
         dispatch(inbox_.take());
       } else if (inbox_.stage() == Inbox::Stage::needs_body) {
-        on_body_needed(inbox_.body_bytes());
+        on_body_needed(inbox_.body_bytes(), inbox_.priority());
         if (inbox_.stage() != Inbox::Stage::needs_body) continue;
         unparsed_ = text_of(more);
         break;
@@ -142,9 +142,15 @@ void Connection::send(Kind kind, std::uint64_t call, Outgoing message) {
   flush_soon();
 }
 
+void Connection::release_body() {
+  if (!outbox_.held()) fail(Errc::invalid, "the server asked for a body that was not offered");
+  outbox_.release();
+  flush_soon();
+}
+
 Outbox* Connection::next_to_write() {
   if (!greetings_.empty()) return &greetings_;
-  return handshake_ || outbox_.empty() ? nullptr : &outbox_;
+  return handshake_ || outbox_.empty() || outbox_.held() ? nullptr : &outbox_;
 }
 
 // The work that is posted already runs first, so all the messages that it sends share one write.

@@ -26,8 +26,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   /// A message from a peer that has proved the secret. An exception rejects the peer.
   virtual void on_message(Message message) = 0;
   /// The message being read needs a buffer. Nothing more is read until give_body, now or later.
-  virtual void on_body_needed(std::size_t bytes) = 0;
-  virtual void on_bytes_heard() = 0;
+  virtual void on_body_needed(std::size_t bytes, Priority priority) = 0;
+  virtual void on_bytes_heard(std::size_t bytes) = 0;
   virtual void on_message_queued() = 0;
   /// Returns whether more ticks are needed. Any traffic starts them again.
   virtual bool on_tick() = 0;
@@ -38,11 +38,16 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   /// Whether to leave the stream unread until more has been written.
   virtual bool backlogged() const { return false; }
 
+  /// How many of the bytes that a message lacks may gather before the connection must be woken.
+  virtual std::size_t unhurried_bytes() const { return limits::message_body_bytes; }
+
   /// Moves onto the loop. Messages may be queued from now on; they leave after the handshake.
   void begin();
   void attach(std::unique_ptr<Stream> stream);
   void send(Kind kind, std::uint64_t call, Outgoing message);
   void withdraw(std::uint64_t call) { outbox_.withdraw(call); }
+  /// Sends the body that the server has asked for. Throws Invalid if none waits.
+  void release_body();
   void give_body(Buffer body);
   /// Writes as much as the stream takes. Not for use inside on_message.
   void flush();
@@ -57,6 +62,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   const std::shared_ptr<Loop>& loop() const { return loop_; }
   const Outbox& outbox() const { return outbox_; }
   bool attached() const { return stream_ != nullptr; }
+  Stream::RoundTrip round_trip() const { return stream_->round_trip(); }
   bool trusted() const { return trusted_; }
   bool receiving() const { return inbox_.midway(); }
   /// Whether it is this end that keeps bytes from arriving.

@@ -55,7 +55,7 @@ void Inbox::give_body(Buffer body) {
 Message Inbox::take() {
   require(stage_ == Stage::complete, "only a whole message is taken");
   stage_ = Stage::header;
-  return {header_.kind, header_.call, std::exchange(content_, {})};
+  return {header_.kind, header_.call, std::exchange(content_, {}), header_.priority != Priority::small_read};
 }
 
 }  // namespace cairn::net

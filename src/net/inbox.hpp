@@ -9,6 +9,7 @@ struct Message {
   Kind kind;
   std::uint64_t call;
   Incoming content;
+  bool paced = false;
 };
 
 /// Puts messages together from a stream of bytes, one at a time, with no I/O. It shows where the next
@@ -32,6 +33,7 @@ class Inbox {
 
   /// At needs_body: the size of the buffer that give_body must get.
   std::size_t body_bytes() const { return header_.body_bytes; }
+  Priority priority() const { return header_.priority; }
   void give_body(Buffer body);
 
   /// At complete.

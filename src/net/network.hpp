@@ -12,6 +12,7 @@
 #include "base/buffer.hpp"
 #include "base/config.hpp"
 #include "base/result.hpp"
+#include "net/window.hpp"
 
 namespace cairn::net {
 
@@ -19,6 +20,9 @@ struct Outgoing {
   std::uint16_t type = 0;
   std::string head;
   std::vector<Buffer> body;  ///< Sent end to end without a copy, and released once sent.
+  /// With any other, a large body waits for its turn on the server's link. So do the calls behind it on the
+  /// same channel, but not the replies.
+  Priority priority = Priority::small_read;
 };
 
 struct Incoming {
@@ -49,6 +53,8 @@ struct ServerHooks {
   /// Bounds the received bodies that are still referenced. A connection with a body that does not fit is
   /// not read until it does. Messages without a body never wait.
   std::size_t body_budget_bytes = 256 * MiB;
+  /// Schedules what comes in. The process may take turns of its own, for replies that it asks for.
+  std::shared_ptr<Window> inflow = std::make_shared<Window>();
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last

@@ -1,7 +1,8 @@
 #include "net/outbox.hpp"
 
+#include "net/tuning.hpp"
+
 namespace cairn::net {
-namespace {
 
 std::size_t body_bytes_of(const Outgoing& message) {
   std::size_t bytes = 0;
@@ -9,7 +10,9 @@ std::size_t body_bytes_of(const Outgoing& message) {
   return bytes;
 }
 
-}  // namespace
+bool is_paced(const Outgoing& message) {
+  return message.priority != Priority::small_read && body_bytes_of(message) >= tuning::paced_body_bytes;
+}
 
 Status check_sizes(const Outgoing& message) {
   return check_sizes(message.head.size(), body_bytes_of(message));
@@ -21,9 +24,11 @@ void Outbox::push(Kind kind, std::uint64_t call, Outgoing message) {
                       .call = call,
                       .head_bytes = static_cast<std::uint32_t>(message.head.size()),
                       .body_bytes = static_cast<std::uint32_t>(body_bytes_of(message)),
-                      .head_checksum = wire_checksum(bytes_of(message.head))};
+                      .head_checksum = wire_checksum(bytes_of(message.head)),
+                      .priority = is_paced(message) ? message.priority : Priority::small_read};
   const std::size_t bytes = sizeof(HeaderBytes) + header.head_bytes + header.body_bytes;
-  queue_.push_back({kind, call, bytes, encode_header(header), std::move(message)});
+  const std::size_t sendable = kind == Kind::call && is_paced(message) ? bytes - header.body_bytes : bytes;
+  queue_.push_back({kind, call, bytes, sendable, encode_header(header), std::move(message)});
   bytes_ += bytes;
   if (kind == Kind::notice) notice_bytes_ += bytes;
 }
@@ -49,6 +54,7 @@ std::span<const ByteView> Outbox::gather(std::span<ByteView> pieces) const {
   for (auto entry = queue_.begin(); entry != queue_.end() && count < pieces.size(); ++entry) {
     add(entry->header);
     add(bytes_of(entry->message.head));
+    if (entry->sendable < entry->bytes) break;
     for (const Buffer& part : entry->message.body) add(part);
   }
   return pieces.first(count);

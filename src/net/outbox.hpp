@@ -10,10 +10,18 @@ namespace cairn::net {
 /// Invalid if the message is too large to send.
 Status check_sizes(const Outgoing& message);
 
+/// Whether the message takes a turn on the link.
+bool is_paced(const Outgoing& message);
+std::size_t body_bytes_of(const Outgoing& message);
+
 /// The messages that a connection has yet to write, with no I/O. It holds no memory while empty.
 class Outbox {
  public:
   bool empty() const { return queue_.empty(); }
+  /// Whether the next bytes are the body of a paced call, for which the server has not yet asked.
+  bool held() const { return !empty() && written_ == queue_.front().sendable; }
+  /// Lets that body go.
+  void release() { queue_.front().sendable = queue_.front().bytes; }
   /// The sizes of the queued messages, and of the notices among them.
   std::size_t bytes() const { return bytes_; }
   std::size_t notice_bytes() const { return notice_bytes_; }
@@ -35,6 +43,7 @@ class Outbox {
     Kind kind;
     std::uint64_t call;
     std::size_t bytes;
+    std::size_t sendable;
     HeaderBytes header;
     Outgoing message;
   };

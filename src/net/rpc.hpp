@@ -14,9 +14,16 @@ namespace cairn::net {
 template <class Message>
 using ReplyOf = typename Message::Reply;
 
+/// A message with a `priority` field has its body, or that of its reply, paced accordingly.
+template <class Message>
+Priority priority_of(const Message& message) {
+  if constexpr (requires { message.priority; }) return std::min(message.priority, Priority::background);
+  return Priority::small_read;
+}
+
 template <class Message>
 Outgoing pack(const Message& message, std::vector<Buffer> body = {}) {
-  return {Message::type, serial::encode(message), std::move(body)};
+  return {Message::type, serial::encode(message), std::move(body), priority_of(message)};
 }
 
 template <class Request>
@@ -59,15 +66,17 @@ class Router {
   void on_call(std::function<void(Request, Call<Request>)> handler) {
     handlers_[Request::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>&, Incoming in,
                                                               Respond respond) {
-      auto reply = [respond = std::move(respond)](Result<ReplyOf<Request>> result) {
+      Request request = parse<Request>(in);
+      auto reply = [respond = std::move(respond),
+                    priority = priority_of(request)](Result<ReplyOf<Request>> result) {
         if (!result.ok()) return respond(result.failure());
         if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
-          respond(Outgoing{Request::type, {}, {std::move(result.value())}});
+          respond(Outgoing{Request::type, {}, {std::move(result.value())}, priority});
         } else {
-          respond(Outgoing{Request::type, serial::encode(result.value()), {}});
+          respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
         }
       };
-      handler(parse<Request>(in), {std::move(in.body), std::move(reply)});
+      handler(std::move(request), {std::move(in.body), std::move(reply)});
     };
   }
 

@@ -4,6 +4,7 @@
 #include "base/budget.hpp"
 #include "base/serial.hpp"
 #include "net/connection.hpp"
+#include "net/paced_replies.hpp"
 
 namespace cairn::net {
 namespace {
@@ -12,6 +13,7 @@ struct Server {
   const std::string secret;
   const ServerHooks hooks;
   Budget budget{hooks.body_budget_bytes};
+  const std::shared_ptr<Window> outflow = std::make_shared<Window>();
 };
 
 class ServerConnection;
@@ -27,7 +29,6 @@ class Handle final : public Peer {
   void answer(std::uint64_t call, Result<Outgoing> result) const;
   void grant(std::size_t bytes, Budget::Share share) const;
 
- private:
   template <class Work>
   void post(Work work) const {
     const auto loop = loop_;  // The work may drop this handle before post returns.
@@ -36,6 +37,7 @@ class Handle final : public Peer {
     });
   }
 
+ private:
   static inline std::atomic<std::uint64_t> last_id = 0;
   const std::uint64_t id_ = ++last_id;
   const std::shared_ptr<Loop> loop_;
@@ -73,7 +75,7 @@ class ServerConnection final : public Connection {
   }
 
   void answer(std::uint64_t call, Result<Outgoing> result) {
-    --unanswered_;
+    if (!open()) return;
     Kind kind = result.ok() ? Kind::reply : Kind::failure;
     Outgoing message =
         result.ok() ? std::move(result.value()) : Outgoing{0, serial::encode(result.failure())};
@@ -81,6 +83,11 @@ class ServerConnection final : public Connection {
       kind = Kind::failure;
       message = {0, serial::encode(sizes)};
     }
+    if (is_paced(message)) {
+      replies_.queue(call, std::move(message));
+      return offer_reply();
+    }
+    --unanswered_;
     send(kind, call, std::move(message));
   }
 
@@ -91,11 +98,17 @@ class ServerConnection final : public Connection {
     if (!open()) return;
     auto body = attempt([&] { return Buffer::allocate(bytes).holding(std::move(share)); });
     if (!body.ok()) return reject(body.failure());
+    if (std::exchange(queued_at_, {})) {
+      send(Kind::go, 0, {});
+      invited_ = Clock::now();
+    }
     give_body(std::move(body.value()));
   }
 
  private:
   void on_message(Message message) override {
+    if (message.kind == Kind::got) return confirm_reply();
+    body_turn_.reset();
     Respond respond = [](const Result<Outgoing>&) {};
     if (message.kind == Kind::call) {
       ++unanswered_;
@@ -112,7 +125,44 @@ class ServerConnection final : public Connection {
     }
   }
 
-  void on_body_needed(std::size_t bytes) override {
+  void offer_reply() {
+    const Outgoing* next = replies_.next_to_offer();
+    if (next == nullptr) return;
+    server_->outflow->acquire(
+        body_bytes_of(*next), next->priority, [handle = handle_](std::shared_ptr<Window::Turn> turn) {
+          handle->post([turn = std::move(turn)](ServerConnection& to) { to.send_reply(turn); });
+        });
+  }
+
+  void send_reply(std::shared_ptr<Window::Turn> turn) {
+    if (!open()) return;
+    auto [call, message] = replies_.take(std::move(turn), loop()->awake());
+    --unanswered_;
+    send(Kind::reply, call, std::move(message));
+    offer_reply();
+  }
+
+  void confirm_reply() {
+    const Stream::RoundTrip trip = round_trip();
+    server_->outflow->note_delay(trip.recent - trip.least);
+    replies_.confirm();
+    offer_reply();
+  }
+
+  void on_body_needed(std::size_t bytes, Priority priority) override {
+    if (priority == Priority::small_read) return ask_for_memory(bytes);
+    queued_at_ = loop()->awake();
+    server_->hooks.inflow->acquire(bytes, priority,
+                                   [handle = handle_, bytes](std::shared_ptr<Window::Turn> turn) {
+                                     handle->post([bytes, turn = std::move(turn)](ServerConnection& to) {
+                                       if (!to.open()) return;
+                                       to.body_turn_ = turn;
+                                       to.ask_for_memory(bytes);
+                                     });
+                                   });
+  }
+
+  void ask_for_memory(std::size_t bytes) {
     asking_ = true;
     server_->budget.acquire(round_up(bytes, page_bytes), [handle = handle_, bytes](Budget::Share share) {
       handle->grant(bytes, std::move(share));
@@ -120,8 +170,25 @@ class ServerConnection final : public Connection {
     asking_ = false;
   }
 
-  void on_bytes_heard() override { owes_sign_of_life_ = trusted(); }
-  void on_message_queued() override { owes_sign_of_life_ = false; }
+  void on_bytes_heard(std::size_t bytes) override {
+    owes_sign_of_life_ = trusted();
+    if (const auto invited = std::exchange(invited_, {})) {
+      server_->hooks.inflow->note_delay(
+          std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited) - round_trip().least);
+    }
+    if (body_turn_) body_turn_->moved(bytes);
+  }
+
+  // The window must see the first byte of a body, and its progress often enough to start the next in time.
+  std::size_t unhurried_bytes() const override {
+    if (invited_) return 1;
+    return body_turn_ ? server_->hooks.inflow->size() / 2 : Connection::unhurried_bytes();
+  }
+
+  void on_message_queued() override {
+    owes_sign_of_life_ = false;
+    spoke_at_ = loop()->awake();
+  }
   bool backlogged() const override { return outbox().bytes() >= tuning::queued_reply_bytes; }
 
   bool on_tick() override {
@@ -129,8 +196,15 @@ class ServerConnection final : public Connection {
       reject(failure(Errc::unavailable, "the client {} for {} ms", fault, tuning::patience.count()));
       return true;
     }
+    const Millis now = loop()->awake();
+    if (!holding_back() && read_stall() >= tuning::turn_patience) body_turn_.reset();
+    replies_.expire_turns(now);
     if (!trusted() || !outbox().empty()) return true;
-    if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving()) return false;
+    if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving())
+      return replies_.unconfirmed_for(now).has_value();
+    // Thousands may be waiting for a turn, so they hear less often the longer they have waited.
+    if (queued_at_ && now - spoke_at_ < std::min<Millis>((now - *queued_at_) / 3, tuning::slowest_pulse))
+      return true;
     send(Kind::pulse, 0, {});
     return true;
   }
@@ -140,6 +214,7 @@ class ServerConnection final : public Connection {
     if (!trusted()) return age() >= tuning::patience ? "left the handshake unfinished" : nullptr;
     if (receiving() && !holding_back() && read_stall() >= tuning::patience)
       return "left a message unfinished";
+    if (replies_.unconfirmed_for(loop()->awake()) >= 2 * tuning::keepalive) return "read nothing";
     const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };
     // A socket reports room only once it has plenty, which a slow link can take long to make.
     if (unread()) flush();
@@ -147,6 +222,8 @@ class ServerConnection final : public Connection {
   }
 
   void on_ended(const Status&) override {
+    body_turn_.reset();
+    replies_ = {};
     if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id());
   }
 
@@ -155,6 +232,12 @@ class ServerConnection final : public Connection {
   std::size_t unanswered_ = 0;
   bool owes_sign_of_life_ = false;
   bool asking_ = false;
+  Millis spoke_at_{};
+
+  std::optional<Millis> queued_at_;  ///< While a paced body waits for its turn and its memory.
+  std::optional<Instant> invited_;   ///< From then until its first byte.
+  std::shared_ptr<Window::Turn> body_turn_;
+  PacedReplies replies_;
 };
 
 void Handle::notify(Outgoing notice) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "base/buffer.hpp"
 #include "base/result.hpp"
 
@@ -25,6 +27,13 @@ class Stream {
 
   /// Says that this many more bytes are sure to come, so when_readable may wait for up to that many.
   virtual void expect(std::size_t bytes) = 0;
+
+  struct RoundTrip {
+    std::chrono::microseconds least;
+    std::chrono::microseconds recent;
+  };
+  /// As the transport measures it, without the time that the other process takes.
+  virtual RoundTrip round_trip() = 0;
 
   /// The other end sees the end of the stream after the bytes written so far.
   virtual void end_writing() = 0;

@@ -57,6 +57,8 @@ class TcpStream final : public Stream {
     constexpr int probes = 3;
     const int number = socket_.native_handle();
     set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
+    // A heartbeat that is lost twice must not wait twice as long.
+    set_option(number, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
     set_option(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(number, IPPROTO_TCP, TCP_KEEPIDLE, tuning::keepalive.count());
     set_option(number, IPPROTO_TCP, TCP_KEEPINTVL, tuning::keepalive.count() / probes);
@@ -90,6 +92,20 @@ class TcpStream final : public Stream {
     const int mark = bytes < 8 * KiB ? 1 : static_cast<int>(std::min(bytes, 256 * KiB));
     if (std::exchange(low_water_mark_, mark) != mark)
       set_option(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, mark);
+  }
+
+  RoundTrip round_trip() override {
+    // The C library's tcp_info ends before the kernel's least round trip.
+    struct {
+      tcp_info known;
+      std::array<std::uint32_t, 11> skipped;
+      std::uint32_t min_rtt;
+    } info{};
+    static_assert(sizeof(tcp_info) == 104);
+    socklen_t size = sizeof info;
+    ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {std::chrono::microseconds(std::min(info.min_rtt, info.known.tcpi_rtt)),
+            std::chrono::microseconds(info.known.tcpi_rtt)};
   }
 
   void end_writing() override { ::shutdown(socket_.native_handle(), SHUT_WR); }

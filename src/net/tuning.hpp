@@ -20,4 +20,20 @@ constexpr std::size_t queued_notice_bytes = 4 * MiB;
 /// A server takes no more calls from a client for which this many bytes are queued.
 constexpr std::size_t queued_reply_bytes = 32 * MiB;
 
+/// A smaller body takes no turn on the link, since waiting for one would cost more than it saves.
+constexpr std::size_t paced_body_bytes = 16 * KiB;
+/// A link's window grows until round trips take this much longer than on an empty link.
+constexpr Millis queue_target = 8ms;
+constexpr std::size_t round_samples = 3;
+constexpr std::size_t least_window_bytes = 128 * KiB;
+constexpr std::size_t most_window_bytes = 128 * MiB;
+/// How many bytes of checkpoints and restarts pass for each byte of drain and repair.
+constexpr std::size_t foreground_weight = 15;
+/// A peer that does not use its turn for this long stops holding up the others.
+constexpr Millis turn_patience = 200ms;
+/// A client that waits for a turn hears at least this often.
+constexpr Millis slowest_pulse = 1s;
+/// How many paced replies a client may have on their way.
+constexpr std::size_t unconfirmed_replies = 2;
+
 }  // namespace cairn::net::tuning

@@ -14,7 +14,7 @@ constexpr std::array<char, 4> magic = {'C', 'R', 'N', 'W'};
 struct Layout {
   std::array<char, 4> magic;
   Kind kind;
-  std::uint8_t reserved;
+  std::uint8_t pace;
   std::uint16_t type;
   std::uint64_t call;
   std::uint32_t head_bytes;
@@ -51,6 +51,7 @@ Status check_sizes(std::size_t head_bytes, std::size_t body_bytes) {
 HeaderBytes encode_header(const Header& header) {
   Layout layout{.magic = magic,
                 .kind = header.kind,
+                .pace = static_cast<std::uint8_t>(header.priority),
                 .type = header.type,
                 .call = header.call,
                 .head_bytes = header.head_bytes,
@@ -64,7 +65,9 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   const auto layout = std::bit_cast<Layout>(bytes);
   if (layout.magic != magic) fail(Errc::invalid, "the bytes received are not in Cairn's protocol");
   if (layout.checksum != checksum_of(layout)) fail(Errc::invalid, "a message's header failed its checksum");
-  if (layout.kind < Kind::handshake || layout.kind > Kind::notice || layout.reserved != 0)
+  if (layout.kind < Kind::handshake || layout.kind > Kind::got ||
+      layout.pace >
+          static_cast<std::uint8_t>(layout.body_bytes == 0 ? Priority::small_read : Priority::background))
     fail(Errc::invalid, "a message is of an unknown kind");
   if (const Status sizes = check_sizes(layout.head_bytes, layout.body_bytes); !sizes.ok()) raise(sizes);
   if (layout.body_bytes != 0 && !may_have_body(layout.kind))
@@ -74,7 +77,13 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   if (!trusted && layout.head_bytes > stranger_head_bytes)
     fail(Errc::invalid, "a handshake of {} bytes is over the limit of {}", layout.head_bytes,
          stranger_head_bytes);
-  return {layout.kind, layout.type, layout.call, layout.head_bytes, layout.body_bytes, layout.head_checksum};
+  return {layout.kind,
+          layout.type,
+          layout.call,
+          layout.head_bytes,
+          layout.body_bytes,
+          layout.head_checksum,
+          static_cast<Priority>(layout.pace)};
 }
 
 }  // namespace cairn::net

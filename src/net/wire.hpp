@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/buffer.hpp"
+#include "base/priority.hpp"
 #include "base/result.hpp"
 
 namespace cairn::net {
@@ -16,6 +17,8 @@ enum class Kind : std::uint8_t {
   reply = 5,
   failure = 6,  ///< Answers a call. The head is a Status.
   notice = 7,
+  go = 8,   ///< The server is ready for the body of a paced call.
+  got = 9,  ///< The client has all of a paced reply.
 };
 
 struct Header {
@@ -25,6 +28,7 @@ struct Header {
   std::uint32_t head_bytes = 0;
   std::uint32_t body_bytes = 0;
   std::uint32_t head_checksum = 0;
+  Priority priority = Priority::small_read;  ///< Any other marks a body that takes a turn on the link.
 
   bool operator==(const Header&) const = default;
 };

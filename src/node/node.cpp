@@ -59,7 +59,7 @@ class Node {
                                            relay_.disconnected(peer);
                                            office_.disconnected(peer);
                                          },
-                                         node_.memory.incoming_shards});
+                                         node_.memory.incoming_shards, node_.links().inflow()});
     keeper_.start();
     relay_.start();
     office_.start();

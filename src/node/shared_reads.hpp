@@ -14,10 +14,8 @@ class SharedReads {
     router.on_call<ReadShared>([this, &node](const ReadShared& request, net::Call<ReadShared> call) {
       if (!request.range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
       const auto load = [&node, request] {
-        const Priority priority =
-            request.range.length <= 2 * limits::frame_bytes ? Priority::small_read : Priority::checkpoint;
         return client::SegmentReader(node.session, {request.patience, node.stop()})
-            .read(request.range, {priority, false, client::ReadMode::Sharing::never});
+            .read(request.range, {request.priority, false, client::ReadMode::Sharing::never});
       };
       cache_.get(request.range, loads_, load, std::move(call.reply));
     });

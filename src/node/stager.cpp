@@ -44,7 +44,7 @@ void Stager::read(const ReadArchived& request, const Callback<Buffer>& done) {
   const format::FrameRef& range = request.range;
   const format::ShardId copy{range.segment.id, format::staged_copy};
   if (!node_.store.holds(copy)) return read_archive(request, done);
-  const Priority priority = request.bulk ? Priority::checkpoint : Priority::small_read;
+  const Priority priority = request.priority;
   shards_.read(copy, range.offset, range.length, false, priority, [=, this](Result<Buffer> bytes) {
     const auto good =
         attempt([&] { return format::check_frames(bytes.value(), copy.segment, range.offset), Done{}; });
@@ -66,11 +66,11 @@ void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
     if (fetched == all && has_room(all.segment)) (void)keep(all.segment, bytes);
     return bytes;
   };
-  cache_.get(fetched, request.bulk ? bulk_fetches_ : small_fetches_, load,
-             [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
-               bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length))
-                          : done(bytes.failure());
-             });
+  cache_.get(
+      fetched, request.priority == Priority::small_read && fetched == range ? small_fetches_ : bulk_fetches_,
+      load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+        bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
+      });
 }
 
 void Stager::stage(const format::SegmentRef& segment) {

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "net/network.hpp"
+#include "net/tuning.hpp"
+
+namespace cairn::net {
+
+/// One connection's bulk replies, from when they are ready until the client confirms them. Few have a turn
+/// at a time, so a client that stops reading cannot use up the window.
+class PacedReplies {
+ public:
+  void queue(std::uint64_t call, Outgoing reply) { waiting_.emplace_back(call, std::move(reply)); }
+
+  /// The reply for which to get a turn now, if there is one.
+  const Outgoing* next_to_offer() {
+    if (offered_ || waiting_.empty() || sent_.size() >= tuning::unconfirmed_replies) return nullptr;
+    offered_ = true;
+    return &waiting_.front().second;
+  }
+
+  /// That turn has come. Returns the call and its reply.
+  std::pair<std::uint64_t, Outgoing> take(std::shared_ptr<Window::Turn> turn, Millis now) {
+    offered_ = false;
+    sent_.push_back({std::move(turn), now});
+    auto next = std::move(waiting_.front());
+    waiting_.pop_front();
+    return next;
+  }
+
+  /// Throws Invalid if no reply is on its way.
+  void confirm() {
+    if (sent_.empty()) fail(Errc::invalid, "the client confirmed a reply that was not sent");
+    sent_.pop_front();
+  }
+
+  void expire_turns(Millis now) {
+    for (Sent& sent : sent_) {
+      if (now - sent.at >= tuning::turn_patience) sent.turn.reset();
+    }
+  }
+
+  std::optional<Millis> unconfirmed_for(Millis now) const {
+    return sent_.empty() ? std::nullopt : std::optional(now - sent_.front().at);
+  }
+
+ private:
+  struct Sent {
+    std::shared_ptr<Window::Turn> turn;
+    Millis at;
+  };
+
+  std::list<std::pair<std::uint64_t, Outgoing>> waiting_;
+  std::list<Sent> sent_;
+  bool offered_ = false;
+};
+
+}  // namespace cairn::net

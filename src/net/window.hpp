@@ -1,0 +1,65 @@
+// The scheduler for one direction of a node's link. Thousands of TCP flows into one link overrun its queue,
+// and the heartbeats are lost with the data. So bulk messages take turns, and only enough are let onto the
+// link to keep it busy. Small messages take no turn, and find the queue short.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "base/clock.hpp"
+#include "base/priority.hpp"
+
+namespace cairn::net {
+
+/// Safe on many threads. Make it with std::make_shared.
+class Window : public std::enable_shared_from_this<Window> {
+ public:
+  /// The right to move some bytes. What has not moved is given back when it is destroyed.
+  class Turn {
+   public:
+    Turn(std::shared_ptr<Window> window, std::size_t bytes) : window_(std::move(window)), left_(bytes) {}
+    ~Turn() { moved(left_); }
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+
+    /// For one thread at a time.
+    void moved(std::size_t bytes);
+
+   private:
+    std::shared_ptr<Window> window_;
+    std::size_t left_;
+  };
+  using Granted = std::function<void(std::shared_ptr<Turn>)>;
+
+  /// Calls `granted` on this thread or another, with no lock held. It must not block.
+  void acquire(std::size_t bytes, Priority priority, Granted granted);
+  /// How much longer than on an empty link a round trip took.
+  void note_delay(std::chrono::microseconds delay, Instant now = Clock::now());
+  /// A turn is granted while fewer bytes than this are on their way.
+  std::size_t size() const;
+
+ private:
+  struct Waiter {
+    std::size_t bytes;
+    Granted granted;
+  };
+
+  void release(std::size_t bytes);
+  std::deque<Waiter>* next_queue();
+
+  mutable std::mutex mutex_;
+  std::deque<Waiter> foreground_, background_;
+  std::size_t background_credit_ = 0;
+  std::size_t size_ = std::size_t{256} << 10;
+  std::size_t outstanding_ = 0;
+  bool granting_ = false;
+
+  Instant round_began_;
+  std::chrono::microseconds least_delay_ = std::chrono::microseconds::max();
+  std::size_t samples_ = 0;
+  bool crowded_ = false;  ///< Someone has had to wait in this round.
+};
+
+}  // namespace cairn::net
