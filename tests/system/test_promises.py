@@ -97,6 +97,7 @@ def test_p5_an_evicted_version_reads_while_the_buffer_is_full_of_unpersisted_dat
     put_cold(tight, "r", 1, LARGE)
     with drain_held(tight):
         unpersisted = fill(tight, "r", 2)
+        fill(tight, "rest", 1, LARGE // 8)
         for reader in [tight.spawn("get", "r", 1, "data") for _ in range(3)]:
             assert len(reader.finish().out) == LARGE
         check(tight, "r", 1, LARGE)

@@ -132,11 +132,10 @@ class Writers:
         return self.write_again(version)
 
     def start_doomed(self, why: str) -> int | None:
+        """A new coordinator may never have heard of a dead rank, and then only the deadline ends the wait."""
         version = self.next_version()
-        if not (self.step("begin", version) and self.fill(version)):
-            return None
         self.doom(version, why)
-        return version
+        return version if self.step("begin", version, deadline_ms=5000) and self.fill(version) else None
 
     def lose_a_rank(self) -> None:
         if version := self.start_doomed("kill"):
