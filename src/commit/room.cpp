@@ -76,6 +76,9 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     std::uint64_t used = state.ledger.unpersisted_totals().footprint;
     for (const OpenVersion* version : line) used += version->ranks.room();
     std::uint64_t free = writable(state.roster.live_capacity());
+    // Keeping the fullest node short of its capacity leaves room to repair there. That may hold writers
+    // back only while the drain can end their wait.
+    if (!state.ledger.unpersisted().empty()) used += state.roster.unevenness();
     free -= std::min(free, used);
 
     for (OpenVersion* version : line) {

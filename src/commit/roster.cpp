@@ -98,6 +98,19 @@ std::uint64_t Roster::full_capacity() const {
   return live_capacity() + largest * (nodes_.size() - up_nodes().size());
 }
 
+std::uint64_t Roster::unevenness() const {
+  double fullest = 0;
+  double pinned = 0;
+  for (const NodeId id : up_nodes()) {
+    const NodeFacts& facts = nodes_[id].facts;
+    const auto used = static_cast<double>(std::min(facts.pinned_bytes, facts.capacity_bytes));
+    fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
+    pinned += used;
+  }
+  return static_cast<std::uint64_t>(
+      std::clamp(fullest * static_cast<double>(live_capacity()) - pinned, 0.0, 0x1p62));
+}
+
 std::uint32_t Roster::live_shards(const Holding& holding) const {
   if (holding.placement.group >= map_.groups.size()) return 0;
   const Group& group = map_.groups[holding.placement.group];
