@@ -26,8 +26,8 @@ bool take_verdict(commit::Report& report, Standing& standing, const commit::Verd
   standing.verdict = verdict;
   if (verdict.final()) return true;
   standing.admitted_in = std::max(standing.admitted_in, verdict.term);
-  if (report.writing && own == TxnId::none) {
-    report.writing->txn = verdict.txn;
+  if (!std::exchange(report.admitted, true)) {
+    if (report.writing) report.writing->txn = verdict.txn;
     ++report.serial;
   }
   return true;

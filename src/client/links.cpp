@@ -24,7 +24,7 @@ std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
   const auto end = [held = std::make_shared<Held>(std::move(turn))] {
     if (!held->ended.test_and_set()) held->turn.reset();
   };
-  network_.schedule(50ms, end);
+  network_.schedule(net::tuning::turn_patience, end);
   return end;
 }
 

@@ -13,7 +13,7 @@ struct Server {
   const std::string secret;
   const ServerHooks hooks;
   Budget budget{hooks.body_budget_bytes};
-  const std::shared_ptr<Window> outflow = std::make_shared<Window>();
+  const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
 };
 
 class ServerConnection;

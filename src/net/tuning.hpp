@@ -25,7 +25,9 @@ constexpr std::size_t paced_body_bytes = 16 * KiB;
 /// A link's window grows until round trips take this much longer than on an empty link.
 constexpr Millis queue_target = 8ms;
 constexpr std::size_t round_samples = 3;
-constexpr std::size_t least_window_bytes = 128 * KiB;
+constexpr std::size_t least_inflow_bytes = 192 * KiB;
+/// A reply counts until all of it is confirmed, so a second must fit beside a full shard.
+constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;
 /// How many bytes of checkpoints and restarts pass for each byte of drain and repair.
 constexpr std::size_t foreground_weight = 15;

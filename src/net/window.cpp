@@ -2,22 +2,21 @@
 
 #include <utility>
 
-#include "net/tuning.hpp"
-
 namespace cairn::net {
 
 void Window::Turn::moved(std::size_t bytes) {
   bytes = std::min(bytes, left_);
   left_ -= bytes;
-  if (bytes > 0) window_->release(bytes);
+  if (bytes > 0) window_->release(line_, bytes);
 }
 
 void Window::acquire(std::size_t bytes, Priority priority, Granted granted) {
   {
     const std::lock_guard lock(mutex_);
-    (priority == Priority::background ? background_ : foreground_).push_back({bytes, std::move(granted)});
+    (priority == Priority::background ? background_ : foreground_)
+        .waiting.push_back({bytes, std::move(granted)});
   }
-  release(0);
+  release(foreground_, 0);
 }
 
 std::size_t Window::size() const {
@@ -25,35 +24,37 @@ std::size_t Window::size() const {
   return size_;
 }
 
-std::deque<Window::Waiter>* Window::next_queue() {
-  if (background_.empty()) {
+Window::Line* Window::next_line() {
+  if (background_.waiting.empty()) {
     background_credit_ = 0;
-    return foreground_.empty() ? nullptr : &foreground_;
+  } else if (background_.outstanding < size_) {
+    const std::size_t bytes = background_.waiting.front().bytes;
+    if (background_credit_ >= bytes || (foreground_.waiting.empty() && foreground_.outstanding == 0)) {
+      background_credit_ = 0;
+      return &background_;
+    }
   }
-  if (!foreground_.empty() && background_credit_ < background_.front().bytes) {
-    background_credit_ += foreground_.front().bytes / tuning::foreground_weight;
-    return &foreground_;
-  }
-  background_credit_ -= std::min(background_credit_, background_.front().bytes);
-  return &background_;
+  if (foreground_.waiting.empty() || foreground_.outstanding >= size_) return nullptr;
+  background_credit_ += foreground_.waiting.front().bytes / tuning::foreground_weight;
+  return &foreground_;
 }
 
 // One thread grants at a time, so a waiter that drops its turn at once does not recurse.
-void Window::release(std::size_t bytes) {
+void Window::release(Line& released, std::size_t bytes) {
   std::unique_lock lock(mutex_);
-  outstanding_ -= bytes;
+  released.outstanding -= bytes;
   if (std::exchange(granting_, true)) return;
-  while (std::deque<Waiter>* queue = outstanding_ < size_ ? next_queue() : nullptr) {
+  while (Line* line = next_line()) {
     {
-      const Waiter next = std::move(queue->front());
-      queue->pop_front();
-      outstanding_ += next.bytes;
+      const Waiter next = std::move(line->waiting.front());
+      line->waiting.pop_front();
+      line->outstanding += next.bytes;
       lock.unlock();
-      next.granted(std::make_shared<Turn>(shared_from_this(), next.bytes));
+      next.granted(std::make_shared<Turn>(shared_from_this(), *line, next.bytes));
     }
     lock.lock();
   }
-  crowded_ |= !foreground_.empty() || !background_.empty();
+  crowded_ |= !foreground_.waiting.empty() || !background_.waiting.empty();
   granting_ = false;
 }
 
@@ -68,13 +69,13 @@ void Window::note_delay(std::chrono::microseconds delay, Instant now) {
     } else if (crowded_) {
       size_ += size_ / (least_delay_ < tuning::queue_target / 4 ? 2 : 8);
     }
-    size_ = std::clamp(size_, tuning::least_window_bytes, tuning::most_window_bytes);
+    size_ = std::clamp(size_, least_, tuning::most_window_bytes);
     round_began_ = now;
     least_delay_ = std::chrono::microseconds::max();
     samples_ = 0;
     crowded_ = false;
   }
-  release(0);
+  release(foreground_, 0);
 }
 
 }  // namespace cairn::net

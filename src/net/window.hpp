@@ -10,16 +10,20 @@
 
 #include "base/clock.hpp"
 #include "base/priority.hpp"
+#include "net/tuning.hpp"
 
 namespace cairn::net {
 
 /// Safe on many threads. Make it with std::make_shared.
 class Window : public std::enable_shared_from_this<Window> {
+  struct Line;
+
  public:
   /// The right to move some bytes. What has not moved is given back when it is destroyed.
   class Turn {
    public:
-    Turn(std::shared_ptr<Window> window, std::size_t bytes) : window_(std::move(window)), left_(bytes) {}
+    Turn(std::shared_ptr<Window> window, Line& line, std::size_t bytes)
+        : window_(std::move(window)), line_(line), left_(bytes) {}
     ~Turn() { moved(left_); }
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
@@ -29,9 +33,13 @@ class Window : public std::enable_shared_from_this<Window> {
 
    private:
     std::shared_ptr<Window> window_;
+    Line& line_;
     std::size_t left_;
   };
   using Granted = std::function<void(std::shared_ptr<Turn>)>;
+
+  explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes)
+      : least_(least_bytes), size_(least_bytes) {}
 
   /// Calls `granted` on this thread or another, with no lock held. It must not block.
   void acquire(std::size_t bytes, Priority priority, Granted granted);
@@ -46,14 +54,21 @@ class Window : public std::enable_shared_from_this<Window> {
     Granted granted;
   };
 
-  void release(std::size_t bytes);
-  std::deque<Waiter>* next_queue();
+  /// Each line has the window to itself. Background work waits for other nodes, and must not leave the
+  /// link idle meanwhile.
+  struct Line {
+    std::deque<Waiter> waiting;
+    std::size_t outstanding = 0;
+  };
+
+  void release(Line& line, std::size_t bytes);
+  Line* next_line();
 
   mutable std::mutex mutex_;
-  std::deque<Waiter> foreground_, background_;
+  Line foreground_, background_;
   std::size_t background_credit_ = 0;
-  std::size_t size_ = std::size_t{256} << 10;
-  std::size_t outstanding_ = 0;
+  const std::size_t least_;
+  std::size_t size_;
   bool granting_ = false;
 
   Instant round_began_;

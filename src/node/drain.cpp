@@ -19,12 +19,16 @@ std::uint64_t size_of(Pack pack) {
   return size;
 }
 
-void upload(Resources& node, client::SegmentReader& reader, Pack pack, const archive::Patience& patience) {
+void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack pack,
+            const archive::Patience& patience) {
   const std::string name = object_name(pack.front().id.pack);
   if (node.archive->size_of(name, patience) == size_of(pack)) return;
 
   // Reading a little ahead hides the round trips without bursting into a checkpoint's bandwidth.
   constexpr std::size_t ahead_bytes = 4 * MiB;
+  const bool large = size_of(pack) > ahead_bytes;
+  std::unique_lock gathering = large ? std::unique_lock(drains.gathering) : std::unique_lock<std::mutex>();
+  check_stop(patience.stop);
   std::vector<Buffer> parts;
   std::deque<client::SegmentReader::Pending> pending;
   auto next = pack.begin();
@@ -35,13 +39,13 @@ void upload(Resources& node, client::SegmentReader& reader, Pack pack, const arc
     parts.push_back(reader.finish(std::move(pending.front())));
     pending.pop_front();
   }
+  gathering = {};
   node.archive->put(name, parts, patience);
 }
 
 }  // namespace
 
-void drain(Resources& node, Background& background, const commit::Portion& portion,
-           const std::stop_token& stop) {
+void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop) {
   client::SegmentReader reader(node.session, {background_patience, stop});
   const std::vector<format::SegmentRef> segments = segments_of(portion, reader);
   std::vector<Background::Job> jobs;
@@ -49,9 +53,10 @@ void drain(Resources& node, Background& background, const commit::Portion& porti
     const auto end = std::find_if(first, segments.end(),
                                   [&](const auto& other) { return other.id.pack != first->id.pack; });
     const Pack pack(std::exchange(first, end), end);
-    jobs.push_back({size_of(pack), [&, pack] { upload(node, reader, pack, {archive_patience, stop}); }});
+    jobs.push_back(
+        {size_of(pack), [&, pack] { upload(node, drains, reader, pack, {archive_patience, stop}); }});
   }
-  background.run_all(jobs, stop);
+  drains.background.run_all(jobs, stop);
 }
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,

@@ -5,9 +5,15 @@
 
 namespace cairn::node {
 
+/// What all of a node's drains share.
+struct Drains {
+  Background background;
+  /// Large packs are gathered one at a time, so that the first is uploading while the next is read.
+  std::mutex gathering;
+};
+
 /// Uploads the portion's packs, without parity. Those that are already there are left alone.
-void drain(Resources& node, Background& background, const commit::Portion& portion,
-           const std::stop_token& stop);
+void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop);
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
                            const std::stop_token& stop);

@@ -163,6 +163,7 @@ void Office::hold(catalog::Catalog& catalog, const catalog::Office& vacant, cons
     const std::lock_guard lock(mutex_);
     term_ = held;
   }
+  relay_.follow({office.term, node_.self});
   for (NodeId node = 0; node < nodes; ++node) {
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{office.term, node_.self}));
   }

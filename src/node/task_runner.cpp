@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/drain.hpp"
 #include "node/repair.hpp"
 
 namespace cairn::node {

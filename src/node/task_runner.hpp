@@ -1,7 +1,7 @@
 // Runs the tasks that the coordinator gives this node.
 #pragma once
 
-#include "node/background.hpp"
+#include "node/drain.hpp"
 #include "node/indexer.hpp"
 
 namespace cairn::node {
@@ -26,7 +26,7 @@ class TaskRunner {
   std::mutex mutex_;
   std::map<commit::TaskId, std::stop_source> running_;
   // Apart, so that a slow archive never holds up a repair.
-  Background drains_{node_.memory.background / 4 * 3, 8};
+  Drains drains_{{node_.memory.background / 4 * 3, 8}};
   Background repairs_{node_.memory.background / 4, 4};
   Pool tasks_{256};
 };
