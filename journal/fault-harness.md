@@ -27,7 +27,7 @@ Each was a small edit to a copy of the source, run with `--seed 11`.
 
 | Promise | Edit | Faults | Caught by |
 |---|---|---|---|
-| P1 | `repair` counts a missing shard as held | 6 wipes | `acknowledged_is_read_at_the_end`; status named lost versions. Missed under the rate cap |
+| P1 | `repair` counts a missing shard as held | 4 wipes | `acknowledged_is_read_at_the_end` (45), `absence_is_true` (537). Missed under the rate cap |
 | P2 | Opening an aborted ID gives the newest version | 4 kills | `exact_bytes`, `nothing_unfinished_is_seen` |
 | P3 | `decide` ignores lower open versions, and the invariant is removed | 3 kills | `visible_in_order` (9 times) |
 | P4 | Nodes may evict committed versions, and room ignores them | 5 kills | `acknowledged_is_read_at_the_end` (75), `absence_is_true` (867) |
@@ -36,6 +36,12 @@ Each was a small edit to a copy of the source, run with `--seed 11`.
 
 Half of the P4 edit, allowing eviction alone, passed 4 kills: the coordinator still held writers back before a node
 was full.
+
+## The first 1,000 faults
+
+`run --instances 28 --faults 40 --seed 300`, with the folders on tmpfs, took 9 minutes on 32 busy cores: 1,102 faults,
+10,367 acknowledged versions, 49,210 reads and no violation. Seeds 316 and 327, both with 4 nodes, failed because a
+version still awaited repair after three minutes with the drain held, as in the third bug below.
 
 ## Real bugs found
 
