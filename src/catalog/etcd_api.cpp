@@ -10,6 +10,8 @@
 namespace cairn::catalog::etcd {
 namespace {
 
+constexpr std::string_view unused_key = "-";
+
 Json key_only(std::string_view key) { return {{"key", to_base64(key)}}; }
 
 Request about_member(const char* verb, MemberId id) {
@@ -57,6 +59,7 @@ std::uint64_t number_field(const Json& object, const char* name) {
   return std::stoull(object.value(name, "0"));
 }
 std::uint64_t revision_of(const Json& reply) { return number_field(reply.at("header"), "revision"); }
+std::uint64_t raft_term_of(const Json& reply) { return number_field(reply.at("header"), "raft_term"); }
 MemberId member_of(const Json& reply) { return number_field(reply.at("header"), "member_id"); }
 
 Json if_equal(std::string_view key, std::string_view value) {
@@ -79,6 +82,10 @@ Request transaction(const Json& condition, const Json& then, const Json& otherwi
 
 Request read(std::string_view key) { return {"/v3/kv/range", key_only(key).dump()}; }
 
+Request read_locally(std::string_view key) {
+  return {"/v3/kv/range", Json{{"key", to_base64(key)}, {"serializable", true}}.dump()};
+}
+
 Request read_range(std::string_view from, std::string_view to, std::size_t limit) {
   return {"/v3/kv/range",
           Json{{"key", to_base64(from)}, {"range_end", to_base64(to)}, {"limit", limit}}.dump()};
@@ -89,9 +96,7 @@ std::optional<std::string> value_of(const Json& range) {
   return bytes_field(range.at("kvs").at(0), "value");
 }
 
-Request read_revision(bool linearizable) {
-  return {"/v3/kv/range", Json{{"key", to_base64("-")}, {"serializable", !linearizable}}.dump()};
-}
+Request read_revision() { return read(unused_key); }
 
 Request status() { return {"/v3/maintenance/status", "{}"}; }
 Request list_members() { return {"/v3/cluster/member/list", "{}"}; }

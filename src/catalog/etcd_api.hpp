@@ -30,6 +30,7 @@ std::string to_base64(std::string_view bytes);
 std::string bytes_field(const Json& object, const char* name);
 std::uint64_t number_field(const Json& object, const char* name);
 std::uint64_t revision_of(const Json& reply);
+std::uint64_t raft_term_of(const Json& reply);
 MemberId member_of(const Json& reply);
 
 // Parts of a transaction.
@@ -42,12 +43,14 @@ Request transaction(const Json& condition, const Json& then, const Json& otherwi
 
 /// A linearizable read of one key.
 Request read(std::string_view key);
+/// A read of one key as the member has applied it, which needs no leader.
+Request read_locally(std::string_view key);
 /// A linearizable read of up to `limit` keys in [from, to).
 Request read_range(std::string_view from, std::string_view to, std::size_t limit);
 /// The value in the reply to `read` or `get`, if the key exists.
 std::optional<std::string> value_of(const Json& range);
-/// Asks only for the header, and so for the revision that the member has applied.
-Request read_revision(bool linearizable);
+/// A linearizable read of only the header, and so of the revision.
+Request read_revision();
 
 Request status();
 Request list_members();

@@ -146,7 +146,12 @@ class GuardedCatalog final : public Catalog {
       const auto found = head_in(reply.at("responses").at(0).at("response_range"));
       if (found != next) refuse(found);
     }
-    quorum_->guard(reply, stop);
+    const auto shows_next = [&](const Json& range) {
+      const auto found = head_in(range);
+      if (found && found->term > next.term) refuse(found);
+      return found == next;
+    };
+    quorum_->guard(reply, head_key, shows_next, stop);
     head_ = next;
   }
 

@@ -138,8 +138,7 @@ std::optional<Member::Sighting> Member::look() {
         Roster{.index = etcd::number_field(status.value(), "raftAppliedIndex"), .seats = members_.seats};
 
   if (leader == 0) return sighting;
-  if (auto read = call(etcd::read_revision(true)); read.ok())
-    sighting.revision = etcd::revision_of(read.value());
+  if (auto read = call(etcd::read_revision()); read.ok()) sighting.revision = etcd::revision_of(read.value());
   return sighting;
 }
 

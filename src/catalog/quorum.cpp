@@ -31,11 +31,22 @@ void check_time(Instant deadline, const std::stop_token& stop, std::string_view 
   if (Clock::now() >= deadline) fail(Errc::unavailable, "the catalog is unavailable: {}", problem);
 }
 
-std::set<Token> tokens_of(const etcd::Members& members, const std::map<NodeId, etcd::MemberId>& holders) {
+/// Who gave a reply. A member that has gone back in time and lacks a record answers in another Raft term.
+struct Source {
+  explicit Source(const etcd::Json& reply)
+      : member(etcd::member_of(reply)), term(etcd::raft_term_of(reply)) {}
+  bool operator==(const Source&) const = default;
+
+  etcd::MemberId member;
+  std::uint64_t term;
+};
+
+std::set<Token> tokens_of(const etcd::Members& members, const std::map<NodeId, Source>& holders) {
   std::set<Token> tokens;
   for (const Seat& seat : members.seats) {
     const auto found = holders.find(seat.node);
-    if (found != holders.end() && found->second == members.ids.at(seat.token)) tokens.insert(seat.token);
+    if (found != holders.end() && found->second.member == members.ids.at(seat.token))
+      tokens.insert(seat.token);
   }
   return tokens;
 }
@@ -65,6 +76,7 @@ std::vector<NodeId> Quorum::nodes_of(const std::vector<Seat>& seats) const {
 etcd::Json Quorum::ask(const etcd::Request& request, Millis usual, const std::stop_token& stop) {
   const Instant deadline = after(patience + 4 * usual);
   const std::uint64_t floor = knowledge().floor;
+  settled_ = knowledge().settled;
   std::string problem = "no member answers";
   int tries = 0;
   Turns turns;
@@ -92,25 +104,31 @@ etcd::Json Quorum::ask(const etcd::Request& request, Millis usual, const std::st
 }
 
 // In etcd 3.4.23 a member applies an entry only after syncing it to its log, so one that shows the
-// revision has it on disk.
-void Quorum::guard(const etcd::Json& reply, const std::stop_token& stop) {
+// record has it on disk. A revision would prove nothing: if the record is lost, another gets its number.
+void Quorum::guard(const etcd::Json& reply, std::string_view key,
+                   const std::function<bool(const etcd::Json&)>& shows_record, const std::stop_token& stop) {
   const Instant start = Clock::now();
-  const std::uint64_t revision = etcd::revision_of(reply);
-  std::map<NodeId, etcd::MemberId> holders{{favourite_, etcd::member_of(reply)}};
+  const etcd::Request local_read = etcd::read_locally(key);
+  std::map<NodeId, Source> holders{{favourite_, Source(reply)}};
   std::optional<etcd::Members> live;
   Turns turns;
   Instant next_listing = start;
   gateway_.forget();
   while (true) {
     const Knowledge knows = knowledge();
+    if (!same_voters(knows.settled, settled_)) {
+      // Until this roster settled, a holder could still resume with an old disk under the previous voters.
+      settled_ = knows.settled;
+      holders.clear();
+      gateway_.forget();
+    }
     if (live && guarded({.seats = live->seats}, knows.settled, tokens_of(*live, holders))) break;
     check_time(start + patience, stop, fmt::format("only {} members have its latest record", holders.size()));
 
     for (const NodeId node : nodes_of(live ? live->seats : knows.roster.seats)) {
       if (!turns.due(node)) continue;
       if (!holders.contains(node)) {
-        if (!gateway_.busy(node, probe))
-          gateway_.send(node, etcd::read_revision(false), probe_timeout, probe);
+        if (!gateway_.busy(node, probe)) gateway_.send(node, local_read, probe_timeout, probe);
       } else if (Clock::now() >= next_listing && !gateway_.busy(node, listing)) {
         // Only a holder is sure to know every change of members that came before the record.
         gateway_.send(node, etcd::list_members(), probe_timeout, listing);
@@ -123,16 +141,21 @@ void Quorum::guard(const etcd::Json& reply, const std::stop_token& stop) {
     if (!answer->reply.ok()) {
       turns.put_off(answer->node, pause_after_failure);
     } else if (answer->tag == listing) {
+      const auto holder = holders.find(answer->node);
+      if (holder == holders.end() || holder->second != Source(answer->reply.value())) {
+        holders.erase(answer->node);
+        continue;
+      }
       live = etcd::members_of(answer->reply.value());
       // A node may have become another member since it answered.
-      std::erase_if(holders, [&](const auto& holder) { return tokens_of(*live, {holder}).empty(); });
-    } else if (etcd::revision_of(answer->reply.value()) >= revision) {
-      holders[answer->node] = etcd::member_of(answer->reply.value());
+      std::erase_if(holders, [&](const auto& other) { return tokens_of(*live, {other}).empty(); });
+    } else if (shows_record(answer->reply.value())) {
+      holders.insert_or_assign(answer->node, Source(answer->reply.value()));
     } else {
       turns.put_off(answer->node, std::chrono::duration_cast<Millis>(Clock::now() - start) / 8);
     }
   }
-  bulletin_.raise_floor(catalog(), revision);
+  bulletin_.raise_floor(catalog(), etcd::revision_of(reply));
 }
 
 }  // namespace cairn::catalog

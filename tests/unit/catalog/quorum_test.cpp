@@ -1,0 +1,63 @@
+// Which members count as holders of a record.
+#include "catalog/quorum.hpp"
+
+#include "cluster.hpp"
+
+namespace cairn::catalog {
+namespace {
+
+/// Five real members, and a quorum whose knowledge the test supplies.
+class Holders : public testing::Test {
+ protected:
+  Holders() {
+    cluster.found();
+    roster = cluster.memory(0).roster;
+    bulletin.post({.roster = roster, .settled = roster});
+    quorum.emplace(cluster.config, 0, roster.catalog, bulletin);
+  }
+
+  etcd::Json put(std::string_view value) {
+    const auto put = etcd::put("key", value);
+    const auto request = etcd::transaction(etcd::if_absent("key"), etcd::Json::array({put}), put);
+    etcd::Json reply;
+    persevere([&] { reply = quorum->ask(request, 10s, {}); });
+    return reply;
+  }
+
+  void guard(const etcd::Json& reply, std::string_view value) {
+    quorum->guard(reply, "key", [&](const etcd::Json& range) { return etcd::value_of(range) == value; }, {});
+  }
+
+  Cluster cluster{5};
+  Roster roster;
+  Bulletin bulletin;
+  std::optional<Quorum> quorum;
+};
+
+TEST_F(Holders, AsHighARevisionIsNotTheRecord) {
+  const etcd::Json ours = put("ours");
+  const etcd::Json theirs = put("theirs");
+  persevere([&] { guard(theirs, "theirs"); });
+  EXPECT_EQ(bulletin.read().floor, etcd::revision_of(theirs));
+  EXPECT_THROW(guard(ours, "ours"), Unavailable);
+}
+
+TEST_F(Holders, AreAskedAgainWhenAnotherRosterSettles) {
+  Roster earlier = roster;
+  earlier.seats[0].token = earlier.seats[1].token = 0;
+  bulletin.post({.roster = roster, .settled = earlier});
+  const etcd::Json reply = put("ours");
+
+  // All show the record while that is not enough. They have lost it by the time that it would be.
+  int probed = 0;
+  const auto shows_record = [&](const etcd::Json&) {
+    if (++probed == 4) bulletin.post({.roster = roster, .settled = roster});
+    return probed <= 4;
+  };
+  EXPECT_THROW(quorum->guard(reply, "key", shows_record, {}), Unavailable);
+  EXPECT_EQ(bulletin.read().floor, 0U);
+  persevere([&] { guard(reply, "ours"); });
+}
+
+}  // namespace
+}  // namespace cairn::catalog
