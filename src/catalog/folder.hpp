@@ -12,6 +12,7 @@ struct Memory {
   Roster roster;
   std::uint64_t floor = 0;
   Disk disk;
+  Roster settled;
 };
 
 class Folder {

@@ -70,7 +70,7 @@ class GuardedCatalog final : public Catalog {
       : config_(config), self_(self), bulletin_(bulletin) {}
 
   Office office(std::stop_token stop) override {
-    const Roster roster = bulletin_.read().settled;
+    const Roster roster = bulletin_.read().saved;
     if (!roster.exists())
       fail(Errc::unavailable, "the catalog is unavailable: too few of its members have been heard");
     if (!quorum_ || quorum_->catalog() != roster.catalog)

@@ -12,6 +12,8 @@ bool runs(const Seat& seat, const Report& report) { return report.running == sea
 bool serves(const Seat& seat, const Report& report) { return runs(seat, report) && report.serving; }
 bool has_disk(const Seat& seat, const Report& report) { return report.disk.token == seat.token; }
 bool offered(const Seat& seat, const Report& report) { return report.offer == seat.token; }
+bool stalls(const Seat& seat, const Report& report) { return runs(seat, report) && report.stalled; }
+bool works(const Seat& seat, const Report& report) { return runs(seat, report) && !report.stalled; }
 bool vacated(const Seat& seat, const Report& report) { return !runs(seat, report) && !offered(seat, report); }
 bool lost(const Seat& seat, const Report& report) { return vacated(seat, report) && !has_disk(seat, report); }
 
@@ -52,6 +54,19 @@ bool old_voters_accounted_for(const View& view, const Disk& disk) {
   return enough_voters(view, disk.roster, [&](const Seat& seat, const Report& report) {
     return !runs(seat, report) || view.roster().find(seat.token) != nullptr;
   });
+}
+
+/// Whether guard_count of the voters before the last change pass the test, if that was a promotion. It may
+/// have been that of any voter that the settled roster lacks.
+template <class Test>
+bool enough_before_promotion(const View& view, const Knowledge& knows, Test test) {
+  const bool founders = knows.roster.index == 0;
+  const auto old_hands = knows.settled.voters();
+  return founders || std::ranges::all_of(knows.roster.voters(), [&](const Seat& seat) {
+           Roster before = knows.roster;
+           std::erase(before.seats, seat);
+           return std::ranges::count(old_hands, seat) > 0 || enough_voters(view, before, test);
+         });
 }
 
 /// The seat whose node has been silent for longest, if that is at least `least`.
@@ -109,13 +124,21 @@ Knowledge learn(const View& view) {
   for (const auto& [node, report] : view.reports) {
     if (report.knows.roster.catalog != knows.roster.catalog) continue;
     knows.settled = newest(knows.settled, report.knows.settled);
+    knows.saved = newest(knows.saved, report.knows.saved);
     knows.floor = std::max(knows.floor, report.knows.floor);
   }
   if (enough_voters(view, knows.roster, has_disk)) knows.roster.established = true;
   const auto saved_it = [&](const Seat&, const Report& report) {
     return report.saved && report.knows.roster.established && same_voters(report.knows.roster, knows.roster);
   };
-  if (enough_voters(view, knows.roster, saved_it)) knows.settled = knows.roster;
+  if (enough_voters(view, knows.roster, saved_it)) knows.saved = knows.roster;
+  // Two of three voters are a majority without the fourth, so one may not lag when another can go back.
+  const auto applied_it = [&](const Seat& seat, const Report& report) {
+    return has_disk(seat, report) && same_voters(report.disk.roster, knows.roster);
+  };
+  if (same_voters(knows.saved, knows.roster) && !same_voters(knows.settled, knows.roster) &&
+      enough_before_promotion(view, knows, applied_it))
+    knows.settled = knows.roster;
   return knows;
 }
 
@@ -126,9 +149,7 @@ std::vector<NodeId> resumers(const View& view) {
 
   // A running majority counts as a quorum until it has stalled: it may be in the middle of an election.
   const std::size_t running = count_voters(view, roster, runs);
-  const std::size_t stalled = count_voters(view, roster, [](const Seat& seat, const Report& report) {
-    return runs(seat, report) && report.stalled;
-  });
+  const std::size_t stalled = count_voters(view, roster, stalls);
   if (anyone(view, &Report::serving) || (running >= majority(voters.size()) && stalled < running)) return {};
   auto waiting = select(view, voters, [](const Seat& seat, const Report& report) {
     return has_disk(seat, report) && !runs(seat, report) && !report.resting;
@@ -196,7 +217,7 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   const Roster& roster = view.roster();
   const auto voters = roster.voters();
   const std::size_t running = count_voters(view, roster, runs);
-  if (!view.own().serving || !same_voters(roster, view.own().knows.settled) ||
+  if (!view.own().serving || !same_voters(roster, view.own().knows.saved) ||
       running < majority(voters.size()))
     return std::nullopt;
   const bool short_of_voters = voters.size() < wanted_members(view);
@@ -210,11 +231,15 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
     if (!select(view, {*learner}, has_disk).empty()) return SeatChange{promote, *learner};
   }
 
-  // Three running voters of five cannot write, but three of four can.
+  // Three running voters of five cannot write, but three of four can. Likewise for a promotion that
+  // cannot settle, since writes then still wait for the voters before it.
+  const bool cannot_settle = !enough_before_promotion(view, view.own().knows, works);
   const auto stopped = select(view, voters, vacated);
-  if (running < guard_count(voters.size()) && voters.size() > min_members) {
+  if ((running < guard_count(voters.size()) || cannot_settle) && voters.size() > min_members) {
     if (!stopped.empty()) return SeatChange{remove, stopped.front()};
     if (const auto dead = longest_silent(view, voters, short_grace)) return SeatChange{remove, *dead};
+    const auto hung = select(view, voters, stalls);
+    if (cannot_settle && !hung.empty()) return SeatChange{remove, hung.front()};
   }
   if (learning) return std::nullopt;
 
@@ -253,7 +278,7 @@ Health assess(const View& view, bool founded_before) {
   if (serving < needed)
     return {.problem = fmt::format("{} of the catalog's {} members are serving, and it needs {}", serving,
                                    voters, needed)};
-  if (!view.own().knows.settled.exists())
+  if (!view.own().knows.saved.exists() || !view.own().knows.settled.exists())
     return {.problem = "the catalog's members have yet to save their roster"};
   return {.full_strength = serving == voters && voters >= wanted_members(view) &&
                            same_voters(roster, view.own().knows.settled)};

@@ -17,8 +17,9 @@ namespace cairn::catalog {
 /// What the keepers spread among themselves.
 struct Knowledge {
   Roster roster;            ///< The newest one heard of.
-  Roster settled;           ///< The newest that guard_count of its voters' nodes have saved. Not stored.
+  Roster settled;           ///< The newest that no old disk can undo. Records are counted in it.
   std::uint64_t floor = 0;  ///< The highest guarded revision heard of, in the catalog of `roster`.
+  Roster saved;             ///< The newest that guard_count of its voters' nodes have saved. Not stored.
 
   bool operator==(const Knowledge&) const = default;
 };

@@ -23,7 +23,9 @@ Token new_token() { return random_u64() | 1; }
 
 Warden::Warden(const ClusterConfig& config, NodeId self)
     : config_(config), self_(self), folder_(config.nodes.at(self).folder), saved_(folder_.load()) {
-  report_ = {.knows = {.roster = saved_.roster, .floor = saved_.floor}, .saved = true, .offer = new_token()};
+  report_ = {.knows = {.roster = saved_.roster, .settled = saved_.settled, .floor = saved_.floor},
+             .saved = true,
+             .offer = new_token()};
   if (folder_.has_log(saved_.disk.token)) report_.disk = saved_.disk;
 }
 
@@ -76,7 +78,7 @@ void Warden::take_in(const Member::Sighting& sighting) {
 
 void Warden::know(Knowledge knows) {
   report_.knows = std::move(knows);
-  const bool new_roster = report_.knows.roster != saved_.roster;
+  const bool new_roster = report_.knows.roster != saved_.roster || report_.knows.settled != saved_.settled;
   if (new_roster || (report_.knows.floor != saved_.floor && Clock::now() >= next_save_)) save(report_.disk);
   report_.saved = report_.knows.roster == saved_.roster;
 }
@@ -84,7 +86,7 @@ void Warden::know(Knowledge knows) {
 bool Warden::save(const Disk& disk) {
   if (save_failed_ && Clock::now() < next_save_) return false;
   next_save_ = after(save_period);
-  Memory memory{report_.knows.roster, report_.knows.floor, disk};
+  Memory memory{report_.knows.roster, report_.knows.floor, disk, report_.knows.settled};
   try {
     folder_.save(memory);
   } catch (const std::exception& error) {

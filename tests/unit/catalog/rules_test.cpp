@@ -28,7 +28,10 @@ View view_of(std::string_view states, const Roster& roster, NodeId self = 0) {
       continue;
     }
     Report& report = view.reports[node];
-    report = {.knows = {roster, roster}, .saved = true, .offer = offer(node), .serving = state == 'S'};
+    report = {.knows = {.roster = roster, .settled = roster, .saved = roster},
+              .saved = true,
+              .offer = offer(node),
+              .serving = state == 'S'};
     if (state != 'E') report.disk = {token(node), roster};
     if (state == 'S' || state == 'R') report.running = token(node);
   }
@@ -60,7 +63,7 @@ TEST(Rules, ARosterSettlesWhenEnoughNodesHaveSavedIt) {
   const Roster four = roster_of(4, 11);
   view.reports[0].knows.roster = view.reports[1].knows.roster = four;
   view.reports[1].knows.floor = 42;
-  EXPECT_EQ(learn(view), (Knowledge{four, roster_of(5), 42}));
+  EXPECT_EQ(learn(view), (Knowledge{four, roster_of(5), 42, roster_of(5)}));
   view.reports[2].knows.roster = four;
   view.reports[2].saved = false;
   EXPECT_EQ(learn(view).settled, roster_of(5));
@@ -70,6 +73,42 @@ TEST(Rules, ARosterSettlesWhenEnoughNodesHaveSavedIt) {
   const Roster next{.incarnation = 2, .catalog = 1, .seats = {{0, 1}, {1, 2}, {2, 3}}};
   view.reports[2].knows = {.roster = next};
   EXPECT_EQ(learn(view), Knowledge{.roster = next});
+}
+
+/// The last voter has just been promoted. Nodes that answer have saved and applied that.
+View after_promotion(std::string_view states) {
+  const auto voters = static_cast<NodeId>(states.size());
+  View view = view_of(states, roster_of(voters, 11));
+  for (auto& [node, report] : view.reports) report.knows.settled = roster_of(voters - 1);
+  return view;
+}
+
+TEST(Rules, APromotionSettlesOnlyOnceTheDisksOfTheEarlierVotersShowIt) {
+  const auto settled_voters = [](const View& view) { return learn(view).settled.seats.size(); };
+  EXPECT_EQ(settled_voters(after_promotion("SSSx")), 4U);
+  EXPECT_EQ(settled_voters(after_promotion("SSSxS")), 5U);
+  // Node 2 and an old disk of node 1 would be a majority of the three, without what nodes 0, 1 and 3 hold.
+  EXPECT_EQ(settled_voters(after_promotion("SSxS")), 3U);
+  View lagging = after_promotion("SSSS");
+  lagging.reports[2].disk.roster = roster_of(3);
+  EXPECT_EQ(settled_voters(lagging), 3U);
+  EXPECT_EQ(learn(lagging).saved, roster_of(4, 11));
+
+  // With no earlier roster to compare with, any voter may be the new one.
+  View forgetful = after_promotion("SSSx");
+  for (auto& [node, report] : forgetful.reports) report.knows.settled = {};
+  EXPECT_EQ(settled_voters(forgetful), 0U);
+}
+
+TEST(Rules, AVoterThatKeepsAPromotionFromSettlingLosesItsSeat) {
+  const SeatChange removal{Kind::remove, {2, token(2)}};
+  EXPECT_EQ(decide_seats(after_promotion("SSxS"), 30s), removal);
+  EXPECT_EQ(decide_seats(after_promotion("SSSx"), 30s), std::nullopt);
+  EXPECT_EQ(decide_seats(after_promotion("SSxSS"), 30s), std::nullopt);
+  View hung = after_promotion("SSRS");
+  EXPECT_EQ(decide_seats(hung, 30s), std::nullopt);
+  hung.reports[2].stalled = true;
+  EXPECT_EQ(decide_seats(hung, 30s), removal);
 }
 
 TEST(Rules, DisksResumeOnlyWithNoQuorumAndEnoughPresent) {
@@ -155,9 +194,9 @@ TEST(Rules, ASilentVoterKeepsItsSeatUnlessItBlocksWritesOrCanBeReplaced) {
   EXPECT_EQ(change_for("SSSxx", roster_of(4)), std::nullopt);
   EXPECT_EQ(change_for("SSxxx", five), std::nullopt);
 
-  View unsettled = view_of("SSSxx", five);
-  unsettled.reports[0].knows.settled = roster_of(4, 9);
-  EXPECT_EQ(decide_seats(unsettled, 30s), std::nullopt);
+  View unsaved = view_of("SSSxx", five);
+  unsaved.reports[0].knows.saved = roster_of(4, 9);
+  EXPECT_EQ(decide_seats(unsaved, 30s), std::nullopt);
 }
 
 TEST(Rules, OnlyNodeZeroFoundsAndOnlyWithAllFoundersEmpty) {
