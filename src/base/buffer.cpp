@@ -1,11 +1,13 @@
 #include "base/buffer.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
-#include <bit>
 #include <cstdlib>
-#include <list>
+#include <map>
 #include <mutex>
 #include <new>
+#include <vector>
 
 #include "base/limits.hpp"
 #include "base/result.hpp"
@@ -13,88 +15,104 @@
 namespace cairn {
 namespace {
 
-using Pages = std::unique_ptr<void, decltype([](void* memory) { std::free(memory); })>;
-
-Pages fresh_pages(std::size_t bytes) {
-  Pages pages(std::aligned_alloc(page_bytes, round_up(bytes, page_bytes)));
-  if (!pages) throw std::bad_alloc();
-  return pages;
-}
-
-/// Keeps a few freed buffers, because faulting fresh pages in costs more than filling them from a socket.
-/// When no spare fits, it frees as many bytes of spares as it allocates, so it adds little to the peak.
-class Recycler {
+/// Where large buffers live. Faulting a page in costs more than filling it, so freed pages stay mapped.
+/// A buffer takes the lowest gap that fits, whatever lay there before, so the pages ever touched are
+/// little more than the most that were in use at once, and the users' budgets bound that.
+class Arena {
  public:
   static bool suits(std::size_t bytes) {
     // AddressSanitizer must see every buffer freed.
-    return !__has_feature(address_sanitizer) && bytes >= 64 * KiB && bytes <= most_kept_bytes / 4;
+    return !__has_feature(address_sanitizer) && bytes >= 32 * KiB && bytes <= chunk_bytes / 2;
   }
 
-  /// Sizes are rounded up by an eighth at most, so that similar ones can share.
-  static std::shared_ptr<void> allocate(std::size_t bytes) {
-    static auto& recycler = *new Recycler;  // Never destroyed: a buffer may outlive any static.
-    bytes = round_up(bytes, std::bit_floor(bytes) / 8);
-    Pages pages = recycler.take(bytes);
-    if (!pages) pages = fresh_pages(bytes);
-    return {pages.release(), [bytes](void* memory) { recycler.keep(Pages(memory), bytes); }};
+  static Arena& instance() {
+    static auto& arena = *new Arena;  // Never destroyed: a buffer may outlive any static.
+    return arena;
+  }
+
+  std::shared_ptr<void> allocate(std::size_t bytes) {
+    std::unique_lock lock(mutex_);
+    auto gap = std::ranges::find_if(gaps_, [bytes](const auto& one) { return one.second >= bytes; });
+    if (gap == gaps_.end()) gap = add_chunk();
+    auto rest = gaps_.extract(gap);
+    const Place place = rest.key();
+    rest.key().offset += bytes;
+    rest.mapped() -= bytes;
+    if (rest.mapped() > 0) gaps_.insert(std::move(rest));
+    std::byte* memory = chunks_[place.chunk] + place.offset;
+    lock.unlock();
+    return {memory, [this, place, bytes](void*) { free(place, bytes); }};
+  }
+
+  void release_gaps() {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [place, bytes] : gaps_) {
+      const std::size_t begin = round_up(place.offset, huge_page_bytes);
+      const std::size_t end = (place.offset + bytes) / huge_page_bytes * huge_page_bytes;
+      if (begin < end) madvise(chunks_[place.chunk] + begin, end - begin, MADV_DONTNEED);
+    }
   }
 
  private:
-  static constexpr std::size_t most_kept_bytes = 64 * MiB;
+  static constexpr std::size_t chunk_bytes = 64 * MiB;
+  static constexpr std::size_t huge_page_bytes = 2 * MiB;
 
-  struct Spare {
-    Pages pages;
-    std::size_t bytes;
+  struct Place {
+    std::size_t chunk, offset;
+
+    auto operator<=>(const Place&) const = default;
   };
-  using Spares = std::list<Spare>;
+  using Gaps = std::map<Place, std::size_t>;
 
-  Pages take(std::size_t bytes) {
-    Spares dropped;
-    const std::lock_guard lock(mutex_);
-    const auto found = std::ranges::find(spares_, bytes, &Spare::bytes);
-    if (found == spares_.end()) {
-      dropped = trim_to(kept_bytes_ - std::min(kept_bytes_, bytes));
-      return nullptr;
-    }
-    Pages pages = std::move(found->pages);
-    spares_.erase(found);
-    kept_bytes_ -= bytes;
-    return pages;
+  Gaps::iterator add_chunk() {
+    std::size_t mapped = chunk_bytes + huge_page_bytes;
+    void* memory = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) throw std::bad_alloc();
+    std::align(huge_page_bytes, chunk_bytes, memory, mapped);
+    madvise(memory, chunk_bytes, MADV_HUGEPAGE);
+    chunks_.push_back(static_cast<std::byte*>(memory));
+    return gaps_.emplace(Place{chunks_.size() - 1, 0}, chunk_bytes).first;
   }
 
-  void keep(Pages pages, std::size_t bytes) {
-    Spares dropped;
+  void free(Place place, std::size_t bytes) {
     const std::lock_guard lock(mutex_);
-    spares_.push_front({std::move(pages), bytes});
-    kept_bytes_ += bytes;
-    dropped = trim_to(most_kept_bytes);
+    const auto gap = gaps_.emplace(place, bytes).first;
+    join_next(gap);
+    if (gap != gaps_.begin()) join_next(std::prev(gap));
   }
 
-  /// Returns the oldest spares, for the caller to free outside the lock.
-  Spares trim_to(std::size_t bytes) {
-    Spares dropped;
-    while (kept_bytes_ > bytes) {
-      kept_bytes_ -= spares_.back().bytes;
-      dropped.splice(dropped.end(), spares_, std::prev(spares_.end()));
-    }
-    return dropped;
+  void join_next(Gaps::iterator gap) {
+    const auto next = std::next(gap);
+    if (next == gaps_.end() || next->first != Place{gap->first.chunk, gap->first.offset + gap->second})
+      return;
+    gap->second += next->second;
+    gaps_.erase(next);
   }
 
   std::mutex mutex_;
-  Spares spares_;  ///< Newest first.
-  std::size_t kept_bytes_ = 0;
+  std::vector<std::byte*> chunks_;
+  Gaps gaps_;
 };
+
+std::shared_ptr<void> allocate_pages(std::size_t bytes) {
+  if (Arena::suits(bytes)) return Arena::instance().allocate(bytes);
+  void* memory = std::aligned_alloc(page_bytes, bytes);
+  if (memory == nullptr) throw std::bad_alloc();
+  return {memory, std::free};
+}
 
 }  // namespace
 
 Buffer Buffer::allocate(std::size_t size) {
   Buffer buffer;
   if (size == 0) return buffer;
-  buffer.owner_ = Recycler::suits(size) ? Recycler::allocate(size) : fresh_pages(size);
+  buffer.owner_ = allocate_pages(round_up(size, page_bytes));
   buffer.data_ = static_cast<std::byte*>(buffer.owner_.get());
   buffer.size_ = size;
   return buffer;
 }
+
+void Buffer::release_spare_memory() { Arena::instance().release_gaps(); }
 
 Buffer Buffer::copy_of(ByteView bytes) {
   Buffer buffer = allocate(bytes.size());

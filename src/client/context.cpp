@@ -31,6 +31,7 @@ Context::Context(const ClientConfig& config, const StoreOptions& given)
 Context::~Context() {
   writers_.clear();
   session.network.stop();
+  Buffer::release_spare_memory();
 }
 
 void Context::keep(std::shared_ptr<Writer> writer) {
