@@ -31,7 +31,8 @@ class Context {
   MemoryPool segment_memory;  ///< For segments being filled or sent.
   MemoryPool intake_memory;   ///< For copies that wait to be packed.
   const std::size_t shard_bytes;
-  PageCache pages{16 * MiB};
+  PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
+  FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};
 
  private:
   std::mutex mutex_;

@@ -15,6 +15,9 @@ constexpr std::size_t most_outstanding = 64;
 
 void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
                      std::byte* into) {
+  const auto [known, added] = numbers_.try_emplace(extent.segment, segments_.size());
+  if (added) segments_.push_back(extent.segment);
+
   const std::uint32_t frame_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : limits::frame_bytes;
   std::uint32_t skip = extent.skip + offset;
   std::uint32_t place = extent.offset;
@@ -24,69 +27,98 @@ void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::ui
       continue;
     }
     const std::uint32_t part = std::min(size, frame_bytes - skip);
-    wants_.push_back({{extent.segment, place, *stored}, std::exchange(skip, 0), part, into});
-    into += part;
+    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, into});
+    if (into != nullptr) into += part;
     size -= part;
   }
 }
 
-std::vector<FrameReads::Range> FrameReads::coalesce() {
-  std::ranges::sort(wants_, {}, &Want::frame);
-  std::vector<Range> ranges;
-  for (const Want& want : wants_) {
-    Range* last = ranges.empty() ? nullptr : &ranges.back();
-    if (last != nullptr && last->frames.segment == want.frame.segment &&
-        want.frame.offset <= last->frames.offset + last->frames.length) {
-      last->frames.length =
-          std::max(last->frames.length, want.frame.offset + want.frame.length - last->frames.offset);
-      last->wants = {last->wants.data(), last->wants.size() + 1};
-    } else {
-      ranges.push_back({want.frame, {&want, 1}});
-    }
-  }
-  return ranges;
+void FrameReads::fill() {
+  std::erase_if(wants_, [this, small = is_small()](const Want& want) {
+    const auto raw = small ? setup_.recent.find(frame_of(want)) : nullptr;
+    if (raw) hand_over(want, *raw);
+    return raw != nullptr;
+  });
+  std::ranges::sort(wants_, {}, [](const Want& want) { return std::pair(want.segment, want.offset); });
+  run();
 }
 
-void FrameReads::deliver(const Range& range, const Buffer& stored) {
-  const format::FrameRef* in_scratch = nullptr;
-  for (const Want& want : range.wants) {
-    const ByteView frame =
-        ByteView(stored).subspan(want.frame.offset - range.frames.offset, want.frame.length);
-    const std::uint32_t raw = format::frame_sizes(frame).raw;
-    if (want.skip + want.size > raw) fail(Errc::corrupt, "an index entry points past the end of its frame");
-    if (want.size == raw) {
-      format::decode_frame(frame, {want.into, raw});
-      continue;
-    }
-    if (in_scratch == nullptr || *in_scratch != want.frame) {
-      scratch_.resize(raw);
-      format::decode_frame(frame, scratch_);
-      in_scratch = &want.frame;
-    }
-    std::copy_n(scratch_.begin() + want.skip, want.size, want.into);
-  }
+void FrameReads::pour(const Sink& sink) {
+  sink_ = &sink;
+  run();
 }
 
-void FrameReads::run(SegmentReader& reader, bool restart, std::size_t window_bytes) {
-  const std::vector<Range> ranges = coalesce();
-  std::uint64_t total = 0;
-  for (const Range& range : ranges) total += range.frames.length;
-  const Priority priority = total <= small_read_bytes ? Priority::small_read : Priority::checkpoint;
+format::FrameRef FrameReads::frame_of(const Want& want) const {
+  return {segments_[want.segment], want.offset, want.length};
+}
 
-  std::deque<SegmentReader::Pending> pending;
+bool FrameReads::is_small() const {
+  std::size_t bytes = 0;
+  const Want* last = nullptr;
+  return std::ranges::all_of(wants_, [&](const Want& want) {
+    if (last == nullptr || last->segment != want.segment || last->offset != want.offset) bytes += want.length;
+    last = &want;
+    return bytes <= small_read_bytes;
+  });
+}
+
+FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
+  const Want& first = wants.front();
+  std::uint32_t end = first.offset;
+  const auto apart = std::ranges::find_if_not(wants, [&](const Want& want) {
+    const bool joins = want.segment == first.segment && want.offset >= first.offset && want.offset <= end;
+    if (joins) end = std::max(end, want.offset + want.length);
+    return joins;
+  });
+  return {{segments_[first.segment], first.offset, end - first.offset}, {wants.begin(), apart}};
+}
+
+void FrameReads::run() {
+  const bool small = is_small();
+  std::deque<std::pair<Range, SegmentReader::Pending>> pending;
   std::size_t outstanding = 0;
-  auto next = ranges.begin();
-  for (const Range& range : ranges) {
-    for (; next != ranges.end() && outstanding < window_bytes && pending.size() < most_outstanding; ++next) {
-      const bool stage = restart || next->frames.length > small_read_bytes;
-      pending.push_back(reader.start(next->frames, {priority, stage}));
-      outstanding += next->frames.length;
+  for (std::span<const Want> rest = wants_; !rest.empty() || !pending.empty();) {
+    while (!rest.empty() && outstanding < setup_.window_bytes && pending.size() < most_outstanding) {
+      const Range next = coalesce(rest);
+      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint,
+                          setup_.restart || next.frames.length > small_read_bytes};
+      pending.emplace_back(next, setup_.reader.start(next.frames, mode));
+      outstanding += next.frames.length;
+      rest = rest.subspan(next.wants.size());
     }
-    deliver(range, reader.finish(std::move(pending.front())));
-    pending.pop_front();
+    auto& [range, read] = pending.front();
+    deliver(range, setup_.reader.finish(std::move(read)), small);
     outstanding -= range.frames.length;
+    pending.pop_front();
   }
-  wants_.clear();
+}
+
+void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember) {
+  std::shared_ptr<const Buffer> decoded;
+  std::uint32_t decoded_offset = 0;
+  for (const Want& want : range.wants) {
+    if (!decoded || decoded_offset != want.offset) {
+      const ByteView frame = ByteView(stored).subspan(want.offset - range.frames.offset, want.length);
+      const std::uint32_t raw = format::frame_sizes(frame).raw;
+      if (sink_ == nullptr && want.skip == 0 && want.size == raw) {
+        format::decode_frame(frame, {want.into, raw});
+        continue;
+      }
+      decoded.reset();  // So the next one takes the same memory, which is in the CPU's cache.
+      decoded = std::make_shared<const Buffer>(Buffer::allocate(raw));
+      decoded_offset = want.offset;
+      format::decode_frame(frame, decoded->span());
+      if (remember) setup_.recent.insert(frame_of(want), decoded);
+    }
+    hand_over(want, *decoded);
+  }
+}
+
+void FrameReads::hand_over(const Want& want, ByteView raw) const {
+  if (want.skip + want.size > raw.size())
+    fail(Errc::corrupt, "an index entry points past the end of its frame");
+  if (sink_ != nullptr) return (*sink_)(&raw[want.skip], want.size);
+  std::copy_n(&raw[want.skip], want.size, want.into);
 }
 
 }  // namespace cairn::client

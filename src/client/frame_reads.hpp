@@ -6,20 +6,31 @@
 
 namespace cairn::client {
 
+/// Used once: any number of adds, then fill or pour.
 class FrameReads {
  public:
-  /// Adds `size` bytes from `offset` of an extent.
-  void add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size, std::byte* into);
-  std::size_t size() const { return wants_.size(); }
+  struct Setup {
+    SegmentReader& reader;
+    FrameCache& recent;
+    bool restart = false;
+    std::size_t window_bytes = 0;  ///< About this much is outstanding at most.
+  };
+  using Sink = std::function<void(const void*, std::size_t)>;
 
-  /// Fetches each frame once, with at most about `window_bytes` outstanding, and empties the list.
-  void run(SegmentReader& reader, bool restart, std::size_t window_bytes);
+  explicit FrameReads(const Setup& setup) : setup_(setup) {}
+
+  /// Adds `size` bytes from `offset` of an extent. `into` is null if they will be poured.
+  void add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size, std::byte* into);
+  /// Puts all bytes in their places, fetching each frame once.
+  void fill();
+  /// Passes the bytes on in the order added, while later ones are being fetched.
+  void pour(const Sink& sink);
 
  private:
+  /// A part of one frame. There may be millions, so segments are named by number.
   struct Want {
-    format::FrameRef frame;
-    std::uint32_t skip;
-    std::uint32_t size;
+    std::uint32_t segment, offset, length;
+    std::uint32_t skip, size;
     std::byte* into;
   };
   /// Adjacent frames, and the wants that they satisfy.
@@ -28,11 +39,19 @@ class FrameReads {
     std::span<const Want> wants;
   };
 
-  std::vector<Range> coalesce();
-  void deliver(const Range& range, const Buffer& stored);
+  format::FrameRef frame_of(const Want& want) const;
+  bool is_small() const;
+  /// The longest range that starts with the first of these wants.
+  Range coalesce(std::span<const Want> wants) const;
+  void run();
+  void deliver(const Range& range, const Buffer& stored, bool remember);
+  void hand_over(const Want& want, ByteView raw) const;
 
+  const Setup setup_;
+  const Sink* sink_ = nullptr;
+  std::map<format::SegmentRef, std::uint32_t> numbers_;
+  std::vector<format::SegmentRef> segments_;
   std::vector<Want> wants_;
-  std::vector<std::byte> scratch_;
 };
 
 }  // namespace cairn::client

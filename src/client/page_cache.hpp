@@ -7,24 +7,33 @@
 
 namespace cairn::client {
 
-/// Parsed index pages. A page's place names its transaction, so none can go stale. Safe on many threads.
-class PageCache {
- public:
-  explicit PageCache(std::size_t bytes) : pages_(bytes) {}
+inline std::size_t memory_of(const Buffer& bytes) { return round_up(bytes.size(), page_bytes); }
 
-  std::shared_ptr<const format::Page> find(const format::FrameRef& place) {
+/// What was made of recently read frames. A frame's place names its transaction, so none can go stale.
+/// Safe on many threads.
+template <class Content>
+class PlaceCache {
+ public:
+  explicit PlaceCache(std::size_t bytes) : contents_(bytes) {}
+
+  std::shared_ptr<const Content> find(const format::FrameRef& place) {
     const std::lock_guard lock(mutex_);
-    return pages_.find(place).value_or(nullptr);
+    return contents_.find(place).value_or(nullptr);
   }
 
-  void insert(const format::FrameRef& place, const std::shared_ptr<const format::Page>& page) {
+  void insert(const format::FrameRef& place, const std::shared_ptr<const Content>& content) {
     const std::lock_guard lock(mutex_);
-    pages_.insert(place, page, format::memory_of(*page));
+    contents_.insert(place, content, memory_of(*content));
   }
 
  private:
   std::mutex mutex_;
-  Lru<format::FrameRef, std::shared_ptr<const format::Page>> pages_;
+  Lru<format::FrameRef, std::shared_ptr<const Content>> contents_;
 };
+
+/// Parsed index pages.
+using PageCache = PlaceCache<format::Page>;
+/// Decoded frames, so that a loop over neighbouring cells or small blocks fetches each once.
+using FrameCache = PlaceCache<Buffer>;
 
 }  // namespace cairn::client

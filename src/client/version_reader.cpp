@@ -1,13 +1,15 @@
 #include "client/version_reader.hpp"
 
+#include <algorithm>
+
 #include "base/text.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::client {
 namespace {
 
-// Bounds the plan's own memory when a batch has millions of reads.
-constexpr std::size_t most_planned = 1 << 16;
+// Bounds the memory of a stream's plan, and the wait for its first byte.
+constexpr std::uint64_t most_planned_bytes = 2 * GiB;
 
 }  // namespace
 
@@ -35,9 +37,14 @@ void VersionReader::list(std::string_view prefix, const std::function<void(const
   }
 }
 
-format::BlockEntry VersionReader::block(std::string_view key) const {
+std::uint64_t VersionReader::size_of(std::string_view key) const {
+  format::IndexReader::Finger finger;
+  return block(key, finger).size;
+}
+
+format::BlockEntry VersionReader::block(std::string_view key, format::IndexReader::Finger& finger) const {
   commit::check_key(key);
-  const auto value = index_.find(format::block_key(key));
+  const auto value = index_.find(format::block_key(key), finger);
   if (!value) fail(Errc::not_found, "{} has no key {}", name_, quote(key));
   return format::parse_block(*value);
 }
@@ -50,8 +57,9 @@ void VersionReader::check_range(std::string_view key, std::uint64_t block_size, 
   }
 }
 
-void VersionReader::plan(const ReadRequest& request, FrameReads& reads) const {
-  const format::BlockEntry entry = block(request.key);
+void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
+                         FrameReads& reads) const {
+  auto* const into = static_cast<std::byte*>(request.into);
   check_range(request.key, entry.size, request.offset, request.size);
   const std::uint64_t end = request.offset + request.size;
   std::uint64_t at = request.offset;
@@ -59,7 +67,7 @@ void VersionReader::plan(const ReadRequest& request, FrameReads& reads) const {
     const std::uint64_t start = extent_end - extent.length;
     if (extent.length > extent_end || start > at) fail(Errc::corrupt, "the index of {} has a gap", name_);
     const std::uint64_t size = std::min(end, extent_end) - at;
-    reads.add(extent, at - start, size, static_cast<std::byte*>(request.into) + (at - request.offset));
+    reads.add(extent, at - start, size, into != nullptr ? into + (at - request.offset) : nullptr);
     at += size;
   };
   if (at < end && at < entry.first->length) take(*entry.first, entry.first->length);
@@ -73,27 +81,40 @@ void VersionReader::plan(const ReadRequest& request, FrameReads& reads) const {
   }
 }
 
+FrameReads VersionReader::new_reads() {
+  return FrameReads(
+      {segments_, context_->frames, restart_, std::min(context_->options.memory_bytes / 3, 32 * MiB)});
+}
+
 void VersionReader::read(std::span<const ReadRequest> requests) {
-  const std::size_t window = std::min(context_->options.memory_bytes / 3, 32 * MiB);
-  FrameReads reads;
+  // In key order, each page of the index is needed once, however few of them the cache holds.
+  std::vector<const ReadRequest*> sorted;
+  sorted.reserve(requests.size());
   for (const ReadRequest& request : requests) {
-    plan(request, reads);
-    if (reads.size() >= most_planned) reads.run(segments_, restart_, window);
+    if (request.into == nullptr && request.size > 0)
+      fail(Errc::invalid, "the place for {} is a null pointer", quote(request.key));
+    sorted.push_back(&request);
   }
-  reads.run(segments_, restart_, window);
+  if (!std::ranges::is_sorted(sorted, {}, &ReadRequest::key))
+    std::ranges::sort(sorted, {}, &ReadRequest::key);
+
+  FrameReads reads = new_reads();
+  format::IndexReader::Finger finger;
+  for (const ReadRequest* request : sorted) plan(*request, block(request->key, finger), reads);
+  reads.fill();
 }
 
 void VersionReader::stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
-                           const std::function<void(const void*, std::size_t)>& sink) {
-  const std::uint64_t block_size = size_of(key);
-  std::uint64_t left = size.value_or(block_size - std::min(offset, block_size));
-  check_range(key, block_size, offset, left);
-  const std::uint64_t most = std::min(context_->options.memory_bytes / 2, 32 * MiB);
-  const Buffer part = Buffer::allocate(std::min(left, most));
-  for (ReadRequest request{std::string(key), offset, part.data()}; left > 0; request.offset += request.size) {
-    request.size = std::min(left, most);
-    read({&request, 1});
-    sink(part.data(), request.size);
+                           const FrameReads::Sink& sink) {
+  format::IndexReader::Finger finger;
+  const format::BlockEntry entry = block(key, finger);
+  std::uint64_t left = size.value_or(entry.size - std::min(offset, entry.size));
+  check_range(key, entry.size, offset, left);
+  for (ReadRequest request{std::string(key), offset, nullptr}; left > 0; request.offset += request.size) {
+    request.size = std::min(left, most_planned_bytes);
+    FrameReads reads = new_reads();
+    plan(request, entry, reads);
+    reads.pour(sink);
     left -= request.size;
   }
 }

@@ -14,17 +14,18 @@ class VersionReader {
   const VersionInfo& info() const { return info_; }
   std::optional<BlockInfo> stat(std::string_view key) const;
   /// Throws NotFound.
-  std::uint64_t size_of(std::string_view key) const { return block(key).size; }
+  std::uint64_t size_of(std::string_view key) const;
   void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
   void read(std::span<const ReadRequest> requests);
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
-              const std::function<void(const void*, std::size_t)>& sink);
+              const FrameReads::Sink& sink);
 
  private:
-  format::BlockEntry block(std::string_view key) const;
+  format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
-  void plan(const ReadRequest& request, FrameReads& reads) const;
+  void plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  FrameReads new_reads();
 
   const std::shared_ptr<Context> context_;
   const VersionInfo info_;

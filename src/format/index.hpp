@@ -56,7 +56,12 @@ class IndexReader {
  public:
   IndexReader(FrameRef root, PageSource source) : root_(root), source_(std::move(source)) {}
 
+  /// The leaf of one reader's last lookup.
+  using Finger = std::shared_ptr<const Page>;
+
   std::optional<std::string> find(std::string_view key) const;
+  /// The same, with no descent for a key within the finger's leaf. The value lasts until the finger moves.
+  std::optional<std::string_view> find(std::string_view key, Finger& finger) const;
   /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
   /// end. The reader must outlive the cursor.
   std::unique_ptr<Cursor> scan(std::string from, std::string to) const;

@@ -91,13 +91,20 @@ void visit_below(const PageSource& source, Visit parent, const std::function<voi
 }  // namespace
 
 std::optional<std::string> IndexReader::find(std::string_view key) const {
-  Visit visit = open_root(source_, root_, key);
+  Finger finger;
+  return std::optional<std::string>(find(key, finger));
+}
+
+std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& finger) const {
+  const bool near = finger && finger->first_key() <= key && key <= finger->last_key();
+  Visit visit = near ? Visit{finger, {}, finger->floor(key)} : open_root(source_, root_, key);
   while (visit.page->height() > 0) {
     if (key < visit.at.key()) return std::nullopt;
     visit = open_child(source_, visit, key);
   }
+  finger = std::move(visit.page);
   if (visit.at.key() != key) return std::nullopt;
-  return std::string(visit.at.value());
+  return visit.at.value();
 }
 
 std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
