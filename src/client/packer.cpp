@@ -48,9 +48,12 @@ std::size_t Packer::add_frame(ByteView raw, const format::FrameHint& hint) {
     const std::size_t striped = segments_.data_shards() * (shard_bytes_ - format::shard_header_bytes);
     segment_ = segments_.open(std::max(striped, 2 * largest_frame));
   }
-  // A backlog means that the links or disks are the limit, so there is time to compress harder.
+  // A backlog means that the links or disks are the limit, so there is time to compress harder. If the CPU
+  // becomes the limit, the backlog shrinks again, well before they fall idle.
   using format::Effort;
-  const Effort effort = !compress_ ? Effort::none : segments_.in_flight() >= 2 ? Effort::best : Effort::fast;
+  const Effort effort = !compress_                      ? Effort::none
+                        : memory_.more_than_half_used() ? Effort::best
+                                                        : Effort::fast;
   const std::uint32_t seed = format::frame_seed(segments_.open_id(), filled_);
   const std::uint32_t stored = encoder_.encode(raw, hint, effort, seed, segment_.subspan(filled_));
   return keys_.add_frame(std::exchange(filled_, filled_ + stored), stored);

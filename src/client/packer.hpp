@@ -17,9 +17,9 @@ struct Piece {
 
 class Packer {
  public:
-  /// `shard_bytes` is the size to aim for, header included.
-  Packer(SegmentWriter& segments, std::size_t shard_bytes, bool compress)
-      : segments_(segments), shard_bytes_(shard_bytes), compress_(compress) {}
+  /// `shard_bytes` is the size to aim for, header included. `memory` is what `segments` takes from.
+  Packer(SegmentWriter& segments, const MemoryPool& memory, std::size_t shard_bytes, bool compress)
+      : segments_(segments), memory_(memory), shard_bytes_(shard_bytes), compress_(compress) {}
 
   void add(const Piece& piece);
   /// Sends what is left.
@@ -37,6 +37,7 @@ class Packer {
   void seal();
 
   SegmentWriter& segments_;
+  const MemoryPool& memory_;
   const std::size_t shard_bytes_;
   const bool compress_;
   format::FrameEncoder encoder_;

@@ -6,7 +6,7 @@
 namespace cairn::client {
 namespace {
 
-constexpr std::size_t key_message_bytes = 2 * MiB;
+constexpr std::size_t key_message_bytes = 128 * KiB;
 constexpr Millis key_resend = 1s;
 // A rank that never handed in its receipt knows the outcome, so it waits only briefly to hear it.
 constexpr Millis abort_wait = 2s;
@@ -146,7 +146,7 @@ void Writer::run() {
 }
 
 void Writer::write(SegmentWriter& segments) {
-  Packer packer(segments, context_.shard_bytes, context_.options.compress);
+  Packer packer(segments, context_.segment_memory, context_.shard_bytes, context_.options.compress);
   while (const auto batch = intake_.take()) {
     for (const Piece& piece : batch->pieces) packer.add(piece);
     ++gauge_->progress;
