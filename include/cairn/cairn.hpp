@@ -23,7 +23,8 @@ struct StoreOptions {
   /// How long a call keeps trying while the store does not answer. Waiting for room or for other
   /// ranks does not count: WriteOptions bounds those.
   Millis timeout = std::chrono::seconds(60);
-  std::size_t memory_bytes = std::size_t{64} << 20;  ///< For data on its way out, keys apart.
+  /// For data on its way in or out, keys apart. What has been used is kept for the next version.
+  std::size_t memory_bytes = std::size_t{64} << 20;
   bool compress = true;
 };
 
@@ -73,7 +74,8 @@ class CAIRN_API Commit {
 };
 
 /// One rank's part of an open version. One thread at a time may use it, abort and stats apart.
-/// Destroying it before a commit aborts the version.
+/// Destroying it before a commit aborts the version. A key is 1 to 8,192 bytes, none of them zero; any
+/// other makes a put throw Invalid.
 class CAIRN_API Transaction {
  public:
   Transaction(Transaction&&) noexcept = default;
@@ -126,6 +128,8 @@ class CAIRN_API Run {
   /// Throws NotFound unless the version is committed.
   Version open(VersionId version) const;
   /// The lowest committed version above `after` (any, if none is given). Empty if `limit` passed first.
+  /// Throws Unavailable if the store could not be asked within `limit` (or a second, if that is longer),
+  /// as can happen during a failover. A follower may simply call again.
   std::optional<VersionId> wait_next(std::optional<VersionId> after, Millis limit) const;
   /// Every ID's latest attempt, in ID order. Throws NotFound if the run was never written.
   std::vector<VersionInfo> versions() const;

@@ -87,7 +87,9 @@ struct Verifier {
 
 std::vector<bool> find_buffered(Context& context, const std::vector<commit::Record>& records) {
   std::map<TxnId, protocol::Held> sums;
+  bool all_answered = true;
   for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {2s})) {
+    all_answered &= node.ok();
     if (!node.ok()) continue;
     for (const protocol::Held& held : node.value()) {
       protocol::Held& sum = sums[held.txn];
@@ -101,7 +103,9 @@ std::vector<bool> find_buffered(Context& context, const std::vector<commit::Reco
     const protocol::Held& sum = sums[record.txn];
     const std::uint64_t whole = record.totals.stored_bytes;
     const bool held = (!sum.trimmed && sum.shard_bytes >= whole) || sum.staged_bytes >= whole;
-    buffered.push_back(record.state == State::committed || (record.state == State::persisted && held));
+    // Nothing evicts an unpersisted version, so a silent node is taken to have its shards still.
+    buffered.push_back(record.state == State::committed ? held || !all_answered
+                                                        : record.state == State::persisted && held);
   }
   return buffered;
 }
