@@ -92,7 +92,7 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     ++flight->synced;
     flight->last_synced = Clock::now();
     ++gauge_->progress;
-  } else {
+  } else if (shard.failure.code != Errc::aborted) {
     links_.suspect(shard.node);
   }
   settle_if_ready(flight);
