@@ -97,6 +97,7 @@ std::optional<std::string> value_of(const Json& range) {
 }
 
 Request read_revision() { return read(unused_key); }
+Request write_nothing() { return {"/v3/kv/deleterange", key_only(unused_key).dump()}; }
 
 Request status() { return {"/v3/maintenance/status", "{}"}; }
 Request list_members() { return {"/v3/cluster/member/list", "{}"}; }

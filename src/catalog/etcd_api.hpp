@@ -51,6 +51,8 @@ Request read_range(std::string_view from, std::string_view to, std::size_t limit
 std::optional<std::string> value_of(const Json& range);
 /// A linearizable read of only the header, and so of the revision.
 Request read_revision();
+/// Adds an entry to the log, but changes neither a key nor the revision.
+Request write_nothing();
 
 Request status();
 Request list_members();

@@ -139,6 +139,12 @@ std::optional<Member::Sighting> Member::look() {
 
   if (leader == 0) return sighting;
   if (auto read = call(etcd::read_revision()); read.ok()) sighting.revision = etcd::revision_of(read.value());
+  if (!sighting.roster || !sighting.revision) return sighting;
+
+  // etcd syncs the fact that a change of voters committed only along with the next entry that it gets.
+  const auto voters = sighting.roster->voters();
+  if (voters != lasting_voters_ && call(etcd::write_nothing()).ok()) lasting_voters_ = voters;
+  sighting.lasting = voters == lasting_voters_;
   return sighting;
 }
 

@@ -15,6 +15,7 @@ class Member {
     bool leads = false;
     std::optional<std::uint64_t> revision;  ///< From a linearizable read, so only of a voter with a quorum.
     std::optional<Roster> roster;           ///< Those seats that it has applied. A learner does not tell.
+    bool lasting = false;                   ///< No crash can take it back to earlier voters than those.
   };
 
   /// Starts the process from its data if it has any, or else as a founder or a learner of the roster.
@@ -38,6 +39,7 @@ class Member {
   Gateway gateway_;
   Child child_;
   etcd::Members members_;  ///< As last listed.
+  std::vector<Seat> lasting_voters_;
 };
 
 }  // namespace cairn::catalog

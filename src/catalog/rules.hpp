@@ -27,7 +27,7 @@ struct Knowledge {
 /// The data of a member that has caught up at least once.
 struct Disk {
   Token token = 0;  ///< 0 if the node has no such data.
-  Roster roster;    ///< The newest that this member itself has applied, or the one that it joined by.
+  Roster roster;    ///< The newest that this member has applied for good, or the one that it joined by.
 
   bool operator==(const Disk&) const = default;
 };

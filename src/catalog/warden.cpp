@@ -65,18 +65,23 @@ void Warden::take_in(const Member::Sighting& sighting) {
   }
 
   Roster& known = report_.knows.roster;
-  Disk disk = report_.disk.token == report_.running ? report_.disk : Disk{report_.running, known};
+  Disk disk = report_.disk.token == report_.running ? report_.disk : Disk{report_.running, joined_by_};
   if (sighting.roster) {
     Roster applied = known;
     applied.index = sighting.roster->index;
     applied.seats = sighting.roster->seats;
     if (applied.seats != known.seats) known = newest(known, applied);
-    if (applied.seats != disk.roster.seats) disk.roster = applied;
+    if (sighting.lasting && applied.seats != disk.roster.seats) disk.roster = applied;
   }
   if (disk != report_.disk) save(disk);
 }
 
 void Warden::know(Knowledge knows) {
+  // One offer may have got a seat in two catalogs, so the token alone does not tell them apart.
+  const CatalogId catalog = knows.roster.catalog;
+  if (member_ && joined_by_.catalog != catalog) stop("another catalog has replaced its own");
+  if (report_.disk.roster.catalog != catalog && knows.roster.find(report_.disk.token) != nullptr)
+    report_.disk = {};
   report_.knows = std::move(knows);
   const bool new_roster = report_.knows.roster != saved_.roster || report_.knows.settled != saved_.settled;
   if (new_roster || (report_.knows.floor != saved_.floor && Clock::now() >= next_save_)) save(report_.disk);
@@ -129,6 +134,7 @@ void Warden::start(const View& view, MemberAction action) {
       std::this_thread::sleep_for(5ms);
   }
   report_.running = seat.token;
+  joined_by_ = roster;
   started_ = Clock::now();
   hung_at_ = after(hung_after);
   if (action == MemberAction::resume) {

@@ -42,6 +42,7 @@ class Warden {
   Report report_;
 
   std::unique_ptr<Member> member_;
+  Roster joined_by_;
   bool caught_up_ = false;
   bool leads_ = false;
   Instant started_;
