@@ -1,6 +1,7 @@
 #include "catalog/survey.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace cairn::catalog {
 namespace {
@@ -14,9 +15,10 @@ constexpr Millis forget_after = 5s;
 
 Survey::Survey(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router)
     : config_(config), self_(self), network_(network) {
-  router.on_call<AskKeeper>([shared = shared_](AskKeeper, const net::Call<AskKeeper>& call) {
+  router.on_call<AskKeeper>([shared = shared_](AskKeeper ask, const net::Call<AskKeeper>& call) {
     std::unique_lock lock(shared->mutex);
     Report own = shared->own;
+    if (ask.incarnation > own.knows.roster.incarnation) shared->with_news.insert(ask.asker);
     lock.unlock();
     call.reply(std::move(own));
   });
@@ -34,8 +36,9 @@ void Survey::send(NodeId node) {
   contact.awaited = true;
   contact.asked = Clock::now();
   if (!contact.channel) contact.channel = network_.connect(config_.nodes[node].address);
+  const AskKeeper ask{self_, shared_->own.knows.roster.incarnation};
   lock.unlock();
-  net::call(*contact.channel, AskKeeper{self_}, call_timeout,
+  net::call(*contact.channel, ask, call_timeout,
             [weak = std::weak_ptr(shared_), node](Result<Report> report) {
               const auto shared = weak.lock();
               if (!shared) return;
@@ -53,11 +56,14 @@ void Survey::send(NodeId node) {
             });
 }
 
-View Survey::ask(const std::set<NodeId>& nodes) {
+View Survey::ask(std::set<NodeId> nodes) {
+  std::unique_lock lock(shared_->mutex);
+  nodes.merge(std::exchange(shared_->with_news, {}));
+  lock.unlock();
   for (const NodeId node : nodes) {
     if (node != self_ && node < config_.nodes.size()) send(node);
   }
-  std::unique_lock lock(shared_->mutex);
+  lock.lock();
   auto& contacts = shared_->contacts;
   shared_->answered.wait_for(lock, usual_answer, [&] {
     return std::ranges::none_of(contacts, [](const auto& entry) { return entry.second.awaited; });

@@ -13,6 +13,7 @@ struct AskKeeper {
   static constexpr std::uint16_t type = 200;
   using Reply = Report;
   NodeId asker = 0;
+  Incarnation incarnation = 0;  ///< Of the asker's roster.
 };
 
 /// `publish` is for any thread; the rest is for one.
@@ -23,7 +24,8 @@ class Survey {
   /// Sets what this node answers from now on.
   void publish(const Report& report);
   /// Asks these nodes, waits briefly, and returns the latest from each node that was asked lately.
-  View ask(const std::set<NodeId>& nodes);
+  /// Nodes that have asked this one with news of a later incarnation are asked too.
+  View ask(std::set<NodeId> nodes);
 
  private:
   struct Contact {
@@ -37,6 +39,7 @@ class Survey {
     std::mutex mutex;
     std::condition_variable answered;
     Report own;
+    std::set<NodeId> with_news;
     std::map<NodeId, Contact> contacts;
   };
 

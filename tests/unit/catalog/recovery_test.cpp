@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "cluster.hpp"
 
@@ -140,6 +141,19 @@ TEST(Recovery, SurvivorsOfThreeLostDisksSetTheirDataAside) {
   cluster.await_full_strength();
   EXPECT_EQ(cluster.records(4), v2);
   EXPECT_TRUE(exists(Folder(cluster.config.nodes[4].folder).file(fmt::format("retired-1-{:016x}", old))));
+}
+
+TEST(Recovery, MayBeginOnANodeThatNoMemberAsks) {
+  Cluster cluster(9);
+  cluster.found();
+  cluster.put(0, "version", "2");
+  // Members ask every node for a few seconds after any trouble, and then only the first eight.
+  const Instant calm = after(3s);
+  await([&] { return Clock::now() > calm; });
+  const std::jthread recovery(
+      [&](const std::stop_token& stop) { EXPECT_NO_THROW(cluster.keeper(8).refound(2, stop)); });
+  await([&] { return cluster.status(8).incarnation == 2 && cluster.status(8).full_strength; });
+  EXPECT_EQ(cluster.records(8), Records{});
 }
 
 TEST(Recovery, ACatalogBehindWhatANodeHasSeenIsRefused) {
