@@ -105,6 +105,7 @@ def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str 
 def stall(options: argparse.Namespace, *flags: str) -> Figures:
     """With the drain held, so that the nodes' CPU time is the writes' alone."""
     with local_cluster(options) as cluster, cluster.drain_held():
+        cluster.bench(*WRITE_ONLY, versions=1)  # A node pays once for the first use of its memory.
         before = cluster.node_cpu_s()
         job = cluster.bench(*WRITE_ONLY, *flags)
         return {"stall_s": job["stall_s"]["median"], "worst_s": job["stall_s"]["worst"],
