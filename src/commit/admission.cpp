@@ -13,13 +13,19 @@ void Admission::consider(Party& party) {
   const auto checked = attempt([&] { return check_report(report), Done{}; });
   if (!checked.ok()) return refuse(party, checked.failure());
 
-  if (known != TxnId::none && (ledger.find(known) == nullptr || !ledger.cluster().halted.empty())) {
+  const bool halted = !ledger.cluster().halted.empty();
+  if (known != TxnId::none && (ledger.find(known) == nullptr || halted)) {
+    if (!halted && incarnation_of(known) >= state_.settings.incarnation) {
+      // A later coordinator opened it, and this one has yet to learn that it is deposed.
+      if (party.txn == TxnId::none) state_.parties.dismiss(party);
+      return;
+    }
     const Status why = failure(Errc::outcome_unknown, "the store lost its catalog while version {} was open",
                                report.writing->version);
     return state_.parties.tell(party, {known, State::lost, why});
   }
   if (known != TxnId::none && party.txn == TxnId::none) return continue_version(party, ledger.at(known));
-  if (!ledger.cluster().halted.empty()) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
+  if (halted) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
   if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
   if (report.gone) return state_.parties.dismiss(party);
 
@@ -116,7 +122,11 @@ bool Admission::claim(Party& party) {
     return true;
   }
 
-  if (!report.take_over && owners(Standing::present) + owners(Standing::orphaned) > 0) {
+  // After a failover, the owner's processes may be on their way from a home that failed too.
+  const Settings& settings = state_.settings;
+  const bool unheard = !owner.empty() && settings.predecessor && !settings.cold_start &&
+                       !claimed_.contains(report.run) && state_.now <= timing::out_of_touch;
+  if (!report.take_over && (unheard || owners(Standing::present) + owners(Standing::orphaned) > 0)) {
     if (owners(Standing::present) > 0 && state_.now - party.arrived >= timing::exit_grace) {
       refuse(party,
              failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
@@ -132,6 +142,7 @@ bool Admission::claim(Party& party) {
   }
   if (!owner.empty()) state_.ledger.fence(report.run, owner);
   state_.ledger.save(report.run, RunRecord{report.job});
+  if (state_.now <= timing::out_of_touch) claimed_.insert(report.run);
   return true;
 }
 

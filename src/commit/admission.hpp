@@ -24,6 +24,7 @@ class Admission {
   CoordinatorState& state_;
   OpenVersions& versions_;
   std::set<PartyId> waiting_;
+  std::set<std::string> claimed_;  ///< Runs that changed hands early in this term.
 };
 
 }  // namespace cairn::commit

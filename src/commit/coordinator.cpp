@@ -59,7 +59,8 @@ void Coordinator::lose_touch(NodeId node) {
 void Coordinator::pass(Millis elapsed) {
   elapsed = std::min(elapsed, timing::longest_tick);
   state_.now += elapsed;
-  for (const NodeId node : state_.roster.expire(state_.now)) lose_touch(node);
+  const Millis flowing = outbox_.writing() ? 0ms : elapsed;
+  for (const NodeId node : state_.roster.expire(state_.now, flowing)) lose_touch(node);
   if (state_.now - confirmed_ >= timing::coordinator_silence) {
     confirmed_ = state_.now;
     outbox_.want_confirmation();

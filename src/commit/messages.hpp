@@ -167,6 +167,7 @@ struct Batch {
   std::optional<NodeFacts> facts;  ///< At least in the first batch of a session.
   std::vector<Report> reports;
   std::vector<std::pair<TaskId, TaskResult>> results;
+  std::uint64_t rulings = 0;  ///< How many it has heard in this session.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.

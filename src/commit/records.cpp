@@ -25,14 +25,19 @@ std::string name_of(const Record& record) {
 
 void check(const Record& record) {
   if (record.txn == TxnId::none || record.state > State::lost || record.state == State::finished ||
-      (record.readable() && !record.root.valid())) {
+      (record.state == State::open && record.ranks == 0) || (record.readable() && !record.root.valid())) {
     fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
   }
 }
 
 LogPayload parse_log_payload(std::string_view bytes) {
   auto payload = decode_stored<LogPayload>(bytes);
-  for (const Record& record : payload.records) check(record);
+  for (const Record& record : payload.records) {
+    check(record);
+    if (record.state != State::persisted && record.state != State::lost) {
+      fail(Errc::corrupt, "the archive's log shows {} as {}", name_of(record), name_of(record.state));
+    }
+  }
   return payload;
 }
 

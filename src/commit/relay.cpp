@@ -115,8 +115,8 @@ bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
   if (term_ != 0 && (facts || (mark_.number > 0 && !(changed_.empty() && results_.empty())))) {
     if (facts) beaten_ = now_;
-    Batch& batch =
-        effects_.batch.emplace(Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {})});
+    Batch& batch = effects_.batch.emplace(
+        Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
     ++mark_.number;
     for (const PartyId party : std::exchange(changed_, {})) {
       const Entry& entry = entries_.at(party);

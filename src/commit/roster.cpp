@@ -33,6 +33,7 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
   }
   node.mark = mark;
   node.heard = now;
+  if (std::exchange(node.heeded, batch.rulings) != batch.rulings || starts) node.unheeded = {};
   if (batch.facts) {
     if (batch.facts->damage != node.facts.damage) {
       ++upheavals_;
@@ -55,11 +56,14 @@ bool Roster::disconnect(NodeId id, const SessionMark& mark) {
   return true;
 }
 
-std::vector<NodeId> Roster::expire(Millis now) {
+std::vector<NodeId> Roster::expire(Millis now, Millis flowing) {
   std::vector<NodeId> silent;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    if (now - nodes_[id].heard > timing::node_silence && disconnect(id, nodes_[id].mark))
-      silent.push_back(id);
+    Node& node = nodes_[id];
+    // A node that speaks but hears nothing would take tasks and never do them.
+    node.unheeded += flowing;
+    const bool lost = now - node.heard > timing::node_silence || node.unheeded > timing::out_of_touch;
+    if (lost && disconnect(id, node.mark)) silent.push_back(id);
   }
   return silent;
 }

@@ -15,8 +15,9 @@ class Roster {
   Arrival arrive(const Batch& batch, Millis now);
   /// Ends the node's session, if it is that one. Returns whether it was.
   bool disconnect(NodeId node, const SessionMark& mark);
-  /// Ends the sessions of silent nodes, and returns those nodes.
-  std::vector<NodeId> expire(Millis now);
+  /// Ends the sessions of silent and of deaf nodes, and returns those nodes. `flowing` is the time since the
+  /// last call for which rulings were not held back.
+  std::vector<NodeId> expire(Millis now, Millis flowing);
 
   std::uint32_t size() const { return nodes_.size(); }
   bool connected(NodeId node) const { return nodes_[node].connected; }
@@ -48,6 +49,8 @@ class Roster {
     bool connected = false;
     SessionMark mark;  ///< Of the last batch used.
     std::uint64_t rulings = 0;
+    std::uint64_t heeded = 0;  ///< The rulings that it says it has heard.
+    Millis unheeded{0};
     Millis heard{0};
     Millis last_up{0};
     NodeFacts facts;

@@ -8,7 +8,8 @@ using catalog::Seat;
 
 Keeper::Keeper(World& world, Node& node) : world_(world), node_(node), member_(world.raft.members[node.id]) {
   const Memory& memory = node.memory;
-  report_ = {.knows = {.roster = memory.roster, .floor = memory.floor}, .saved = true};
+  report_ = {.knows = {.roster = memory.roster, .settled = memory.settled, .floor = memory.floor},
+             .saved = true};
   report_.offer = world.random.next() | 1;
   if (member_.data.token == memory.disk.token) report_.disk = memory.disk;
   world_.schedule.after(node_.process, world.random.between(0ms, 50ms), [this] { begin_round(); });
@@ -23,7 +24,8 @@ void Keeper::begin_round() {
 
 void Keeper::end_round() {
   const auto state = [this] {
-    return std::tuple(report_.knows.roster.index, report_.running, report_.knows.settled.index);
+    return std::tuple(report_.knows.roster.index, report_.running, report_.knows.saved.index,
+                      report_.knows.settled.index);
   };
   const auto before = state();
   view_.reports[node_.id] = report_;
@@ -47,20 +49,22 @@ void Keeper::watch() {
   const bool served = world_.raft.serve(node_.id).has_value();
   const Entry* applied = member_.data.applied;
   const auto seat = [&] { return std::ranges::find(*applied->seats, report_.running, &Seat::token); };
-  if (served && seat() != applied->seats->end()) {
+  caught_up_ |= served;
+  if (caught_up_ && seat() != applied->seats->end()) {
     report_.resumed_with.clear();
-    if (seat()->voter) {
+    if (served && seat()->voter) {
       served_until_ = world_.now() + 1s;
       report_.behind = applied->revision < report_.knows.floor;
     }
     catalog::Roster& known = report_.knows.roster;
-    if (report_.disk.token != report_.running) report_.disk = {report_.running, known};
+    if (report_.disk.token != report_.running) report_.disk = {report_.running, joined_by_};
     if (*applied->seats != known.seats || *applied->seats != report_.disk.roster.seats) {
       catalog::Roster seen = known;
       seen.index = applied->index;
       seen.seats = *applied->seats;
       if (seen.seats != known.seats) known = newest(known, seen);
-      if (seen.seats != report_.disk.roster.seats) report_.disk.roster = seen;
+      // A real keeper first puts an empty entry through its member, which takes a voter with a quorum.
+      if (served && seat()->voter && seen.seats != report_.disk.roster.seats) report_.disk.roster = seen;
       report_.saved = known == node_.memory.roster;
     }
     node_.memory.disk = report_.disk;
@@ -76,9 +80,13 @@ void Keeper::survey() {
   view_.nodes = world_.plan.nodes;
   view_.silent.clear();
   for (NodeId id = 0; id < view_.nodes; ++id) {
-    const bool asked = all || id < first_nodes || std::ranges::count(seats, id, &Seat::node) > 0;
+    const bool asked =
+        with_news_.erase(id) > 0 || all || id < first_nodes || std::ranges::count(seats, id, &Seat::node) > 0;
     if (asked && world_.schedule.answers(node_.process, world_.node(id).process)) {
-      view_.reports[id] = world_.node(id).keeper().report_;
+      Keeper& other = world_.node(id).keeper();
+      if (report_.knows.roster.incarnation > other.report_.knows.roster.incarnation)
+        other.with_news_.insert(node_.id);
+      view_.reports[id] = other.report_;
       silent_since_.erase(id);
       continue;
     }
@@ -88,7 +96,12 @@ void Keeper::survey() {
 }
 
 void Keeper::adopt(catalog::Knowledge knows) {
+  // Its token may have been offered to both catalogs.
+  if (member_.running && joined_by_.catalog != knows.roster.catalog) stop_member();
+  if (report_.disk.roster.catalog != knows.roster.catalog && knows.roster.find(report_.disk.token) != nullptr)
+    node_.memory.disk = report_.disk = {};
   report_.knows = std::move(knows);
+  node_.memory.settled = report_.knows.settled;
   if (report_.knows.roster != node_.memory.roster || world_.random.percent(30)) {
     node_.memory.roster = report_.knows.roster;
     node_.memory.floor = report_.knows.floor;
@@ -125,11 +138,10 @@ void Keeper::act() {
                : action == take ? "starts"
                                 : "resumes");
   started_ = world_.now();
+  joined_by_ = view_.roster();
+  caught_up_ = false;
   if (action == stop) {
-    member_.running = member_.leads = report_.serving = report_.behind = report_.stalled = false;
-    served_until_ = {};
-    report_.running = 0;
-    report_.resumed_with.clear();
+    stop_member();
   } else if (const catalog::Token offer = std::exchange(report_.offer, world_.random.next() | 1);
              action == take) {
     node_.memory.disk = report_.disk = {};
@@ -142,6 +154,13 @@ void Keeper::act() {
     for (const NodeId id : resumers(view_)) report_.resumed_with.push_back(view_.reports.at(id).offer);
   }
   view_.reports[node_.id] = report_;
+}
+
+void Keeper::stop_member() {
+  member_.running = member_.leads = report_.serving = report_.behind = report_.stalled = false;
+  served_until_ = {};
+  report_.running = 0;
+  report_.resumed_with.clear();
 }
 
 void Keeper::change_seats() {
@@ -176,7 +195,7 @@ void Keeper::change_seats() {
 
 std::optional<NodeId> Keeper::ask() {
   const catalog::Knowledge& knows = report_.knows;
-  if (!knows.settled.exists()) return std::nullopt;
+  if (!knows.saved.exists()) return std::nullopt;
   const std::vector<Seat>& seats = knows.roster.seats;
   for (std::size_t i = 0, first = world_.random.below(seats.size()); i < seats.size(); ++i) {
     const NodeId id = seats[(first + i) % seats.size()].node;

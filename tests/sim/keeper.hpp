@@ -12,6 +12,7 @@ struct Memory {
   catalog::Roster roster;
   std::uint64_t floor = 0;
   catalog::Disk disk;
+  catalog::Roster settled;
 };
 
 class Keeper {
@@ -39,6 +40,7 @@ class Keeper {
   void adopt(catalog::Knowledge knows);
   std::optional<catalog::Roster> founding();
   void act();
+  void stop_member();
   void change_seats();
 
   World& world_;
@@ -48,6 +50,9 @@ class Keeper {
   catalog::View view_;
   catalog::Health health_{.problem = "starting"};
   std::map<NodeId, Millis> silent_since_;
+  std::set<NodeId> with_news_;  ///< Those that have asked with a later incarnation.
+  catalog::Roster joined_by_;
+  bool caught_up_ = false;
   Millis started_{0};
   Millis served_until_{0};
   Millis quick_until_{0};

@@ -73,6 +73,7 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   } else if (const auto cluster = decode_stored<commit::ClusterRecord>(value); !cluster.halted.empty()) {
     world_.trace("catalog {}: halted: {}", incarnation, cluster.halted);
     ++world_.counts["halts"];
+    book.halted = true;
     demand(disasters > 1, "the cluster halted for no reason: {}", cluster.halted);
   } else if (cluster.founded && !book.founded) {
     take_founding(book, incarnation);
@@ -109,7 +110,7 @@ void Oracle::take_record(Book& book, const Record& record) {
            name_of(record));
   } else if (record.state == State::lost) {
     ++world_.counts["versions lost"];
-    book.lost_any = true;
+
     given_up_.insert(record.txn);
   } else if (record.state == State::aborted) {
     ++world_.counts[record.ending.code == Errc::buffer_full ? "aborts for room" : "other aborts"];
@@ -201,7 +202,11 @@ void Oracle::published(Incarnation incarnation, const commit::LogPayload& payloa
 }
 
 void Oracle::ruled(Incarnation incarnation, const commit::Verdict& verdict) {
-  if (verdict.txn == TxnId::none || verdict.ending.code == Errc::outcome_unknown) return;
+  if (verdict.txn == TxnId::none) return;
+  if (verdict.ending.code == Errc::outcome_unknown) {
+    return demand(incarnation_of(verdict.txn) < incarnation || books_[incarnation].halted,
+                  "a writer is told that the catalog was lost, but it was not");
+  }
   shown(incarnation, {.txn = verdict.txn, .state = verdict.state, .root = verdict.root});
 }
 
@@ -244,7 +249,7 @@ void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, con
   demand(book.choices[claim.job].contains(got),
          "job {} restarts from {}, which was not the newest fit version", claim.job, label(got));
   const TxnId first = book.picks.try_emplace(claim.job, got).first->second;
-  demand(first == got || (book.lost_any && !readable(incarnation, first)),
+  demand(first == got || given_up_.contains(first) || given_up_.contains(got),
          "the ranks of job {} restart from different versions", claim.job);
 }
 

@@ -54,6 +54,7 @@ class Oracle {
   struct Book {
     const Entry* tip = nullptr;
     bool founded = false;
+    bool halted = false;
     std::map<TxnId, commit::Record> records;
     std::map<std::string, std::string> owners;
     std::set<std::pair<std::string, std::string>> fenced;
@@ -62,7 +63,6 @@ class Oracle {
     /// By job, as each took its run: the versions that its restart may get, and the one that it got.
     std::map<std::string, std::set<TxnId>> choices;
     std::map<std::string, TxnId> picks;
-    bool lost_any = false;
   };
 
   void apply(Book& book, Incarnation incarnation, const catalog::Change& change);

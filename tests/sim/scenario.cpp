@@ -82,6 +82,9 @@ class Scenario {
         if (std::ranges::none_of(world_.jobs, busy)) Job::launch(world_, {run});
       }
       if (random.percent(60)) browse(world_);
+      // It must be refused, since the first job of each run lives.
+      if (plan.single_failure && world_.oracle.newest(World::run_name(0)).version > 0 && random.percent(5))
+        Job::launch(world_, {0});
       while (strike_at < world_.now() + beat) {
         world_.schedule.run_until(std::max(strike_at, world_.now()));
         plan.single_failure ? faults_.fail_one_node() : faults_.strike();

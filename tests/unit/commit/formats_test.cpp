@@ -1,0 +1,113 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/commit/decoders.hpp"
+#include "unit/commit/samples.hpp"
+#include "unit/format/bytes.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using format::damaged;
+using format::hex;
+
+// Archives outlive releases, and a cluster is upgraded node by node. A change here is a change of format.
+TEST(GoldenBytes, Manifest) {
+  const std::string golden =
+      "01860105023f878080808080400372756e09036a6f620102030b02000015120c0a8780808080804003040506"
+      "e80702010f141e040102030401047374657001380c0100020143888080808080400372756e0a036a6f620102"
+      "050b060904676f6e6515120c0a8780808080804003040506e80702010f141e04010203040104737465700138"
+      "0c01000201";
+  EXPECT_EQ(hex(encode_stored(sample_payload())), golden);
+  EXPECT_EQ(parse_log_payload(format::unhex(golden)).records, sample_payload().records);
+}
+
+TEST(GoldenBytes, CatalogRecords) {
+  EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
+  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why"})), "010705010603776879");
+  EXPECT_EQ(hex(encode_stored(first_groups(4))), "0101040100010101020103");
+}
+
+TEST(GoldenBytes, IndexEntries) {
+  EXPECT_EQ(hex(format::encode_block(sample_block())),
+            "040a02040ac002ac02c80102878080808080400f140305010400000006000000e803000a00002832");
+  EXPECT_EQ(hex(format::block_key("k")), "626b");
+  EXPECT_EQ(hex(format::extent_key("k", 258)), "656b000000000000000102");
+  EXPECT_EQ(hex(format::segment_key(sample_segment.id)), "7300000003000000040000000500000006");
+  EXPECT_EQ(hex(format::writer_key(258)), "7700000102");
+}
+
+TEST(GoldenBytes, Messages) {
+  EXPECT_EQ(hex(serial::encode(sample_notice())),
+            "4a4603010372756e036a6f6204686f73740001320200010209e0d4030080dddb01000000000000011c040000"
+            "000000011402000f0403000064030101650302026603030367000000020102");
+  EXPECT_EQ(hex(serial::encode(sample_batch())),
+            "ba01010203030405011080808080040102000187808080808040012902000372756e036a6f6204686f737400"
+            "01150200000209e0d4030080dddb0100000000000000000000010173020000011002000f0303000064030101"
+            "650302026615120c0a8780808080804003040506e80702010f0009040102030402013f878080808080400372"
+            "756e09036a6f620102030b02000015120c0a8780808080804003040506e80702010f141e0401020304010473"
+            "74657001380c010002010000");
+  EXPECT_EQ(hex(serial::encode(sample_ruling())),
+            "5b0103020304000100010d0201020001020105010102000101021f878080808080400405030377687901020e"
+            "0b060400000000000002000000000102000001098780808080804001030101000d8780808080804001030101"
+            "02030104");
+  EXPECT_EQ(hex(serial::encode(Ask{query::Mark{sample_txn, {true}}, {1, 2}, true})),
+            "110a0b878080808080400301010002010201");
+}
+
+TEST(Manifest, ANewerFormatIsRefusedByName) {
+  std::string bytes = encode_stored(sample_payload());
+  ++bytes[0];
+  EXPECT_THAT([&] { parse_log_payload(bytes); },
+              testing::ThrowsMessage<Refused>(testing::HasSubstr("upgrade Cairn")));
+}
+
+TEST(Manifest, EveryCutIsRefused) {
+  const std::string bytes = encode_stored(sample_payload());
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_FALSE(probe_manifest(bytes.substr(0, size))) << size;
+}
+
+// Damage must reach both outcomes, or the property has not been tried.
+void expect_damage_handled(const std::string& bytes, bool (*probe)(std::string_view), int rounds) {
+  ASSERT_TRUE(probe(bytes));
+  std::mt19937_64 random(1);
+  int accepted = 0;
+  for (int round = 0; round < rounds; ++round) accepted += probe(damaged(bytes, random)) ? 1 : 0;
+  EXPECT_GT(accepted, 0);
+  EXPECT_LT(accepted, rounds);
+}
+
+TEST(Manifest, DamageIsRefusedOrHarmless) {
+  expect_damage_handled(encode_stored(sample_payload()), probe_manifest, 3000);
+}
+
+TEST(Entry, DamageIsRefusedOrHarmless) {
+  expect_damage_handled(format::encode_block(sample_block()), probe_entry, 5000);
+  expect_damage_handled(format::encode_extent(sample_extent()), probe_entry, 5000);
+}
+
+TEST(Entry, ExtentKeysSortByTheirEnd) {
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 1000; ++round) {
+    const std::uint64_t a = random() >> random() % 64;
+    const std::uint64_t b = random() >> random() % 64;
+    EXPECT_EQ(format::extent_key("k", a) < format::extent_key("k", b), a < b);
+    EXPECT_EQ(format::extent_end(format::extent_key("k", a)), a);
+  }
+}
+
+TEST(Messages, DamageIsRefusedOrHarmless) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 400; ++round) {
+    std::vector<std::string> messages = sample_conversation();
+    for (int edits = 0; edits < 3; ++edits) {
+      std::string& message = messages[random() % messages.size()];
+      if (!message.empty()) message = damaged(message, random);
+    }
+    EXPECT_TRUE(probe_messages(messages));
+  }
+}
+
+}  // namespace
+}  // namespace cairn::commit

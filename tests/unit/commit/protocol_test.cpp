@@ -1,0 +1,223 @@
+// Races as scripts. The simulator in tests/sim searches for new ones.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/commit/rig.hpp"
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::HasSubstr;
+
+class Protocol : public testing::Test, public Rig {
+ protected:
+  TxnId commit(PartyId party, VersionId version) {
+    report(0, finished(writer_of(party, version)));
+    settle();
+    EXPECT_EQ(verdicts.at(party).state, State::committed);
+    relays[0].disconnected(party);
+    return verdicts.at(party).txn;
+  }
+
+  /// Restarts from version 2, which is then marked unfit.
+  Report restart_then_mark() {
+    commit(1, 1);
+    const TxnId second = commit(2, 2);
+    Report claim = claim_of(3, "next");
+    report(1, claim);
+    settle();
+    EXPECT_EQ(restart(), 2);
+    ask(query::Mark{second, {true}});
+    claim.admitted = true;
+    ++claim.serial;
+    return claim;
+  }
+
+  VersionId restart() { return ask(query::Restart{"run", "next"}).records.at(0).version; }
+};
+
+TEST_F(Protocol, AVersionWaitsForALowerOpenOne) {
+  report(0, writer_of(1, 1));
+  report(1, finished(writer_of(2, 2)));
+  settle();
+  EXPECT_EQ(ask(query::Outcome{"run", 2, "job"}).records.at(0).state, State::finished);
+  report(0, finished(writer_of(1, 1)));
+  settle();
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+  EXPECT_EQ(verdicts.at(2).state, State::committed);
+}
+
+TEST_F(Protocol, KShardsAreRepairedBeforeTheCommit) {
+  shards_after_repair = 2;
+  report(0, finished(writer_of(1, 1), 2));
+  pass(1s);
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+  shards_after_repair = 3;
+  pass(1s);
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+}
+
+TEST_F(Protocol, DamageFoundWhileAVersionIsOpenVoidsItsReceipts) {
+  report(0, writer_of(1, 1));
+  settle();
+  ++facts[2].damage;
+  pass(100ms);
+  shards_after_repair = 2;
+  report(0, finished(writer_of(1, 1)));
+  settle();
+  EXPECT_GT(repairs, 0);
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+}
+
+TEST_F(Protocol, ASecondProcessForARankAbortsTheVersion) {
+  report(0, writer_of(1, 1, 0, 2));
+  report(1, writer_of(2, 1, 0, 2));
+  settle();
+  for (const PartyId party : {1, 2})
+    EXPECT_THAT(verdicts.at(party).ending.message, HasSubstr("two processes claimed rank 0"));
+}
+
+TEST_F(Protocol, EveryRankOfANewJobIsAdmittedAfterAFailover) {
+  fail_over();
+  for (const PartyId party : {1, 2, 3}) report(0, claim_of(party, "job"));
+  settle();
+  EXPECT_EQ(verdicts.size(), 3);
+}
+
+TEST_F(Protocol, ALateDismissalDoesNotLeaveAClaimAliveForEver) {
+  report(0, claim_of(1, "job"));
+  settle();
+  relays[0].disconnected(1);
+  upward(0);
+  report(0, claim_of(1, "job"));
+  upward(0);
+  downward();
+  pass(lease + 1s);
+  report(1, claim_of(2, "next"));
+  pass(1s);
+  EXPECT_EQ(verdicts.at(2).state, State::open);
+}
+
+TEST_F(Protocol, AFormerHomeForgetsAWriterThatMoved) {
+  Report writer = writer_of(1, 1);
+  report(0, writer);
+  settle();
+  relays[0].disconnected(1);
+  settle();
+  ++writer.serial;
+  report(1, writer);
+  settle();
+  EXPECT_EQ(relays[0].parties(), 0);
+}
+
+TEST_F(Protocol, ARestartsChoiceOutlivesTheCoordinatorAndAMark) {
+  const Report first = restart_then_mark();
+  relays[1] = Relay(1, 999, lease);
+  fail_over();
+  report(2, claim_of(4, "next"));
+  pass(500ms);
+  report(3, first);
+  settle();
+  EXPECT_EQ(verdicts.at(4).state, State::open);
+  EXPECT_EQ(restart(), 2);
+}
+
+TEST_F(Protocol, ANewLaunchUnderAnOldTokenSeesTheMark) {
+  relays[1].disconnected(restart_then_mark().party);
+  pass(lease + 1s);
+  report(2, claim_of(4, "next"));
+  settle();
+  EXPECT_EQ(restart(), 1);
+}
+
+TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
+  Report writer = writer_of(1, 1);
+  writer.writing->txn = sample_txn;
+  report(0, writer);
+  settle();
+  EXPECT_TRUE(verdicts.empty());
+}
+
+TEST_F(Protocol, ARivalWaitsForTheOwnersWritersToFindTheNewCoordinator) {
+  Report owner = claim_of(1, "job");
+  report(1, owner);
+  settle();
+  relays[1] = Relay(1, 999, lease);
+  fail_over();
+  report(2, claim_of(2, "rival"));
+  pass(700ms);
+  ++owner.serial;
+  report(3, owner);
+  pass(700ms);
+  EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("has a live writer"));
+}
+
+TEST_F(Protocol, ANodeThatSpeaksButHearsNothingCountsAsDown) {
+  deaf = 3;
+  pass(3s);
+  EXPECT_FALSE(relays[0].map().up(3));
+  deaf.reset();
+  pass(1s);
+  EXPECT_TRUE(relays[0].map().up(3));
+}
+
+TEST(Outbox, HoldsRulingsUntilEarlierChangesAreDurable) {
+  Outbox outbox;
+  outbox.add({{"key", "value"}});
+  outbox.add(NodeId{0}, Ruling{});
+  ASSERT_TRUE(outbox.begin_flush());
+  EXPECT_TRUE(outbox.release().rulings.empty());
+  outbox.end_flush();
+  EXPECT_EQ(outbox.release().rulings.size(), 1);
+}
+
+TEST(Outbox, AnAnswerNeedsAFlushThatBeganAfterItsQuestion) {
+  Outbox outbox;
+  outbox.want_confirmation();
+  ASSERT_TRUE(outbox.begin_flush());
+  outbox.add(Ticket{1}, Answer{});
+  outbox.end_flush();
+  EXPECT_TRUE(outbox.release().answers.empty());
+  ASSERT_TRUE(outbox.begin_flush());
+  outbox.end_flush();
+  EXPECT_EQ(outbox.release().answers.size(), 1);
+}
+
+TEST(Founding, OldTestimonyCountsUntilALaterIncarnationHasServed) {
+  Record old = sample_record();
+  old.state = State::committed;
+  Remains remains{.testimonies = {{1, old}}, .last_incarnation = 2};
+  Ledger cut_short({});
+  found(cut_short, remains, 4);
+  EXPECT_NE(cut_short.find(old.txn), nullptr);
+
+  Record newer = old;
+  newer.txn = make_txn(2, 0);
+  --newer.version;
+  remains.testimonies.push_back({2, newer});
+  Ledger served({});
+  found(served, remains, 4);
+  EXPECT_EQ(served.find(old.txn), nullptr);
+  EXPECT_NE(served.find(newer.txn), nullptr);
+}
+
+TEST(Groups, AStandInTakesOneSlotOfAGroupAndGivesItBack) {
+  std::vector<NodeView> nodes(20, {true});
+  nodes[3].up = false;
+  const std::vector<Group> without = regroup(first_groups(20), nodes, [](NodeId node) { return node == 3; });
+  nodes[3].up = true;
+  const std::vector<Group> back = regroup(without, nodes, [](NodeId) { return false; });
+  for (std::size_t g = 0; g < without.size(); ++g) {
+    std::set<NodeId> holders;
+    for (std::size_t s = 0; s < without[g].size(); ++s) {
+      holders.insert(without[g][s].front());
+      EXPECT_EQ(back[g][s].front(), first_groups(20)[g][s].front());
+    }
+    EXPECT_EQ(holders.size(), 16);
+    EXPECT_FALSE(holders.contains(3));
+  }
+}
+
+}  // namespace
+}  // namespace cairn::commit

@@ -1,0 +1,138 @@
+// A coordinator and four relays, joined by a perfect network and a catalog that writes at once.
+#pragma once
+
+#include "commit/coordinator.hpp"
+#include "commit/founding.hpp"
+#include "commit/relay.hpp"
+
+namespace cairn::commit {
+
+class Rig {
+ public:
+  static constexpr std::uint32_t nodes = 4;
+  static constexpr Millis lease = 3s;
+  static constexpr format::Placement everywhere{0, 0b1111};
+
+  Rig() {
+    Ledger ledger({});
+    found(ledger, {}, nodes);
+    store(ledger.take_changes());
+    for (NodeId node = 0; node < nodes; ++node) relays.emplace_back(node, boot_of(node), lease);
+    fail_over();
+    settle();
+  }
+
+  static BootId boot_of(NodeId node) { return 100 + node; }
+
+  /// A holding with a shard on each of the first nodes.
+  static Holding held_by(std::uint8_t holders) {
+    Holding holding{everywhere};
+    for (std::uint8_t node = 0; node < holders; ++node)
+      holding.holders.push_back({node, node, boot_of(node)});
+    return holding;
+  }
+
+  /// A new coordinator takes office, and has heard nothing yet.
+  void fail_over() {
+    ++term;
+    coordinator.emplace(Settings{nodes, 0, term, 1, 0, false, lease, 600s, term}, Ledger(catalog));
+    for (Relay& relay : relays) relay.follow(term);
+  }
+
+  /// A writer's report reaches its home, with its keys if it has finished.
+  void report(NodeId home, const Report& report) {
+    if (report.writing && report.writing->receipt) relays[home].keys_arrived(report.party, true);
+    relays[home].receive(report.party, {report});
+  }
+
+  /// Passes a relay's batch to the coordinator, and carries out its other effects.
+  void upward(NodeId node) {
+    Relay& relay = relays[node];
+    Relay::Effects effects = relay.take(relay.heartbeat_due() ? std::optional(facts[node]) : std::nullopt);
+    if (effects.batch) coordinator->receive(std::move(*effects.batch));
+    for (const auto& [peer, notice] : effects.notices) {
+      if (notice.verdict) verdicts[notice.party] = *notice.verdict;
+    }
+    for (const auto& [id, task] : effects.started) {
+      if (const auto result = work(task)) relay.finished(id, *result);
+    }
+  }
+
+  /// Lets the coordinator decide, and passes its rulings to the relays.
+  void downward() {
+    coordinator->step();
+    if (const auto changes = coordinator->outbox().begin_flush()) {
+      store(*changes);
+      coordinator->outbox().end_flush();
+    }
+    Output output = coordinator->outbox().release();
+    for (auto& [node, ruling] : output.rulings) {
+      if (node != deaf) relays[node].receive(std::move(ruling));
+    }
+    for (auto& [ticket, reply] : output.answers) answer = std::move(reply);
+  }
+
+  /// Exchanges messages until a commit has had time to happen. No time passes.
+  void settle(int rounds = 10) {
+    for (; rounds > 0; --rounds) {
+      for (NodeId node = 0; node < nodes; ++node) upward(node);
+      downward();
+    }
+  }
+
+  void pass(Millis time) {
+    for (; time > 0ms; time -= 100ms) {
+      coordinator->pass(100ms);
+      for (Relay& relay : relays) relay.pass(100ms);
+      settle(2);
+    }
+  }
+
+  Answer ask(const Query& query) {
+    coordinator->ask(1, {query});
+    downward();
+    return answer;
+  }
+
+  Term term = Term{1} << 32;
+  std::map<std::string, std::string> catalog;
+  std::optional<Coordinator> coordinator;
+  std::vector<Relay> relays;
+  std::vector<NodeFacts> facts{nodes, NodeFacts{GiB}};
+  std::map<PartyId, Verdict> verdicts;  ///< The last that each party heard.
+  Answer answer;
+  std::optional<NodeId> deaf;
+  std::uint8_t shards_after_repair = nodes;
+  int repairs = 0;
+
+ private:
+  void store(const std::vector<catalog::Change>& changes) {
+    for (const catalog::Change& change : changes) catalog[change.key] = change.value.value();
+  }
+
+  /// The archive never answers.
+  std::optional<TaskResult> work(const Task& task) {
+    if (const auto* build = std::get_if<BuildTask>(&task)) {
+      return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
+    }
+    if (!std::holds_alternative<RepairTask>(task)) return std::nullopt;
+    ++repairs;
+    return TaskResult{.holdings = {held_by(shards_after_repair)}};
+  }
+};
+
+inline Report claim_of(PartyId party, const std::string& job) { return {party, 0, "run", job, "host"}; }
+
+inline Report writer_of(PartyId party, VersionId version, std::uint32_t rank = 0, std::uint32_t ranks = 1) {
+  Report report = claim_of(party, "job");
+  report.writing = {version, 0, rank, ranks};
+  return report;
+}
+
+inline Report finished(Report report, std::uint8_t holders = Rig::nodes) {
+  ++report.serial;
+  report.writing->receipt = {.holdings = {Rig::held_by(holders)}};
+  return report;
+}
+
+}  // namespace cairn::commit
