@@ -26,7 +26,7 @@ Median of 1,000 writes, two interleaved runs:
 | A local read on each member, repeated until it shows the revision | 6.6, 6.3 | 5.8 to 7.0 |
 | One linearizable read on each member | 6.5, 7.8 | 6.9 to 8.7 |
 
-The two differ by the argument of `read_revision` in `quorum.cpp`. Local reads stay: they are no slower, and need
+The two differed by one flag of the request. Local reads stay: they are no slower, and need
 no leader. Neither waits for a heartbeat, because the leader sends out each new commit index at once.
 
 A lone linearizable read takes 2 to 3 ms, so the gateway and its two layers of TLS are most of a write. Wrong
@@ -64,8 +64,31 @@ These were found by reasoning, before the code was written.
 etcd's 5 s wait before a change of members is `--strict-reconfig-check`. With it off, and the keeper checking
 instead, a small catalog's remove, add and promote take 0.2 s.
 
+## What the model and the simulator found
+
+The rules above passed every test with real etcd processes. `journal/model.md` has the four ways in which they
+still lost a record. How each cure went into the code:
+
+- **Holders by revision** (`same_record`). The probe now reads `head` in place of a key that does not exist, so a
+  write is still one round of probes.
+- **Old sightings** (`settled_first`). The holders are dropped when other voters settle. That includes the member
+  that answered the transaction, and answers still on their way.
+- **Growing from three to four** (`grown_settles`). The model knows each roster's predecessor, but a keeper may have
+  missed rosters, and etcd does not list them. So every voter that the last settled roster lacks is taken as the
+  promoted one. With no settled roster that asks for all four of four, and a restart with one node dead would
+  shrink to three voters. So the settled roster is now stored. The model's way out of a promotion that cannot settle
+  was to remove any silent voter; the code does so only if too few others work, since otherwise every rejoin would
+  unseat a node that is briefly away.
+- **Forgotten commits** (`lasting_roster`). The proposed cure was to wait until the member has applied a later index.
+  By reasoning that is too weak: the later entry may have been synced before the change was known to have committed.
+  It also never comes in an idle catalog. So the keeper itself proposes an entry after it has seen the change: the
+  deletion of a key that does not exist, which leaves the revision, and so the test against the floor, alone.
+
+The simulator found two ways for `cairn recover` to hang. A plan made on a node beyond the first eight was never
+fetched by members that saw no trouble. And one offer could be seated both by the old leader and by the plan, so
+that the old members passed for the new catalog.
+
 ## Still open
 
 - A claim loads about 36,000 records a second from one member. Pages could be fetched from several at once.
-- A keeper saves its member's roster up to 0.1 s after the member applied it. A crash of all nodes in that gap, with a
-  disk rolled back as well and a removed member still running out of sight, is stopped only by the floor.
+- A removed member that still runs can race its keeper, as `docs/catalog.md` says under its limits. No cure is known.
