@@ -31,8 +31,8 @@ check_row() {
   local expected=$1 result states start=$SECONDS
   shift
   cd "$(mktemp -d -p "$scratch")"
-  # A search that stops at its first error takes less time than optimizing it would.
-  [[ $expected == holds ]] || local optimize=-O0
+  # But for the largest, a search that stops at its first error takes less time than optimizing it would.
+  [[ $expected == holds || $* == *"MEMBERS=5 CHANGES=2"* ]] || local optimize=-O0
   result=$(search "$@")
   states=$(awk '/states, stored/ { print $1 }' log)
   printf '%-19s %8s states %3d s  %s\n' "$result" "$states" $((SECONDS - start)) "$*"

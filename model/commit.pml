@@ -18,6 +18,7 @@
 #define lowest_first BIT(7)       /* Only the lowest open ID commits. */
 #define rising_ids BIT(8)         /* No ID opens at or below a committed one. */
 #define resending BIT(9)          /* Writers send their receipts again to a new coordinator. */
+#define later_ignored BIT(10)     /* A coordinator says nothing of a version that a later one opened. */
 
 /* Goals. */
 #define all_commit 1
@@ -27,10 +28,9 @@
 #define rival_commits 5
 #define deposed_write_refused 6
 #define newest_read 7
-#define needless_unknown 8
 
 hidden byte outcome_is_final, verdict_is_true, ids_in_order, only_owner_commits, fenced_for_good;
-hidden byte read_is_committed, read_is_fresh, everyone_is_told;
+hidden byte read_is_committed, read_is_fresh, everyone_is_told, outcome_is_known;
 
 #ifndef TERMS
 #define TERMS 2
@@ -153,6 +153,7 @@ inline deliver(writer, verdict) {
   promise(verdict_is_true, (verdict != COMMITTED || stored[writer] == COMMITTED) &&
                            (verdict != ABORTED || stored[writer] != COMMITTED) &&
                            (verdict != ABORTED || stored[writer] == ABORTED || told[writer] != OPEN));
+  promise(outcome_is_known, verdict != UNKNOWN);
   told[writer] = (told[writer] <= OPEN -> verdict : told[writer])
 }
 
@@ -228,8 +229,10 @@ inline consider() {
   find_newest(me.ledger);
   if
   :: told[w] == OPEN && me.ledger[w] == NONE ->
-     goal(needless_unknown, true);
-     tell(w, UNKNOWN)
+     if
+     :: !rule(later_ignored) -> tell(w, UNKNOWN)
+     :: else
+     fi
   :: me.ledger[w] != NONE ->
      goal(commit_learnt_later, me.ledger[w] == COMMITTED);
      other = me.ledger[w];
@@ -245,7 +248,6 @@ inline consider() {
 
 #define has_news(w) \
   (told[w] <= OPEN && me.heard[w] <= told[w] && (rule(resending) || t == 1 || told[w] == NONE))
-#define lapsed (me.ledger[w] == OPEN && told[w] == UNKNOWN)
 #define open_below(o) (o < WRITERS && me.ledger[o] == OPEN && version_of(o) < version_of(w))
 #define may_commit \
   (me.ledger[w] == OPEN && me.heard[w] == FINISHED && !(rule(lowest_first) && open_below(0)))
@@ -337,7 +339,8 @@ inline coordinator_step() {
        find_newest(stored); newest_when_asked = newest;
        find_newest(me.ledger); answer = newest;
        me.answer_after = (!rule(confirmation) -> last_write :
-                          (!rule(fresh_proof) && me.flushing && me.queued == me.in_flush -> THIS_FLUSH : NEXT_FLUSH));
+                          (!rule(fresh_proof) && me.flushing && me.queued == me.in_flush ->
+                           THIS_FLUSH : NEXT_FLUSH));
        if
        :: me.answer_after == 0 -> deliver_answer()
        :: else
@@ -345,7 +348,6 @@ inline coordinator_step() {
   :: select (w : 0 .. LAST);
      if
      :: d_step { has_news(w) -> consider() }
-     :: d_step { lapsed -> record(w, ABORTED) }
      :: d_step { may_commit -> record(w, COMMITTED) }
      :: d_step { !READER && !timed_out && me.ledger[w] == OPEN ->
           timed_out = true;
@@ -360,9 +362,10 @@ inline coordinator_step() {
 inline check_progress() {
   t = claimed;
   everyone_is_told = flush_wanted || me.flushing;
-  for (w : 0 .. LAST) { everyone_is_told = everyone_is_told || has_news(w) || may_commit || lapsed }
+  for (w : 0 .. LAST) { everyone_is_told = everyone_is_told || has_news(w) || may_commit }
   if
-  :: claimed > 0 && !everyone_is_told ->
+  /* Removing another rule is meant to show a wrong outcome, which a hang found first would hide. */
+  :: claimed > 0 && !everyone_is_told && ((WITHOUT) & ~resending) == 0 ->
      for (w : 0 .. LAST) { promise(everyone_is_told, told[w] > OPEN) }
   :: else
   fi;

@@ -17,14 +17,14 @@
 #define floor_rule BIT(2)         /* An answer below the highest guarded revision is refused. */
 #define resume_count BIT(3)       /* "Enough others" is the guard count, not a majority... */
 #define empty_is_absent BIT(4)    /* ...and does not include empty disks. */
-#define old_voters BIT(5)         /* A disk with an old roster resumes only if its voters are accounted for. */
+#define old_voters BIT(5)         /* A disk with an old roster resumes only if it accounts for its voters. */
 #define settled_guard BIT(6)      /* A record must also be guarded in a settled roster. */
 #define live_guard BIT(7)         /* ...as well as in the roster of a member that has it. */
 #define settled_change BIT(8)     /* The voters change only when the last change has settled. */
 #define ousted_stop BIT(9)        /* A member stops when its keeper learns that it has lost its seat. */
 #define same_record BIT(10)       /* A holder shows the record itself, not just as high a revision. */
-#define settled_first BIT(11)     /* A holder counts for a roster only if that had settled when it was seen. */
-#define grown_settles BIT(12)     /* After a promotion, records need the old voters until their disks show it. */
+#define settled_first BIT(11)     /* A sighting counts for a roster only if that had settled by then. */
+#define grown_settles BIT(12)     /* Records need the old voters until their disks show a promotion. */
 #define lasting_roster BIT(13)    /* A disk's roster is one that its member cannot forget. */
 
 /* Goals. */
@@ -68,7 +68,7 @@ byte roster[ENTRIES];   /* The last change of voters among them. */
 byte earlier[ENTRIES];  /* The roster that a member may still use, not knowing that this entry committed. */
 byte voters[ENTRIES];   /* How many. */
 byte revision[ENTRIES];
-byte saved = 1;         /* The set of rosters that enough keepers have ever saved, to change voters again... */
+byte saved = 1;         /* The set of rosters that enough keepers have ever saved... */
 byte settled = 1;       /* ...and those of them that have settled, for records. */
 byte changes, records, bad_disks;
 
@@ -277,7 +277,8 @@ inline settle() {
     count_nodes(node_votes(j, r) && nodes[j].knows == r);
     saved = saved | ((roster[r] == r && count >= guard_count(voters[r])) << r);
     count_nodes(disk_votes(j, earlier[r]) && disk_roster[j] == r);
-    found = !rule(grown_settles) || voters[r] < voters[earlier[r]] || count >= guard_count(voters[earlier[r]]);
+    found = !rule(grown_settles) || voters[r] < voters[earlier[r]] ||
+            count >= guard_count(voters[earlier[r]]);
     settled = settled | ((HAS(saved, r) && found) << r)
   }
   skip
@@ -317,7 +318,7 @@ inline guard() {
   fi
 }
 
-/* With two bad disks the record may be lost. -DONLY_NOTICE asks whether a node that has the floor can tell. */
+/* With two bad disks the record may be lost. -DONLY_NOTICE asks whether the floor shows that. */
 #define above_floor(entry) (!rule(floor_rule) || !acknowledged || revision[entry] >= revision[watched])
 inline check_leaders() {
   each(i) {
