@@ -1,0 +1,51 @@
+# The node says who may use its link
+
+## The problem
+
+On loopback the first system was fine. On 16 machines with links capped at 25 MB/s and 32 ranks, 2 GB of mesh data
+took 14, 21 and 20 s against a limit of 5, one run aborted with "rank 15 died or lost contact", and `status` showed
+healthy nodes as down. `ss` gave the cause: a bulk connection had resent 12.5 of 44 MB. Every writer sends to every
+node at once, the link's queue holds about twenty packets, and the heartbeats were dropped with the data. Each loss
+costs a small connection 200 ms or more, doubling, so half-second silences were common. Every false failure started
+repairs, which added traffic.
+
+We had guessed that separate connections for bulk and control traffic would be enough. They keep a heartbeat from
+waiting behind a shard in our own queue, and do nothing about the network's.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer timeouts | Not tried. It would hide the false failures, keep the wasted bytes, and give up the failover goals |
+| Another congestion control | Not tried. At 8,000 writers a node has 2,000 flows, and one packet each overruns any queue |
+| A rate limit in each writer | Not tried. It needs the link's speed and the number of active writers |
+| The receiver grants turns | Built |
+
+| Step (2 GB of mesh data, versions back to back, limit 5.0 s) | Stalls, s |
+|---|---|
+| No scheduling | 14.0, 21.0, 20.2 |
+| Turns, with drain reads inside the same window | 4.14, 5.17, 5.10 |
+| The same, gathering one pack at a time and with a window of its own for the drain | 4.56, 4.44, 4.26, 4.84 |
+
+Resent segments on a writer's host fell from 28,436 in 3.2 million to 5 in 0.5 million.
+
+## Sizing the window
+
+A fixed window is wrong by a factor of 250 between this test and the lab's 6.5 GB/s. Sizing it from the mean time
+between a grant and its bytes would mistake slow writers for a queue, and 320 writers on 8 cores are slow. So the
+node takes the *least* such time in each round, less the kernel's least round trip for that connection: a slow
+writer delays its own bytes, but a queue delays everyone's.
+
+## What failed
+
+- Drain reads first took their turns from the checkpoint's window. They wait for another node's disk and link, so
+  the link stood idle meanwhile: one node's trace showed 20 to 22 MB/s of 25. They now count separately.
+- The outgoing window first fell to one reply at a time, because a 512 KiB burst delays its own acknowledgements by
+  more than the target. Restarts got 22 MB/s of 25. Its floor now fits two.
+- Gathering three packs at once on each node meant that none was ready for 9 s, with the archive idle.
+
+## What it costs
+
+Gathering a pack uses the same incoming link as a checkpoint. With a sixteenth of it, a drain that has a backlog
+lengthens the stall by about 6%, and cannot keep an archive of a tenth of the write speed busy if checkpoints follow
+each other without a pause.
