@@ -3,42 +3,9 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "client/key_chunks.hpp"
 
 namespace cairn::client {
-namespace {
-
-// A home seeks to a key by chunk and then walks, so chunks are small.
-constexpr std::size_t chunk_bytes = 16 * KiB;
-
-class Chunker {
- public:
-  template <class Value>
-  void add(const std::string& key, const Value& value) {
-    if (run_.bytes() == 0) sorted_.chunks.push_back({key});
-    value_.clear();
-    serial::put(value_, value);
-    run_.add(key, value_);
-    ++sorted_.entries;
-    if (run_.bytes() >= chunk_bytes) cut();
-  }
-
-  SortedKeys finish() {
-    if (run_.bytes() > 0) cut();
-    return std::move(sorted_);
-  }
-
- private:
-  void cut() {
-    sorted_.bytes += run_.bytes();
-    sorted_.chunks.back().run = run_.finish();
-  }
-
-  format::RunBuilder run_;
-  std::string value_;
-  SortedKeys sorted_;
-};
-
-}  // namespace
 
 std::size_t KeyList::add_block(std::string_view key, const Layout& layout) {
   const auto [known, fresh] = layout_numbers_.try_emplace({layout.type, layout.shape}, layouts_.size());
@@ -94,25 +61,33 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party) const {
   }
 
   // The kinds of entry follow each other in the order of their first bytes.
-  Chunker out;
+  SortedKeys sorted;
+  ChunkWriter chunks([&](protocol::KeyChunk chunk) { sorted.chunks.push_back(std::move(chunk)); });
+  const auto add = [&](std::string_view index_key, std::string_view value) {
+    chunks.add(index_key, value);
+    ++sorted.entries;
+  };
   for (const Block* block : order) {
     format::BlockEntry entry{rank, 0, layouts_[block->layout]};
     for (std::size_t i = 0; i < block->stretches; ++i)
       entry.size += stretches_[block->first_stretch + i].length;
     if (block->stretches > 0) entry.first = extent_of(stretches_[block->first_stretch]);
-    out.add(format::block_key(key(block)), entry);
+    add(format::block_key(key(block)), format::encode_block(entry));
   }
   for (const Block* block : order) {
     std::uint64_t end = 0;
     for (std::size_t i = 0; i < block->stretches; ++i) {
       const Stretch& stretch = stretches_[block->first_stretch + i];
       end += stretch.length;
-      if (i > 0) out.add(format::extent_key(key(block), end), extent_of(stretch));
+      if (i > 0) add(format::extent_key(key(block), end), format::encode_extent(extent_of(stretch)));
     }
   }
-  for (const format::SegmentRef& segment : segments_) out.add(format::segment_key(segment.id), segment);
-  out.add(format::writer_key(rank), party);
-  return out.finish();
+  for (const format::SegmentRef& segment : segments_)
+    add(format::segment_key(segment.id), serial::encode(segment));
+  add(format::writer_key(rank), serial::encode(party));
+  chunks.finish();
+  sorted.bytes = chunks.raw_bytes();
+  return sorted;
 }
 
 }  // namespace cairn::client

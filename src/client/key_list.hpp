@@ -11,7 +11,7 @@ namespace cairn::client {
 struct SortedKeys {
   std::vector<protocol::KeyChunk> chunks;
   std::uint64_t entries = 0;
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = 0;  ///< Before compression.
 };
 
 class KeyList {

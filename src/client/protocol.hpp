@@ -72,7 +72,7 @@ struct Evict {
 
 struct KeyChunk {
   std::string first_key;
-  std::string run;
+  std::string run;  ///< As one frame.
 };
 
 /// Some of a writer's sorted index entries, for its home to hold until the version is decided.

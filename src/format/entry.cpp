@@ -13,6 +13,7 @@ constexpr char block_kind = 'b';
 constexpr char extent_kind = 'e';
 constexpr char segment_kind = 's';
 constexpr char writer_kind = 'w';
+constexpr std::size_t usual_value_bytes = 64;
 
 template <class Number>
 void append_big_endian(std::string& key, Number value) {
@@ -31,6 +32,52 @@ void check(const Extent& extent) {
       std::ranges::count(extent.frames, 0) > 0 || extent.offset + stored > extent.segment.length) {
     fail(Errc::corrupt, "an index entry points outside its segment");
   }
+}
+
+void put_fixed(std::string& out, std::uint32_t value, int bytes) {
+  for (; bytes > 0; --bytes, value >>= 8) out.push_back(static_cast<char>(value));
+}
+
+std::uint32_t get_fixed(serial::Reader& in, int bytes) {
+  std::uint32_t value = 0;
+  for (int byte = 0; byte < bytes; ++byte)
+    value |= std::uint32_t{static_cast<std::uint8_t>(in.take(1)[0])} << 8 * byte;
+  return value;
+}
+
+// Neighbouring keys can come from any ranks. So all that they still have in common comes first, where it
+// compresses to one repeat, and the rest takes no more bytes than it needs.
+void put_extent(std::string& out, const Extent& extent) {
+  static_assert(limits::segment_bytes < 1U << 24);
+  const auto& [id, length, placement] = extent.segment;
+  const auto put = [&](auto... numbers) { (serial::put(out, numbers), ...); };
+  put(extent.length, extent.frame_bytes, extent.frames.size(), id.pack.txn, placement.slots, extent.skip);
+  put(id.pack.rank, id.pack.number, placement.group);
+  put_fixed(out, id.pack.nonce, 4);
+  put_fixed(out, id.offset, 4);
+  put_fixed(out, length, 3);
+  put_fixed(out, extent.offset, 3);
+  for (const std::uint32_t frame : extent.frames) put(frame);
+}
+
+Extent get_extent(serial::Reader& in) {
+  Extent extent;
+  auto& [id, length, placement] = extent.segment;
+  const auto get = [&](auto&... numbers) { (serial::get(in, numbers), ...); };
+  get(extent.length, extent.frame_bytes);
+  extent.frames.resize(in.varint(extent_frames));
+  get(id.pack.txn, placement.slots, extent.skip, id.pack.rank, id.pack.number, placement.group);
+  id.pack.nonce = get_fixed(in, 4);
+  id.offset = get_fixed(in, 4);
+  length = get_fixed(in, 3);
+  extent.offset = get_fixed(in, 3);
+  for (std::uint32_t& frame : extent.frames) get(frame);
+  check(extent);
+  return extent;
+}
+
+void check_end(const serial::Reader& in) {
+  if (!in.done()) fail(Errc::corrupt, "an index entry has bytes after its end");
 }
 
 }  // namespace
@@ -77,18 +124,48 @@ std::string prefix_end(std::string prefix) {
   return prefix;
 }
 
+std::string encode_block(const BlockEntry& entry) {
+  std::string value;
+  value.reserve(usual_value_bytes);
+  serial::put(value, entry.layout);
+  serial::put(value, entry.size);
+  if (entry.first) {
+    put_extent(value, *entry.first);
+  } else {
+    serial::put(value, entry.rank);
+  }
+  return value;
+}
+
+std::string encode_extent(const Extent& extent) {
+  std::string value;
+  value.reserve(usual_value_bytes);
+  put_extent(value, extent);
+  return value;
+}
+
 BlockEntry parse_block(std::string_view value) {
-  auto entry = serial::decode<BlockEntry>(value);
-  if (entry.first) check(*entry.first);
-  if (entry.layout.type > Type::f64 || (entry.first ? entry.first->length > entry.size : entry.size > 0)) {
+  serial::Reader in(value);
+  BlockEntry entry;
+  serial::get(in, entry.layout);
+  serial::get(in, entry.size);
+  if (entry.size > 0) {
+    entry.first = get_extent(in);
+    entry.rank = entry.first->segment.id.pack.rank;
+  } else {
+    serial::get(in, entry.rank);
+  }
+  check_end(in);
+  if (entry.layout.type > Type::f64 || (entry.first && entry.first->length > entry.size)) {
     fail(Errc::corrupt, "a block's index entry makes no sense");
   }
   return entry;
 }
 
 Extent parse_extent(std::string_view value) {
-  auto extent = serial::decode<Extent>(value);
-  check(extent);
+  serial::Reader in(value);
+  Extent extent = get_extent(in);
+  check_end(in);
   return extent;
 }
 

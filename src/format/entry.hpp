@@ -21,7 +21,7 @@ struct Extent {
 };
 
 struct BlockEntry {
-  std::uint32_t rank = 0;
+  std::uint32_t rank = 0;  ///< That of its segments, if it has any.
   std::uint64_t size = 0;
   Layout layout;
   std::optional<Extent> first;  ///< Empty for an empty block.
@@ -42,6 +42,9 @@ std::string writer_key(std::uint32_t rank);
 /// The lowest key above all that start with `prefix`, which starts with the byte of a kind.
 std::string prefix_end(std::string prefix);
 
+/// The extents must be such as the parsers accept.
+std::string encode_block(const BlockEntry& entry);
+std::string encode_extent(const Extent& extent);
 /// These throw Corrupt unless every place that the entry names lies inside its segment.
 BlockEntry parse_block(std::string_view value);
 Extent parse_extent(std::string_view value);

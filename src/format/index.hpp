@@ -21,11 +21,14 @@ struct PageLink {
 
 /// Stores a page's raw bytes, at most limits::frame_bytes, as a frame.
 using PageSink = std::function<FrameRef(ByteView page)>;
+/// Stores several pages, perhaps in one segment, and returns their places in the same order.
+using BatchSink = std::function<std::vector<FrameRef>(const std::vector<std::string>& pages)>;
 
 /// Builds the pages for one range of keys, in bounded memory. Several nodes build a range each.
 class IndexBuilder {
  public:
-  explicit IndexBuilder(PageSink sink);
+  /// Leaves go to `leaves`, a few at a time, if it is given.
+  explicit IndexBuilder(PageSink sink, BatchSink leaves = {});
   ~IndexBuilder();
 
   /// Throws Invalid unless keys rise strictly and the entry is within the limits above.

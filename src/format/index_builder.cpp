@@ -9,6 +9,7 @@ namespace {
 
 // A page is stored once it reaches its size, so it can be one entry longer.
 constexpr std::size_t leaf_bytes = 48 * KiB;
+constexpr std::size_t leaves_per_batch = 16;
 constexpr std::size_t interior_bytes = 96 * KiB;
 static_assert(interior_bytes + index_key_bytes + index_value_bytes + KiB <= limits::frame_bytes);
 
@@ -65,26 +66,44 @@ class Interior {
 }  // namespace
 
 struct IndexBuilder::Levels {
-  explicit Levels(PageSink to) : sink(std::move(to)) {}
+  Levels(PageSink single, BatchSink batch) : sink(std::move(single)), batch_sink(std::move(batch)) {}
+
+  void close_leaf() {
+    if (!batch_sink) return interior.add(leaf.flush(0, sink));
+    unplaced.push_back(
+        leaf.flush(0, [this](ByteView page) { return batch.emplace_back(text_of(page)), FrameRef{}; }));
+    if (batch.size() == leaves_per_batch) store_batch();
+  }
+
+  void store_batch() {
+    if (batch.empty()) return;
+    const std::vector<FrameRef> places = batch_sink(std::exchange(batch, {}));
+    for (std::size_t i = 0; i < unplaced.size(); ++i)
+      interior.add({std::move(unplaced[i].first_key), places.at(i)});
+    unplaced.clear();
+  }
 
   PageSink sink;
+  BatchSink batch_sink;
   PageWriter leaf;
+  std::vector<std::string> batch;
+  std::vector<PageLink> unplaced;  ///< The links to those.
   Interior interior{sink};
 };
 
-IndexBuilder::IndexBuilder(PageSink sink) : levels_(std::make_unique<Levels>(std::move(sink))) {}
+IndexBuilder::IndexBuilder(PageSink sink, BatchSink leaves)
+    : levels_(std::make_unique<Levels>(std::move(sink), std::move(leaves))) {}
 IndexBuilder::~IndexBuilder() = default;
 
 void IndexBuilder::add(std::string_view key, std::string_view value) {
-  auto& [sink, leaf, interior] = *levels_;
-  leaf.add(key, value);
-  if (leaf.bytes() >= leaf_bytes) interior.add(leaf.flush(0, sink));
+  levels_->leaf.add(key, value);
+  if (levels_->leaf.bytes() >= leaf_bytes) levels_->close_leaf();
 }
 
 std::vector<PageLink> IndexBuilder::finish() {
-  auto& [sink, leaf, interior] = *levels_;
-  if (leaf.entries() > 0) interior.add(leaf.flush(0, sink));
-  return interior.finish();
+  if (levels_->leaf.entries() > 0) levels_->close_leaf();
+  levels_->store_batch();
+  return levels_->interior.finish();
 }
 
 FrameRef join_index(const std::vector<PageLink>& links, const PageSink& sink) {

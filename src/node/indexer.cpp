@@ -11,16 +11,17 @@ namespace {
 using namespace protocol;
 using client::Lane;
 
-constexpr std::uint64_t entries_per_range = 16384;
-constexpr std::uint64_t ranges_per_node = 2;
+constexpr std::uint64_t entries_per_range = 8192;
+constexpr std::uint64_t ranges_per_node = 4;
 constexpr std::uint64_t samples_per_range = 64;
+constexpr std::size_t least_page_bytes = 16 * KiB;
 constexpr Millis patience = 2s;
 
 // One home's entries in a range. The next page is on its way while this one is read.
 class HomeCursor : public format::Cursor {
  public:
-  HomeCursor(client::Links& links, const commit::KeySource& source, const BuildRange& range)
-      : links_(links), home_(source.home), request_{source.writers, range.from, range.to} {
+  HomeCursor(client::Links& links, NodeId home, FetchKeys request)
+      : links_(links), home_(home), request_(std::move(request)) {
     fetch();
   }
 
@@ -51,20 +52,20 @@ class HomeCursor : public format::Cursor {
 
 }  // namespace
 
-// Each page is a segment of its own: its parent must know its place at once, and a cold read fetches no more.
+std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
+  return std::clamp<std::uint64_t>(entries / entries_per_range, 1, ranges_per_node * nodes);
+}
+
+// A link names its page's segment with its length, so each batch of pages is sealed as a segment at once.
 class Indexer::PageWriter {
  public:
   PageWriter(Indexer& indexer, TxnId txn, const std::stop_token& stop)
       : segments_(indexer.node_.links(), indexer.memory_, {txn, format::index_rank, {patience, stop}}) {}
 
   format::PageSink sink() {
-    return [this](ByteView page) {
-      const ByteSpan room = segments_.open(page.size() + format::frame_overhead_bytes);
-      const std::uint32_t seed = format::frame_seed(segments_.open_id(), 0);
-      const std::uint32_t length = encoder_.encode(page, {}, format::Effort::best, seed, room);
-      return format::FrameRef{segments_.seal(length), 0, length};
-    };
+    return [this](ByteView page) { return store({std::string(text_of(page))}).front(); };
   }
+  format::BatchSink batch_sink() { return std::bind_front(&PageWriter::store, this); }
 
   void finish(BuiltRange& built) {
     std::ranges::move(segments_.finish(), std::back_inserter(built.holdings));
@@ -72,17 +73,35 @@ class Indexer::PageWriter {
   }
 
  private:
+  std::vector<format::FrameRef> store(const std::vector<std::string>& pages) {
+    std::size_t capacity = 0;
+    for (const std::string& page : pages) capacity += page.size() + format::frame_overhead_bytes;
+    const ByteSpan room = segments_.open(capacity);
+    std::vector<format::FrameRef> places;
+    std::uint32_t filled = 0;
+    for (const std::string& page : pages) {
+      const std::uint32_t seed = format::frame_seed(segments_.open_id(), filled);
+      const std::uint32_t length =
+          encoder_.encode(bytes_of(page), {}, format::Effort::best, seed, room.subspan(filled));
+      places.push_back({{}, std::exchange(filled, filled + length), length});
+    }
+    const format::SegmentRef segment = segments_.seal(filled);
+    for (format::FrameRef& place : places) place.segment = segment;
+    return places;
+  }
+
   client::SegmentWriter segments_;
   format::FrameEncoder encoder_;
 };
 
 Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(node) {
-  serve_on<SampleKeys>(key_pages_, router,
-                       [&shelf](const SampleKeys& request) { return shelf.sample(request); });
+  serve_on<MergeKeys>(ranges_, router, [this, &shelf](const MergeKeys& request) {
+    return shelf.merge(request, node_.stop());
+  });
   serve_on<FetchKeys>(key_pages_, router,
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
   serve_on<BuildRange>(ranges_, router, [this](const BuildRange& range) {
-    PageWriter pages(*this, range.task.txn, node_.stop());
+    PageWriter pages(*this, range.txn, node_.stop());
     BuiltRange built;
     merge_range(range, pages, built);
     pages.finish(built);
@@ -96,12 +115,17 @@ void Indexer::stop() {
 }
 
 void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange& built) {
+  // Each of a node's ranges has two pages of every home.
+  const std::size_t page_bytes = std::max(
+      node_.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(range.lists.size(), 1)),
+      least_page_bytes);
   std::vector<std::unique_ptr<format::Cursor>> homes;
-  homes.reserve(range.task.sources.size());
-  for (const commit::KeySource& source : range.task.sources) {
-    homes.push_back(std::make_unique<HomeCursor>(node_.links(), source, range));
+  homes.reserve(range.lists.size());
+  for (const auto& [home, list] : range.lists) {
+    homes.push_back(
+        std::make_unique<HomeCursor>(node_.links(), home, FetchKeys{list, range.from, range.to, page_bytes}));
   }
-  format::IndexBuilder builder(pages.sink());
+  format::IndexBuilder builder(pages.sink(), pages.batch_sink());
   std::string key;
   std::string value;
   for (const auto entries = format::merge(std::move(homes)); entries->next(); ++built.entries) {
@@ -119,41 +143,44 @@ void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange
   built.links = builder.finish();
 }
 
-std::vector<std::string> Indexer::split(const commit::BuildTask& task, std::size_t ranges) {
-  std::vector<std::future<Result<std::vector<std::string>>>> replies;
+std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, std::size_t wanted) {
+  const std::uint64_t stride = wanted == 1 ? 0 : task.entries / (wanted * samples_per_range);
+  std::vector<std::future<Result<MergedKeys>>> replies;
   replies.reserve(task.sources.size());
   for (const commit::KeySource& source : task.sources) {
-    const SampleKeys request{source.writers, task.entries / (ranges * samples_per_range)};
-    replies.push_back(node_.links().start(source.home, Lane::small, request));
+    replies.push_back(node_.links().start(source.home, Lane::small, MergeKeys{source.writers, stride}));
   }
+  BuildRange whole{task.txn};
   std::vector<std::string> samples;
-  for (auto& reply : replies) std::ranges::move(reply.get().value(), std::back_inserter(samples));
-  std::ranges::sort(samples);
-  std::vector<std::string> bounds;
-  for (std::size_t range = 1; range < ranges && !samples.empty(); ++range) {
-    const std::string& bound = samples[range * samples.size() / ranges];
-    if (bounds.empty() || bounds.back() != bound) bounds.push_back(bound);
+  for (std::size_t source = 0; source < replies.size(); ++source) {
+    MergedKeys merged = std::move(replies[source].get().value());
+    whole.lists.emplace_back(task.sources[source].home, merged.list);
+    std::ranges::move(merged.samples, std::back_inserter(samples));
   }
-  return bounds;
+  std::ranges::sort(samples);
+  std::vector<BuildRange> ranges{whole};
+  for (std::size_t range = 1; range < wanted && !samples.empty(); ++range) {
+    const std::string& bound = samples[range * samples.size() / wanted];
+    if (bound == ranges.back().from) continue;
+    ranges.back().to = bound;
+    ranges.emplace_back(whole).from = bound;
+  }
+  return ranges;
 }
 
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
-  const std::size_t ranges =
-      std::clamp<std::uint64_t>(task.entries / entries_per_range, 1, ranges_per_node * links.size());
+  const std::vector<BuildRange> ranges = plan_ranges(task, ranges_for(task.entries, links.size()));
   PageWriter pages(*this, task.txn, stop);
   BuiltRange all;
-  if (ranges == 1) {
-    merge_range({task}, pages, all);
+  if (ranges.size() == 1) {
+    merge_range(ranges.front(), pages, all);
   } else {
-    std::vector<std::string> bounds = split(task, ranges);
-    bounds.emplace_back();
     std::vector<std::future<Result<BuiltRange>>> replies;
     NodeId builder = node_.self;
-    for (std::size_t range = 0; range < bounds.size(); ++range) {
+    for (const BuildRange& range : ranges) {
       builder = links.next_usable(builder);
-      replies.push_back(links.start(builder, Lane::small,
-                                    BuildRange{task, range == 0 ? "" : bounds[range - 1], bounds[range]}));
+      replies.push_back(links.start(builder, Lane::small, range));
     }
     for (auto& reply : replies) {
       BuiltRange built = std::move(reply.get().value());

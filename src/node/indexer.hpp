@@ -6,6 +6,9 @@
 
 namespace cairn::node {
 
+/// How many ranges of keys to build at once.
+std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
+
 class Indexer {
  public:
   Indexer(Resources& node, KeyShelf& shelf, net::Router& router);
@@ -17,8 +20,8 @@ class Indexer {
  private:
   class PageWriter;
 
-  /// Where the ranges meet.
-  std::vector<std::string> split(const commit::BuildTask& task, std::size_t ranges);
+  /// Has each home merge its writers' keys, and cuts those lists into about that many ranges.
+  std::vector<protocol::BuildRange> plan_ranges(const commit::BuildTask& task, std::size_t wanted);
   /// Adds the range's entries to `built`, and its pages to `pages`.
   void merge_range(const protocol::BuildRange& range, PageWriter& pages, protocol::BuiltRange& built);
 

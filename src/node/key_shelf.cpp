@@ -1,99 +1,213 @@
 #include "node/key_shelf.hpp"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "base/file.hpp"
+#include "client/key_chunks.hpp"
 
 namespace cairn::node {
 namespace {
 
-constexpr std::size_t key_page_bytes = 1 * MiB;
+constexpr std::uint64_t largest_page_bytes = 1 * MiB;
 
-// One writer's entries with key >= `from`.
-class ChunkCursor : public format::Cursor {
+}  // namespace
+
+/// Chunks in key order.
+class KeyShelf::List {
  public:
-  ChunkCursor(std::span<const protocol::KeyChunk> chunks, std::string_view from) : from_(from) {
-    const auto beyond = std::ranges::upper_bound(
-        chunks, from, {}, [](const auto& chunk) { return std::string_view(chunk.first_key); });
-    rest_ = {beyond == chunks.begin() ? beyond : beyond - 1, chunks.end()};
+  explicit List(KeyShelf& shelf) : shelf_(shelf) {}
+  ~List() { shelf_.used_bytes_ -= kept_bytes_; }
+
+  void add(protocol::KeyChunk given) {
+    Chunk& chunk = chunks_.emplace_back(Chunk{std::move(given.first_key), file_bytes_, given.run.size()});
+    if (shelf_.used_bytes_ + chunk.length > shelf_.memory_bytes_ && spill(given.run)) return;
+    kept_bytes_ += chunk.length;
+    shelf_.used_bytes_ += chunk.length;
+    chunk.kept = std::move(given.run);
   }
+
+  std::size_t size() const { return chunks_.size(); }
+
+  /// The first chunk that can have `key` or a higher one.
+  std::size_t seek(std::string_view key) const {
+    const auto found = std::ranges::lower_bound(
+        chunks_, key, {}, [](const Chunk& at) -> std::string_view { return at.first_key; });
+    return std::max<std::size_t>(found - chunks_.begin(), 1) - 1;
+  }
+
+  std::unique_ptr<format::Cursor> read(std::size_t number) const {
+    const Chunk& chunk = chunks_[number];
+    if (chunk.kept.size() == chunk.length) return client::read_chunk(chunk.kept);
+    std::string run(chunk.length, '\0');
+    read_at(file_, std::as_writable_bytes(std::span(run)), chunk.offset);
+    return client::read_chunk(run);
+  }
+
+ private:
+  struct Chunk {
+    std::string first_key;
+    std::uint64_t offset = 0;  ///< In the file, unless it is kept.
+    std::size_t length = 0;
+    std::string kept;
+  };
+
+  // A node whose disk is full or has failed is still a home, so its writers' keys then exceed the budget.
+  bool spill(std::string_view run) {
+    if (std::exchange(refused_, true)) return false;
+    try {
+      if (!file_) file_ = open_file(shelf_.folder_, O_RDWR | O_TMPFILE);
+      write_at(file_, bytes_of(run), file_bytes_);
+    } catch (const Error& error) {
+      spdlog::warn("keys stay in memory beyond the budget: {}", error.what());
+      return false;
+    }
+    file_bytes_ += run.size();
+    refused_ = false;
+    return true;
+  }
+
+  KeyShelf& shelf_;
+  std::vector<Chunk> chunks_;
+  std::size_t kept_bytes_ = 0;
+  Descriptor file_;
+  std::uint64_t file_bytes_ = 0;
+  bool refused_ = false;
+};
+
+/// A list's entries with key >= `from`.
+class KeyShelf::ListCursor : public format::Cursor {
+ public:
+  ListCursor(std::shared_ptr<const List> list, std::string_view from)
+      : list_(std::move(list)), next_chunk_(list_->seek(from)), from_(from) {}
 
   bool next() override {
     for (;;) {
       while (run_ && run_->next()) {
         if (from_.empty() || run_->key() >= from_) return from_ = {}, true;
       }
-      if (rest_.empty()) return false;
-      run_ = format::view_run(rest_.front().run);
-      rest_ = rest_.subspan(1);
+      if (next_chunk_ == list_->size()) return false;
+      run_ = list_->read(next_chunk_++);
     }
   }
   std::string_view key() const override { return run_->key(); }
   std::string_view value() const override { return run_->value(); }
 
  private:
-  std::span<const protocol::KeyChunk> rest_;
+  std::shared_ptr<const List> list_;
+  std::size_t next_chunk_;
   std::string_view from_;
   std::unique_ptr<format::Cursor> run_;
 };
 
-}  // namespace
+void KeyShelf::put(protocol::PutKeys message) {
+  std::unique_lock lock(mutex_);
+  if (message.first_chunk == 0 && !writers_.contains(message.party))
+    writers_[message.party].list = std::make_shared<List>(*this);
+  const auto known = writers_.find(message.party);
+  if (known == writers_.end() || message.first_chunk > known->second.list->size())
+    fail(Errc::unavailable, "the writer's earlier keys are missing");
+  if (known->second.whole) return;
+  const std::shared_ptr<List> list = known->second.list;
+  lock.unlock();
 
-bool KeyShelf::put(protocol::PutKeys message) {
+  // A writer that starts again sends the same chunks.
+  for (std::size_t i = list->size() - message.first_chunk; i < message.chunks.size(); ++i)
+    list->add(std::move(message.chunks[i]));
+
+  lock.lock();
+  if (const auto still = writers_.find(message.party); still != writers_.end())
+    still->second.whole = list->size() == message.total_chunks;
+}
+
+bool KeyShelf::has_all(commit::PartyId writer) const {
   const std::lock_guard lock(mutex_);
-  if (whole_.contains(message.party)) return true;
-  Chunks& chunks = arriving_[message.party];
-  if (message.first_chunk > chunks.size()) fail(Errc::unavailable, "the writer's earlier keys are missing");
-  chunks.resize(message.first_chunk);
-  std::ranges::move(message.chunks, std::back_inserter(chunks));
-  if (chunks.size() != message.total_chunks) return false;
-  whole_[message.party] = std::make_shared<Chunks>(std::move(chunks));
-  arriving_.erase(message.party);
-  return true;
+  const auto found = writers_.find(writer);
+  return found != writers_.end() && found->second.whole;
 }
 
 void KeyShelf::forget(commit::PartyId writer) {
   const std::lock_guard lock(mutex_);
-  arriving_.erase(writer);
-  whole_.erase(writer);
+  if (auto gone = writers_.extract(writer)) discard(std::move(gone.mapped().list));
+  drop_merged_with(writer);
 }
 
-std::vector<std::shared_ptr<const KeyShelf::Chunks>> KeyShelf::find(
-    const std::vector<commit::PartyId>& writers) const {
-  const std::lock_guard lock(mutex_);
-  std::vector<std::shared_ptr<const Chunks>> found;
-  for (const commit::PartyId writer : writers) {
-    const auto chunks = whole_.find(writer);
-    if (chunks == whole_.end()) fail(Errc::unavailable, "a writer's keys are no longer at its home");
-    found.push_back(chunks->second);
-  }
-  return found;
-}
-
-std::vector<std::string> KeyShelf::sample(const protocol::SampleKeys& request) const {
-  // Writers' lists have the same shape, so a fixed stride would hit the same kind of key in each.
-  std::vector<std::string> keys;
-  std::uint64_t counter = request.writers.empty() ? 0 : request.writers.front();
-  for (const auto& chunks : find(request.writers)) {
-    for (ChunkCursor entries(*chunks, {}); entries.next();) {
-      if (mix(++counter) % std::max<std::uint64_t>(request.stride, 1) == 0) keys.emplace_back(entries.key());
+void KeyShelf::drop_merged_with(commit::PartyId writer) {
+  for (auto entry = merged_.begin(); entry != merged_.end();) {
+    if (std::ranges::binary_search(entry->second.writers, writer)) {
+      discard(std::move(entry->second.list));
+      entry = merged_.erase(entry);
+    } else {
+      ++entry;
     }
   }
-  return keys;
+}
+
+// Closing a large file takes a while.
+void KeyShelf::discard(std::shared_ptr<List> list) {
+  closing_.run([list = std::move(list)]() mutable { list.reset(); });
+}
+
+std::vector<std::shared_ptr<const KeyShelf::List>> KeyShelf::lists_of(
+    const std::vector<commit::PartyId>& writers) const {
+  std::vector<std::shared_ptr<const List>> lists;
+  for (const commit::PartyId writer : writers) {
+    const auto found = writers_.find(writer);
+    if (found == writers_.end() || !found->second.whole)
+      fail(Errc::unavailable, "a writer's keys are no longer at its home");
+    lists.push_back(found->second.list);
+  }
+  return lists;
+}
+
+protocol::MergedKeys KeyShelf::merge(const protocol::MergeKeys& request, const std::stop_token& stop) {
+  if (request.writers.empty()) fail(Errc::invalid, "there are no writers whose keys could be merged");
+  std::vector<std::unique_ptr<format::Cursor>> inputs;
+  std::unique_lock lock(mutex_);
+  for (auto& list : lists_of(request.writers))
+    inputs.push_back(std::make_unique<ListCursor>(list, std::string_view()));
+  lock.unlock();
+
+  Merged merged{request.writers, std::make_shared<List>(*this)};
+  std::ranges::sort(merged.writers);
+  protocol::MergedKeys reply{random_u64()};
+  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
+    check_stop(stop);
+    merged.list->add(std::move(chunk));
+  });
+  // Homes' lists have the same shape, so a fixed stride would hit the same places in each.
+  const std::uint64_t sampled_below = request.stride == 0 ? 0 : UINT64_MAX / request.stride;
+  std::uint64_t counter = reply.list;
+  for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
+    chunks.add(entries->key(), entries->value());
+    if (mix(++counter) < sampled_below) reply.samples.emplace_back(entries->key());
+  }
+  chunks.finish();
+
+  lock.lock();
+  // Nothing would end the list if its writers were forgotten meanwhile. It replaces an earlier try's.
+  lists_of(request.writers);
+  for (const commit::PartyId writer : request.writers) drop_merged_with(writer);
+  merged_[reply.list] = std::move(merged);
+  return reply;
 }
 
 protocol::KeyPage KeyShelf::fetch(const protocol::FetchKeys& request) const {
-  const auto writers = find(request.writers);
-  std::vector<std::unique_ptr<format::Cursor>> inputs;
-  inputs.reserve(writers.size());
-  for (const auto& chunks : writers) inputs.push_back(std::make_unique<ChunkCursor>(*chunks, request.from));
+  std::unique_lock lock(mutex_);
+  const auto found = merged_.find(request.list);
+  if (found == merged_.end()) fail(Errc::unavailable, "the merged keys are no longer at their home");
+  ListCursor entries(found->second.list, request.from);
+  lock.unlock();
 
   // A page ends only between different keys, so that a key which two ranks wrote comes twice.
   format::RunBuilder run;
   std::string last;
-  for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
-    if (!request.to.empty() && entries->key() >= request.to) break;
-    if (!last.empty() && entries->key() != last) return {run.finish(), std::string(entries->key())};
-    run.add(entries->key(), entries->value());
-    if (run.bytes() >= key_page_bytes) last = entries->key();
+  while (entries.next() && (request.to.empty() || entries.key() < request.to)) {
+    if (!last.empty() && entries.key() != last) return {run.finish(), std::string(entries.key())};
+    run.add(entries.key(), entries.value());
+    if (run.bytes() >= std::min(request.bytes, largest_page_bytes)) last = entries.key();
   }
   return {run.finish()};
 }

@@ -110,7 +110,7 @@ class Node {
   ShardService shards_{node_, router_};
   Stager stager_{node_, shards_, router_};
   SharedReads shared_reads_{node_, router_};
-  KeyShelf shelf_;
+  KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, router_};
   TaskRunner tasks_{node_, indexer_};
   Housekeeper housekeeper_{node_, router_};

@@ -6,12 +6,17 @@
 
 namespace cairn::protocol {
 
-/// About every `stride`th index key of those writers, in no order.
-struct SampleKeys {
+struct MergedKeys {
+  std::uint64_t list = 0;  ///< Names the list at its home.
+  std::vector<std::string> samples;
+};
+
+/// Has a home merge those writers' entries into one list, and return about every `stride`th key, or none.
+struct MergeKeys {
   static constexpr std::uint16_t type = 100;
-  using Reply = std::vector<std::string>;
+  using Reply = MergedKeys;
   std::vector<commit::PartyId> writers;
-  std::uint64_t stride = 1;
+  std::uint64_t stride = 0;
 };
 
 struct KeyPage {
@@ -19,13 +24,14 @@ struct KeyPage {
   std::optional<std::string> next;  ///< Where to go on, unless the range is used up.
 };
 
-/// The start of those writers' merged entries with `from` <= key < `to`. An empty `to` has no end.
+/// About the first `bytes` of a merged list's entries with `from` <= key < `to`. An empty `to` has no end.
 struct FetchKeys {
   static constexpr std::uint16_t type = 101;
   using Reply = KeyPage;
-  std::vector<commit::PartyId> writers;
+  std::uint64_t list = 0;
   std::string from;
   std::string to;
+  std::uint64_t bytes = 0;
 };
 
 struct BuiltRange {
@@ -39,7 +45,8 @@ struct BuiltRange {
 struct BuildRange {
   static constexpr std::uint16_t type = 102;
   using Reply = BuiltRange;
-  commit::BuildTask task;
+  TxnId txn = TxnId::none;
+  std::vector<std::pair<NodeId, std::uint64_t>> lists;  ///< Each home's merged list.
   std::string from;
   std::string to;
 };

@@ -34,9 +34,9 @@ RelayHost::RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housek
       });
   router.on_notice<protocol::Announce>(
       [this](const protocol::Announce& announce, const auto&) { follow(announce); });
-  serve_now<protocol::PutKeys>(router, [this](protocol::PutKeys keys) {
-    const commit::PartyId party = keys.party;
-    feed([&] { relay_.keys_arrived(party, shelf_.put(std::move(keys))); });
+  serve_on<protocol::PutKeys>(shelving_, router, [this](const protocol::PutKeys& keys) {
+    shelf_.put(keys);
+    feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party)); });
     return Done{};
   });
 }

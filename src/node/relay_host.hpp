@@ -24,7 +24,10 @@ class RelayHost {
   void start() {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
-  void stop() { thread_ = {}; }
+  void stop() {
+    shelving_.stop();
+    thread_ = {};
+  }
 
   void follow(const protocol::Announce& coordinator);
   void disconnected(std::uint64_t peer);
@@ -49,6 +52,7 @@ class RelayHost {
   NodeId coordinator_ = 0;
   std::shared_ptr<net::Channel> channel_;
   std::map<std::uint64_t, std::shared_ptr<net::Peer>> writers_;
+  Pool shelving_{1};
   std::jthread thread_;
 };
 

@@ -19,6 +19,8 @@ struct MemoryPlan {
   std::size_t archive_cache = total / 8;
   std::size_t shared_cache = total / 8;
   std::size_t index_pages = total / 32;
+  std::size_t shelved_keys = total / 32;
+  std::size_t merging_keys = total / 32;
 };
 
 struct Resources {

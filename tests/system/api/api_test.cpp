@@ -199,6 +199,56 @@ TEST_F(Api, WriteOn512RanksAndReadOn2048) {
   for (auto& thread : threads) thread.get();
 }
 
+std::string mesh_key(std::uint64_t number) { return "box/" + std::to_string(noise(number)); }
+
+/// Deals out enough keys for many ranges and pages. The last rank also puts key number `extra`.
+std::vector<cairn::Commit> put_scattered(std::uint64_t count, std::uint64_t extra,
+                                         std::vector<cairn::Store>& stores) {
+  constexpr std::uint32_t ranks = 9;
+  std::vector<cairn::Commit> commits;
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    auto tx =
+        stores.emplace_back(cairn::Store::connect()).run(run_name()).begin(1, {rank, ranks, "job"}, {10min});
+    for (std::uint64_t number = rank; number < count; number += ranks)
+      tx.put(mesh_key(number), Words{number});
+    if (rank == ranks - 1) tx.put(mesh_key(extra), Words{extra});
+    commits.push_back(tx.commit_async());
+  }
+  return commits;
+}
+
+TEST_F(Api, AnIndexBuiltInManyRangesHasEveryKeyInBothTiers) {
+  constexpr std::uint64_t count = 500'000;
+  std::vector<cairn::Store> stores;
+  for (const auto& commit : put_scattered(count, count, stores)) commit.wait();
+  std::vector<std::string> expected;
+  for (std::uint64_t number = 0; number <= count; ++number) expected.push_back(mesh_key(number));
+  std::ranges::sort(expected);
+  for (int tier = 0; tier < 2; ++tier) {
+    const auto version = cairn::Store::connect().run(run_name()).open(1);
+    EXPECT_TRUE(keys(version, "") == expected);
+    for (std::uint64_t number = 0; number <= count; number += 2000)
+      ASSERT_EQ(read_words(version, mesh_key(number)), Words{number});
+    EXPECT_FALSE(version.stat(mesh_key(count + 1)));
+    evict(1);
+  }
+}
+
+TEST_F(Api, AKeyThatTwoRanksWroteIsFoundAmongManyRanges) {
+  std::vector<cairn::Store> stores;
+  for (const auto& commit : put_scattered(100'000, 9 * 5000 + 2, stores)) {
+    try {
+      commit.wait();
+      ADD_FAILURE() << "it committed";
+    } catch (const cairn::Aborted& error) {
+      const std::string message = error.what();
+      EXPECT_NE(message.find("ranks 2 and 8 both wrote"), std::string::npos) << message;
+      EXPECT_NE(message.find(mesh_key(9 * 5000 + 2)), std::string::npos) << message;
+    }
+  }
+  EXPECT_FALSE(run.newest());
+}
+
 TEST_F(Api, EachOfManyVersionsOpens) {
   constexpr cairn::VersionId count = 300;
   for (cairn::VersionId id = 1; id <= count; ++id) {

@@ -1,0 +1,91 @@
+#include "node/key_shelf.hpp"
+
+#include <gtest/gtest.h>
+
+#include "client/key_chunks.hpp"
+
+namespace cairn::node {
+namespace {
+
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+/// Every writer has every seventh key, so those repeat, and a third of the others.
+Entries entries_of(commit::PartyId writer) {
+  Entries entries;
+  for (std::uint64_t i = 0; i < 9000; ++i) {
+    if (i % 7 == 0 || i % 3 == writer)
+      entries.emplace_back(fmt::format("{:06}", i), fmt::format("{}-{}", writer, mix(i)));
+  }
+  return entries;
+}
+
+protocol::PutKeys message_of(commit::PartyId writer) {
+  protocol::PutKeys message{writer};
+  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) { message.chunks.push_back(std::move(chunk)); });
+  for (const auto& [key, value] : entries_of(writer)) chunks.add(key, value);
+  chunks.finish();
+  message.total_chunks = message.chunks.size();
+  return message;
+}
+
+Entries fetch_all(const KeyShelf& shelf, protocol::FetchKeys request) {
+  Entries found;
+  for (;;) {
+    const protocol::KeyPage page = shelf.fetch(request);
+    for (const auto run = format::view_run(page.run); run->next();)
+      found.emplace_back(run->key(), run->value());
+    if (!page.next) return found;
+    request.from = *page.next;
+  }
+}
+
+struct Setting {
+  std::string folder;
+  std::size_t memory_bytes;
+};
+
+TEST(KeyShelf, MergesTheSameEntriesWhereverTheyAreKept) {
+  Entries expected;
+  for (const commit::PartyId writer : {0, 1, 2})
+    std::ranges::copy(entries_of(writer), std::back_inserter(expected));
+  std::ranges::sort(expected);
+  std::erase_if(expected,
+                [](const auto& entry) { return entry.first < "000700" || entry.first >= "008400"; });
+
+  const std::string temporary = testing::TempDir();
+  for (const auto& [folder, memory_bytes] :
+       {Setting{temporary, GiB}, {temporary, 70 * KiB}, {temporary, 0}, {temporary + "/no-such-folder", 0}}) {
+    KeyShelf shelf(folder, memory_bytes);
+    for (const commit::PartyId writer : {0, 1, 2}) shelf.put(message_of(writer));
+    const std::uint64_t list = shelf.merge({{0, 1, 2}}, {}).list;
+    for (const std::uint64_t page_bytes : {1, 5000, 1'000'000})
+      EXPECT_TRUE(fetch_all(shelf, {list, "000700", "008400", page_bytes}) == expected) << memory_bytes;
+  }
+}
+
+TEST(KeyShelf, AWriterMayStartAgainButNotSkip) {
+  KeyShelf shelf(testing::TempDir(), 0);
+  const protocol::PutKeys all = message_of(1);
+  ASSERT_GT(all.chunks.size(), 3);
+  shelf.put({1, 0, all.total_chunks, {all.chunks[0], all.chunks[1]}});
+  EXPECT_THROW(shelf.put({1, 3, all.total_chunks, {all.chunks[3]}}), Unavailable);
+  EXPECT_FALSE(shelf.has_all(1));
+  EXPECT_THROW(shelf.merge({{1}}, {}), Unavailable);
+  shelf.put(all);
+  EXPECT_TRUE(shelf.has_all(1));
+  EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{1}}, {}).list, "", "", MiB}) == entries_of(1));
+}
+
+TEST(KeyShelf, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
+  KeyShelf shelf(testing::TempDir(), 0);
+  for (const commit::PartyId writer : {0, 1}) shelf.put(message_of(writer));
+  const std::uint64_t first = shelf.merge({{0, 1}}, {}).list;
+  const std::uint64_t second = shelf.merge({{1, 0}}, {}).list;
+  EXPECT_THROW(shelf.fetch({first}), Unavailable);
+  EXPECT_FALSE(shelf.fetch({second}).run.empty());
+  shelf.forget(0);
+  EXPECT_THROW(shelf.fetch({second}), Unavailable);
+}
+
+}  // namespace
+}  // namespace cairn::node
