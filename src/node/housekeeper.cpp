@@ -11,6 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Small versions would never fill the buffer, and each adds to a node's memory, heartbeat and start. Reading
+// one back costs the archive only a request or two.
+constexpr std::uint64_t small_version_bytes = 4 * MiB;
+constexpr std::size_t most_small_versions = 256;
+
 // A testimony's bytes, and their checksum.
 using Sealed = std::pair<std::string, std::uint32_t>;
 
@@ -77,6 +82,7 @@ void Housekeeper::settle(const commit::Fate& fate) {
   if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
   const std::lock_guard lock(mutex_);
   if (testimonies_.erase(txn) > 0) chore([this, txn] { fs::remove(file_of(txn)); });
+  if (fate.persisted && !std::exchange(eviction_due_, true)) chore([this] { evict_small_versions(); });
   if (fate.persisted || !dropping_.insert(txn).second) return;
   chore([this, txn] {
     {
@@ -85,6 +91,20 @@ void Housekeeper::settle(const commit::Fate& fate) {
     }
     node_.store.drop(txn);
   });
+}
+
+void Housekeeper::evict_small_versions() {
+  {
+    const std::lock_guard lock(mutex_);
+    eviction_due_ = false;
+  }
+  std::vector<store::TxnUsage> small = node_.store.usage().txns;
+  std::erase_if(small, [](const store::TxnUsage& txn) {
+    return !txn.evictable || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes;
+  });
+  std::ranges::sort(small, std::greater(), &store::TxnUsage::age);
+  for (; small.size() > most_small_versions && !node_.stop().stop_requested(); small.pop_back())
+    node_.store.drop(small.back().txn);
 }
 
 commit::NodeFacts Housekeeper::facts() const {

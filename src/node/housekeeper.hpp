@@ -22,12 +22,14 @@ class Housekeeper {
  private:
   std::filesystem::path file_of(TxnId txn) const;
   void chore(std::function<void()> work);
+  void evict_small_versions();
 
   Resources& node_;
   const std::filesystem::path folder_;
   mutable std::mutex mutex_;
   std::map<TxnId, commit::Testimony> testimonies_;
   std::set<TxnId> dropping_;
+  bool eviction_due_ = false;
   Pool chores_{1};
 };
 

@@ -210,7 +210,8 @@ std::vector<TxnUsage> Holdings::txn_usage() const {
   std::vector<TxnUsage> usage;
   usage.reserve(txns_.size());
   for (const auto& [id, txn] : txns_) {
-    usage.push_back({id, txn.shards.shard_bytes, txn.staged.shard_bytes, txn.trimmed, txn.age.has_value()});
+    usage.push_back({id, txn.shards.shard_bytes, txn.staged.shard_bytes, txn.trimmed, txn.age.has_value(),
+                     txn.age.value_or(0)});
   }
   return usage;
 }

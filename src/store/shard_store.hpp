@@ -26,6 +26,7 @@ struct TxnUsage {
   std::uint64_t staged_bytes = 0;  ///< Lengths of its staged copies.
   bool trimmed = false;            ///< Eviction took some of its data or parity shards. Survives a restart.
   bool evictable = false;
+  std::uint64_t age = 0;  ///< As given to allow_eviction.
 };
 
 struct Usage {
