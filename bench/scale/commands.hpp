@@ -1,0 +1,36 @@
+// The commands of scale_bench. Each prints its figures, and throws if the store gave a wrong answer.
+// docs/scale.md says how to run them.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace cairn::scale {
+
+struct MeshOptions {
+  std::uint64_t keys = 1'000'000;
+  std::uint32_t ranks = 64;
+  bool scatter = false;  ///< Each key goes to any rank, instead of neighbours to the same one.
+};
+
+/// Writes one version with many keys to the cluster that `cairn up` made in `cluster`.
+void run_keys(const std::filesystem::path& cluster, const MeshOptions& mesh, unsigned threads);
+/// Builds an index of the lab's entries in this process, one step after another. `folder` takes spilled keys.
+void run_index(const std::filesystem::path& folder, const MeshOptions& mesh, std::uint32_t nodes);
+
+struct SoakOptions {
+  std::string run = "soak";
+  std::uint64_t versions = 1000;
+  std::uint32_t ranks = 4;
+  std::size_t rank_bytes = 1 << 20;
+};
+
+/// Adds versions to a run, and shows what the processes hold after each tenth of them.
+void run_soak(const std::filesystem::path& cluster, const SoakOptions& options);
+/// Times open and newest.
+void run_lookups(const std::filesystem::path& cluster, const std::string& run);
+
+/// Drives the coordinator and the relays through one checkpoint, with a failover in its middle.
+void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seconds);
+
+}  // namespace cairn::scale
