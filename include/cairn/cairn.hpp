@@ -26,6 +26,9 @@ struct StoreOptions {
   /// For data on its way in or out, keys apart. What has been used is kept for the next version.
   std::size_t memory_bytes = std::size_t{64} << 20;
   bool compress = true;
+  /// Threads that share the compression and decompression of a large block: at most one for each 8 MiB of
+  /// memory is used. Raise it for a process that has cores to itself.
+  unsigned threads = 1;
 };
 
 /// A committed version. Reads return exactly its bytes, from whichever tier has them.

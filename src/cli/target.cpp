@@ -1,13 +1,16 @@
 #include "cli/target.hpp"
 
+#include <thread>
+
 #include "base/units.hpp"
 #include "cli/output.hpp"
 #include "cli/waiting.hpp"
 
 namespace cairn::cli {
 
-Store connect(const Arguments& arguments) {
+Store connect(const Arguments& arguments, bool alone) {
   StoreOptions options{.config = arguments.config_file()};
+  if (alone) options.threads = std::thread::hardware_concurrency();
   options.timeout = arguments.timeout().value_or(options.timeout);
   return Store::connect(options);
 }

@@ -12,7 +12,8 @@ inline const Parameter version_parameter{"VERSION",
                                          "An ID, newest, or restart for the newest that is not unfit"};
 inline const Parameter json_parameter{"--json", "Print JSON"};
 
-Store connect(const Arguments& arguments);
+/// A process that is `alone`, rather than one rank of many, may use several cores.
+Store connect(const Arguments& arguments, bool alone = true);
 
 struct Target {
   Run run;

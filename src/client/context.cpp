@@ -10,13 +10,22 @@ constexpr std::size_t segments_in_flight = 5;
 constexpr std::size_t largest_shard_bytes = 512 * KiB;
 constexpr std::size_t widest_stripe = limits::data_shards + limits::parity_shards;
 
-std::size_t segment_share(const StoreOptions& options) {
-  return std::min(options.memory_bytes / 8 * 5, segments_in_flight * widest_stripe * largest_shard_bytes);
+unsigned crew_size(const StoreOptions& options) {
+  return std::clamp<std::size_t>(options.threads, 1, options.memory_bytes / limits::min_client_memory_bytes);
 }
 
-// Codec scratch, socket buffers and the allocator's own waste.
-std::size_t overhead_share(const StoreOptions& options) {
-  return std::min(options.memory_bytes / 8, 8 * MiB);
+// Each further thread has its own codec and frames.
+std::size_t shared_bytes(const StoreOptions& options) {
+  return options.memory_bytes - (crew_size(options) - 1) * 2 * MiB;
+}
+
+std::size_t segment_share(const StoreOptions& options) {
+  return std::min(shared_bytes(options) / 8 * 5, segments_in_flight * widest_stripe * largest_shard_bytes);
+}
+
+// What is held back is for the library's code, codec scratch and the gaps between buffers.
+std::size_t intake_share(const StoreOptions& options) {
+  return shared_bytes(options) - segment_share(options) - std::min(shared_bytes(options) / 5, 12 * MiB);
 }
 
 }  // namespace
@@ -24,8 +33,9 @@ std::size_t overhead_share(const StoreOptions& options) {
 Context::Context(const ClientConfig& config, const StoreOptions& given)
     : options(given),
       session(config, 1),
+      crew(crew_size(options)),
       segment_memory(segment_share(options)),
-      intake_memory(options.memory_bytes - segment_share(options) - overhead_share(options)),
+      intake_memory(intake_share(options)),
       shard_bytes(round_up(segment_share(options) / segments_in_flight / widest_stripe, page_bytes)) {}
 
 Context::~Context() {

@@ -3,6 +3,7 @@
 
 #include <cairn/cairn.hpp>
 
+#include "client/crew.hpp"
 #include "client/home.hpp"
 #include "client/memory_pool.hpp"
 #include "client/page_cache.hpp"
@@ -28,6 +29,7 @@ class Context {
   const std::string token = random_token(12);
   Session session;
   Home home{session};
+  Crew crew;
   MemoryPool segment_memory;  ///< For segments being filled or sent.
   MemoryPool intake_memory;   ///< For copies that wait to be packed.
   const std::size_t shard_bytes;

@@ -94,24 +94,40 @@ void FrameReads::run() {
 }
 
 void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember) {
-  std::shared_ptr<const Buffer> decoded;
-  std::uint32_t decoded_offset = 0;
-  for (const Want& want : range.wants) {
-    if (!decoded || decoded_offset != want.offset) {
-      const ByteView frame = ByteView(stored).subspan(want.offset - range.frames.offset, want.length);
-      const std::uint32_t raw = format::frame_sizes(frame).raw;
-      if (sink_ == nullptr && want.skip == 0 && want.size == raw) {
-        format::decode_frame(frame, {want.into, raw});
-        continue;
-      }
-      decoded.reset();  // So the next one takes the same memory, which is in the CPU's cache.
-      decoded = std::make_shared<const Buffer>(Buffer::allocate(raw));
-      decoded_offset = want.offset;
-      format::decode_frame(frame, decoded->span());
-      if (remember) setup_.recent.insert(frame_of(want), decoded);
+  struct Frame {
+    std::span<const Want> wants;
+    std::shared_ptr<const Buffer> raw;
+  };
+  std::vector<Frame> frames;
+  for (std::span<const Want> rest = range.wants; !rest.empty(); frames.clear()) {
+    while (!rest.empty() && frames.size() < setup_.crew.helping()) {
+      const auto other = std::ranges::find_if(
+          rest, [offset = rest.front().offset](const Want& want) { return want.offset != offset; });
+      frames.push_back({{rest.begin(), other}});
+      rest = {other, rest.end()};
     }
-    hand_over(want, *decoded);
+    setup_.crew.for_each(frames.size(), [&](std::size_t item, unsigned) {
+      const auto wants = frames[item].wants;
+      frames[item].raw =
+          decode(ByteView(stored).subspan(wants[0].offset - range.frames.offset, wants[0].length), wants);
+    });
+    for (const Frame& frame : frames) {
+      if (!frame.raw) continue;
+      if (remember) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
+      for (const Want& want : frame.wants) hand_over(want, *frame.raw);
+    }
   }
+}
+
+std::shared_ptr<const Buffer> FrameReads::decode(ByteView frame, std::span<const Want> wants) const {
+  const std::uint32_t size = format::frame_sizes(frame).raw;
+  if (sink_ == nullptr && wants.size() == 1 && wants[0].skip == 0 && wants[0].size == size) {
+    format::decode_frame(frame, {wants[0].into, size});
+    return nullptr;
+  }
+  auto raw = std::make_shared<const Buffer>(Buffer::allocate(size));
+  format::decode_frame(frame, raw->span());
+  return raw;
 }
 
 void FrameReads::hand_over(const Want& want, ByteView raw) const {

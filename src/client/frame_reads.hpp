@@ -1,6 +1,7 @@
 // Turns reads of blocks into few, large reads of segments, and keeps several under way.
 #pragma once
 
+#include "client/crew.hpp"
 #include "client/segment_reader.hpp"
 #include "format/entry.hpp"
 
@@ -12,6 +13,7 @@ class FrameReads {
   struct Setup {
     SegmentReader& reader;
     FrameCache& recent;
+    Crew& crew;
     bool restart = false;
     std::size_t window_bytes = 0;  ///< About this much is outstanding at most.
   };
@@ -45,6 +47,8 @@ class FrameReads {
   Range coalesce(std::span<const Want> wants) const;
   void run();
   void deliver(const Range& range, const Buffer& stored, bool remember);
+  /// Null if the frame went straight to the one place that wants it.
+  std::shared_ptr<const Buffer> decode(ByteView frame, std::span<const Want> wants) const;
   void hand_over(const Want& want, ByteView raw) const;
 
   const Setup setup_;

@@ -8,11 +8,16 @@
 namespace cairn::client {
 namespace {
 
-constexpr std::size_t batch_bytes = 1 * MiB;
+constexpr std::size_t least_batch_bytes = 1 * MiB;
 constexpr std::size_t batch_pieces = 1024;
-static_assert(batch_bytes >= limits::frame_bytes);
+static_assert(least_batch_bytes >= limits::frame_bytes);
 
 }  // namespace
+
+Intake::Intake(Context& context, std::stop_token stop)
+    : memory_(context.intake_memory),
+      batch_bytes_(std::max(least_batch_bytes, context.crew.helping() * limits::frame_bytes)),
+      stop_(std::move(stop)) {}
 
 void Intake::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
   commit::check_key(key);
@@ -81,8 +86,8 @@ ByteSpan Intake::room(std::size_t bytes) {
   check_stop(stop_);
   if (open_.copies.size() - copied_ < bytes) {
     hand_over();
-    open_.memory = memory_.take(batch_bytes, account_, stop_);
-    open_.copies = Buffer::allocate(batch_bytes);
+    open_.memory = memory_.take(batch_bytes_, account_, stop_);
+    open_.copies = Buffer::allocate(batch_bytes_);
   }
   return open_.copies.span().subspan(copied_);
 }
@@ -90,7 +95,7 @@ ByteSpan Intake::room(std::size_t bytes) {
 void Intake::add(Piece piece) {
   open_bytes_ += piece.bytes.size();
   open_.pieces.push_back(std::move(piece));
-  if (open_bytes_ >= batch_bytes || open_.pieces.size() >= batch_pieces) hand_over();
+  if (open_bytes_ >= batch_bytes_ || open_.pieces.size() >= batch_pieces) hand_over();
 }
 
 void Intake::hand_over() {

@@ -16,7 +16,7 @@ class Intake {
   };
   using Source = std::function<std::size_t(void* into, std::size_t capacity)>;
 
-  Intake(MemoryPool& memory, std::stop_token stop) : memory_(memory), stop_(std::move(stop)) {}
+  Intake(Context& context, std::stop_token stop);
 
   /// Throws Invalid unless a block of that size, if it is known, may have that key and layout.
   static void check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size);
@@ -40,6 +40,7 @@ class Intake {
   void hand_over();
 
   MemoryPool& memory_;
+  const std::size_t batch_bytes_;
   const MemoryPool::Account account_ = MemoryPool::open_account();
   const std::stop_token stop_;
 

@@ -8,6 +8,7 @@ namespace {
 // A smaller block compresses too poorly alone.
 constexpr std::size_t own_frame_bytes = 4 * KiB;
 constexpr std::size_t shared_frame_bytes = 64 * KiB;
+constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
 
 }  // namespace
 
@@ -18,8 +19,12 @@ void Packer::add(const Piece& piece) {
     plan_ = format::plan_frames(piece.layout);
   }
   for (ByteView rest = piece.bytes; !rest.empty();) {
-    const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
-    keys_.extend(block_, add_frame(raw, plan_.hint), 0, raw.size());
+    const ByteView raw = rest.first(std::min(rest.size(), context_.crew.helping() * plan_.frame_bytes));
+    if (raw.size() <= plan_.frame_bytes) {
+      keys_.extend(block_, add_frame(raw, plan_.hint), 0, raw.size());
+    } else {
+      add_frames(raw);
+    }
     rest = rest.subspan(raw.size());
   }
 }
@@ -42,20 +47,45 @@ void Packer::flush_shared() {
 }
 
 std::size_t Packer::add_frame(ByteView raw, const format::FrameHint& hint) {
-  constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
-  if (filled_ + raw.size() + format::frame_overhead_bytes > segment_.size()) {
+  const ByteSpan out = room(raw.size());
+  return accept(encoders_.front().encode(raw, hint, effort(), seed(), out));
+}
+
+// A frame's place depends on the lengths of those before it, so each is first encoded elsewhere.
+void Packer::add_frames(ByteView bytes) {
+  const auto raw = [&](std::size_t frame) {
+    const ByteView rest = bytes.subspan(frame * plan_.frame_bytes);
+    return rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
+  };
+  std::vector<Buffer> frames(divide_up(bytes.size(), plan_.frame_bytes));
+  context_.crew.for_each(frames.size(), [&](std::size_t frame, unsigned member) {
+    const Buffer out = Buffer::allocate(largest_frame);
+    frames[frame] = out.slice(0, encoders_[member].encode(raw(frame), plan_.hint, effort(), 0, out.span()));
+  });
+  for (std::size_t frame = 0; frame < frames.size(); ++frame) {
+    const ByteSpan out = room(raw(frame).size());
+    format::move_frame(frames[frame], seed(), out);
+    keys_.extend(block_, accept(frames[frame].size()), 0, raw(frame).size());
+  }
+}
+
+// A backlog means that the links or disks are the limit, so there is time to compress harder. If the CPU
+// becomes the limit, the backlog shrinks again, well before they fall idle.
+format::Effort Packer::effort() const {
+  if (!context_.options.compress) return format::Effort::none;
+  return context_.segment_memory.more_than_half_used() ? format::Effort::best : format::Effort::fast;
+}
+
+ByteSpan Packer::room(std::size_t raw_bytes) {
+  if (filled_ + raw_bytes + format::frame_overhead_bytes > segment_.size()) {
     seal();
-    const std::size_t striped = segments_.data_shards() * (shard_bytes_ - format::shard_header_bytes);
+    const std::size_t striped = segments_.data_shards() * (context_.shard_bytes - format::shard_header_bytes);
     segment_ = segments_.open(std::max(striped, 2 * largest_frame));
   }
-  // A backlog means that the links or disks are the limit, so there is time to compress harder. If the CPU
-  // becomes the limit, the backlog shrinks again, well before they fall idle.
-  using format::Effort;
-  const Effort effort = !compress_                      ? Effort::none
-                        : memory_.more_than_half_used() ? Effort::best
-                                                        : Effort::fast;
-  const std::uint32_t seed = format::frame_seed(segments_.open_id(), filled_);
-  const std::uint32_t stored = encoder_.encode(raw, hint, effort, seed, segment_.subspan(filled_));
+  return segment_.subspan(filled_);
+}
+
+std::size_t Packer::accept(std::uint32_t stored) {
   return keys_.add_frame(std::exchange(filled_, filled_ + stored), stored);
 }
 

@@ -1,6 +1,7 @@
 // Cuts one rank's blocks into frames, and fills segments with them.
 #pragma once
 
+#include "client/context.hpp"
 #include "client/key_list.hpp"
 #include "client/segment_writer.hpp"
 #include "format/frame.hpp"
@@ -17,9 +18,8 @@ struct Piece {
 
 class Packer {
  public:
-  /// `shard_bytes` is the size to aim for, header included. `memory` is what `segments` takes from.
-  Packer(SegmentWriter& segments, const MemoryPool& memory, std::size_t shard_bytes, bool compress)
-      : segments_(segments), memory_(memory), shard_bytes_(shard_bytes), compress_(compress) {}
+  Packer(Context& context, SegmentWriter& segments)
+      : context_(context), segments_(segments), encoders_(context.crew.size()) {}
 
   void add(const Piece& piece);
   /// Sends what is left.
@@ -34,13 +34,19 @@ class Packer {
   void share_frame(const Piece& piece);
   void flush_shared();
   std::size_t add_frame(ByteView raw, const format::FrameHint& hint);
+  /// Compresses a few frames' worth of the current block at once.
+  void add_frames(ByteView bytes);
+  format::Effort effort() const;
+  /// The rest of a segment that has room for a frame of that many raw bytes.
+  ByteSpan room(std::size_t raw_bytes);
+  std::uint32_t seed() const { return format::frame_seed(segments_.open_id(), filled_); }
+  /// Takes the frame that has been written into the room, and returns its number.
+  std::size_t accept(std::uint32_t stored);
   void seal();
 
+  Context& context_;
   SegmentWriter& segments_;
-  const MemoryPool& memory_;
-  const std::size_t shard_bytes_;
-  const bool compress_;
-  format::FrameEncoder encoder_;
+  std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
   KeyList keys_;
 
   std::size_t block_ = 0;

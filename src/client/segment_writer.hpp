@@ -32,8 +32,6 @@ class SegmentWriter {
   /// Sends the first `length` bytes of the open segment, without waiting for them to be stored.
   format::SegmentRef seal(std::uint32_t length);
 
-  /// Segments sent and not yet stored.
-  std::size_t in_flight() const { return sender_->in_flight(); }
   const commit::Totals& totals() const { return totals_; }
   std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
   Status close() { return sender_->close(); }

@@ -42,11 +42,6 @@ void ShardSender::send(const format::SegmentRef& segment, const Buffer& bytes, M
   }
 }
 
-std::size_t ShardSender::in_flight() const {
-  const std::lock_guard lock(mutex_);
-  return flights_.size();
-}
-
 std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   settled_.wait(lock, stop, [this] { return flights_.empty() || !failure_.ok(); });

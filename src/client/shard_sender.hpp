@@ -26,7 +26,6 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
 
   /// `bytes` starts with the segment and has room for format::cut. `memory` is kept until it is settled.
   void send(const format::SegmentRef& segment, const Buffer& bytes, MemoryPool::Piece memory);
-  std::size_t in_flight() const;
   /// Waits until every segment is settled, and says who holds them.
   std::vector<commit::Holding> finish(const std::stop_token& stop);
   /// Gives up what is in flight. Returns why a segment could not be stored, if one could not.

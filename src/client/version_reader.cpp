@@ -82,8 +82,8 @@ void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& e
 }
 
 FrameReads VersionReader::new_reads() {
-  return FrameReads(
-      {segments_, context_->frames, restart_, std::min(context_->options.memory_bytes / 3, 32 * MiB)});
+  return FrameReads({segments_, context_->frames, context_->crew, restart_,
+                     std::min(context_->options.memory_bytes / 3, 32 * MiB)});
 }
 
 void VersionReader::read(std::span<const ReadRequest> requests) {

@@ -33,7 +33,7 @@ Writer::Writer(Context& context, const std::string& run, VersionId version, cons
       me_(me),
       options_(options),
       name_(fmt::format("version {} of run {}", version, quote(run))),
-      intake_(context.intake_memory, stop_.get_token()) {
+      intake_(context, stop_.get_token()) {
   commit::Report report{.run = run, .job = me.job, .take_over = me.take_over};
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
   if (me.rank != 0) report.writing->options.attributes.clear();
@@ -146,7 +146,7 @@ void Writer::run() {
 }
 
 void Writer::write(SegmentWriter& segments) {
-  Packer packer(segments, context_.segment_memory, context_.shard_bytes, context_.options.compress);
+  Packer packer(context_, segments);
   while (const auto batch = intake_.take()) {
     for (const Piece& piece : batch->pieces) packer.add(piece);
     ++gauge_->progress;

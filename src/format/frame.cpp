@@ -109,6 +109,12 @@ std::size_t FrameEncoder::encode(ByteView raw, const FrameHint& hint, Effort eff
   return stored;
 }
 
+void move_frame(ByteView frame, std::uint32_t seed, ByteSpan out) {
+  require(out.size() >= frame.size(), "there is room for a frame");
+  std::memcpy(out.data(), frame.data(), frame.size());
+  store(out.data(), checksum(frame.subspan(checksum_bytes), seed));
+}
+
 FrameSizes frame_sizes(ByteView bytes) {
   if (bytes.size() < header_bytes) fail(Errc::corrupt, "a frame's header is cut short");
   FrameSizes sizes;

@@ -53,6 +53,9 @@ class FrameEncoder {
   std::unique_ptr<Scratch> scratch_;
 };
 
+/// Copies an encoded frame to another place, which has that seed.
+void move_frame(ByteView frame, std::uint32_t seed, ByteSpan out);
+
 struct FrameSizes {
   std::uint32_t stored = 0;
   std::uint32_t raw = 0;

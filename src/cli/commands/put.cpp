@@ -117,7 +117,7 @@ void put(const Arguments& arguments) {
   const Participant me = participant_of(arguments);
   const WriteOptions options = options_of(arguments);
   const std::vector<Input> inputs = inputs_of(arguments);
-  const Target target{connect(arguments).run(*arguments.text("RUN")), version};
+  const Target target{connect(arguments, me.ranks == 1).run(*arguments.text("RUN")), version};
   const std::string advice =
       fmt::format("ask with: cairn outcome {} {} --job {} --attempt {}", shell_word(target.run.name()),
                   version, shell_word(me.job), me.attempt);
