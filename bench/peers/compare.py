@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import shutil
 import signal
 import statistics
 import sys
@@ -76,6 +77,8 @@ def compare(arguments: argparse.Namespace) -> None:
         with scratch(arguments.folder) as folder:
             raw_rate = fio_rate(folder, PROBE_BYTES)
     size = int(arguments.gigabytes * 1e9 if arguments.gigabytes else LIMIT_S * raw_rate) // 2**20 * 2**20
+    if shutil.disk_usage(arguments.folder).free < 2.2 * size:
+        raise Failed(f"{arguments.folder} lacks room for two copies of {size / 1e9:.1f} GB; set --gigabytes")
     archive_rate = int(raw_rate / 10)
     print(f"{size / 1e9:.2f} GB from {arguments.ranks} ranks; archive at {archive_rate / 1e6:.0f} MB/s")
 

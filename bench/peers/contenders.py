@@ -24,11 +24,15 @@ class Job:
 
 
 def fio_rate(folder: Path, size: int) -> float:
-    """Bytes a second, with direct I/O into one allocated file for each of Cairn's nodes."""
+    """Bytes a second, with direct I/O into one allocated file for each of Cairn's nodes.
+
+    The buffers are huge pages. Small ones split each request, and then buffered files beat this limit.
+    """
     report = output_of(
+        "env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1",
         "fio", "--name=limit", "--directory=" + str(folder).replace(":", "\\:"), "--rw=write", "--direct=1",
-        "--ioengine=libaio", "--bs=1M", "--iodepth=8", f"--numjobs={NODES}", f"--size={size // NODES}",
-        "--end_fsync=1", "--group_reporting", "--output-format=json")
+        "--ioengine=libaio", "--bs=4M", "--iodepth=4", "--iomem_align=2M", f"--numjobs={NODES}",
+        f"--size={size // NODES}", "--end_fsync=1", "--group_reporting", "--output-format=json")
     return float(json.loads(report)["jobs"][0]["write"]["bw_bytes"])
 
 
