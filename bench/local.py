@@ -90,7 +90,7 @@ def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str 
         cluster = Cluster(options, Path(folder, "cluster"))
         try:
             cluster.cairn("up", cluster.folder, "--nodes", nodes or options.nodes, "--archive-rate", "4GB/s",
-                          "--capacity", 2 * VERSIONS * options.bytes)
+                          "--capacity", 3 * (VERSIONS + 1) * options.bytes)
             if node_memory:
                 cluster.cairn("down", cluster.folder)
                 config = cluster.folder / "cluster.toml"
@@ -102,9 +102,9 @@ def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str 
             cluster.cairn("down", cluster.folder)
 
 
-def stall(options: argparse.Namespace, *flags: str) -> Figures:
+def stall(options: argparse.Namespace, *flags: str, nodes: int = 0) -> Figures:
     """With the drain held, so that the nodes' CPU time is the writes' alone."""
-    with local_cluster(options) as cluster, cluster.drain_held():
+    with local_cluster(options, nodes) as cluster, cluster.drain_held():
         cluster.bench(*WRITE_ONLY, versions=1)  # A node pays once for the first use of its memory.
         before = cluster.node_cpu_s()
         job = cluster.bench(*WRITE_ONLY, *flags)
@@ -128,8 +128,10 @@ def asynchronous(options: argparse.Namespace) -> Figures:
 def tiny(options: argparse.Namespace) -> Figures:
     with local_cluster(options) as cluster:
         job = cluster.bench(*WRITE_ONLY, "--period", "50ms", size=8192, ranks=8, versions=40)
+        before = cluster.node_cpu_s()
+        time.sleep(1)
         return {"stall_ms": 1e3 * job["stall_s"]["median"], "worst_ms": 1e3 * job["stall_s"]["worst"],
-                "commit_ms": 1e3 * job["commit_s"]["median"]}
+                "commit_ms": 1e3 * job["commit_s"]["median"], "idle_cores": cluster.node_cpu_s() - before}
 
 
 def drain(options: argparse.Namespace) -> Figures:
@@ -193,6 +195,7 @@ def commands(options: argparse.Namespace) -> Figures:
 PARTS: dict[str, Callable[[argparse.Namespace], Figures]] = {
     "random": lambda options: stall(options, "--block-size", "4MiB"),
     "random-32k": lambda options: stall(options, "--block-size", "32KiB"),
+    "random-4-nodes": lambda options: stall(options, "--block-size", "4MiB", nodes=4),
     "field": lambda options: stall(options, "--data", "field", "--block-size", "4MiB"),
     "field-32k": lambda options: stall(options, "--data", "field", "--block-size", "32KiB"),
     "async": asynchronous,

@@ -21,6 +21,7 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
       refusal = failure(Errc::invalid, "{} bytes at {} pass the end of a shard of {}", length, offset,
                         place->entry().length());
     } else {
+      if (priority == Priority::checkpoint) state_.checkpoint_seen = Clock::now();
       if (is_staged(id)) place->file->used = Clock::now();
       const Request request{
           place->file->shared_from_this(), place->slot, place->entry(), offset, length, verify};

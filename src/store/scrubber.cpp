@@ -9,6 +9,9 @@ namespace {
 constexpr Millis plan_lifetime = 10s;
 /// How far the scrub may catch up after it was held back. Enough to cover the timer's slack.
 constexpr Millis most_credit = 50ms;
+/// While a checkpoint or restart uses the disk, and this long after, the scrub goes that many times slower.
+constexpr Millis courtesy = 250ms;
+constexpr std::uint64_t courteous_slowdown = 16;
 
 class Scrubber {
  public:
@@ -44,13 +47,15 @@ class Scrubber {
   bool check(File& file) {
     for (std::size_t slot = 0;; ++slot) {
       Entry entry;
+      bool busy = false;
       {
         const Guard guard(state_);
         file.scrubbed_in = cycle_;
         if (file.retired || slot == file.entries.size()) return true;
         entry = file.entries[slot];
+        busy = Clock::now() < state_.checkpoint_seen + courtesy;
       }
-      if (!pace(entry.end() - entry.offset())) return false;
+      if (!pace((entry.end() - entry.offset()) * (busy ? courteous_slowdown : 1))) return false;
       const auto checked = std::make_shared<std::promise<void>>();
       auto finished = checked->get_future();
       reader_.read(entry.id(file.name.txn), 0, 0, true, Priority::background,

@@ -24,7 +24,8 @@ struct State {
   std::uint64_t ceiling_bytes = 0;  ///< What the file system seems able to give, the used bytes included.
   std::uint64_t damage = 0;
   std::string disk_failure;
-  bool stopping = false;  ///< Once it is set, nothing is posted to any pool.
+  Instant checkpoint_seen;  ///< When a put or read of that priority last came.
+  bool stopping = false;    ///< Once it is set, nothing is posted to any pool.
   std::condition_variable stopped;
 
   /// Tells the writer that the room has changed, or that the disk has failed.

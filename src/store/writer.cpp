@@ -14,6 +14,7 @@ std::uint64_t slack_of(const File* file) { return file != nullptr ? file->slack 
 
 void Writer::put(const format::ShardHeader& header, const Buffer& record, Priority priority,
                  Callback<Done> done) {
+  if (priority == Priority::checkpoint) state_.checkpoint_seen = Clock::now();
   auto& waiting = unsettled_[header.id];
   if (waiting) {
     waiting->waiters.push_back(std::move(done));
