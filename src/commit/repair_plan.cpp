@@ -48,7 +48,9 @@ void RepairPlan::advance() {
     auto& [txn, spread] = *entry;
     const bool done = spread.advance(state_.tasks, state_.now);
     const Status trouble = spread.trouble();
-    if (!done && trouble.code != Errc::lost) {
+    // One that keeps failing must not hold its place while others wait.
+    const bool yields = trouble.code == Errc::lost || (!trouble.ok() && due_.size() > most_running);
+    if (!done && !yields) {
       ++entry;
       continue;
     }

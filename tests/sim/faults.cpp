@@ -12,8 +12,8 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
         &Faults::slow_member, &Faults::archive_outage, &Faults::harm_writer, &Faults::rival_job}) {
     if (world.random.percent(50)) kinds_.insert(kinds_.end(), 2, kind);
   }
-  for (const auto kind :
-       {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken}) {
+  for (const auto kind : {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken,
+                          &Faults::forgetful_vote}) {
     if (world.random.percent(20)) kinds_.push_back(kind);
   }
 }
@@ -104,6 +104,31 @@ void Faults::roll_back() {
   rolled_back_ = true;
   restore(world_.node(snapshot_->first), snapshot_->second);
   if (world_.random.percent(50)) power_cut();
+}
+
+// The case that loses a record in plain etcd: a minority lags, and then only it and one disk from the past
+// come back from a power cut.
+void Faults::forgetful_vote() {
+  Node& node = world_.node(world_.random.below(4));
+  if (rolled_back_ || !node.process.alive) return;
+  rolled_back_ = true;
+  std::vector<NodeId> laggards;
+  const auto voters = node.keeper().report().knows.roster.voters();
+  for (auto seat = voters.rbegin(); seat != voters.rend() && laggards.size() < voters.size() / 2; ++seat) {
+    if (seat->node == node.id) continue;
+    laggards.push_back(seat->node);
+    world_.raft.members[seat->node].slow_until = world_.now() + 800ms;
+  }
+  const Snapshot past{world_.tiers.disks[node.id], node.memory, world_.raft.members[node.id].data};
+  world_.schedule.after(world_.outside, world_.random.between(100ms, 800ms), [this, &node, past, laggards] {
+    if (world_.calm) return;
+    world_.trace("FAULT: power cut, and node {} goes back in time", node.id);
+    ++world_.counts["disks rolled back"];
+    for (const auto& other : world_.nodes) other->crash(false);
+    restore(node, past);
+    node.start();
+    for (const NodeId id : laggards) world_.node(id).start();
+  });
 }
 
 void Faults::rot() {

@@ -37,6 +37,7 @@ class Faults {
   void wipe();
   void wipe_many();
   void roll_back();
+  void forgetful_vote();
   void rot();
   void fail_disk();
   void pause_node();

@@ -36,6 +36,7 @@ void Keeper::end_round() {
   }
   act();
   health_ = assess(view_, world_.tiers.log.size() > 1);
+  world_.oracle.was_whole |= health_.full_strength && world_.oracle.disasters == 0;
   if (member_.leads) change_seats();
 
   if (state() != before) quick_until_ = world_.now() + 200ms;

@@ -29,6 +29,8 @@ class Keeper {
   /// Replaces the catalog.
   void refound(Incarnation incarnation) { refounding_ = incarnation; }
 
+  bool refounding() const { return refounding_ != 0; }
+
   const catalog::Report& report() const { return report_; }
   const catalog::Health& health() const { return health_; }
 

@@ -158,8 +158,8 @@ void Oracle::note_choice(Book& book, const std::string& run) {
 }
 
 void Oracle::recovering(const catalog::Roster& roster) const {
-  // A catalog that other faults have brought down to three members has no disk to spare.
-  const std::uint32_t covered = roster.voters().size() > catalog::min_members ? 1 : 0;
+  // A catalog has no disk to spare until all its founders have one, nor when it is down to three members.
+  const std::uint32_t covered = was_whole && roster.voters().size() > catalog::min_members ? 1 : 0;
   demand(disasters > covered, "P6: the catalog needs a recovery after {} lost disks", disasters);
 }
 
@@ -217,8 +217,8 @@ void Oracle::shown(Incarnation incarnation, const Record& record) {
   if (record.state == State::open || record.state == State::finished) return;
   demand(truth->second.state != State::open && may_follow(record.state, truth->second.state) &&
              record.root == truth->second.root && record.revision <= truth->second.revision,
-         "P1: {} is shown as {}, but it is {}", name_of(truth->second), name_of(record.state),
-         name_of(truth->second.state));
+         "P1: {} is shown as {} in revision {}, but it is {} in revision {}", name_of(truth->second),
+         name_of(record.state), record.revision, name_of(truth->second.state), truth->second.revision);
 }
 
 void Oracle::settled(const commit::Fate& fate) {

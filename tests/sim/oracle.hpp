@@ -49,6 +49,8 @@ class Oracle {
 
   /// Disks wiped or rolled back, and archives taken by another cluster. One alone may not need a recovery.
   std::uint32_t disasters = 0;
+  /// The catalog was at full strength before the first of them.
+  bool was_whole = false;
 
  private:
   struct Book {

@@ -85,6 +85,11 @@ void recover_catalog(World& world, Node& node) {
   const catalog::Roster& roster = node.keeper().report().knows.roster;
   const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
   if (!node.keeper().health().needs_recovery && !halted) return;
+  // The operator runs one recovery at a time. Two could each found the same incarnation across a partition.
+  for (const auto& other : world.nodes) {
+    if (other->memory.roster.incarnation > roster.incarnation && other->memory.roster.established) return;
+    if (other->process.alive && other->keeper().refounding()) return;
+  }
   Incarnation last = roster.incarnation;
   for (const LogEntry& entry : world.tiers.log) last = std::max(last, entry.incarnation);
   world.trace("recover on node {}: {}{}", node.id, node.keeper().health().problem, node.relay().halted());
