@@ -1,6 +1,5 @@
 // One rank of one run of a peer: writes a version against the clock, then reads it back and checks it.
 // compare.py starts it under mpirun, and rank 0 prints the stall in seconds.
-#if __has_include(<mpi.h>)
 #include <fcntl.h>
 #include <mpi.h>
 #include <unistd.h>
@@ -96,4 +95,3 @@ int main(int argc, char** argv) {
   }
   MPI_Finalize();
 }
-#endif

@@ -1,7 +1,7 @@
 // What main.cpp needs from each peer's file.
 //
 // A file that includes a peer's header is wrapped in __has_include, so that `make lint` passes on a host
-// without that package. `run.sh --lint` checks the inside.
+// without that package. `run.sh --lint` checks them with the packages.
 #pragma once
 
 #include <filesystem>
