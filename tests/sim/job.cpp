@@ -71,6 +71,13 @@ void Job::tick() {
   if (stopping && open_.empty()) kill(true);
   if (over_ || stopping || world_.now() < next_at_ || open_.size() >= 2) return;
 
+  // A real begin returns only once it is admitted. Other seeds stand for programs that begin on several
+  // threads.
+  const auto beginning = [](const Attempt* open) {
+    return open->writers[0] == nullptr || open->writers[0]->beginning();
+  };
+  if (world_.plan.single_failure && std::ranges::any_of(open_, beginning)) return;
+
   next_at_ = world_.now() + world_.random.between(0ms, world_.plan.pace);
   last_ += world_.random.between(2, 3);
   begin(last_, 0);

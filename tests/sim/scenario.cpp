@@ -55,7 +55,11 @@ class Scenario {
                                  !node.relay().halted().empty() ||
                                  keeper.report().knows.roster.incarnation != world_.oracle.incarnation();
     }
-    if (node.id < Keeper::first_nodes) recover_catalog(world_, node);
+    if (!world_.calm || (node.process.alive && node.relay().in_touch())) served_at_ = world_.now();
+    const bool in_vain = !world_.plan.single_failure && world_.now() - served_at_ > 20s;
+    world_.tiers.archive_up |= in_vain;
+    if (in_vain && node.id < Keeper::first_nodes) served_at_ = world_.now();
+    if (node.id < Keeper::first_nodes) recover_catalog(world_, node, in_vain);
     if (world_.calm || world_.random.percent(30)) give_up_unreadable(world_);
   }
 
@@ -155,6 +159,7 @@ class Scenario {
   World& world_;
   Faults faults_;
   Millis operator_at_{0};
+  Millis served_at_{0};
   int tries_ = 0;
 };
 

@@ -80,11 +80,11 @@ void browse(World& world) {
   }
 }
 
-void recover_catalog(World& world, Node& node) {
+void recover_catalog(World& world, Node& node, bool in_vain) {
   if (!world.schedule.awake(node.process) || !world.tiers.archive_up) return;
   const catalog::Roster& roster = node.keeper().report().knows.roster;
   const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
-  if (!node.keeper().health().needs_recovery && !halted) return;
+  if (!node.keeper().health().needs_recovery && !halted && !in_vain) return;
   // The operator runs one recovery at a time. Two could each found the same incarnation across a partition.
   for (const auto& other : world.nodes) {
     if (other->memory.roster.incarnation > roster.incarnation && other->memory.roster.established) return;

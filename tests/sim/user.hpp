@@ -11,8 +11,9 @@ void ask(World& world, Process& asker, const commit::Query& query, const Office:
 /// Makes one query, mark or abort at random, and checks the answer.
 void browse(World& world);
 
-/// The first half of `cairn recover`: replaces the catalog, if this node finds it lost or halted.
-void recover_catalog(World& world, Node& node);
+/// The first half of `cairn recover`: replaces the catalog, if this node finds it lost or halted, or
+/// `in_vain` has waited for it as long as the command does.
+void recover_catalog(World& world, Node& node, bool in_vain);
 /// The second half: gives up the committed versions that cannot be read.
 void give_up_unreadable(World& world);
 

@@ -19,6 +19,7 @@ class Writer {
 
   /// What its caller was told. A process that died hears nothing.
   const std::optional<Errc>& outcome() const { return outcome_; }
+  bool beginning() const { return !over() && !party_->verdict; }
   bool over() const { return outcome_ || !rank_.process.alive; }
 
  private:

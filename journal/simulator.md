@@ -1,0 +1,88 @@
+# The seeded simulator
+
+## The problem
+
+The commit protocol's bugs need two or three things to cross within milliseconds. A harness on real
+processes injects about a fault a second and cannot replay one. The coordinator, the relay and the
+catalog's rules have no I/O, so `tests/sim` runs them unchanged on a simulated clock.
+
+    cairn-sim --seeds 100000 --threads 10     # a campaign
+    cairn-sim --first 4611 --trace            # one seed, event by event
+
+A seed draws its limits (4 to 20 nodes, capacity, lease, how long a catalog write may be before it is
+cut) and its own mix of 18 faults. It runs jobs and readers through 3 to 9 s of faults, heals, and then
+demands repair, a new commit in each run, an empty drain, and no debris or forgotten party. In a
+quarter of the seeds only one node fails, and nothing may be aborted. A seed takes about 9 ms of CPU.
+
+| Real code | Modelled by hand |
+|---|---|
+| All of `src/commit`; `catalog/rules.cpp` and `roster.cpp` | The hosts in `src/node` and `src/client`; the keeper's loop; Raft; disks; the archive |
+
+The oracle decodes the guarded records itself and shares no logic with the ledger. It asks more than a
+client could see: every ruling, answer and fate must rest on a guarded record when it leaves.
+
+Running the real hosts too would have needed a virtual clock and scheduler under every thread. That
+was not built. The price is that a model can drift from its original, and several failures were the
+model's own.
+
+## Bugs that it found
+
+The first run failed 146 of 1,000 seeds. Several of these were suspected from reading first.
+
+| Bug | How often |
+|---|---|
+| A recovery that followed an incarnation which never served dropped committed versions, unmarked | 55 in 1,000 |
+| A home kept for ever the party of a writer that had moved | 53 in 1,000 |
+| A coordinator that began to serve skipped all but the first rank of a new job | 27 in 1,000 |
+| A failover after an `unfit` mark gave one job's ranks different restart versions | 2 in 1,000 |
+| A late dismissal left a dead job's claim alive, so its run was refused to all for the term | 1 in 1,000 |
+| A shard found bad before the commit still counted, and was never repaired | 1 in 1,000 |
+| A coordinator whose announcement to itself was lost never followed itself | 10 in 6,000 |
+| A recovery begun on a node beyond the first eight never spread | 3 in 6,000 |
+| During a failover, a rival took a live job's run without asking to take over | 3 in 4,000 |
+| One offer got a seat in two catalogs, and the recovered cluster never served | 4 in about 20,000 |
+| A node that spoke but heard nothing stayed up and swallowed tasks, which aborted a version | 1 in 15,000 |
+| Versions that could not be repaired kept the others from their turn | 2 in about 90,000 |
+
+The seeded test of damaged manifests found one more: a record shown as open, with no ranks, passed a
+recovery and then crashed the coordinator. The message and manifest fuzzers found that quoting a name
+with a cut UTF-8 sequence ended the process.
+
+## Planted bugs
+
+Each was a one-line edit to a copy of the source.
+
+| Edit | Failing seeds | Caught as |
+|---|---|---|
+| The outbox does not hold rulings | 1,000 of 1,000 | Shown before the catalog has it |
+| Answers do not wait for the term's confirmation | 864 of 1,000 | A revision that is not yet guarded |
+| Commit on k shards | 30 of 1,000 | Too few live shards |
+| Receipts of an earlier boot count | 29 of 1,000 | Too few live shards |
+| ID order is ignored | Seed 0; seed 9 ends the process | A commit past a lower open version |
+| A committed version is evictable | 1,000 of 1,000 | Evictable but not persisted |
+| Published when one portion has drained | 359 of 1,000 | Published before its data |
+| The old owner is not fenced | 987 of 1,000 | A change of owner with no fence |
+| A restart's choice is not kept | 4 of 1,000 | Ranks restart from different versions |
+| A second process for a rank goes unnoticed | 23 of 1,000 | A job waits for ever |
+| No repair after a node fails | 39 of 1,000 | Shards are missing after healing |
+| The guard is a plain majority | 6 of 2,000 | One old disk forces a recovery |
+| Members resume with a plain majority | **0 of 2,000** | |
+| A deposed coordinator calls a later term's version lost | **0 of 2,000** | A scripted test covers it |
+
+Random faults caught the weakened guard in none of 1,000 seeds. It took a fault that stages the case:
+a minority lags, the power fails, and only they and one old disk return. The two misses show that
+races of that width need staging too.
+
+## What it excuses
+
+- A version that two separate faults took shards from may be lost.
+- A node that died too recently for the coordinator to know still counts toward k+1.
+- One lost disk may force a recovery while the catalog has three members, or before its founders have
+  all caught up.
+- Only one disk in a seed goes back in time, and the operator runs one recovery at a time. Two at once,
+  across a partition, found two catalogs with one incarnation and equal terms.
+- The operator recovers after 20 s with no catalog, as the command does. Without that, 3 seeds in 100,000
+  stayed stuck while no node said that a recovery was needed. In the two that were traced, at least two
+  disks had been wiped or rolled back.
+- A recovery forgets which nodes stood in for dead ones, so unpersisted shards on those are not demanded.
+- Elections and rounds of replication are single steps, and a shard has no contents.
