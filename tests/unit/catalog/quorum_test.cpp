@@ -54,7 +54,11 @@ TEST_F(Holders, AreAskedAgainWhenAnotherRosterSettles) {
     if (++probed == 4) bulletin.post({.roster = roster, .settled = roster});
     return probed <= 4;
   };
-  EXPECT_THROW(quorum->guard(reply, "key", shows_record, {}), Unavailable);
+  await([&] {
+    probed = 0;
+    EXPECT_THROW(quorum->guard(reply, "key", shows_record, {}), Unavailable);
+    return probed >= 4;
+  });
   EXPECT_EQ(bulletin.read().floor, 0U);
   persevere([&] { guard(reply, "ours"); });
 }
