@@ -111,6 +111,45 @@ TEST_F(Api, TheBytesAtTheTimeOfThePutAreSaved) {
   EXPECT_TRUE(read_words(run.open(1), "borrowed") == borrowed);
 }
 
+TEST_F(Api, AnyNumberOfThreadsWritesAndReadsTheSameBytes) {
+  Words words = noise(0, 3 * MiB + 5);
+  for (std::size_t i = 0; i < words.size(); ++i) words[i] >>= i / 20'000 % 64;  // Frames of every length.
+  const auto* bytes = reinterpret_cast<const char*>(words.data());
+  const cairn::Run shared = cairn::Store::connect({.threads = 5}).run(run_name());
+  auto tx = shared.begin(1);
+  tx.put("copied", words);
+  tx.put_borrowed("borrowed", bytes, words.size() * 8);
+  tx.commit();
+
+  for (const cairn::Version& version : {run.open(1), shared.open(1)}) {
+    for (const char* key : {"copied", "borrowed"}) {
+      EXPECT_TRUE(read_words(version, key) == words);
+      std::string streamed;
+      version.stream(key, 1001, 20 * MiB, [&](const void* data, std::size_t size) {
+        streamed.append(static_cast<const char*>(data), size);
+      });
+      EXPECT_TRUE(streamed == std::string_view(bytes + 1001, 20 * MiB));
+    }
+  }
+}
+
+TEST_F(Api, SmallBlocksComeBackInAnyOrderAndTwice) {
+  constexpr std::size_t blocks = 100'000;
+  auto tx = run.begin(1);
+  for (std::size_t i = 0; i < blocks; ++i) tx.put(std::to_string(i), noise(i, 3));
+  tx.commit();
+
+  Words cells(2 * blocks);
+  std::vector<cairn::ReadRequest> requests;
+  requests.reserve(cells.size());
+  for (std::size_t i = 0; i < cells.size(); ++i)
+    requests.push_back({std::to_string(noise(i) % blocks), 8 * (i % 3), &cells[i], 8});
+  const cairn::Version version = run.open(1);
+  version.get_many(requests);
+  for (std::size_t i = 0; i < cells.size(); ++i) ASSERT_EQ(cells[i], noise(noise(i) % blocks + i % 3));
+  for (std::size_t i = 0; i < 5000; ++i) ASSERT_EQ(read_words(version, std::to_string(i)), noise(i, 3));
+}
+
 TEST_F(Api, ADestructorAbortsAndNeverCommits) {
   run.begin(1, {.job = "job"}).put("key", std::string("value"));
   auto tx = run.begin(2, {.job = "job"});

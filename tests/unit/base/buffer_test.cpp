@@ -39,6 +39,15 @@ TEST(BufferDeathTest, ASliceOutsideItsBufferEndsTheProcess) {
   EXPECT_DEATH(buffer.slice(5, SIZE_MAX), "inside its buffer");
 }
 
+TEST(Buffer, FreedNeighboursServeALargerBuffer) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "every buffer comes from the sanitizer";
+  std::vector<Buffer> parts(3);
+  for (Buffer& part : parts) part = Buffer::allocate(MiB);
+  const std::byte* first = parts.front().data();
+  for (const int part : {0, 2, 1}) parts[part] = {};
+  EXPECT_EQ(Buffer::allocate(3 * MiB).data(), first);
+}
+
 TEST(Buffer, LiveBuffersNeverOverlap) {
   std::vector<std::jthread> threads;
   threads.reserve(4);
@@ -49,6 +58,7 @@ TEST(Buffer, LiveBuffersNeverOverlap) {
       for (int i = 0; i < 300; ++i) {
         const auto& [fresh, mark] = live.emplace_back(Buffer::allocate(random() % MiB), std::byte(random()));
         for (std::size_t at = 0; at < fresh.size(); at += page_bytes) fresh.data()[at] = mark;
+        if (i % 50 == 0) Buffer::release_spare_memory();
         if (live.size() < 8) continue;
         const auto& [oldest, expected] = live.front();
         for (std::size_t at = 0; at < oldest.size(); at += page_bytes) ASSERT_EQ(oldest.data()[at], expected);

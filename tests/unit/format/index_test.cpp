@@ -42,10 +42,15 @@ class Index : public testing::Test {
   void expect_same(const FrameRef& root, const Model& model) {
     const IndexReader reader(root, memory.source());
     EXPECT_EQ(drain(*reader.scan("", "")), Entries(model.begin(), model.end()));
-    for (const auto& [key, value] : model) ASSERT_EQ(reader.find(key), value);
+    IndexReader::Finger finger;
+    for (const auto& [key, value] : model) {
+      ASSERT_EQ(reader.find(key), value);
+      ASSERT_EQ(reader.find(key, finger), value);
+    }
     for (int round = 0; round < 1000; ++round) {
       const std::string key = random_key();
       ASSERT_EQ(reader.find(key).has_value(), model.contains(key));
+      ASSERT_EQ(reader.find(key, finger), reader.find(key));
     }
     for (int round = 0; round < 20; ++round) {
       const std::string from = random_key();
