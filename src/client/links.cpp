@@ -28,6 +28,14 @@ std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
   return end;
 }
 
+void Links::poll_inflow() {
+  if (polling_.test_and_set()) return;
+  network_.schedule(net::tuning::inflow_lull / 8, [this] {
+    polling_.clear();
+    if (inflow_->poll()) poll_inflow();
+  });
+}
+
 void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
                   const std::weak_ptr<Done>& pending, Millis silence) {
   network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {

@@ -65,6 +65,7 @@ class Links {
         promise->set_value(std::move(result));
       });
     });
+    poll_inflow();
     return promise->get_future();
   }
   /// A node's server shares it, so that checkpoints pass its drain and repair.
@@ -96,12 +97,15 @@ class Links {
  private:
   /// Keeps the turn until the function is called, or for a short while if the other node is slow.
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
+  void poll_inflow();
   void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
              const std::weak_ptr<Done>& pending, Millis silence);
 
   net::Network& network_;
   const std::vector<Address> addresses_;
-  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>();
+  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
+      net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
+  std::atomic_flag polling_;
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();

@@ -97,7 +97,7 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
 bool ShardSender::silent(const Shard& shard) const {
   const Millis silence = shard.channel->silence();
   const auto waited = std::chrono::floor<Millis>(Clock::now() - flights_.front()->began) - silence;
-  return silence >= silence_grace + std::clamp<Millis>(waited / 3, 0ms, net::tuning::slowest_pulse);
+  return silence >= silence_grace + net::tuning::pulse_delay(waited);
 }
 
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {

@@ -203,7 +203,8 @@ class ServerConnection final : public Connection {
     if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving())
       return replies_.unconfirmed_for(now).has_value();
     // Thousands may be waiting for a turn, so they hear less often the longer they have waited.
-    if (queued_at_ && now - spoke_at_ < std::min<Millis>((now - *queued_at_) / 3, tuning::slowest_pulse))
+    if (queued_at_ && now - std::max(spoke_at_, *queued_at_) <
+                          std::max(2 * tuning::tick, tuning::pulse_delay(spoke_at_ - *queued_at_)))
       return true;
     send(Kind::pulse, 0, {});
     return true;

@@ -26,6 +26,9 @@ constexpr std::size_t paced_body_bytes = 16 * KiB;
 constexpr Millis queue_target = 8ms;
 constexpr std::size_t round_samples = 3;
 constexpr std::size_t least_inflow_bytes = 192 * KiB;
+constexpr std::size_t inflow_burst_bytes = 448 * KiB;
+/// Long enough for the commit that follows a checkpoint's last shard.
+constexpr Millis inflow_lull = 250ms;
 /// A reply counts until all of it is confirmed, so a second must fit beside a full shard.
 constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;
@@ -35,6 +38,8 @@ constexpr std::size_t foreground_weight = 15;
 constexpr Millis turn_patience = 200ms;
 /// A client that waits for a turn hears at least this often.
 constexpr Millis slowest_pulse = 1s;
+/// How much longer than a tick a pulse may take, for a client that has waited so long.
+constexpr Millis pulse_delay(Millis waited) { return std::clamp<Millis>(waited * 3 / 2, 0ms, slowest_pulse); }
 /// How many paced replies a client may have on their way.
 constexpr std::size_t unconfirmed_replies = 2;
 

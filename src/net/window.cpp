@@ -19,6 +19,12 @@ void Window::acquire(std::size_t bytes, Priority priority, Granted granted) {
   release(foreground_, 0);
 }
 
+bool Window::poll() {
+  release(foreground_, 0);
+  const std::lock_guard lock(mutex_);
+  return !background_.waiting.empty();
+}
+
 std::size_t Window::size() const {
   const std::lock_guard lock(mutex_);
   return size_;
@@ -29,13 +35,20 @@ Window::Line* Window::next_line() {
     background_credit_ = 0;
   } else if (background_.outstanding < size_) {
     const std::size_t bytes = background_.waiting.front().bytes;
-    if (background_credit_ >= bytes || (foreground_.waiting.empty() && foreground_.outstanding == 0)) {
+    const bool quiet =
+        foreground_.waiting.empty() && foreground_.outstanding == 0 && Clock::now() >= quiet_at_;
+    if (background_credit_ >= bytes || quiet) {
       background_credit_ = 0;
       return &background_;
     }
   }
-  if (foreground_.waiting.empty() || foreground_.outstanding >= size_) return nullptr;
-  background_credit_ += foreground_.waiting.front().bytes / tuning::foreground_weight;
+  if (foreground_.waiting.empty()) return nullptr;
+  // One large body may overshoot the window, so several small ones may together.
+  const std::size_t bytes = foreground_.waiting.front().bytes;
+  if (foreground_.outstanding + std::min(bytes, shape_.burst_bytes) >= size_ + shape_.burst_bytes)
+    return nullptr;
+  background_credit_ += bytes / tuning::foreground_weight;
+  quiet_at_ = after(shape_.lull);
   return &foreground_;
 }
 
@@ -69,7 +82,7 @@ void Window::note_delay(std::chrono::microseconds delay, Instant now) {
     } else if (crowded_) {
       size_ += size_ / (least_delay_ < tuning::queue_target / 4 ? 2 : 8);
     }
-    size_ = std::clamp(size_, least_, tuning::most_window_bytes);
+    size_ = std::clamp(size_, shape_.least_bytes, tuning::most_window_bytes);
     round_began_ = now;
     least_delay_ = std::chrono::microseconds::max();
     samples_ = 0;

@@ -38,13 +38,22 @@ class Window : public std::enable_shared_from_this<Window> {
   };
   using Granted = std::function<void(std::shared_ptr<Turn>)>;
 
-  explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes)
-      : least_(least_bytes), size_(least_bytes) {}
+  struct Shape {
+    std::size_t least_bytes = 0;
+    std::size_t burst_bytes = 0;
+    /// Background work gets the whole link only this long after the last other turn. Then poll is needed.
+    Millis lull{0};
+  };
+
+  explicit Window(Shape shape) : shape_(shape), size_(shape.least_bytes) {}
+  explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes) : Window(Shape{least_bytes}) {}
 
   /// Calls `granted` on this thread or another, with no lock held. It must not block.
   void acquire(std::size_t bytes, Priority priority, Granted granted);
   /// How much longer than on an empty link a round trip took.
   void note_delay(std::chrono::microseconds delay, Instant now = Clock::now());
+  /// Grants what the passing of time allows. Returns whether background work still waits.
+  bool poll();
   /// A turn is granted while fewer bytes than this are on their way.
   std::size_t size() const;
 
@@ -67,7 +76,8 @@ class Window : public std::enable_shared_from_this<Window> {
   mutable std::mutex mutex_;
   Line foreground_, background_;
   std::size_t background_credit_ = 0;
-  const std::size_t least_;
+  const Shape shape_;
+  Instant quiet_at_;
   std::size_t size_;
   bool granting_ = false;
 
