@@ -102,6 +102,7 @@ void Connection::digest(std::size_t placed, ByteView more) {
 void Connection::give_body(Buffer body) {
   if (!open()) return;
   inbox_.give_body(std::move(body));
+  read_at_ = loop_->awake();
   if (digesting_) return;
   std::string unparsed;
   unparsed.swap(unparsed_);

@@ -21,7 +21,7 @@ struct Outgoing {
   std::string head;
   std::vector<Buffer> body;  ///< Sent end to end without a copy, and released once sent.
   /// With any other, a large body waits for its turn on the server's link. So do the calls behind it on the
-  /// same channel, but not the replies.
+  /// same channel, but not the replies. A notice takes no turn.
   Priority priority = Priority::small_read;
 };
 

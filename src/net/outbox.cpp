@@ -19,15 +19,16 @@ Status check_sizes(const Outgoing& message) {
 }
 
 void Outbox::push(Kind kind, std::uint64_t call, Outgoing message) {
+  const bool paced = may_be_paced(kind) && is_paced(message);
   const Header header{.kind = kind,
                       .type = message.type,
                       .call = call,
                       .head_bytes = static_cast<std::uint32_t>(message.head.size()),
                       .body_bytes = static_cast<std::uint32_t>(body_bytes_of(message)),
                       .head_checksum = wire_checksum(bytes_of(message.head)),
-                      .priority = is_paced(message) ? message.priority : Priority::small_read};
+                      .priority = paced ? message.priority : Priority::small_read};
   const std::size_t bytes = sizeof(HeaderBytes) + header.head_bytes + header.body_bytes;
-  const std::size_t sendable = kind == Kind::call && is_paced(message) ? bytes - header.body_bytes : bytes;
+  const std::size_t sendable = kind == Kind::call && paced ? bytes - header.body_bytes : bytes;
   queue_.push_back({kind, call, bytes, sendable, encode_header(header), std::move(message)});
   bytes_ += bytes;
   if (kind == Kind::notice) notice_bytes_ += bytes;

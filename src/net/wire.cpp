@@ -65,10 +65,12 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   const auto layout = std::bit_cast<Layout>(bytes);
   if (layout.magic != magic) fail(Errc::invalid, "the bytes received are not in Cairn's protocol");
   if (layout.checksum != checksum_of(layout)) fail(Errc::invalid, "a message's header failed its checksum");
-  if (layout.kind < Kind::handshake || layout.kind > Kind::got ||
-      layout.pace >
-          static_cast<std::uint8_t>(layout.body_bytes == 0 ? Priority::small_read : Priority::background))
+  if (layout.kind < Kind::handshake || layout.kind > Kind::got)
     fail(Errc::invalid, "a message is of an unknown kind");
+  const auto priority = static_cast<Priority>(layout.pace);
+  if (priority > Priority::background) fail(Errc::invalid, "a message is of an unknown class");
+  if (priority != Priority::small_read && (layout.body_bytes == 0 || !may_be_paced(layout.kind)))
+    fail(Errc::invalid, "only the body of a call or a reply can be paced");
   if (const Status sizes = check_sizes(layout.head_bytes, layout.body_bytes); !sizes.ok()) raise(sizes);
   if (layout.body_bytes != 0 && !may_have_body(layout.kind))
     fail(Errc::invalid, "a message of kind {} cannot have a body", static_cast<int>(layout.kind));
@@ -77,13 +79,8 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   if (!trusted && layout.head_bytes > stranger_head_bytes)
     fail(Errc::invalid, "a handshake of {} bytes is over the limit of {}", layout.head_bytes,
          stranger_head_bytes);
-  return {layout.kind,
-          layout.type,
-          layout.call,
-          layout.head_bytes,
-          layout.body_bytes,
-          layout.head_checksum,
-          static_cast<Priority>(layout.pace)};
+  return {layout.kind,       layout.type,          layout.call, layout.head_bytes,
+          layout.body_bytes, layout.head_checksum, priority};
 }
 
 }  // namespace cairn::net

@@ -21,6 +21,8 @@ enum class Kind : std::uint8_t {
   got = 9,  ///< The client has all of a paced reply.
 };
 
+constexpr bool may_be_paced(Kind kind) { return kind == Kind::call || kind == Kind::reply; }
+
 struct Header {
   Kind kind = Kind::pulse;
   std::uint16_t type = 0;

@@ -37,7 +37,18 @@ void check_message(Message message, std::string_view source, bool trusted) {
   std::array<ByteView, 3> pieces;
   std::string again;
   for (const ByteView piece : outbox.gather(pieces)) again += text_of(piece);
-  require(again == source, "a message encodes to the bytes that it came from");
+
+  // Only the sender knows a body's class, so the message says just whether it had one.
+  HeaderBytes header_bytes;
+  std::memcpy(header_bytes.data(), source.data(), sizeof header_bytes);
+  Header header = parse_header(header_bytes, trusted);
+  require(encode_header(header) == header_bytes, "a header encodes to the bytes that it came from");
+  require(message.paced == (header.priority != Priority::small_read),
+          "a message is paced as its header says");
+  require(!message.paced || (may_be_paced(message.kind) && !content.body.empty()), "only bulk is paced");
+  header.priority = Priority::small_read;
+  require(again == std::string(text_of(encode_header(header))).append(source.substr(sizeof header_bytes)),
+          "a message encodes to the bytes that it came from");
 }
 
 Done read_messages(std::string_view stream, std::size_t step, bool trusted) {

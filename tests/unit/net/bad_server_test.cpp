@@ -47,6 +47,27 @@ TEST_F(BadServer, AGoodbyeNeverPassesForACallsOwnFailure) {
   expect_failure(call.result.get(), Errc::unavailable, "the reason");
 }
 
+TEST_F(BadServer, ABodyIsSentOnlyWhenAskedForAndOnlyOnce) {
+  const Buffer body = random_bytes(64 * KiB);
+  auto call = start_call(*channel, {echo, "", {body}, Priority::checkpoint});
+  RawPeer peer = raw.accept();
+  peer.shake_hands(Role::server);
+  EXPECT_EQ(peer.read_up_to_body(), body.size());
+  EXPECT_FALSE(peer.readable_within(200ms));
+  peer.write(encoded(Kind::go, 0, {}));
+  EXPECT_EQ(text_of(peer.read().content.body), text_of(body));
+  peer.write(encoded(Kind::go, 0, {}));
+  expect_failure(call.result.get(), Errc::unavailable, "a body that was not offered");
+}
+
+TEST_F(BadServer, AServerCannotConfirm) {
+  auto call = start_call(*channel, {echo});
+  RawPeer peer = raw.accept();
+  peer.shake_hands(Role::server);
+  peer.write(encoded(Kind::got, 0, {}));
+  expect_failure(call.result.get(), Errc::unavailable, "a server cannot send");
+}
+
 TEST_F(BadServer, ConnectingTimesOutAndCountsAsSilence) {
   RawServer full(0);
   RawPeer filler;

@@ -13,10 +13,10 @@
 
 namespace cairn::net::test {
 
-/// Takes everything out of an outbox, at most `step` bytes at a time.
+/// Takes all that may leave out of an outbox, at most `step` bytes at a time.
 inline std::string drain(Outbox& outbox, std::size_t step = SIZE_MAX) {
   std::string bytes;
-  while (!outbox.empty()) {
+  while (!outbox.empty() && !outbox.held()) {
     std::array<ByteView, 3> pieces;
     const std::size_t before = bytes.size();
     for (const ByteView piece : outbox.gather(pieces))
@@ -77,14 +77,20 @@ class RawPeer : public RawSocket {
 
   /// Throws Unavailable at the end of the stream.
   Message read() {
-    inbox_.trust();
-    while (inbox_.stage() != Inbox::Stage::complete) {
-      if (inbox_.stage() == Inbox::Stage::needs_body) inbox_.give_body(Buffer::allocate(inbox_.body_bytes()));
-      const ssize_t got = check(::recv(number_, inbox_.gap().data(), inbox_.gap().size(), 0));
-      if (got == 0) fail(Errc::unavailable, "the stream ended");
-      inbox_.filled(got);
-    }
+    while (inbox_.stage() != Inbox::Stage::complete) receive();
     return inbox_.take();
+  }
+
+  /// Returns the body's size. The next read gives the whole message.
+  std::size_t read_up_to_body() {
+    while (inbox_.stage() != Inbox::Stage::needs_body) receive();
+    return inbox_.body_bytes();
+  }
+
+  Message read_past_pulses() {
+    Message message = read();
+    while (message.kind == Kind::pulse) message = read();
+    return message;
   }
 
   void shake_hands(Role role) {
@@ -107,6 +113,14 @@ class RawPeer : public RawSocket {
   }
 
  private:
+  void receive() {
+    inbox_.trust();
+    if (inbox_.stage() == Inbox::Stage::needs_body) inbox_.give_body(Buffer::allocate(inbox_.body_bytes()));
+    const ssize_t got = check(::recv(number_, inbox_.gap().data(), inbox_.gap().size(), 0));
+    if (got == 0) fail(Errc::unavailable, "the stream ended");
+    inbox_.filled(got);
+  }
+
   Inbox inbox_;
 };
 

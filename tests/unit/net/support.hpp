@@ -104,7 +104,8 @@ class NetworkTest : public ::testing::Test {
                   respond(Outgoing{in.type, std::move(in.head), {std::move(in.body)}});
                 },
             .on_close = [this](std::uint64_t peer) { closed.put(peer); },
-            .body_budget_bytes = budget_bytes};
+            .body_budget_bytes = budget_bytes,
+            .inflow = inflow};
   }
 
   std::shared_ptr<Channel> connect(const Address& to) {
@@ -114,6 +115,7 @@ class NetworkTest : public ::testing::Test {
 
   void expect_serving() { EXPECT_EQ(ask(*channel, {echo, "still there"}).value().head, "still there"); }
 
+  const std::shared_ptr<Window> inflow = std::make_shared<Window>();
   Mailbox<Kept> kept;
   Mailbox<std::uint64_t> closed;
   Mailbox<Incoming> notices;

@@ -18,6 +18,31 @@ TEST(Wire, AHeaderIsLaidOutAsDocumented) {
   EXPECT_EQ(parse_header(encode_header(sample), true), sample);
 }
 
+TEST(Wire, TheSixthByteIsTheClassOfAPacedBody) {
+  Header paced = sample;
+  for (const auto& [priority, byte] :
+       {std::pair(Priority::checkpoint, 1), std::pair(Priority::background, 2)}) {
+    paced.priority = priority;
+    EXPECT_EQ(encoded(paced)[5], byte);
+    EXPECT_EQ(parse_header(encode_header(paced), true), paced);
+  }
+  EXPECT_EQ(encoded({.kind = Kind::go})[4], 8);
+  EXPECT_EQ(encoded({.kind = Kind::got})[4], 9);
+}
+
+TEST(Wire, OnlyALargeBodyOfABulkCallOrReplyIsPaced) {
+  const auto pace = [](Kind kind, std::size_t bytes, Priority priority) {
+    Outbox outbox;
+    outbox.push(kind, 1, {1, "", {random_bytes(bytes)}, priority});
+    std::array<ByteView, 1> header;
+    return static_cast<Priority>(outbox.gather(header)[0][5]);
+  };
+  EXPECT_EQ(pace(Kind::call, 16 * KiB, Priority::background), Priority::background);
+  EXPECT_EQ(pace(Kind::reply, 16 * KiB, Priority::checkpoint), Priority::checkpoint);
+  EXPECT_EQ(pace(Kind::call, 16 * KiB - 1, Priority::checkpoint), Priority::small_read);
+  EXPECT_EQ(pace(Kind::notice, 16 * KiB, Priority::checkpoint), Priority::small_read);
+}
+
 TEST(Wire, AnyFlippedBitOfAHeaderIsCaught) {
   for (std::size_t bit = 0; bit < 8 * sizeof(HeaderBytes); ++bit) {
     HeaderBytes bytes = encode_header(sample);
@@ -71,6 +96,20 @@ TEST(Wire, AMessageThatHasBegunToLeaveIsNeverWithdrawn) {
   outbox.written(1);
   outbox.withdraw_all();
   EXPECT_THAT(describe_messages("C" + drain(outbox), 50), testing::ElementsAre("1:head:abcabcabc"));
+}
+
+TEST(Wire, APacedCallStopsAfterItsHeadAndHoldsThoseBehindIt) {
+  Outbox outbox;
+  outbox.push(Kind::call, 1, {1, "head", {random_bytes(16 * KiB)}, Priority::checkpoint});
+  outbox.push(Kind::call, 2, {});
+  EXPECT_FALSE(outbox.held());
+  const std::string offer = drain(outbox, 5);
+  EXPECT_EQ(offer.substr(sizeof(HeaderBytes)), "head");
+  EXPECT_TRUE(outbox.held());
+  outbox.withdraw(1);
+  outbox.release();
+  EXPECT_THAT(describe_messages(offer + drain(outbox), 999),
+              testing::ElementsAre("1:head:" + std::string(text_of(random_bytes(16 * KiB))), "2::"));
 }
 
 TEST(Handshakes, BothEndsProveTheSecretWithoutSendingIt) {
