@@ -1,0 +1,97 @@
+#include "client/placement.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace cairn::client {
+namespace {
+
+/// Placing sends nothing, so these nodes need not exist.
+struct Nodes {
+  explicit Nodes(std::uint32_t count)
+      : links(network, std::vector<Address>(count)),
+        map{.nodes = std::vector<commit::NodeView>(count, {.up = true}),
+            .groups = commit::first_groups(count)} {
+    publish();
+  }
+
+  void publish() {
+    ++map.stamp.serial;
+    links.adopt(map);
+  }
+
+  void take_down(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) map.nodes[node].up = false;
+    publish();
+  }
+
+  std::set<NodeId> holders(std::uint32_t segment, std::uint32_t length = 8 * MiB) {
+    const format::SegmentId id{{.number = segment}};
+    const format::SegmentRef placed{id, length, placer.place(id, length).value()};
+    std::set<NodeId> nodes;
+    for (std::uint32_t shard = 0; shard < placed.placement.shards(); ++shard)
+      EXPECT_TRUE(nodes.insert(map.holders(placed, shard).front()).second);
+    return nodes;
+  }
+
+  net::Network network{"secret", 1};
+  Links links;
+  commit::ClusterMap map;
+  Placer placer{links, 0};
+};
+
+TEST(Placement, ALargeSegmentUsesEveryNodeUpToSixteen) {
+  for (const std::uint32_t count : {4, 6, 16, 17, 100}) {
+    Nodes nodes(count);
+    EXPECT_EQ(nodes.holders(0).size(), std::min(count, 16U));
+    EXPECT_EQ(nodes.placer.data_shards(), std::min(count, 16U) - 2);
+  }
+}
+
+TEST(Placement, SmallSegmentsAreNarrowAndSpreadEvenly) {
+  Nodes nodes(8);
+  EXPECT_EQ(nodes.holders(0, 1).size(), 3U);
+  EXPECT_EQ(nodes.holders(0, 48 * KiB).size(), 5U);
+  std::vector<int> shards(8);
+  for (std::uint32_t segment = 0; segment < 8000; ++segment) {
+    for (const NodeId node : nodes.holders(segment, 100)) ++shards[node];
+  }
+  for (const int count : shards) EXPECT_NEAR(count, 3000, 200);
+}
+
+TEST(Placement, ASuspectIsUsedOnlyWhenTooFewOthersAreUp) {
+  Nodes nodes(5);
+  nodes.links.suspect(0, 1h);
+  EXPECT_EQ(nodes.holders(0), (std::set<NodeId>{1, 2, 3, 4}));
+  nodes.take_down({1});
+  EXPECT_EQ(nodes.holders(0), (std::set<NodeId>{2, 3, 4}));
+  nodes.take_down({2});
+  EXPECT_EQ(nodes.holders(0), (std::set<NodeId>{0, 3, 4}));
+  nodes.take_down({3});
+  EXPECT_EQ(nodes.placer.place({}, MiB), std::nullopt);
+  EXPECT_EQ(nodes.placer.data_shards(), 0U);
+}
+
+TEST(Placement, AWriterLeavesAGroupWhoseNodesAreDown) {
+  Nodes nodes(64);
+  const std::set<NodeId> first = nodes.holders(0);
+  nodes.take_down({first.begin(), first.end()});
+  for (const NodeId node : nodes.holders(0)) EXPECT_FALSE(first.contains(node));
+}
+
+TEST(Placement, AWriterChangesGroupsOnlyForAClearlyEmptierOne) {
+  Nodes nodes(64);
+  const std::set<NodeId> first = nodes.holders(0);
+  const auto holders_when_fuller_by = [&](std::uint8_t percent) {
+    for (const NodeId node : first) nodes.map.nodes[node].fill = percent;
+    nodes.publish();
+    for (std::uint32_t segment = 1; segment < 20; ++segment) nodes.holders(segment);
+    return nodes.holders(20);
+  };
+  EXPECT_EQ(holders_when_fuller_by(1), first);
+  EXPECT_NE(holders_when_fuller_by(20), first);
+}
+
+}  // namespace
+}  // namespace cairn::client

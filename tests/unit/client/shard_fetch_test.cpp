@@ -1,0 +1,163 @@
+// Reads of one segment from nodes that each fail in a chosen way.
+#include "client/shard_fetch.hpp"
+
+#include "format/parity.hpp"
+#include "unit/net/support.hpp"
+
+namespace cairn::client {
+namespace {
+
+using net::test::random_bytes;
+
+enum class Reply : std::uint8_t { bytes, missing, damaged, busy, redirect, none };
+
+/// Node I holds shard I. The last node is in no slot.
+class Fetch : public testing::Test {
+ protected:
+  static constexpr std::uint32_t width = 6;
+  static constexpr NodeId spare = width;
+  static constexpr std::uint32_t length = 200'001;
+
+  Fetch() {
+    std::ranges::copy(whole.span(), padded.data());
+    shards = format::cut(segment, padded);
+    map.groups = {commit::Group(width)};
+    for (NodeId node = 0; node < width; ++node) slot_of(node) = {node};
+    publish();
+  }
+  ~Fetch() override { network.stop(); }
+
+  std::vector<Address> listen() {
+    std::vector<Address> addresses;
+    for (NodeId node = 0; node <= spare; ++node) {
+      net::Router router;
+      router.on_call<protocol::ReadShard>(
+          [this, node](const auto& request, auto call) { serve(node, request, std::move(call.reply)); });
+      const net::ServerHooks hooks{.on_message = std::bind_front(&net::Router::route, router)};
+      addresses.push_back(net::test::loopback(network.listen(net::test::loopback(0), hooks)));
+    }
+    return addresses;
+  }
+
+  void serve(NodeId node, const protocol::ReadShard& request, Callback<Buffer> reply) {
+    asked_bytes[node] += request.length;
+    switch (replies[node]) {
+      case Reply::bytes:
+        return reply(shards[request.id.index].slice(request.offset, request.length));
+      case Reply::missing:
+        return reply(Status{Errc::not_found, "missing"});
+      case Reply::damaged:
+        return reply(Status{Errc::corrupt, "damaged"});
+      case Reply::busy:
+        return reply(Status{Errc::unavailable, "busy"});
+      case Reply::redirect:
+        return reply(Buffer());
+      case Reply::none:
+        return unanswered.put(std::move(reply));
+    }
+  }
+
+  commit::Slot& slot_of(std::uint32_t shard) { return map.groups[0][segment.slot_of(shard)]; }
+  void publish() {
+    ++map.stamp.serial;
+    links.adopt(map);
+  }
+
+  ShardFetch start(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
+    return {links, {segment, offset, size}, {.priority = priority, .silence = net::test::long_wait}};
+  }
+  bool reads(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
+    return text_of(start(offset, size, priority).finish().value()) == text_of(whole.slice(offset, size));
+  }
+  std::vector<std::uint32_t> take_asked_bytes() {
+    std::vector<std::uint32_t> bytes(asked_bytes.size());
+    std::ranges::transform(asked_bytes, bytes.begin(), [](auto& count) { return count.exchange(0); });
+    return bytes;
+  }
+
+  const format::SegmentRef segment{{}, length, {0, (1 << width) - 1}};
+  const std::uint32_t shard_bytes = segment.shard_bytes();
+  const Buffer whole = random_bytes(length);
+  const Buffer padded = Buffer::allocate(length + format::cut_padding_bytes);
+  std::vector<Buffer> shards;
+  std::array<std::atomic<Reply>, spare + 1> replies{};
+  std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
+  net::test::Mailbox<Callback<Buffer>> unanswered;
+  commit::ClusterMap map{.nodes = std::vector<commit::NodeView>(spare + 1, {.up = true})};
+  net::Network network{net::test::secret, 2};
+  Links links{network, listen()};
+};
+
+TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
+  EXPECT_TRUE(reads(2 * shard_bytes - 10, 30));
+  EXPECT_THAT(take_asked_bytes(), testing::ElementsAre(0, 10, 20, 0, 0, 0, 0));
+}
+
+TEST_F(Fetch, AnyRangeSurvivesTheLossOfAnyTwoShards) {
+  const std::vector<std::uint32_t> edges = {0, 1, shard_bytes, shard_bytes + 7, 3 * shard_bytes - 1, length};
+  for (NodeId first = 0; first < width; ++first) {
+    for (NodeId second = first; second < width; ++second) {
+      replies[first] = Reply::damaged;
+      replies[second] = Reply::busy;
+      for (auto begin = edges.begin(); begin != edges.end(); ++begin) {
+        for (auto end = begin + 1; end != edges.end(); ++end) {
+          for (const Priority priority : {Priority::small_read, Priority::checkpoint, Priority::background})
+            EXPECT_TRUE(reads(*begin, *end - *begin, priority))
+                << first << second << " " << *begin << " " << *end;
+        }
+      }
+      replies[first] = replies[second] = Reply::bytes;
+    }
+  }
+}
+
+TEST_F(Fetch, ASegmentIsCalledGoneOnlyWhenThreeShardsSurelyAre) {
+  replies[0] = Reply::missing;
+  replies[1] = Reply::damaged;
+  replies[2] = Reply::busy;
+  const Result<Buffer> unsure = start(0, length).finish();
+  ASSERT_EQ(unsure.code(), Errc::unavailable);
+  EXPECT_THAT(unsure.failure().message, testing::HasSubstr("busy"));
+  replies[2] = Reply::missing;
+  EXPECT_EQ(start(0, length).finish().code(), Errc::not_found);
+}
+
+TEST_F(Fetch, ANodeThoughtToBeDownIsALastResort) {
+  map.nodes[0].up = false;
+  publish();
+  EXPECT_TRUE(reads(5, 100));
+  EXPECT_THAT(take_asked_bytes(), testing::ElementsAre(0, 100, 100, 100, 100, 0, 0));
+  replies[4] = replies[5] = Reply::missing;
+  EXPECT_TRUE(reads(5, 100));
+}
+
+TEST_F(Fetch, ASlotsEarlierHolderServesAndItsSilenceProvesNothing) {
+  slot_of(0) = {spare, 0};
+  publish();
+  replies[spare] = replies[4] = replies[5] = Reply::missing;
+  EXPECT_TRUE(reads(0, length));
+  replies[0] = Reply::busy;
+  EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
+  replies[0] = Reply::missing;
+  replies[spare] = Reply::busy;
+  EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
+}
+
+TEST_F(Fetch, ARedirectGivesNoBytes) {
+  replies[1] = Reply::redirect;
+  EXPECT_TRUE(start(0, length).finish().value().empty());
+}
+
+TEST_F(Fetch, BackgroundReadsPassANodeThatNeverAnswersAndEndWithTheNetwork) {
+  constexpr std::size_t count = 100;
+  replies[0] = Reply::none;
+  std::deque<ShardFetch> fetches;
+  for (std::size_t i = 0; i < count; ++i) fetches.push_back(start(0, shard_bytes, Priority::background));
+  const std::size_t one_window = divide_up(links.inflow()->size(), shard_bytes);
+  EXPECT_TRUE(net::test::eventually([&] { return unanswered.size() > one_window; }));
+  network.stop();
+  for (ShardFetch& fetch : fetches) EXPECT_EQ(fetch.finish().code(), Errc::unavailable);
+}
+
+}  // namespace
+}  // namespace cairn::client
