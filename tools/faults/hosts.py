@@ -13,13 +13,13 @@ from pathlib import Path
 
 from .cluster import BIN, Cluster, wait_for
 
-HUB = "10.77.0.1"
+HUB = "10.201.0.1"
 ARCHIVE_PORT = 9000
 MATCH = {"all": "!= 0.0.0.0", "nodes": f"!= {HUB}", "clients": HUB}
 
 
 def address_of(node: int) -> str:
-    return f"10.77.0.{10 + node}"
+    return f"10.201.0.{10 + node}"
 
 
 def configure(program: list[str], script: str) -> None:
