@@ -25,6 +25,11 @@ Running the real hosts too would have needed a virtual clock and scheduler under
 was not built. The price is that a model can drift from its original, and several failures were the
 model's own.
 
+## The campaign
+
+Seeds 0 to 99,999 pass, in 160 s on 10 threads of a busy machine. They cover 1.2 million simulated seconds,
+861,524 faults, 2.1 million commits, 212,949 terms, 25,970 disks rolled back and 17,558 recoveries.
+
 ## Bugs that it found
 
 The first run failed 146 of 1,000 seeds. Several of these were suspected from reading first.

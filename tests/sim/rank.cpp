@@ -117,7 +117,8 @@ void Rank::move() {
 
 void Rank::tick() {
   if (parties_.empty()) unanswered_.reset();
-  if (unanswered_ && (*unanswered_ += tick_period) > home_silence) move();
+  if (unanswered_) *unanswered_ += tick_period;
+  if (unanswered_ && *unanswered_ > home_silence) move();
   for (auto next = parties_.begin(); next != parties_.end();) {
     Party& party = next++->second;
     const Millis beat =

@@ -108,7 +108,8 @@ class Scenario {
     for (std::size_t job = first; job < world_.jobs.size(); ++job) {
       if (world_.jobs[job]->saved_any()) continue;
       // The last job's claim may have outlived it by a lease, and a paused node may only now have woken.
-      demand(++tries_ < 4 || (superseded && tries_ < 8), "no progress: a new version does not commit");
+      ++tries_;
+      demand(tries_ < (superseded ? 8 : 4), "no progress: a new version does not commit");
       for (const Millis end = world_.now() + world_.plan.lease; world_.now() < end;) advance();
       return write_again();
     }
