@@ -22,6 +22,7 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
                         place->entry().length());
     } else {
       if (priority == Priority::checkpoint) state_.checkpoint_seen = Clock::now();
+      if (priority == Priority::small_read) state_.throttle.note_small_read(Clock::now());
       if (is_staged(id)) place->file->used = Clock::now();
       const Request request{
           place->file->shared_from_this(), place->slot, place->entry(), offset, length, verify};

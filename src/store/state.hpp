@@ -6,6 +6,7 @@
 
 #include "store/disk.hpp"
 #include "store/holdings.hpp"
+#include "store/throttle.hpp"
 #include "store/work_pool.hpp"
 
 namespace cairn::store {
@@ -21,6 +22,7 @@ struct State {
 
   std::mutex mutex;  ///< Guards all below, and every File.
   Holdings holdings{tuning};
+  Throttle throttle{tuning};
   std::uint64_t ceiling_bytes = 0;  ///< What the file system seems able to give, the used bytes included.
   std::uint64_t damage = 0;
   std::string disk_failure;

@@ -38,7 +38,8 @@ void Writer::pump() {
     queue_ = {};
     return;
   }
-  while (!queue_.empty() && writes_ < state_.tuning.lanes && lanes_.size() < state_.tuning.unsynced_files) {
+  while (!queue_.empty() && writes_ < state_.tuning.lanes && writing_bytes_ < state_.throttle.bytes() &&
+         lanes_.size() < state_.tuning.unsynced_files) {
     Line& line = queue_.next();
     if (line.front()->settled()) {
       line.pop_front();
@@ -168,7 +169,8 @@ Writer::Puts Writer::take_batch(Line& line, const File& file) {
         passed.push_back(put);
         continue;
       }
-      if (total > state_.tuning.batch_bytes || start + total > state_.tuning.file_bytes ||
+      if (total > std::min(state_.tuning.batch_bytes, state_.throttle.bytes()) ||
+          start + total > state_.tuning.file_bytes ||
           !fits(&file, growth(&file, put->staged(), total, batch.size() + 1))) {
         break;
       }
@@ -191,6 +193,8 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
 
   const std::uint64_t offset = file.end;
   state_.holdings.resize(file, batch.back()->offset + batch.back()->bytes(), file.records + batch.size());
+  lane->writing_bytes = file.end - offset;
+  writing_bytes_ += lane->writing_bytes;
   if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
 
   return [this, lane, batch = std::move(batch), offset, create = file.created == Instant::max()] {
@@ -211,6 +215,8 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
 void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
                    std::uint64_t offset, bool create) {
   File& file = *lane->file;
+  const Instant began = Clock::now();
+  const bool whole = records.size() == batch.size();
   auto error = error_of([&] {
     const Access access = create ? Access::create : Access::write;
     if (!lane->handle) lane->handle = state_.disk->open(file.name.text(), access);
@@ -225,6 +231,8 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
   const Guard guard(state_);
   lane->writing = false;
   --writes_;
+  writing_bytes_ -= lane->writing_bytes;
+  if (whole && !error) state_.throttle.note_write(lane->writing_bytes, began, Clock::now());
   if (create && lane->handle) file.created = Clock::now();
   if (error) {
     const std::uint64_t used_bytes = state_.holdings.used_bytes();

@@ -42,6 +42,7 @@ class Writer {
     std::unique_ptr<Handle> handle;  ///< Set by the first write.
     Puts written;                    ///< They wait for the next sync.
     bool writing = false;
+    std::uint64_t writing_bytes = 0;
     bool syncing = false;
     bool spoiled = false;  ///< A sync failed, so no later one proves anything.
   };
@@ -72,6 +73,7 @@ class Writer {
   PriorityQueue<std::shared_ptr<Put>> queue_;
   std::map<const File*, std::shared_ptr<Lane>> lanes_;
   std::size_t writes_ = 0;
+  std::uint64_t writing_bytes_ = 0;
   WorkPool syncs_{state_.tuning.sync_threads};
 };
 
