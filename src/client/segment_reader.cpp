@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/pages_ahead.hpp"
 #include "format/frame.hpp"
 
 namespace cairn::client {
@@ -144,16 +145,21 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
 }
 
 format::IndexReader open_index(SegmentReader& reader, const format::FrameRef& root, PageCache* cache) {
-  return {root, [&reader, cache](const format::FrameRef& place) {
-            if (auto known = cache != nullptr ? cache->find(place) : nullptr) return known;
-            const Buffer stored =
-                reader.read(place, {.sharing = cache != nullptr ? Sharing::always : Sharing::never});
-            const Buffer raw = Buffer::allocate(format::frame_sizes(stored).raw);
-            format::decode_frame(stored, raw.span());
-            auto page = format::parse_page(raw);
-            if (cache != nullptr) cache->insert(place, page);
-            return page;
-          }};
+  const auto pages = std::make_shared<PagesAhead>(
+      reader, ReadMode{.sharing = cache != nullptr ? Sharing::always : Sharing::never});
+  const auto source = [pages, cache](const format::FrameRef& place) {
+    if (auto known = cache != nullptr ? cache->find(place) : nullptr) return known;
+    const Buffer stored = pages->read(place);
+    const Buffer raw = Buffer::allocate(format::frame_sizes(stored).raw);
+    format::decode_frame(stored, raw.span());
+    auto page = format::parse_page(raw);
+    if (cache != nullptr) cache->insert(place, page);
+    return page;
+  };
+  const auto hint = [pages, cache](const format::FrameRef& place) {
+    if (cache != nullptr && !cache->find(place)) pages->start(place);
+  };
+  return {root, source, hint};
 }
 
 }  // namespace cairn::client

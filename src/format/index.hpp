@@ -54,10 +54,14 @@ std::size_t memory_of(const Page& page);
 /// Fetches and parses a page, probably through a cache.
 using PageSource = std::function<std::shared_ptr<const Page>(const FrameRef&)>;
 
+/// Is told of a page that will probably be asked for soon, perhaps more than once.
+using PageHint = std::function<void(const FrameRef&)>;
+
 /// Safe to use from many threads if the source is. Passes on whatever the source throws.
 class IndexReader {
  public:
-  IndexReader(FrameRef root, PageSource source) : root_(root), source_(std::move(source)) {}
+  IndexReader(FrameRef root, PageSource source, PageHint hint = {})
+      : root_(root), source_(std::move(source)), hint_(std::move(hint)) {}
 
   /// The leaf of one reader's last lookup.
   using Finger = std::shared_ptr<const Page>;
@@ -74,6 +78,7 @@ class IndexReader {
  private:
   FrameRef root_;
   PageSource source_;
+  PageHint hint_;
 };
 
 }  // namespace cairn::format

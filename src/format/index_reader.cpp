@@ -33,10 +33,25 @@ Visit open_child(const PageSource& source, const Visit& parent, std::string_view
   return visit;
 }
 
+/// Hints at the links after the one that `parent` is at, up to the key `to` unless that is empty.
+void look_ahead(const PageHint& hint, const Visit& parent, std::string_view to) {
+  constexpr int pages_ahead = 8;
+  Page::Position at = parent.at;
+  for (int i = 0; hint && i < pages_ahead && at.next() && (to.empty() || at.key() < to); ++i)
+    hint(decode_child(at.value()).page);
+}
+
+/// Whether `parent` is at the link after that of `leaf`.
+bool follows(const Visit& parent, const Page& leaf) {
+  Page::Position at = parent.page->floor(leaf.first_key());
+  return at.key() == leaf.first_key() && at.next() && at.key() == parent.at.key();
+}
+
 class ScanCursor final : public Cursor {
  public:
-  ScanCursor(const PageSource& source, const FrameRef& root, std::string from, std::string to)
-      : source_(source), root_(root), from_(std::move(from)), to_(std::move(to)) {}
+  ScanCursor(const PageSource& source, const PageHint& hint, const FrameRef& root, std::string from,
+             std::string to)
+      : source_(source), hint_(hint), root_(root), from_(std::move(from)), to_(std::move(to)) {}
 
   /// If the source throws, the next call tries the same page again.
   bool next() override {
@@ -49,6 +64,7 @@ class ScanCursor final : public Cursor {
     at_entry_ = false;
     while (!path_.empty() && !beyond(key())) {
       if (path_.back().page->height() > 0) {
+        look_ahead(hint_, path_.back(), to_);
         path_.push_back(open_child(source_, path_.back(), from_));
       } else if (key() < from_) {
         step();
@@ -71,6 +87,7 @@ class ScanCursor final : public Cursor {
   }
 
   const PageSource& source_;
+  const PageHint& hint_;
   FrameRef root_;
   std::string from_;
   std::string to_;
@@ -100,6 +117,8 @@ std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& 
   Visit visit = near ? Visit{finger, {}, finger->floor(key)} : open_root(source_, root_, key);
   while (visit.page->height() > 0) {
     if (key < visit.at.key()) return std::nullopt;
+    // Lookups that step from one leaf to the next are probably walking through many.
+    if (finger && follows(visit, *finger)) look_ahead(hint_, visit, {});
     visit = open_child(source_, visit, key);
   }
   finger = std::move(visit.page);
@@ -108,7 +127,7 @@ std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& 
 }
 
 std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
-  return std::make_unique<ScanCursor>(source_, root_, std::move(from), std::move(to));
+  return std::make_unique<ScanCursor>(source_, hint_, root_, std::move(from), std::move(to));
 }
 
 void IndexReader::visit_pages(const std::function<void(const FrameRef&)>& visit) const {

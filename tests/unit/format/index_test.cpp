@@ -86,6 +86,30 @@ class Index : public testing::Test {
   MemoryPages memory;
 };
 
+TEST_F(Index, AWalkHintsAtItsNextLeavesAndALoneLookupAtNone) {
+  Model model;
+  for (int i = 0; i < 3000; ++i) model[std::to_string(i)] = std::string(1000, 'v');
+  std::set<FrameRef> hinted;
+  std::set<FrameRef> surprises;
+  const auto source = [&](const FrameRef& place) {
+    if (!hinted.contains(place)) surprises.insert(place);
+    return memory.source()(place);
+  };
+  const IndexReader reader(build(model, SIZE_MAX), source, [&](const FrameRef& at) { hinted.insert(at); });
+  ASSERT_GT(memory.pages.size(), 50U);
+
+  IndexReader::Finger finger;
+  for (const auto& [key, value] : model) ASSERT_EQ(reader.find(key, finger), value);
+  EXPECT_EQ(surprises.size(), 3U);  // The root, and two leaves.
+  hinted.clear();
+  surprises.clear();
+  EXPECT_EQ(drain(*reader.scan("", "")).size(), model.size());
+  EXPECT_EQ(surprises.size(), 2U);
+  hinted.clear();
+  EXPECT_TRUE(reader.find("1500"));
+  EXPECT_TRUE(hinted.empty());
+}
+
 TEST_F(Index, KeepsItsStoredForm) {
   join_index({page(0, {{"ab", "1"}, {"ac", "22"}}), page(0, {{"b", ""}})}, memory.sink());
   EXPECT_EQ(hex(memory.pages[0]),

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+
+#include "client/segment_reader.hpp"
+
+namespace cairn::client {
+
+/// Reads of index pages that were started before they were needed. Safe on many threads.
+class PagesAhead {
+ public:
+  PagesAhead(SegmentReader& reader, const ReadMode& mode) : reader_(reader), mode_(mode) {}
+
+  void start(const format::FrameRef& place) {
+    const std::lock_guard lock(mutex_);
+    if (std::ranges::find(started_, place, &SegmentReader::Pending::range) != started_.end()) return;
+    if (started_.size() == most_started) started_.pop_front();
+    started_.push_back(reader_.start(place, mode_));
+  }
+
+  /// The page's frame, whether or not it was started.
+  Buffer read(const format::FrameRef& place) {
+    std::unique_lock lock(mutex_);
+    const auto found = std::ranges::find(started_, place, &SegmentReader::Pending::range);
+    std::list<SegmentReader::Pending> own;
+    if (found != started_.end()) own.splice(own.end(), started_, found);
+    lock.unlock();
+    return own.empty() ? reader_.read(place, mode_) : reader_.finish(std::move(own.front()));
+  }
+
+ private:
+  static constexpr std::size_t most_started = 32;
+
+  SegmentReader& reader_;
+  const ReadMode mode_;
+  std::mutex mutex_;
+  std::list<SegmentReader::Pending> started_;  ///< Oldest first.
+};
+
+}  // namespace cairn::client
