@@ -14,18 +14,16 @@ unsigned crew_size(const StoreOptions& options) {
   return std::clamp<std::size_t>(options.threads, 1, options.memory_bytes / limits::min_client_memory_bytes);
 }
 
-// Each further thread has its own codec and frames.
-std::size_t shared_bytes(const StoreOptions& options) {
-  return options.memory_bytes - (crew_size(options) - 1) * 2 * MiB;
+// What is held back is for the library's code, the gaps between buffers, and each thread's codec and frames.
+std::size_t pooled_bytes(const StoreOptions& options) {
+  return options.memory_bytes - std::min(options.memory_bytes / 4, 16 * MiB) -
+         (crew_size(options) - 1) * 2 * MiB;
 }
 
-std::size_t segment_share(const StoreOptions& options) {
-  return std::min(shared_bytes(options) / 8 * 5, segments_in_flight * widest_stripe * largest_shard_bytes);
-}
-
-// What is held back is for the library's code, codec scratch and the gaps between buffers.
-std::size_t intake_share(const StoreOptions& options) {
-  return shared_bytes(options) - segment_share(options) - std::min(shared_bytes(options) / 5, 12 * MiB);
+// One batch is filled while another is packed.
+std::size_t segment_share(const StoreOptions& options, std::size_t batch_bytes) {
+  return std::min(pooled_bytes(options) - 2 * batch_bytes,
+                  segments_in_flight * widest_stripe * largest_shard_bytes);
 }
 
 }  // namespace
@@ -34,9 +32,11 @@ Context::Context(const ClientConfig& config, const StoreOptions& given)
     : options(given),
       session(config, 1),
       crew(crew_size(options)),
-      segment_memory(segment_share(options)),
-      intake_memory(intake_share(options)),
-      shard_bytes(round_up(segment_share(options) / segments_in_flight / widest_stripe, page_bytes)) {}
+      batch_bytes(std::max(1 * MiB, crew.helping() * limits::frame_bytes)),
+      segment_memory(segment_share(options, batch_bytes)),
+      intake_memory(pooled_bytes(options) - segment_share(options, batch_bytes)),
+      shard_bytes(
+          round_up(segment_share(options, batch_bytes) / segments_in_flight / widest_stripe, page_bytes)) {}
 
 Context::~Context() {
   writers_.clear();

@@ -30,8 +30,9 @@ class Context {
   Session session;
   Home home{session};
   Crew crew;
-  MemoryPool segment_memory;  ///< For segments being filled or sent.
-  MemoryPool intake_memory;   ///< For copies that wait to be packed.
+  const std::size_t batch_bytes;  ///< Copies go to the packing thread in batches of this size.
+  MemoryPool segment_memory;      ///< For segments being filled or sent.
+  MemoryPool intake_memory;       ///< For copies that wait to be packed.
   const std::size_t shard_bytes;
   PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
   FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};

@@ -2,22 +2,38 @@
 
 #include <fmt/ranges.h>
 
+#include <cstring>
+
 #include "base/text.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::client {
 namespace {
 
-constexpr std::size_t least_batch_bytes = 1 * MiB;
 constexpr std::size_t batch_pieces = 1024;
-static_assert(least_batch_bytes >= limits::frame_bytes);
+// Behind this many batches, a copy has left the CPU's caches before it is packed.
+constexpr std::size_t cached_batches = 8;
+
+/// Writing around the caches spares reading the old bytes first, as memcpy does for much larger copies.
+void copy_far(ByteView from, std::byte* to) {
+  using Line __attribute__((vector_size(64))) = std::uint64_t;
+  constexpr std::size_t prefetch_bytes = 2 * KiB;
+  std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % sizeof(Line));
+  std::copy_n(from.data(), at, to);
+  for (; at + prefetch_bytes < from.size(); at += sizeof(Line)) {
+    __builtin_prefetch(&from[at + prefetch_bytes]);
+    Line line;
+    std::memcpy(&line, &from[at], sizeof line);
+    __builtin_nontemporal_store(line, reinterpret_cast<Line*>(to + at));
+  }
+  std::copy_n(from.data() + at, from.size() - at, to + at);
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are otherwise unordered.
+}
 
 }  // namespace
 
 Intake::Intake(Context& context, std::stop_token stop)
-    : memory_(context.intake_memory),
-      batch_bytes_(std::max(least_batch_bytes, context.crew.helping() * limits::frame_bytes)),
-      stop_(std::move(stop)) {}
+    : memory_(context.intake_memory), batch_bytes_(context.batch_bytes), stop_(std::move(stop)) {}
 
 void Intake::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
   commit::check_key(key);
@@ -43,7 +59,11 @@ void Intake::copy(std::string_view key, ByteView bytes, const Layout& layout) {
   do {
     const ByteSpan free = room(std::min(bytes.size(), frame));
     const std::size_t size = bytes.size() <= free.size() ? bytes.size() : free.size() / frame * frame;
-    std::ranges::copy(bytes.first(size), free.begin());
+    if (queued_ > cached_batches) {
+      copy_far(bytes.first(size), free.data());
+    } else {
+      std::ranges::copy(bytes.first(size), free.begin());
+    }
     copied_ += size;
     piece.bytes = free.first(size);
     piece.whole = !piece.key.empty() && size == bytes.size();
@@ -104,6 +124,7 @@ void Intake::hand_over() {
   const std::lock_guard lock(mutex_);
   if (full.pieces.empty() || closed_) return;
   queue_.push_back(std::move(full));
+  queued_ = queue_.size();
   filled_.notify_one();
 }
 

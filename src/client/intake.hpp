@@ -47,6 +47,7 @@ class Intake {
   Batch open_;
   std::size_t copied_ = 0;
   std::size_t open_bytes_ = 0;  ///< Borrowed ones too.
+  std::size_t queued_ = 0;      ///< The length of the queue at the last hand-over.
 
   std::mutex mutex_;
   std::condition_variable_any filled_;
