@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 // Small versions would never fill the buffer, and each adds to a node's memory, heartbeat and start. Reading
 // one back costs the archive only a request or two.
 constexpr std::uint64_t small_version_bytes = 4 * MiB;
-constexpr std::size_t most_small_versions = 256;
+constexpr std::size_t most_small_versions = 32;
 
 // A testimony's bytes, and their checksum.
 using Sealed = std::pair<std::string, std::uint32_t>;
