@@ -14,8 +14,7 @@ static_assert(pack_target_bytes + limits::segment_bytes <= limits::pack_bytes);
 SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
     : memory_(memory),
       setup_(std::move(setup)),
-      placer_(links, (mix(number_of(setup_.txn)) >> 1) +
-                         (setup_.rank == format::index_rank ? random_u64() >> 2 : setup_.rank)),
+      placer_(links, setup_.spread),
       sender_(std::make_shared<ShardSender>(links,
                                             ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
                                             setup_.gauge, setup_.failed)),

@@ -19,6 +19,8 @@ class SegmentWriter {
     AwaitRoom await_room = [](std::uint64_t) {};
     std::shared_ptr<Gauge> gauge = std::make_shared<Gauge>();
     std::function<void()> failed;  ///< Called on a network thread when a segment cannot be stored.
+    /// Picks the first placement group. Keeping it from version to version keeps the connections too.
+    std::uint64_t spread = random_u64() >> 1;
   };
 
   SegmentWriter(Links& links, MemoryPool& memory, Setup setup);

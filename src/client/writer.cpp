@@ -129,7 +129,8 @@ void Writer::run() {
                             options_.when_full == WhenFull::wait ? options_.room_wait : 0ms,
                             [this](std::uint64_t wanted) { await_room(wanted); },
                             gauge_,
-                            [stop = stop_] { stop.request_stop(); }});
+                            [stop = stop_] { stop.request_stop(); },
+                            (std::hash<std::string>()(me_.job) >> 1) + me_.rank});
     try {
       write(segments);
     } catch (...) {

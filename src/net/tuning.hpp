@@ -34,6 +34,8 @@ constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;
 /// How many bytes of checkpoints and restarts pass for each byte of drain and repair.
 constexpr std::size_t foreground_weight = 15;
+/// Up to this many waiters are served strictly in order of arrival.
+constexpr std::size_t orderly_waiters = 64;
 /// A peer that does not use its turn for this long stops holding up the others.
 constexpr Millis turn_patience = 200ms;
 /// A client that waits for a turn hears at least this often.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/ids.hpp"
+
 namespace cairn::net {
 
 void Window::Turn::moved(std::size_t bytes) {
@@ -13,8 +15,14 @@ void Window::Turn::moved(std::size_t bytes) {
 void Window::acquire(std::size_t bytes, Priority priority, Granted granted) {
   {
     const std::lock_guard lock(mutex_);
-    (priority == Priority::background ? background_ : foreground_)
-        .waiting.push_back({bytes, std::move(granted)});
+    std::deque<Waiter>& waiting = (priority == Priority::background ? background_ : foreground_).waiting;
+    waiting.push_back({bytes, std::move(granted)});
+    // A host's writers ask together, and if it falters they would hold every turn. So a long line is
+    // shuffled, apart from its front.
+    if (const std::size_t length = waiting.size(); length > tuning::orderly_waiters) {
+      std::swap(waiting.back(),
+                waiting[tuning::orderly_waiters + mix(++arrivals_) % (length - tuning::orderly_waiters)]);
+    }
   }
   release(foreground_, 0);
 }

@@ -75,6 +75,7 @@ class Window : public std::enable_shared_from_this<Window> {
 
   mutable std::mutex mutex_;
   Line foreground_, background_;
+  std::uint64_t arrivals_ = 0;
   std::size_t background_credit_ = 0;
   const Shape shape_;
   Instant quiet_at_;
