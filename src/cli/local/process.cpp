@@ -42,6 +42,14 @@ Life life_of(pid_t pid) {
   return fields[state] == "T" ? Life::paused : Life::active;
 }
 
+/// Whether our own user runs the process, and yet we may not see its environment.
+bool is_hidden(pid_t pid) {
+  const std::string path = fmt::format("/proc/{}/environ", pid);
+  if (Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)) || errno != EACCES) return false;
+  struct stat file{};
+  return stat(path.c_str(), &file) == 0 && file.st_uid == geteuid() && life_of(pid) > Life::exiting;
+}
+
 std::vector<pid_t> members_of(pid_t group) {
   std::vector<pid_t> members;
   if (kill(-group, 0) != 0) return members;
@@ -135,6 +143,13 @@ std::optional<pid_t> Process::recorded_group() const {
 bool Process::is_ours(pid_t pid) const {
   // The kernel shows a new process's environment only a moment after the spawn returns.
   if (pid == child_) return life_of(pid) > Life::exiting;
+  if (is_hidden(pid)) {
+    fail(
+        Errc::refused,
+        "cannot tell whether process {} is {}, as it runs in another user namespace; run this command there, "
+        "or delete {} if it is not",
+        pid, name_, pid_file_.string());
+  }
   return ('\0' + read_proc(pid, "environ")).find('\0' + marker_ + '\0') != std::string::npos;
 }
 

@@ -16,7 +16,7 @@ constexpr Millis stop_grace = 10s;
 
 /// A process that leads its own group, whose ID is in DIR/NAME.pid, and that logs to DIR/logs/NAME.log.
 /// A variable in its environment names DIR and NAME. That tells it from a stranger who has reused the ID,
-/// and from the original when DIR is a copy.
+/// and from the original when DIR is a copy. Where that variable is hidden, the methods throw Refused.
 class Process {
  public:
   Process(const std::filesystem::path& dir, const std::string& name);
