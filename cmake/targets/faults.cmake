@@ -1,8 +1,13 @@
-# The programs behind tools/faults and tests/system. Both need a running cluster, so CTest runs neither.
+# The programs behind tools/faults and tests/system. They need a running cluster, so CTest runs none.
 if(CAIRN_TESTS)
   add_executable(cairn-load-client tools/faults/client.cpp)
   target_link_libraries(cairn-load-client PRIVATE cairn_client nlohmann_json::nlohmann_json)
 
   add_executable(api_test tests/system/api/api_test.cpp)
   target_link_libraries(api_test PRIVATE cairn_client GTest::gtest_main)
+
+  add_library(bad_disk MODULE tests/system/bad_disk.cpp)
+  # A node passes it on to etcd, which has no sanitizer's runtime.
+  target_compile_options(bad_disk PRIVATE -fno-sanitize=all)
+  target_link_options(bad_disk PRIVATE -fno-sanitize=all)
 endif()

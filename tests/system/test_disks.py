@@ -1,13 +1,14 @@
-"""Empty, old, damaged and full disks, and the repair that follows."""
+"""Empty, old, damaged, failing and full disks, and the repair that follows."""
 
 import errno
 import os
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import (FULL, LARGE, UNAVAILABLE, KiB, MiB, Start, begin_and_put, check, damage, drain_held,
-                     fill, job_of, members, newest, put, put_cold, shard_files, used_bytes)
+                     fill, job_of, members, newest, put, put_cold, shard_files, start_put, used_bytes,
+                     wait_state)
 
 
 def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
@@ -172,6 +173,51 @@ def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
     assert used_bytes(cluster) > before
     for version in (2, 3) if saved == 0 else (3,):
         check(cluster, "r", version, LARGE)
+
+
+def restart_on_bad_disk(cluster: Cluster, node: int) -> Path:
+    """Returns the folder for the faults that bad_disk.cpp describes."""
+    faults = cluster.dir / f"faults-{node}"
+    faults.mkdir()
+    cluster.kill(node)
+    cluster.start_node(node, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
+                       f"BAD_DISK_FOLDER={cluster.node_dir(node)}/", f"BAD_DISK_FAULTS={faults}")
+    cluster.wait_healthy()
+    return faults
+
+
+@pytest.mark.parametrize("call", ["write", "sync"])
+def test_a_disk_that_fails_is_named_left_out_and_rebuilt(cluster: Cluster, call: str) -> None:
+    fault = restart_on_bad_disk(cluster, 2) / call
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        fault.touch()
+        put(cluster, "r", 2, LARGE)
+        status = cluster.wait_status("the disk to be blamed", lambda status: status["nodes"][2]["problem"])
+        assert f"cannot {call}" in status["nodes"][2]["problem"] and not status["healthy"]
+        check(cluster, "r", 2, LARGE)
+        cluster.kill(2)
+        cluster.up()
+        cluster.wait_healthy()
+        cluster.wipe(0)
+        for version in (1, 2):
+            check(cluster, "r", version, LARGE)
+
+
+@pytest.mark.parametrize("call", ["write", "sync"])
+def test_nothing_commits_on_disks_that_fail(start: Start, call: str) -> None:
+    """Two good disks cannot hold a version that survives a failure."""
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    faults = [restart_on_bad_disk(cluster, node) / call for node in (0, 1)]
+    put(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    for fault in faults:
+        fault.touch()
+    doomed = start_put(cluster, "r", 2, MiB, "--timeout", "5s", "--deadline", "5s")
+    wait_for("both disks to fail", lambda: all(fault.stat().st_size for fault in faults))
+    assert doomed.finish(None).code != 0
+    wait_state(cluster, "r", 2, "aborted")
+    check(cluster, "r", 1, MiB)
 
 
 def test_a_persisted_version_damaged_beyond_parity_reads_from_the_archive(cluster: Cluster) -> None:

@@ -1,0 +1,50 @@
+// Preloaded into a node, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write" or
+// "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdlib>
+#include <string>
+
+namespace {
+
+bool fails(const char* call, int descriptor) {
+  std::array<char, PATH_MAX> path{};
+  if (readlink(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), path.data(), path.size() - 1) < 0 ||
+      !std::string_view(path.data()).starts_with(std::getenv("BAD_DISK_FOLDER"))) {
+    return false;
+  }
+  const std::string fault = std::string(std::getenv("BAD_DISK_FAULTS")) + "/" + call;
+  const int count = open(fault.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (count < 0) return false;
+  if (write(count, "\n", 1) != 1) std::abort();
+  close(count);
+  errno = EIO;
+  return true;
+}
+
+template <class Function>
+Function* original(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+}  // namespace
+
+// A write that fails has stored its first piece.
+extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t offset) {
+  const auto real = original<decltype(pwritev)>("pwritev");
+  if (!fails("write", descriptor)) return real(descriptor, pieces, count, offset);
+  real(descriptor, pieces, 1, offset);
+  errno = EIO;
+  return -1;
+}
+
+extern "C" int fdatasync(int descriptor) {
+  if (!fails("sync", descriptor)) return original<decltype(fdatasync)>("fdatasync")(descriptor);
+  return -1;
+}
