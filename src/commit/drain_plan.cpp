@@ -113,7 +113,7 @@ void DrainPlan::describe(Health& health) const {
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {
       health.problems.push_back(
-          fmt::format("{} cannot drain: {}", name_of(state_.ledger.at(txn)), trouble.message));
+          fmt::format("{} cannot drain to the archive: {}", name_of(state_.ledger.at(txn)), trouble.message));
     }
   }
 }

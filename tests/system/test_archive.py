@@ -12,7 +12,8 @@ def test_through_an_outage_commits_go_on_then_wait_then_resume(start: Start) -> 
     assert fill(cluster, "r", 1) == [1, 2]
     held = start_put(cluster, "r", 4, LARGE)
     wait_state(cluster, "r", 4, "open")
-    cluster.wait_status("the drain to be blamed", lambda status: "drain" in str(status["problems"]))
+    cluster.wait_status("the archive to be blamed",
+                        lambda status: "cannot drain to the archive" in str(status["problems"]))
     assert held.running and info(cluster, "r", 1)["state"] == "committed"
     cluster.set_archive("clear=1")
     held.finish()
