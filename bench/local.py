@@ -141,7 +141,8 @@ def drain(options: argparse.Namespace) -> Figures:
         read_limit_s = job["bytes"] / cluster.disk_read_rate()
         before = cluster.node_cpu_s()
         cluster.cairn("persist", "drain", "newest")
-        return {"node_cpu": (cluster.node_cpu_s() - before) / job["bytes"] * 1e9, "read_limit_s": read_limit_s}
+        return {"node_cpu": (cluster.node_cpu_s() - before) / job["bytes"] * 1e9,
+                "read_limit_s": read_limit_s}
 
 
 def reads(options: argparse.Namespace, data: str) -> Figures:
