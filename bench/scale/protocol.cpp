@@ -90,6 +90,7 @@ class Lab {
   }
 
   void take_office() {
+    coordinator_.reset();
     const Meter meter(coordinator_tally_);
     coordinator_.emplace(Settings{nodes_, 0, ++term_, 1, std::nullopt, false, lease, 600s, term_},
                          Ledger(catalog_));

@@ -51,9 +51,11 @@ std::shared_ptr<const commit::ClusterMap> Links::map() const {
   return map_;
 }
 
-void Links::adopt(commit::ClusterMap map) {
+void Links::adopt(commit::ClusterMap news) {
   const std::lock_guard lock(mutex_);
-  if (map.stamp <= map_->stamp) return;
+  if (news.stamp <= map_->stamp) return;
+  commit::ClusterMap map = *map_;
+  if (!map.update(std::move(news))) return;
   for (NodeId node = 0; node < size(); ++node) {
     if (map.up(node) && !map_->up(node) && !map_->nodes.empty()) suspected_until_[node] = {};
   }

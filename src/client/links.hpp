@@ -85,7 +85,7 @@ class Links {
 
   /// The newest map seen. It has no nodes until one has come.
   std::shared_ptr<const commit::ClusterMap> map() const;
-  void adopt(commit::ClusterMap map);
+  void adopt(commit::ClusterMap news);
 
   /// Steers work away from a node for a while.
   void suspect(NodeId node, Millis time = 2s);

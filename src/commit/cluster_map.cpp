@@ -31,6 +31,25 @@ std::span<const NodeId> ClusterMap::holders(const format::SegmentRef& segment, s
   return slot < group.size() ? std::span(group[slot]) : std::span<const NodeId>();
 }
 
+void ClusterMap::set_groups(std::vector<Group> changed) {
+  groups = std::move(changed);
+  ++stamp.serial;
+  stamp.groups = 1;
+  for (const char byte : serial::encode(groups))
+    stamp.groups = mix(stamp.groups + static_cast<std::uint8_t>(byte));
+}
+
+ClusterMap ClusterMap::news_for(const MapStamp& known) const {
+  return known.groups == stamp.groups ? ClusterMap{stamp, coordinator, nodes} : *this;
+}
+
+bool ClusterMap::update(ClusterMap news) {
+  if (news.stamp <= stamp || (news.groups.empty() && news.stamp.groups != stamp.groups)) return false;
+  if (news.groups.empty()) news.groups = std::move(groups);
+  *this = std::move(news);
+  return true;
+}
+
 std::vector<Group> first_groups(std::uint32_t nodes) {
   // Scattered offsets make a node share groups with many others, which spreads its repair.
   std::vector<NodeId> offsets(nodes);

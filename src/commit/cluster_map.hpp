@@ -11,6 +11,7 @@ namespace cairn::commit {
 struct MapStamp {
   Term term = 0;
   std::uint64_t serial = 0;
+  std::uint64_t groups = 0;  ///< A digest of the map's groups.
 
   auto operator<=>(const MapStamp&) const = default;
 };
@@ -31,6 +32,13 @@ struct ClusterMap {
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   /// Empty if the segment was placed by a cluster of another size.
   std::span<const NodeId> holders(const format::SegmentRef& segment, std::uint32_t shard) const;
+
+  void set_groups(std::vector<Group> changed);
+  /// What to send to whoever has the map `known`. The groups are most of a map and seldom change, so they are
+  /// left out if it has them.
+  ClusterMap news_for(const MapStamp& known) const;
+  /// Takes in news, unless it is older or lacks groups that this map lacks too. Returns whether it did.
+  bool update(ClusterMap news);
 };
 
 /// One group of all nodes, or for a larger cluster one group for each node, with every node in equally many.

@@ -115,6 +115,7 @@ void Coordinator::step() {
     share_room(state_, versions_);
     repair_.advance();
     drain_.advance();
+    if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
@@ -128,7 +129,7 @@ void Coordinator::answer_all() {
       drain_.describe(reply.health);
       repair_.describe(reply.health);
     }
-    if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map();
+    if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }
 }

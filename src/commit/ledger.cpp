@@ -8,6 +8,7 @@
 namespace cairn::commit {
 namespace {
 
+constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view fence_prefix = "fence/";
@@ -16,13 +17,27 @@ constexpr std::string_view groups_key = "groups";
 
 using Fence = std::pair<std::string, std::string>;
 
+std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, number_of(txn)); }
+
+// Only a user's order changes such a record again.
+bool settled(const Record& record) {
+  return record.state != State::open && record.state != State::committed &&
+         record.published >= record.revision;
+}
+
 }  // namespace
 
 Ledger::Ledger(const std::map<std::string, std::string>& stored) {
-  std::vector<Record> records;
+  // In the order of their keys, later bundles replace earlier ones, and a record's own key replaces all.
+  std::map<TxnId, Record> latest;
   for (const auto& [key, value] : stored) {
-    if (key.starts_with(txn_prefix)) {
-      check(records.emplace_back(decode_stored<Record>(value)));
+    if (key.starts_with(bundle_prefix)) {
+      ++bundles_;
+      for (Record& record : decode_stored<std::vector<Record>>(value)) latest[record.txn] = std::move(record);
+    } else if (key.starts_with(txn_prefix)) {
+      const auto record = decode_stored<Record>(value);
+      if (settled(record)) unbundled_.insert(record.txn);
+      latest[record.txn] = record;
     } else if (key.starts_with(run_prefix)) {
       runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
     } else if (key.starts_with(fence_prefix)) {
@@ -37,8 +52,11 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
            quote(key));
     }
   }
+  std::vector<const Record*> records;
+  records.reserve(latest.size());
+  for (const auto& [txn, record] : latest) check(*records.emplace_back(&record));
   std::ranges::sort(records, {}, &Record::order);
-  for (const Record& record : records) index(record);
+  for (const Record* record : records) index(*record);
 }
 
 const Record* Ledger::find(TxnId txn) const {
@@ -95,8 +113,21 @@ void Ledger::index(const Record& record) {
 }
 
 void Ledger::save(const Record& record) {
-  changes_.push_back({fmt::format("{}{:016x}", txn_prefix, number_of(record.txn)), encode_stored(record)});
+  changes_.push_back({key_of(record.txn), encode_stored(record)});
+  if (settled(record)) {
+    unbundled_.insert(record.txn);
+  } else {
+    unbundled_.erase(record.txn);
+  }
   index(record);
+}
+
+void Ledger::bundle(std::size_t count) {
+  if (unbundled_.size() < count) return;
+  std::vector<Record> records;
+  while (records.size() < count) records.push_back(at(unbundled_.extract(unbundled_.begin()).value()));
+  changes_.push_back({fmt::format("{}{:016x}", bundle_prefix, bundles_++), encode_stored(records)});
+  for (const Record& record : records) changes_.push_back({key_of(record.txn)});
 }
 
 void Ledger::save(const std::string& run, const RunRecord& record) {

@@ -45,6 +45,9 @@ class Ledger {
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void fence(const std::string& run, const std::string& job);
+  /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
+  /// new coordinator loads a few large values far faster than many small ones.
+  void bundle(std::size_t count);
 
   std::vector<catalog::Change> take_changes() { return std::exchange(changes_, {}); }
 
@@ -56,6 +59,8 @@ class Ledger {
   std::map<std::uint64_t, TxnId> unpersisted_;
   Totals unpersisted_totals_;
   std::set<TxnId> unpublished_;
+  std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
+  std::uint64_t bundles_ = 0;
   ClusterRecord cluster_;
   std::vector<Group> groups_;
   std::uint64_t last_order_ = 0;

@@ -68,6 +68,7 @@ struct Verdict {
   Term term = 0;              ///< In which it was admitted, or committed.
   std::uint64_t allowed = 0;  ///< The room that the rank may use in all. It can be lowered.
   format::FrameRef root;
+  Millis report_within{0};  ///< How long its home may keep mere progress to itself.
 
   bool final() const { return state != State::open; }
   bool operator==(const Verdict&) const = default;

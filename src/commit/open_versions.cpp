@@ -51,9 +51,11 @@ void OpenVersions::update(Party& party, TxnId txn) {
   }
 
   state_.parties.admit(party, txn);
+  const Millis deadline = version.options.deadline;
   if (version.ranks.present().empty() || writing.rank == 0) version.options = writing.options;
   if (version.ranks.update(report, party.home)) version.build.reset();
-  tell_room(version, writing.rank);
+  if (version.options.deadline == deadline) return tell_room(version, writing.rank);
+  for (const auto& [number, rank] : version.ranks.present()) tell_room(version, number);
 }
 
 void OpenVersions::orphaned(const Party& party) {
@@ -99,8 +101,11 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
   if (party == nullptr) return;
   // A rank that waits gets no slack, or it would pass those before it in the line.
   const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
-  state_.parties.tell(
-      *party, {.txn = version.record.txn, .term = state_.settings.term, .allowed = rank.room + slack});
+  state_.parties.tell(*party,
+                      {.txn = version.record.txn,
+                       .term = state_.settings.term,
+                       .allowed = rank.room + slack,
+                       .report_within = std::min(version.options.deadline / 16, timing::routine_report)});
 }
 
 void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {

@@ -25,6 +25,10 @@ Party* Parties::update(NodeId home, Report report, Millis now) {
   if (!fresh && party.home != home)
     roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
   if (party.home != home || party.standing != Standing::present) party.told.reset();
+  if (fresh || party.home != home) {
+    by_home_[party.home].erase(report.party);
+    by_home_[home].insert(report.party);
+  }
   party.home = home;
   party.report = std::move(report);
   set_standing(party, party.report.gone ? Standing::gone : Standing::present, now);
@@ -37,11 +41,10 @@ Party* Parties::find(PartyId id) {
 }
 
 std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
-  std::vector<PartyId> orphans;
-  for (auto& [id, party] : parties_) {
-    if (party.home != home) continue;
+  std::vector orphans(by_home_[home].begin(), by_home_[home].end());
+  for (const PartyId id : orphans) {
+    Party& party = parties_.at(id);
     if (party.standing == Standing::present) set_standing(party, Standing::orphaned, now);
-    orphans.push_back(id);
   }
   return orphans;
 }
@@ -105,6 +108,7 @@ void Parties::forget(Party& party) {
   const PartyId id = party.report.party;
   tally(party, -1);
   lapses_.erase(id);
+  by_home_[party.home].erase(id);
   parties_.erase(id);
 }
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <set>
+#include <unordered_map>
 
 #include "commit/roster.hpp"
 
@@ -55,7 +57,8 @@ class Parties {
 
   Roster& roster_;
   Millis lease_;
-  std::map<PartyId, Party> parties_;
+  std::unordered_map<PartyId, Party> parties_;
+  std::map<NodeId, std::set<PartyId>> by_home_;
   std::map<PartyId, Millis> lapses_;
   std::map<std::pair<std::string, std::string>, Counts> jobs_;
 };

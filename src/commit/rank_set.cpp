@@ -33,10 +33,12 @@ bool RankSet::update(const Report& report, NodeId home) {
   Rank& rank = place->second;
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
+  if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
   if (writing.spent > rank.room) room_ += writing.spent - std::exchange(rank.room, writing.spent);
   rank.wanted = writing.wanted;
   if (rank.wanted > rank.room) {
     wanting_.insert(writing.rank);
+    shortfall_ += rank.wanted - rank.room;
   } else {
     wanting_.erase(writing.rank);
   }
@@ -56,12 +58,6 @@ bool RankSet::unfinish(std::uint32_t number) {
   return true;
 }
 
-std::uint64_t RankSet::shortfall() const {
-  std::uint64_t sum = 0;
-  for (const std::uint32_t number : wanting_) sum += ranks_.at(number).wanted - ranks_.at(number).room;
-  return sum;
-}
-
 std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
   std::vector<std::uint32_t> granted;
   for (; !wanting_.empty(); wanting_.erase(wanting_.begin())) {
@@ -70,6 +66,7 @@ std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
     if (more > free) break;
     free -= more;
     room_ += more;
+    shortfall_ -= more;
     rank.room = rank.wanted;
     granted.push_back(*wanting_.begin());
   }
@@ -81,7 +78,8 @@ void RankSet::pass(Millis elapsed) {
 }
 
 std::string RankSet::overdue(Millis limit) const {
-  if (clock_ < limit) return {};
+  if (clock_ - all_progressed_ < limit) return {};
+  all_progressed_ = ranks_.size() == size_ ? clock_ : 0ms;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> absent;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> stalled;
   std::set<std::string> hosts;
@@ -89,6 +87,7 @@ std::string RankSet::overdue(Millis limit) const {
   for (const auto& [number, rank] : ranks_) {
     if (number > next) absent.emplace_back(next, number - 1);
     next = number + 1;
+    if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, rank.progressed);
     if (rank.finished_at || clock_ - rank.progressed < limit) continue;
     if (stalled.empty() || stalled.back().second + 1 != number) stalled.emplace_back(number, number);
     stalled.back().second = number;

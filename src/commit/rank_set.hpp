@@ -32,7 +32,7 @@ class RankSet {
 
   std::uint64_t room() const { return room_; }
   /// The room that ranks are waiting for.
-  std::uint64_t shortfall() const;
+  std::uint64_t shortfall() const { return shortfall_; }
   /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
   std::vector<std::uint32_t> grant(std::uint64_t& free);
 
@@ -48,7 +48,9 @@ class RankSet {
   std::uint32_t finished_ = 0;
   std::uint32_t held_ = 0;
   std::uint64_t room_ = 0;
+  std::uint64_t shortfall_ = 0;
   Millis clock_{0};
+  mutable Millis all_progressed_{0};  ///< No unfinished rank's last progress is older. It spares most scans.
 };
 
 }  // namespace cairn::commit

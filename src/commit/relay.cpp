@@ -31,12 +31,15 @@ void Relay::receive(Ruling ruling) {
   heard_ = now_;
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
-  if (ruling.map) map_ = std::move(*ruling.map);
+  if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
     const auto found = entries_.find(party);
     if (found == entries_.end() || !found->second.report) continue;
     Entry& entry = found->second;
+    // A rank's room is cut when the buffer fills, and then the coordinator needs to know what is spent.
+    if (entry.kept_back && !verdict.final() && entry.verdict && verdict.allowed < entry.verdict->allowed)
+      changed_.insert(party);
     entry.verdict = std::move(verdict);
     if (!entry.report->gone) {
       notify(party, entry);
@@ -68,12 +71,27 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
   entry.heard = now_;
   entry.map = notice.map;
   if (!entry.report || entry.report->gone || notice.report.serial > entry.report->serial) {
+    entry.kept_back = routine(entry, notice.report);
     entry.report = std::move(notice.report);
-    changed_.insert(party);
+    if (!entry.kept_back || due(entry)) changed_.insert(party);
   }
   if (leaving) return lose(party);
   notify(party, entry);
 }
+
+bool Relay::routine(const Entry& entry, const Report& newer) {
+  if (!entry.report || entry.report->gone || !entry.report->writing || !newer.writing) return false;
+  if (!entry.verdict || entry.verdict->final()) return false;
+  const Writing& was = *entry.report->writing;
+  const Writing& now = *newer.writing;
+  const std::uint64_t allowed = entry.verdict->allowed;
+  // After a gap in the serials, it may have been at another home.
+  return newer.serial == entry.report->serial + 1 && now.txn == entry.verdict->txn && now.held == was.held &&
+         !now.receipt && !now.abort && now.wanted <= allowed &&
+         now.wanted - entry.wanted <= allowed - now.wanted;
+}
+
+bool Relay::due(const Entry& entry) const { return now_ - entry.passed_on >= entry.verdict->report_within; }
 
 void Relay::disconnected(PeerId peer) {
   std::vector<PartyId> lost;
@@ -102,6 +120,7 @@ void Relay::pass(Millis elapsed) {
   std::vector<PartyId> silent;
   for (const auto& [party, entry] : entries_) {
     if (now_ - entry.heard > limit && !(entry.report && entry.report->gone)) silent.push_back(party);
+    if (entry.kept_back && due(entry)) changed_.insert(party);
   }
   for (const PartyId party : silent) lose(party);
 }
@@ -119,8 +138,11 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
         Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
     ++mark_.number;
     for (const PartyId party : std::exchange(changed_, {})) {
-      const Entry& entry = entries_.at(party);
+      Entry& entry = entries_.at(party);
       if (!entry.report) continue;
+      entry.passed_on = now_;
+      entry.kept_back = false;
+      if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
       Report& report = batch.reports.emplace_back(*entry.report);
       if (report.writing && !entry.has_keys) report.writing->receipt.reset();
     }
@@ -131,7 +153,7 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
 void Relay::notify(PartyId party, Entry& entry) {
   VerdictNotice notice{party, entry.verdict, in_touch(), lease_, entry.has_keys};
   if (entry.map < map_.stamp) {
-    notice.map = map_;
+    notice.map = map_.news_for(entry.map);
     entry.map = map_.stamp;
   }
   effects_.notices.emplace_back(entry.peer, std::move(notice));

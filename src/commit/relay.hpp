@@ -58,10 +58,17 @@ class Relay {
     bool has_keys = false;
     MapStamp map;
     std::optional<Verdict> verdict;
+    Millis passed_on{0};
+    std::uint64_t wanted = 0;  ///< As last passed on.
+    bool kept_back = false;    ///< The coordinator lacks some routine progress.
   };
 
   void restart_session();
   void notify(PartyId party, Entry& entry);
+  /// Whether the newer report can wait: the rank only got on with its work, well within its room.
+  static bool routine(const Entry& entry, const Report& newer);
+  /// Whether what was kept back has waited long enough.
+  bool due(const Entry& entry) const;
   /// Marks the party as gone, or forgets it if the coordinator has no more use for it.
   void lose(PartyId party);
   void forget(PartyId party);

@@ -8,7 +8,9 @@
 namespace cairn::commit {
 
 Roster::Roster(std::uint32_t nodes, Term term, NodeId self, std::vector<Group> groups)
-    : nodes_(nodes), map_{{term, 1}, self, std::vector<NodeView>(nodes), std::move(groups)} {}
+    : nodes_(nodes), map_{{term}, self, std::vector<NodeView>(nodes)} {
+  map_.set_groups(std::move(groups));
+}
 
 Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
   if (batch.node >= nodes_.size() || batch.term != map_.stamp.term) return Arrival::ignore;
@@ -84,8 +86,7 @@ std::vector<NodeId> Roster::up_nodes() const {
 }
 
 void Roster::set_groups(std::vector<Group> groups) {
-  map_.groups = std::move(groups);
-  ++map_.stamp.serial;
+  map_.set_groups(std::move(groups));
   ++upheavals_;
 }
 
@@ -134,8 +135,10 @@ Ruling& Roster::ruling(NodeId node) {
 }
 
 void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Millis now) {
-  // Fills matter only where writers have a choice of groups.
-  if (map_.groups.size() > 1 && now - fills_shared_ >= 250ms) {
+  // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
+  // out less often.
+  const Millis fill_period = 250ms * std::max<Millis::rep>(1, std::ssize(nodes_) / 64);
+  if (map_.groups.size() > 1 && now - fills_shared_ >= fill_period) {
     fills_shared_ = now;
     bool changed = false;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -158,7 +161,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
     }
     // Until every node has had time to report, the map would show too few.
     if (serving && node.map != map_.stamp) {
-      ruling(id).map = map_;
+      ruling(id).map = map_.news_for(node.map);
       node.map = map_.stamp;
     }
     if (!node.draft && !news) continue;

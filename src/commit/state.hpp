@@ -19,6 +19,7 @@ struct Settings {
   Millis lease{0};
   Millis replace_after{0};
   std::uint64_t seed = 0;
+  std::size_t bundle_records = 64;
 };
 
 struct CoordinatorState {

@@ -14,6 +14,7 @@ constexpr Millis coordinator_silence = 500ms;  ///< Then a node looks for anothe
 constexpr Millis out_of_touch = 2s;            ///< Then a node sends its writers elsewhere.
 
 constexpr Millis writer_beat = 200ms;
+constexpr Millis routine_report = 2s;   ///< The longest that a home keeps mere progress to itself.
 constexpr Millis home_silence = 600ms;  ///< Then a writer picks another home.
 constexpr Millis return_grace = 1s;     ///< For a writer that left one home to turn up at another.
 constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.

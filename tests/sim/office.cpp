@@ -124,9 +124,10 @@ void Office::serve(bool cold_start) {
   ++world_.counts["terms"];
   const Plan& plan = world_.plan;
   const Term term = held_->head.term;
-  const commit::Settings settings{plan.nodes,          node_.id,   term,       held_->vacant.incarnation,
-                                  held_->vacant.node,  cold_start, plan.lease, plan.replace_after,
-                                  world_.random.next()};
+  const commit::Settings settings{
+      plan.nodes,           node_.id,           term,       held_->vacant.incarnation,
+      held_->vacant.node,   cold_start,         plan.lease, plan.replace_after,
+      world_.random.next(), plan.bundle_records};
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
   for (const auto& node : world_.nodes) {
     world_.schedule.send(node_.process, node->process,

@@ -19,7 +19,7 @@ bool may_follow(State before, State after) {
 
 void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since) {
   for (const catalog::Change& change : changes) {
-    if (!change.key.starts_with("txn/")) continue;
+    if (!change.key.starts_with("txn/") || !change.value) continue;
     const auto record = decode_stored<Record>(*change.value);
     if (record.state != State::committed || record.revision != 1) continue;
     for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
@@ -60,7 +60,9 @@ void Oracle::guarded(Incarnation incarnation, const Entry& entry) {
 }
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
-  const std::string& value = change.value.value();
+  // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
+  if (!change.value || change.key.starts_with("bundle/")) return;
+  const std::string& value = *change.value;
   if (change.key.starts_with("txn/")) {
     take_record(book, decode_stored<Record>(value));
   } else if (change.key.starts_with("run/")) {

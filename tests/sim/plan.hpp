@@ -15,6 +15,7 @@ struct Plan {
         segment_bytes(random.one_of({MiB, 8 * MiB})),
         node_bytes(single_failure ? 64 * GiB : segment_bytes * random.one_of({12, 24, 48, 4096})),
         atomic_changes(random.one_of({1, 2, 3, 100})),
+        bundle_records(random.one_of({1, 3, 64})),
         lease(random.one_of({3s, 5s})),
         replace_after(random.one_of({1s, 3s, 600s})),
         patience(single_failure ? 30s : random.one_of({2s, 5s, 30s})),
@@ -33,6 +34,7 @@ struct Plan {
   std::uint64_t segment_bytes;
   std::uint64_t node_bytes;
   std::size_t atomic_changes;  ///< A longer list of changes to the catalog may be cut.
+  std::size_t bundle_records;
   Millis lease;
   Millis replace_after;
   Millis patience;  ///< Of clients.

@@ -24,11 +24,15 @@ std::pair<std::uint64_t, std::uint64_t> freshness(const MemberData& data) {
 }  // namespace
 
 std::map<std::string, std::string> Entry::records() const {
-  std::map<std::string, std::string> records;
+  std::map<std::string, std::optional<std::string>> latest;
   for (const Entry* entry = this; entry != nullptr; entry = entry->parent) {
     for (auto change = entry->changes.rbegin(); change != entry->changes.rend(); ++change) {
-      records.try_emplace(change->key, change->value.value());
+      latest.try_emplace(change->key, change->value);
     }
+  }
+  std::map<std::string, std::string> records;
+  for (auto& [key, value] : latest) {
+    if (value) records.emplace(key, std::move(*value));
   }
   return records;
 }

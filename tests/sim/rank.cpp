@@ -75,7 +75,7 @@ void Rank::die(bool loudly) {
 }
 
 void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
-  if (notice.map && notice.map->stamp > map_.stamp) map_ = *notice.map;
+  if (notice.map) map_.update(*notice.map);
   if (stay != stay_) return;
   unanswered_.reset();
   if (notice.in_touch) {

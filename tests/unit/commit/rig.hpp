@@ -107,7 +107,10 @@ class Rig {
 
  private:
   void store(const std::vector<catalog::Change>& changes) {
-    for (const catalog::Change& change : changes) catalog[change.key] = change.value.value();
+    for (const catalog::Change& change : changes) {
+      catalog.erase(change.key);
+      if (change.value) catalog[change.key] = *change.value;
+    }
   }
 
   /// The archive never answers.
