@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "base/trial.hpp"
 #include "base/units.hpp"
 #include "commit/timing.hpp"
 #include "commit/validate.hpp"
@@ -112,6 +113,8 @@ void Home::send(Party& party) {
   }
   if (std::exchange(party.changed, false)) ++party.report.serial;
   if (!channel_) {
+    if (on_trial("direct") && fruitless_moves_ == 0)
+      party.standing.home = node_ = session_.links.map()->coordinator;
     channel_ = session_.network.connect(
         session_.links.address(node_),
         {[this, moves = moves_](const net::Incoming& message) { hear(moves, message); },

@@ -1,6 +1,7 @@
 #include "client/placement.hpp"
 
 #include <algorithm>
+#include "base/trial.hpp"
 
 namespace cairn::client {
 namespace {
@@ -43,6 +44,7 @@ void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t
 
 std::uint32_t Placer::data_shards() {
   const std::size_t slots = open_slots(*links_.map()).size();
+  if (on_trial("mirror")) return slots == 0 ? 0 : 1;
   return slots == 0 ? 0 : slots - limits::parity_shards;
 }
 
@@ -53,8 +55,10 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
   const std::vector<std::uint32_t> slots = open_slots(*map);
   if (slots.empty()) return std::nullopt;
 
-  const std::size_t width = std::clamp<std::size_t>(length / smallest_shard_bytes + limits::parity_shards,
-                                                    fewest_slots, slots.size());
+  const std::size_t width =
+      on_trial("mirror") ? fewest_slots
+                         : std::clamp<std::size_t>(length / smallest_shard_bytes + limits::parity_shards,
+                                                   fewest_slots, slots.size());
   format::Placement placement{static_cast<std::uint16_t>(spread_ % map->groups.size())};
   for (std::size_t i = 0; i < width; ++i)
     placement.slots |= 1U << slots[(random % slots.size() + i) % slots.size()];

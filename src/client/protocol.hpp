@@ -108,6 +108,13 @@ struct GetStatus {
   using Reply = NodeReport;
 };
 
+/// Uploads a pack of a version that is still open.
+struct DrainPack {
+  static constexpr std::uint16_t type = 21;
+  using Reply = Done;
+  std::vector<format::SegmentRef> segments;
+};
+
 struct Recover {
   static constexpr std::uint16_t type = 20;
   using Reply = RecoverReport;

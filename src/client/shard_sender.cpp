@@ -1,5 +1,6 @@
 #include "client/shard_sender.hpp"
 
+#include "base/trial.hpp"
 #include "format/parity.hpp"
 #include "format/shard.hpp"
 #include "net/tuning.hpp"
@@ -36,7 +37,9 @@ void ShardSender::send(const format::SegmentRef& segment, const Buffer& bytes, M
   const std::lock_guard lock(mutex_);
   if (!failure_.ok()) raise(failure_);
   flights_.push_back(flight);
-  for (std::uint32_t index = 0; index < flight->shards.size(); ++index) put(flight, index);
+  packs_[segment.id.pack].push_back(segment);
+  for (std::uint32_t index = 0; index + (one_spare() ? 1 : 0) < flight->shards.size(); ++index)
+    put(flight, index);
   if (!std::exchange(ticking_, true)) {
     links_.network().schedule(tick_period, [self = shared_from_this()] { self->tick(); });
   }
@@ -106,6 +109,7 @@ bool ShardSender::silent(const Shard& shard) const {
 }
 
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
+  if (one_spare() && &shard == &flight.shards.back()) return true;
   const auto waited = Clock::now() - flight.last_synced;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
   if (!shard.failure.ok() || !links_.map()->up(shard.node)) return true;
@@ -133,6 +137,12 @@ void ShardSender::settle_if_ready(const FlightPtr& flight) {
   std::ranges::sort(holding.holders);
   holdings_.insert(std::move(holding));
   end(flight);
+  const format::PackId pack = flight->segment.id.pack;
+  const auto same_pack = [&](const FlightPtr& other) { return other->segment.id.pack == pack; };
+  if (!on_trial("early-drain") || packs_.rbegin()->first == pack || std::ranges::any_of(flights_, same_pack))
+    return;
+  links_.call(format::hash_of(pack) % links_.size(), Lane::small, protocol::DrainPack{packs_[pack]}, {},
+              [](const auto&) {});
 }
 
 void ShardSender::end(const FlightPtr& flight) {
@@ -175,6 +185,11 @@ void ShardSender::tick() {
     held |= held_up(*flight);
     for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
       const Shard& shard = flight->shards[index];
+      const auto troubled = [this](const Shard& other) {
+        return !other.failure.ok() || (other.channel && silent(other));
+      };
+      if (one_spare() && &shard == &flight->shards.back() && std::ranges::none_of(flight->shards, troubled))
+        continue;
       if (!shard.synced_by && !shard.channel) put(flight, index);
     }
   }

@@ -69,6 +69,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   mutable std::mutex mutex_;
   std::condition_variable_any settled_;
   std::list<FlightPtr> flights_;
+  std::map<format::PackId, std::vector<format::SegmentRef>> packs_;
   std::set<commit::Holding> holdings_;
   Status failure_;
   bool ticking_ = false;

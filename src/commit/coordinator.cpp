@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trial.hpp"
 #include "commit/answers.hpp"
 #include "commit/decision.hpp"
 #include "commit/room.hpp"
@@ -112,7 +113,7 @@ void Coordinator::step() {
     repair_.observe();
     for (const TxnId txn : decide(state_, versions_)) repair_.add(txn);
     share_room(state_, versions_);
-    repair_.advance();
+    if (!one_spare()) repair_.advance();
     drain_.advance();
   }
   if (serving_) answer_all();

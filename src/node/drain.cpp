@@ -22,6 +22,9 @@ std::uint64_t size_of(Pack pack) {
 void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack pack,
             const archive::Patience& patience) {
   const std::string name = object_name(pack.front().id.pack);
+  // The early upload and the one after the commit may meet.
+  static std::array<std::mutex, 1024> uploading;
+  const std::lock_guard alone(uploading[format::hash_of(pack.front().id.pack) % uploading.size()]);
   if (node.archive->size_of(name, patience) == size_of(pack)) return;
 
   // Reading a little ahead hides the round trips without bursting into a checkpoint's bandwidth.
@@ -57,6 +60,13 @@ void drain(Resources& node, Drains& drains, const commit::Portion& portion, cons
         {size_of(pack), [&, pack] { upload(node, drains, reader, pack, {archive_patience, stop}); }});
   }
   drains.background.run_all(jobs, stop);
+}
+
+void drain_pack(Resources& node, Drains& drains, const std::vector<format::SegmentRef>& pack) {
+  client::SegmentReader reader(node.session, {background_patience, node.stop()});
+  drains.background.run_all(
+      {{size_of(pack), [&] { upload(node, drains, reader, pack, {archive_patience, node.stop()}); }}},
+      node.stop());
 }
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,

@@ -15,6 +15,8 @@ struct Drains {
 /// Uploads the portion's packs, without parity. Those that are already there are left alone.
 void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop);
 
+void drain_pack(Resources& node, Drains& drains, const std::vector<format::SegmentRef>& pack);
+
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
                            const std::stop_token& stop);
 

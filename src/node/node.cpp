@@ -31,6 +31,9 @@ class Node {
     serve_inventory(node_, orders_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
     serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, keeper_, relay_); });
+    serve_on<DrainPack>(early_, router_, [this](const DrainPack& pack) {
+      return drain_pack(node_, tasks_.drains(), pack.segments), Done{};
+    });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
   }
 
@@ -45,6 +48,7 @@ class Node {
     shared_reads_.stop();
     stager_.stop();
     housekeeper_.stop();
+    early_.stop();
     orders_.stop();
     recoveries_.stop();
     node_.session.network.stop();
@@ -116,6 +120,7 @@ class Node {
   Housekeeper housekeeper_{node_, router_};
   RelayHost relay_{node_, shelf_, tasks_, housekeeper_, router_, [this] { return office_.problem(); }};
   Office office_{node_, keeper_, relay_, router_};
+  Pool early_{4};
   Pool orders_{4};
   Pool recoveries_{1};
 };

@@ -16,6 +16,7 @@ class TaskRunner {
              std::function<void(commit::TaskResult, const std::stop_token&)> done);
   void cancel(commit::TaskId id);
   void cancel_all();
+  Drains& drains() { return drains_; }
   void stop();
 
  private:
