@@ -32,6 +32,13 @@ void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share
   for (const auto& [number, rank] : version.ranks.present()) versions.tell_room(version, number);
 }
 
+// The share of `used` that lies on nodes that are down is counted against the live ones already.
+std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
+  const std::uint64_t elsewhere = used / roster.size() * (roster.size() - roster.up_nodes().size());
+  const std::uint64_t unevenness = roster.unevenness();
+  return unevenness - std::min(unevenness, elsewhere);
+}
+
 std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line) {
   const std::uint64_t whole = writable(state.roster.full_capacity());
   for (const OpenVersion* version : line) {
@@ -78,7 +85,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     std::uint64_t free = writable(state.roster.live_capacity());
     // Keeping the fullest node short of its capacity leaves room to repair there. That may hold writers
     // back only while the drain can end their wait.
-    if (!state.ledger.unpersisted().empty()) used += state.roster.unevenness();
+    if (!state.ledger.unpersisted().empty()) used += unevenness_beyond(state.roster, used);
     free -= std::min(free, used);
 
     for (OpenVersion* version : line) {

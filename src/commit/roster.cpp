@@ -106,12 +106,10 @@ std::uint64_t Roster::full_capacity() const {
 std::uint64_t Roster::unevenness() const {
   double fullest = 0;
   double pinned = 0;
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
+  for (const NodeId id : up_nodes()) {
     const NodeFacts& facts = nodes_[id].facts;
     const auto used = static_cast<double>(std::min(facts.pinned_bytes, facts.capacity_bytes));
-    if (map_.up(id))
-      fullest =
-          std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
+    fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
     pinned += used;
   }
   return static_cast<std::uint64_t>(

@@ -29,8 +29,7 @@ class Roster {
   /// The sum over nodes that are up, and over all that have ever reported.
   std::uint64_t live_capacity() const;
   std::uint64_t full_capacity() const;
-  /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much. What
-  /// lies on nodes that are down is counted against them already, and so is taken off.
+  /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much.
   std::uint64_t unevenness() const;
 
   /// How many of a segment's shards are on live nodes that have not restarted and still have the slot.
