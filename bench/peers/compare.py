@@ -17,7 +17,7 @@ from command import Failed
 from contenders import CONTENDERS, Job, fio_rate
 
 BLOCK_SIZES = {"mesh": 0, "random": 4 * 2**20, "small": 32 * 2**10}
-PROBE_BYTES = 4 * 10**9
+PROBE_GIGABYTES = 16  # Enough to get past a cache in front of the disk.
 LIMIT_S = 5
 
 Stalls = dict[tuple[str, str], list[float]]  # By workload and contender.
@@ -75,7 +75,7 @@ def compare(arguments: argparse.Namespace) -> None:
         raw_rate = arguments.raw_rate * 1e9
     else:
         with scratch(arguments.folder) as folder:
-            raw_rate = fio_rate(folder, PROBE_BYTES)
+            raw_rate = fio_rate(folder, int((arguments.gigabytes or PROBE_GIGABYTES) * 1e9))
     size = int(arguments.gigabytes * 1e9 if arguments.gigabytes else LIMIT_S * raw_rate) // 2**20 * 2**20
     if shutil.disk_usage(arguments.folder).free < 2.2 * size:
         raise Failed(f"{arguments.folder} lacks room for two copies of {size / 1e9:.1f} GB; set --gigabytes")
