@@ -6,6 +6,8 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_draining = 4;
+constexpr std::size_t most_small_draining = 8;
+constexpr std::size_t most_passed_over = 256;
 constexpr std::size_t most_published = 64;
 
 }  // namespace
@@ -26,26 +28,34 @@ void DrainPlan::drain_data() {
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
 
-  // The next version starts when the one before begins to wind down. That keeps the archive's link full
-  // without delaying the version that frees room first.
-  std::size_t active = 0;
-  bool may_start = true;
+  // A large version starts when the one before begins to wind down. That keeps the archive's link full
+  // without delaying the version that frees room first. Small ones cost only round trips, so they go
+  // side by side in a lane of their own.
+  struct Lane {
+    std::size_t places;
+    bool open = true;
+  };
+  Lane large{most_draining};
+  Lane small{most_small_draining};
+  std::size_t passed_over = 0;
   for (const auto& [order, txn] : state_.ledger.unpersisted()) {
-    if (active == most_draining) break;
     if (drained_.contains(txn)) continue;
+    const Record& record = state_.ledger.at(txn);
+    const bool is_small = record.totals.stored_bytes <= small_drain_bytes;
+    Lane& lane = is_small ? small : large;
     if (!draining_.contains(txn)) {
-      if (!may_start) break;
-      draining_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(),
-                            make_task<DrainTask>);
+      lane.open &= lane.places > 0;
+      if (!lane.open && ++passed_over > most_passed_over) break;
+      if (!lane.open) continue;
+      draining_.try_emplace(txn, record, state_.roster.up_nodes().size(), make_task<DrainTask>);
     }
     Spread& spread = draining_.at(txn);
     if (spread.advance(state_.tasks, state_.now)) {
       draining_.erase(txn);
       drained_.insert(txn);
     } else if (spread.trouble().code != Errc::lost) {
-      ++active;
-      may_start =
-          spread.any_done() || !spread.trouble().ok() || state_.ledger.at(txn).totals.stored_bytes < 4 * MiB;
+      lane.places -= lane.places > 0 ? 1 : 0;
+      lane.open &= is_small || spread.any_done() || !spread.trouble().ok();
     }
   }
 }

@@ -118,6 +118,9 @@ struct RepairTask {
   Portion portion;
 };
 
+/// A version or a portion up to this size drains beside the large ones, not behind them.
+constexpr std::size_t small_drain_bytes = 4 * MiB;
+
 struct DrainTask {
   Portion portion;
 };

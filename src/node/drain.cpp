@@ -25,7 +25,7 @@ void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack
   if (node.archive->size_of(name, patience) == size_of(pack)) return;
 
   // Reading a little ahead hides the round trips without bursting into a checkpoint's bandwidth.
-  constexpr std::size_t ahead_bytes = 4 * MiB;
+  constexpr std::size_t ahead_bytes = commit::small_drain_bytes;
   const bool large = size_of(pack) > ahead_bytes;
   std::unique_lock gathering = large ? std::unique_lock(drains.gathering) : std::unique_lock<std::mutex>();
   check_stop(patience.stop);
@@ -56,7 +56,9 @@ void drain(Resources& node, Drains& drains, const commit::Portion& portion, cons
     jobs.push_back(
         {size_of(pack), [&, pack] { upload(node, drains, reader, pack, {archive_patience, stop}); }});
   }
-  drains.background.run_all(jobs, stop);
+  std::size_t bytes = 0;
+  for (const Background::Job& job : jobs) bytes += job.memory_bytes;
+  (bytes <= commit::small_drain_bytes ? drains.small : drains.large).run_all(jobs, stop);
 }
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,

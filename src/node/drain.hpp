@@ -7,7 +7,8 @@ namespace cairn::node {
 
 /// What all of a node's drains share.
 struct Drains {
-  Background background;
+  Background large;
+  Background small{4 * commit::small_drain_bytes, 4};
   /// Large packs are gathered one at a time, so that the first is uploading while the next is read.
   std::mutex gathering;
 };
