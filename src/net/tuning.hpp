@@ -36,6 +36,8 @@ constexpr std::size_t most_window_bytes = 128 * MiB;
 constexpr std::size_t foreground_weight = 15;
 /// Up to this many waiters are served strictly in order of arrival.
 constexpr std::size_t orderly_waiters = 64;
+/// How often the shuffle may send one waiter to the back of a longer line.
+constexpr std::size_t most_setbacks = 3;
 /// A peer that does not use its turn for this long stops holding up the others.
 constexpr Millis turn_patience = 200ms;
 /// A client that waits for a turn hears at least this often.

@@ -20,8 +20,9 @@ void Window::acquire(std::size_t bytes, Priority priority, Granted granted) {
     // A host's writers ask together, and if it falters they would hold every turn. So a long line is
     // shuffled, apart from its front.
     if (const std::size_t length = waiting.size(); length > tuning::orderly_waiters) {
-      std::swap(waiting.back(),
-                waiting[tuning::orderly_waiters + mix(++arrivals_) % (length - tuning::orderly_waiters)]);
+      Waiter& other =
+          waiting[tuning::orderly_waiters + mix(++arrivals_) % (length - tuning::orderly_waiters)];
+      if (other.setbacks++ < tuning::most_setbacks) std::swap(waiting.back(), other);
     }
   }
   release(foreground_, 0);

@@ -61,6 +61,7 @@ class Window : public std::enable_shared_from_this<Window> {
   struct Waiter {
     std::size_t bytes;
     Granted granted;
+    std::size_t setbacks = 0;
   };
 
   /// Each line has the window to itself. Background work waits for other nodes, and must not leave the

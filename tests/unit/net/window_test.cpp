@@ -61,15 +61,34 @@ TEST_F(Windows, ATurnLargerThanTheWindowGoesAlone) {
   EXPECT_EQ(granted.size(), 1U);
 }
 
-TEST_F(Windows, WaitersThatHaveGoneArePassedInOrderWithoutRecursion) {
-  constexpr int waiters = 200'000;
+TEST_F(Windows, EachWaiterThatHasGoneIsPassedOnceWithoutRecursionAndTheFirstInOrder) {
+  constexpr std::size_t waiters = 200'000;
   ask_for(1, least);
-  int passed = 0;
-  for (int i = 0; i < waiters; ++i)
-    window->acquire(least, Priority::checkpoint, [&passed, i](auto) { passed += passed == i ? 1 : 0; });
-  EXPECT_EQ(passed, 0);
+  std::vector<std::size_t> passed;
+  for (std::size_t i = 0; i < waiters; ++i)
+    window->acquire(least, Priority::checkpoint, [&passed, i](const auto&) { passed.push_back(i); });
+  EXPECT_TRUE(passed.empty());
   end_oldest();
-  EXPECT_EQ(passed, waiters);
+  ASSERT_EQ(passed.size(), waiters);
+  EXPECT_FALSE(std::ranges::is_sorted(passed));
+  std::sort(passed.begin() + tuning::orderly_waiters, passed.end());
+  for (std::size_t i = 0; i < waiters; ++i) ASSERT_EQ(passed[i], i);
+}
+
+TEST_F(Windows, NobodyStarvesInALineThatStaysLong) {
+  constexpr std::size_t line = 500;
+  std::size_t served = 0;
+  std::size_t longest_wait = 0;
+  for (std::size_t arrival = 0; arrival < 100 * line; ++arrival) {
+    window->acquire(least, Priority::checkpoint, [&, before = served](std::shared_ptr<Window::Turn> turn) {
+      longest_wait = std::max(longest_wait, served++ - before);
+      granted.push_back({Priority::checkpoint, std::move(turn)});
+    });
+    if (arrival >= line) end_oldest();
+  }
+  while (!granted.empty()) end_oldest();
+  EXPECT_EQ(served, 100 * line);
+  EXPECT_LE(longest_wait, 4 * line);
 }
 
 TEST_F(Windows, BackgroundWorkGetsOneByteInSixteenBesideCheckpoints) {
