@@ -52,7 +52,9 @@ const char* name_of(cairn::Errc code) {
 
 class Client {
  public:
-  explicit Client(cairn::Millis timeout) : store_(cairn::Store::connect({.timeout = timeout})) {}
+  /// With this much memory, a test's put returns even while the buffer has no room for it.
+  explicit Client(cairn::Millis timeout)
+      : store_(cairn::Store::connect({.memory_bytes = std::size_t{128} << 20, .timeout = timeout})) {}
 
   Json call(const Json& request) {
     const std::string op = request.at("op");
