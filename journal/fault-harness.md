@@ -23,7 +23,7 @@ the archive rejects uploads for six faults in ten. The next 320 faults had 1,112
 
 ## Planted bugs
 
-Each was a small edit to a copy of the source, run with `--seed 11`.
+Each was a small edit to a copy of the source, run with `--seed 11`. `python3 -m tools.faults plant` repeats them.
 
 | Promise | Edit | Faults | Caught by |
 |---|---|---|---|

@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from . import campaign, checker, history
+from . import campaign, checker, history, planted
 from .load import Load
 from .nemesis import WEIGHTS
 
@@ -36,6 +36,11 @@ def parser() -> argparse.ArgumentParser:
     run.add_argument("--kinds", nargs="+", choices=WEIGHTS, default=list(WEIGHTS))
     run.add_argument("--dir", type=Path, help="for data, histories and logs; by default a temporary folder")
     run.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+
+    plant = commands.add_parser("plant", help="show that a bug against each promise is caught")
+    plant.set_defaults(action=planted.run)
+    plant.add_argument("--promises", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
+    plant.add_argument("--seed", type=int, default=11)
 
     write = commands.add_parser("load", help="load a running cluster, then read every version")
     write.add_argument("--seconds", type=float, default=60)

@@ -1,0 +1,97 @@
+"""Checks the harness: plants a bug against each promise in a copy of the source, and must catch it."""
+
+import shutil
+import subprocess
+import sys
+import tempfile
+from argparse import Namespace
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from os import environ
+from pathlib import Path
+
+from .cluster import ROOT
+
+PROGRAMS = ["cairn", "cairn-object-service", "cairn-load-client"]
+
+
+@dataclass
+class Bug:
+    what: str
+    edits: list[tuple[str, str, str]]  # A file under src, a text that it holds once, and the replacement.
+    flags: str
+    caught_by: str
+
+
+BUGS = {
+    "P1": Bug("repair counts a missing shard as held",
+              [("node/repair.cpp", "if (!std::ranges::binary_search(",
+                "if (false && !std::ranges::binary_search(")],
+              "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
+    "P2": Bug("opening an aborted ID gives the newest version",
+              [("commit/answers.cpp", "if (latest.state == State::lost) raise(latest.ending);",
+                "if (latest.state == State::aborted && !run.readable.empty())"
+                " return found(run.readable.rbegin()->second);")],
+              "--faults 4 --kinds kill", "exact_bytes"),
+    "P3": Bug("a version commits without waiting for lower ones",
+              [("commit/decision.cpp", "state.ledger.run(version.record.run).open.begin()->second == txn;",
+                "true;"),
+               ("commit/open_versions.cpp", "require(run.readable.empty() ||", "require(true ||")],
+              "--faults 3 --kinds kill", "visible_in_order"),
+    "P4": Bug("nodes may evict what is only committed, and room ignores it",
+              [("commit/state.cpp", " || record->state == State::committed)", ")"),
+               ("commit/state.cpp", "record->state == State::persisted,", "record->readable(),"),
+               ("commit/room.cpp", "used = state.ledger.unpersisted_totals().footprint;", "used = 0;"),
+               ("commit/room.cpp", "used += state.roster.unevenness();", "used += 0;")],
+              "--faults 5 --kinds kill", "acknowledged_is_read_at_the_end"),
+    "P5": Bug("the deadline never fires",
+              [("commit/open_versions.cpp", "version.ranks.pass(elapsed);", "")],
+              "--faults 4 --kinds kill", "every_call_ends"),
+    "P6": Bug("the coordinator answers without confirming its term",
+              [("commit/outbox.cpp", "answers_.push_back({begun_ + 1,", "answers_.push_back({done_,")],
+              "--faults 14 --kinds pause isolate cut-from-nodes", "newest_never_goes_back"),
+}
+
+
+def edited(bug: Bug) -> dict[str, str]:
+    """The new text of each file. Fails if the source has moved on."""
+    texts = {file: (ROOT / "src" / file).read_text() for file, _, _ in bug.edits}
+    for file, old, new in bug.edits:
+        if texts[file].count(old) != 1:
+            raise LookupError(f"src/{file} does not hold this exactly once: {old}")
+        texts[file] = texts[file].replace(old, new)
+    return texts
+
+
+def build(bug: Bug, copy: Path, folder: Path) -> None:
+    """Leaves the programs with the bug in folder/bin, and the copy's source as it was."""
+    texts = edited(bug)
+    for file, text in texts.items():
+        (copy / "src" / file).write_text(text)
+    subprocess.run(["cmake", "--build", copy / "build", "--target", *PROGRAMS], check=True, stdout=sys.stderr)
+    shutil.copytree(copy / "build" / "bin", folder / "bin")
+    for file in texts:
+        shutil.copyfile(ROOT / "src" / file, copy / "src" / file)
+
+
+def is_caught(promise: str, folder: Path, seed: int) -> bool:
+    bug = BUGS[promise]
+    flags = ["--seed", str(seed), "--dir", str(folder), *bug.flags.split()]
+    output = subprocess.run([sys.executable, "-m", "tools.faults", "run", *flags], cwd=ROOT, text=True,
+                            env={**environ, "CAIRN_BUILD": str(folder)}, stdout=subprocess.PIPE).stdout
+    print(output, file=sys.stderr)
+    caught = bug.caught_by in output
+    print(f"{promise}, {bug.what}: {'caught' if caught else 'MISSED'} by {bug.caught_by}", flush=True)
+    return caught
+
+
+def run(args: Namespace) -> bool:
+    with tempfile.TemporaryDirectory(prefix="cairn-planted-") as top, ThreadPoolExecutor() as pool:
+        copy = Path(top, "cairn")
+        shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
+        subprocess.run(["cmake", "--preset", "release"], cwd=copy, check=True, stdout=sys.stderr)
+        runs = []
+        for promise in args.promises:
+            build(BUGS[promise], copy, Path(top, promise))
+            runs.append(pool.submit(is_caught, promise, Path(top, promise), args.seed))
+        return all(caught.result() for caught in runs)
