@@ -25,7 +25,8 @@ test: all
 	scripts/test.sh $(JOBS)
 
 lint: configure
-	JOBS=$(JOBS) scripts/lint.sh
+	scripts/lint.sh
+	scripts/tidy.sh $(JOBS)
 
 install: build
 	cmake --install "$(BUILD)" --prefix "$(PREFIX)"

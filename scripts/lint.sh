@@ -1,8 +1,7 @@
 #!/usr/bin/env bash
-# Checks the format and the lint of every source file, and reports all that fail. Run it as `make lint`.
+# The quick checks of every source file. Reports all that fail. `make lint` runs this and tidy.sh.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
-build=${CAIRN_BUILD:-build}
 failed=()
 
 # check PATTERNS COMMAND... runs the command on the files that match.
@@ -18,11 +17,6 @@ check '*.cpp *.hpp' clang-format-19 --dry-run --Werror
 check '*.py' /usr/bin/flake8 --max-line-length 110
 MYPYPATH=tools check '*.py' /usr/bin/mypy --strict
 check '*.sh .ci/run' shellcheck
-
-echo "== clang-tidy-19"
-# Fuzz targets are built apart, so clang-tidy takes their flags from their neighbours.
-git ls-files -z -- '*.cpp' | xargs -0 -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 -p "$build" --quiet 2>&1 |
-  sed '/^[0-9]* warnings\{0,1\} generated\.$/d' || failed+=(clang-tidy-19)
 
 if ((${#failed[@]} > 0)); then
   echo "Failed: ${failed[*]}" >&2
