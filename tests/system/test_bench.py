@@ -198,9 +198,10 @@ def test_a_failure_on_one_host_ends_all(shared: Cluster, victim: str) -> None:
         other.finish(6)
     else:
         other.process.send_signal(signal.SIGSTOP)
-        assert "silent" in leader.finish(6).err
+        leader.finish(6)
         other.process.send_signal(signal.SIGCONT)
         other.finish(6)
+        assert "silent" in leader.err, other.err
     wait_for("all workers to end", lambda: not any(map(running, crew.values())))
 
 
