@@ -1,0 +1,73 @@
+# Tuning on one machine
+
+`bench/local.py` measures every goal. Unless said otherwise, figures here are single runs of it on an idle
+32-core EPYC virtual machine, with 16 nodes on one disk and versions of 2 GiB.
+[The current figures](../docs/performance-local.md) have the comparison with `baseline`.
+
+## Memory: spares by size, or one arena
+
+A writer rose to 90 MiB on a budget of 64. `Buffer` kept up to 64 MiB of freed buffers by size class, on top of
+the budgets. The same 64 MiB was too little for an asynchronous commit, whose copies were faulted in again for
+every version.
+
+Telling the spare list each budget was considered and not built: sizes that never match would still be freed
+and faulted in. Now large buffers take the lowest gap of an arena, so any freed bytes serve any size, and the
+touched pages follow the peak of use with no limit to set. Huge pages make the first touch cheaper.
+
+The guess was that this would be enough, but a writer still reached 65.6 MiB: small buffers nibble the gaps that
+7 MiB segments leave. The share of the budget that is held back went from 8 to 12 and then to 16 MiB. It came out
+of the queue of copies, which a synchronous put hardly needs.
+
+## The asynchronous copy
+
+With its memory reused, `put` still took 0.110 s against a memcpy's 0.039 s. It copies a MiB at a time, too little
+for the C library to write around the caches. Copying 256 MiB on a busy machine, by CPU time, twice:
+
+| Copy | GB/s |
+|---|---|
+| One memcpy | 6.4, 4.9 |
+| A memcpy for each MiB | 6.3, 5.7 |
+| Non-temporal stores | 10.2, 7.7 |
+| **The same, prefetching 2 KiB ahead** | 10.0, 10.7 |
+
+They are used only behind a long queue. In a short one the packer finds the copy in the cache.
+
+## Cell reads behind writes
+
+The store's 4 MiB of writes in flight had been chosen with one node on the disk. Sixteen queue 64 MiB, which at
+the disk's rate is 22 ms, and the median cell read took 19 ms. The read's priority ends at the device.
+
+A smaller fixed depth would slow a disk that needs depth, and so would backing off whenever readers are slow.
+`Throttle` backs off only when readers are about and writes take three times their idle time, which shows that the
+depth buys nothing.
+
+The profile also showed `pread` during a pure write. It was the scrub: 32 MiB/s a node is 512 MiB/s on a shared
+disk. It now gives way to checkpoints and restarts.
+
+## Effort
+
+The packer compressed harder whenever two segments were in flight. On 6 nodes, 13 fit in memory, and latency
+alone keeps two in flight. The test is now that half of the memory for segments is taken. It needs no measure of
+the CPU: a packer that cannot keep up lets the backlog shrink.
+
+That left a lone `cairn put` of a program file at about 200 MB/s of CPU time, nearly all in zstd, beside an idle
+disk. Storing such data raw would be quickest, but would make the drain 2.6 times longer. Instead a lone process
+may share a block's frames among threads (`Crew`). Ranks keep one thread, as their other cores are taken.
+
+## Reads
+
+| Gap | Cause | Change |
+|---|---|---|
+| A shuffled `get_many` | It was planned 65,536 reads at a time, and each part fetched nearly every shared frame | One plan, at 32 bytes a read, looked up in key order |
+| A loop of small gets | A fetch and a decode for each | The last 2 MiB of frames that were read in part are kept |
+| `stream` | Nothing was fetched while the sink ran | Frames go to the sink one by one, behind the window of fetches |
+| Listing a million keys, 0.94 s | About a thousand round trips for pages, one after another | A walk starts the next 8 pages |
+
+## Left alone
+
+A node's CPU time is spread thin: 16% copying from sockets, 7% checksums, and 28% in the kernel's switching and
+waking of threads. A shard passes a network thread, a writing thread, a syncing thread and the network thread
+again, and takes a turn on the link first. Larger shards would spread that cost, but a segment's 8 MiB allow only
+585 KiB at k = 14.
+
+A command starts in about 17 ms, nine tenths of it in the loader and the kernel, for 40 shared libraries.
