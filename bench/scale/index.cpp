@@ -74,6 +74,7 @@ void run_index(const std::filesystem::path& folder, const MeshOptions& options, 
 
   const double began = thread_cpu_s();
   std::vector<std::unique_ptr<format::Cursor>> lists;
+  lists.reserve(homes.size());
   for (std::size_t home = 0; home < homes.size(); ++home)
     lists.push_back(whole_list(shelves[home], shelves[home].merge(homes[home], {}).list));
   const double merged = thread_cpu_s();
