@@ -221,6 +221,7 @@ def main() -> None:
     options = parser.parse_args()
     if unknown := set(options.parts) - set(PARTS):
         parser.error(f"there is no part {unknown.pop()}")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.
     for part in options.parts or PARTS:
         figures = PARTS[part](options).items()
         print(part, *(f"{name}={value:.{0 if value >= 100 else 3}f}" for name, value in figures), flush=True)
