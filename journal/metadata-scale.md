@@ -48,8 +48,8 @@ versions, and 10,000 files had to be read. Bounding their number cures both.
 |---|---|
 | All 10,000 | 1.39 s |
 | 256 | 0.063 s |
-| **32** | 0.038 s, at a busier time |
-| A cluster with 10 versions | 0.023 s, and 0.053 s at that time |
+| **32** | 0.036 s, at a busier time |
+| A cluster with 10 versions | 0.023 s, and 0.033 s at that time |
 
 A failover took 0.88 s against 0.60 s, and the difference was the reading of 10,003 keys through etcd's JSON gateway. A copy kept warm
 on other nodes would need its own proof of freshness. Bundling 64 settled records under one key needs none, and leaves 175 keys. The
