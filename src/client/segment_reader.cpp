@@ -144,15 +144,18 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
                  commit::name_of(record));
 }
 
+std::shared_ptr<const format::Page> decode_page(const Buffer& stored) {
+  const Buffer raw = Buffer::allocate(format::frame_sizes(stored).raw);
+  format::decode_frame(stored, raw.span());
+  return format::parse_page(raw);
+}
+
 format::IndexReader open_index(SegmentReader& reader, const format::FrameRef& root, PageCache* cache) {
   const auto pages = std::make_shared<PagesAhead>(
       reader, ReadMode{.sharing = cache != nullptr ? Sharing::always : Sharing::never});
   const auto source = [pages, cache](const format::FrameRef& place) {
     if (auto known = cache != nullptr ? cache->find(place) : nullptr) return known;
-    const Buffer stored = pages->read(place);
-    const Buffer raw = Buffer::allocate(format::frame_sizes(stored).raw);
-    format::decode_frame(stored, raw.span());
-    auto page = format::parse_page(raw);
+    auto page = decode_page(pages->read(place));
     if (cache != nullptr) cache->insert(place, page);
     return page;
   };

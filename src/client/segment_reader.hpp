@@ -50,6 +50,9 @@ class SegmentReader {
   std::atomic<bool> evicted_ = false;  ///< So the archive's owners are asked first.
 };
 
+/// One page of an index, from its frame.
+std::shared_ptr<const format::Page> decode_page(const Buffer& stored);
+
 /// The index under `root`. The reader and the cache must outlive it. With no cache, pages are read directly
 /// rather than through a node's memory.
 format::IndexReader open_index(SegmentReader& reader, const format::FrameRef& root, PageCache* cache);

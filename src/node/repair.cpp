@@ -1,6 +1,7 @@
 #include "node/repair.hpp"
 
 #include "client/shard_sender.hpp"
+#include "format/entry.hpp"
 #include "format/parity.hpp"
 #include "node/peer_protocol.hpp"
 
@@ -92,13 +93,13 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
   for (const format::SegmentRef& segment : segments) {
     commit::Holding holding{segment.placement};
     std::vector<Gap> gaps;
-    for (std::uint8_t index = 0; index < segment.placement.shards(); ++index) {
+    for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
       const auto slot = survey.map().holders(segment, index);
       if (slot.empty() || !survey.map().up(slot.front())) continue;
       if (const auto holder = survey.holder(segment, index, slot.front())) {
         holding.holders.push_back(*holder);
       } else {
-        gaps.push_back({index, slot.front()});
+        gaps.push_back({static_cast<std::uint8_t>(index), slot.front()});
       }
     }
     if (gaps.empty()) {
@@ -115,29 +116,28 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
 }
 
 bool can_be_read(Resources& node, const commit::Record& record) {
-  const commit::Portion all{record.root};
-  const archive::Patience patience{.stop = node.stop()};
-  client::SegmentReader reader(node.session, {background_patience, node.stop()});
-  const Survey survey(node.links(), all);
-  auto segments = attempt([&] { return segments_of(all, reader); });
-  if (segments.code() == Errc::unavailable &&
-      !std::ranges::all_of(survey.map().nodes, &commit::NodeView::up)) {
-    // The index is beyond the nodes that are up. That counts only if the archive is not the cause.
-    node.archive->size_of(object_name(record.root.segment.id.pack), patience);
-    return false;
-  }
-  if (segments.code() == Errc::lost) return false;
-
-  return std::ranges::all_of(segments.value(), [&](const format::SegmentRef& segment) {
+  const Survey survey(node.links(), {record.root});
+  const auto demand = [&](const format::SegmentRef& segment) {
     std::uint32_t held = 0;
-    for (std::uint8_t index = 0; index < segment.placement.shards(); ++index) {
+    for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
       held += std::ranges::any_of(survey.map().holders(segment, index), [&](NodeId holder) {
         return survey.holder(segment, index, holder).has_value();
       });
     }
-    return held >= segment.placement.data_shards() ||
-           node.archive->size_of(object_name(segment.id.pack), patience);
+    if (held < segment.placement.data_shards() &&
+        !node.archive->size_of(object_name(segment.id.pack), {.stop = node.stop()})) {
+      fail(Errc::lost, "a segment is in neither tier");
+    }
+  };
+  // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
+  client::SegmentReader reader(node.session, {background_patience, node.stop()});
+  const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
+    demand(page.segment);
+    return client::decode_page(reader.read(page, background_read));
   });
+  const auto visited = attempt([&] { return format::visit_segments(index, demand), Done{}; });
+  if (!visited.ok() && visited.code() != Errc::lost) raise(visited.failure());
+  return visited.ok();
 }
 
 }  // namespace cairn::node
