@@ -45,7 +45,7 @@ void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
     record.order = ledger.next_order();
     ledger.save(record);
   }
-  ledger.save(first_groups(nodes));
+  ledger.save(remains.groups.empty() ? first_groups(nodes) : remains.groups);
   ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
                             std::string(remains.superseded ? superseded_message : "")});
 }

@@ -10,7 +10,8 @@ struct Remains {
   std::vector<Testimony> testimonies;
   Incarnation last_incarnation = 0;  ///< The last in the log before this one.
   std::uint64_t log_position = 0;
-  bool superseded = false;  ///< The log has another cluster of this incarnation or a later one.
+  bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.
+  std::vector<Group> groups;  ///< The last catalog's, if it had several and as many nodes.
 };
 
 /// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be

@@ -16,18 +16,23 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t small_version_bytes = 4 * MiB;
 constexpr std::size_t most_small_versions = 32;
 
-// A testimony's bytes, and their checksum.
+// A value's bytes, and their checksum.
 using Sealed = std::pair<std::string, std::uint32_t>;
 
-std::string seal(const commit::Testimony& testimony) {
-  const std::string bytes = serial::encode(testimony);
+std::string seal(const auto& value) {
+  const std::string bytes = serial::encode(value);
   return commit::encode_stored(Sealed(bytes, format::checksum(bytes_of(bytes))));
 }
 
-commit::Testimony unseal(std::string_view contents) {
-  const auto [bytes, checksum] = commit::decode_stored<Sealed>(contents);
+template <class Value>
+Value read_sealed(const fs::path& file) {
+  const auto [bytes, checksum] = commit::decode_stored<Sealed>(read_file(file));
   if (checksum != format::checksum(bytes_of(bytes))) fail(Errc::corrupt, "it fails its checksum");
-  auto testimony = serial::decode<commit::Testimony>(bytes);
+  return serial::decode<Value>(bytes);
+}
+
+commit::Testimony read_testimony(const fs::path& file) {
+  auto testimony = read_sealed<commit::Testimony>(file);
   commit::check(testimony.record);
   return testimony;
 }
@@ -35,10 +40,10 @@ commit::Testimony unseal(std::string_view contents) {
 }  // namespace
 
 Housekeeper::Housekeeper(Resources& node, net::Router& router)
-    : node_(node), folder_(node.own().folder / "committed") {
+    : node_(node), folder_(node.own().folder / "committed"), map_file_(node.own().folder / "map") {
   fs::create_directories(folder_);
   for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
-    auto testimony = attempt([&] { return unseal(read_file(file)); });
+    auto testimony = attempt([&] { return read_testimony(file); });
     if (testimony.ok() && file == file_of(testimony.value().record.txn)) {
       testimonies_[testimony.value().record.txn] = testimony.value();
     } else {
@@ -51,6 +56,12 @@ Housekeeper::Housekeeper(Resources& node, net::Router& router)
     all.reserve(testimonies_.size());
     for (const auto& [txn, testimony] : testimonies_) all.push_back(testimony);
     return all;
+  });
+  if (auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file_); }); map.ok())
+    kept_map_ = std::move(map.value());
+  serve_now<protocol::GetKeptMap>(router, [this](protocol::GetKeptMap) {
+    const std::lock_guard lock(mutex_);
+    return kept_map_;
   });
 }
 
@@ -75,6 +86,13 @@ void Housekeeper::note(commit::Testimony testimony) {
     still.unlock();
     write_file_durably(file_of(txn), contents);
   });
+}
+
+void Housekeeper::note(const commit::ClusterMap& map) {
+  const std::lock_guard lock(mutex_);
+  if (map.groups.size() <= 1 || map.stamp.groups == kept_map_.stamp.groups) return;
+  kept_map_ = map;
+  chore([this, contents = seal(map)] { write_file_durably(map_file_, contents); });
 }
 
 void Housekeeper::settle(const commit::Fate& fate) {

@@ -15,6 +15,8 @@ class Housekeeper {
   Housekeeper(Resources& node, net::Router& router);
 
   void note(commit::Testimony testimony);
+  /// Keeps the map if its groups have changed, so that a new catalog knows which nodes stood in for others.
+  void note(const commit::ClusterMap& map);
   void settle(const commit::Fate& fate);
   commit::NodeFacts facts() const;
   void stop() { chores_.stop(); }
@@ -26,7 +28,9 @@ class Housekeeper {
 
   Resources& node_;
   const std::filesystem::path folder_;
+  const std::filesystem::path map_file_;
   mutable std::mutex mutex_;
+  commit::ClusterMap kept_map_;
   std::map<TxnId, commit::Testimony> testimonies_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;

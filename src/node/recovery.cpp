@@ -44,6 +44,16 @@ void replace_catalog(Resources& node, catalog::Keeper& keeper) {
   }
 }
 
+// The newest groups that any node kept for a cluster of this size. They say which nodes stood in for others.
+std::vector<commit::Group> last_groups(client::Links& links) {
+  commit::ClusterMap newest;
+  for (auto& reply : links.ask_all(protocol::GetKeptMap{}, {10s, 2s})) {
+    if (reply.ok() && reply.value().groups.size() == links.size() && reply.value().stamp > newest.stamp)
+      newest = std::move(reply.value());
+  }
+  return newest.groups;
+}
+
 }  // namespace
 
 void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incarnation,
@@ -75,6 +85,7 @@ void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incar
   for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
     if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));
   }
+  remains.groups = last_groups(node.links());
   commit::found(ledger, remains, node.links().size());
   flush(catalog, ledger.take_changes(), stop);
 }

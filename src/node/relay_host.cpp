@@ -87,7 +87,10 @@ void RelayHost::run(const std::stop_token& stop) {
       if (alone) problem = problem_();
       lock.lock();
     }
-    if (std::exchange(shared, relay_.map().stamp) != relay_.map().stamp) node_.links().adopt(relay_.map());
+    if (std::exchange(shared, relay_.map().stamp) != relay_.map().stamp) {
+      node_.links().adopt(relay_.map());
+      housekeeper_.note(relay_.map());
+    }
     carry_out(relay_.take(std::move(facts)), problem);
   }
 }

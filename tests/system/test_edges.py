@@ -1,0 +1,86 @@
+"""Timeouts while parts of the store are frozen, disks in the wrong place, and what recover must keep."""
+
+import shutil
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import (UNAVAILABLE, MiB, Start, check, drain_held, info, members, put, put_cold, shard_files,
+                     used_bytes)
+
+
+def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 20 * MiB)
+    with cluster.paused("archive"):
+        cluster.run("get", "r", 1, "data", "--timeout", "2s", code=UNAVAILABLE)
+    check(cluster, "r", 1, 20 * MiB)
+
+
+@pytest.mark.parametrize("count", [3, 6])
+def test_calls_to_paused_nodes_give_up(cluster: Cluster, count: int) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 20 * MiB)
+        with cluster.paused(*range(count)):
+            cluster.run("get", "r", 1, "data", "--timeout", "2s", code=UNAVAILABLE)
+            put(cluster, "r", 2, 20 * MiB, "--timeout", "2s", code=UNAVAILABLE)
+        check(cluster, "r", 1, 20 * MiB)
+
+
+def test_two_nodes_whose_folders_were_swapped_lose_nothing(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 9 * MiB)
+        cluster.wait_healthy()
+        cluster.kill(0, 5)
+        spare = cluster.node_dir(0).rename(cluster.dir / "spare")
+        cluster.node_dir(5).rename(cluster.node_dir(0))
+        spare.rename(cluster.node_dir(5))
+        cluster.up()
+        cluster.wait_healthy()
+        cluster.kill(2)
+        check(cluster, "r", 1, 9 * MiB)
+
+
+def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
+    cluster = start("--nodes", 17, "--capacity", "1GiB", "--replace-after", "2s")
+    dead, *wiped = [node for node in range(17) if node not in members(cluster)][-3:]
+    runs = [f"r{run}" for run in range(4)]
+    with drain_held(cluster):
+        for run in runs:
+            put(cluster, run, 1, MiB)
+        cluster.wait_healthy()
+        held = used_bytes(cluster)
+        cluster.wipe(dead)
+        wait_for("stand-ins to have the dead node's shards", lambda: used_bytes(cluster) >= held)
+        cluster.wait_status("the end of repair", lambda status: status["versions_awaiting_repair"] == 0)
+        cluster.down()
+        for node in range(17):
+            shutil.rmtree(cluster.node_dir(node) / "catalog", ignore_errors=True)
+        cluster.wipe(*wiped)
+        cluster.up()
+        cluster.run("recover", "--yes")
+        for run in runs:
+            check(cluster, run, 1, MiB)
+
+
+def lose_all_shards(cluster: Cluster) -> None:
+    cluster.kill(*range(6))
+    for file in [file for node in range(6) for file in shard_files(cluster, node)]:
+        file.unlink()
+    cluster.up()
+
+
+def test_recover_does_not_take_a_failing_read_for_a_loss(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, MiB)
+        lose_all_shards(cluster)
+    # Version 2 reaches the archive, but cannot be persisted before version 1.
+    put(cluster, "r", 2, MiB)
+    wait_for("its data and index to be uploaded",
+             lambda: sum(file.is_file() for file in (cluster.dir / "archive").glob("**/data/*/*")) == 2)
+    with drain_held(cluster):
+        cluster.set_archive("short_body=1")
+        lose_all_shards(cluster)
+        cluster.kill(5)
+        cluster.run("recover", "--yes", "--timeout", "3s", code=UNAVAILABLE)
+    cluster.run("recover", "--yes")
+    assert info(cluster, "r", 1)["state"] == "lost"
+    check(cluster, "r", 2, MiB)
