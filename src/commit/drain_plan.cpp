@@ -55,7 +55,7 @@ void DrainPlan::drain_data() {
       drained_.insert(txn);
     } else if (spread.trouble().code != Errc::lost) {
       lane.places -= lane.places > 0 ? 1 : 0;
-      lane.open &= is_small || spread.any_done() || !spread.trouble().ok();
+      lane.open &= is_small || spread.mostly_done() || !spread.trouble().ok();
     }
   }
 }

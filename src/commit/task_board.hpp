@@ -55,7 +55,7 @@ class Spread {
 
   /// Starts and collects portions. Returns whether all have succeeded.
   bool advance(TaskBoard& board, Millis now);
-  bool any_done() const { return done_ > 0; }
+  bool mostly_done() const { return done_ * 4 >= parts_.size() * 3; }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;
   const std::vector<Holding>& holdings() const { return holdings_; }
