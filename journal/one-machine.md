@@ -16,7 +16,7 @@ touched pages follow the peak of use with no limit to set. Huge pages make the f
 
 The guess was that this would be enough, but a writer still reached 65.6 MiB: small buffers nibble the gaps that
 7 MiB segments leave. The share of the budget that is held back went from 8 to 12 and then to 16 MiB. It came out
-of the queue of copies, which a synchronous put hardly needs.
+of the queue of copies, which a synchronous put hardly needs. Writers of 32 MiB each now peak at 53 MiB.
 
 ## The asynchronous copy
 
@@ -30,7 +30,8 @@ for the C library to write around the caches. Copying 256 MiB on a busy machine,
 | Non-temporal stores | 10.2, 7.7 |
 | **The same, prefetching 2 KiB ahead** | 10.0, 10.7 |
 
-They are used only behind a long queue. In a short one the packer finds the copy in the cache.
+They are used only behind a long queue. In a short one the packer finds the copy in the cache. With 1 GiB, `put` now
+takes 51 to 55 ms against a memcpy's 36 to 41.
 
 ## Cell reads behind writes
 
@@ -39,7 +40,8 @@ the disk's rate is 22 ms, and the median cell read took 19 ms. The read's priori
 
 A smaller fixed depth would slow a disk that needs depth, and so would backing off whenever readers are slow.
 `Throttle` backs off only when readers are about and writes take three times their idle time, which shows that the
-depth buys nothing.
+depth buys nothing. With 1 GiB the median is now 4 to 6 ms and the p99 27 to 38 ms, against `baseline`'s 12 to 16
+and 56 to 112. Its cost to a stall with readers has not been measured.
 
 The profile also showed `pread` during a pure write. It was the scrub: 32 MiB/s a node is 512 MiB/s on a shared
 disk. It now gives way to checkpoints and restarts.
