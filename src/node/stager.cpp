@@ -7,6 +7,7 @@ namespace {
 
 using namespace protocol;
 
+constexpr Millis shortest_patience = 1s;
 constexpr Millis longest_patience = 20s;
 
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
@@ -60,8 +61,14 @@ void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
   const format::FrameRef all = whole(range.segment);
   const format::FrameRef fetched =
       cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
-  const auto load = [this, fetched, all, patience = request.patience] {
-    Buffer bytes = download(fetched, patience);
+  const Instant due = after(std::max(request.patience, shortest_patience));
+  const auto load = [this, fetched, all, due, patience = request.patience] {
+    // A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.
+    if (unanswered_ && Clock::now() >= due)
+      fail(Errc::unavailable, "the archive does not answer node {}", node_.self);
+    Result<Buffer> got = attempt([&] { return download(fetched, patience); });
+    unanswered_ = got.code() == Errc::unavailable;
+    Buffer bytes = std::move(got.value());
     // The reader has its bytes whether or not the copy can be kept.
     if (fetched == all && has_room(all.segment)) (void)keep(all.segment, bytes);
     return bytes;
@@ -92,8 +99,9 @@ Buffer Stager::download(const format::FrameRef& range, Millis patience) {
   check(range);
   const format::SegmentId& id = range.segment.id;
   const std::string name = object_name(id.pack);
-  auto bytes = node_.archive->get_range(name, id.offset + range.offset, range.length,
-                                        {std::clamp<Millis>(patience, 1s, longest_patience), node_.stop()});
+  auto bytes = node_.archive->get_range(
+      name, id.offset + range.offset, range.length,
+      {std::clamp<Millis>(patience, shortest_patience, longest_patience), node_.stop()});
   if (!bytes) fail(Errc::not_found, "the archive has no object {}", name);
   format::check_frames(*bytes, id, range.offset);
   return *bytes;

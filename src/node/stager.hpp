@@ -27,6 +27,7 @@ class Stager {
   ShardService& shards_;
   FetchCache cache_{node_.memory.archive_cache};
   HotSpots hot_;
+  std::atomic<bool> unanswered_ = false;  ///< The last fetch that ended got no answer from the archive.
   // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
   // disk, never for another node, so nodes that stage from each other cannot deadlock.
   Pool small_fetches_{16};
