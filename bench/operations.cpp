@@ -53,9 +53,9 @@ void time_blocks(const cairn::Store& store, const std::string& name, std::size_t
   timed(name + ".list", [&] { version.list("", [&](const cairn::BlockInfo&) { ++listed; }); });
   expect(listed == count, "list");
 
-  for (const std::string order : {"", "_shuffled"}) {
+  for (const char* order : {"", "_shuffled"}) {
     std::fill(read.begin(), read.end(), 0);
-    timed(name + ".get_many" + order, [&] { version.get_many(blocks); });
+    timed((name + ".get_many").append(order), [&] { version.get_many(blocks); });
     expect(read == written, "get_many");
     if (count == 1) break;
 
@@ -67,7 +67,7 @@ void time_blocks(const cairn::Store& store, const std::string& name, std::size_t
         expect(std::memcmp(&cell, blocks[i].into, sizeof cell) == 0, "get");
       }
     };
-    timed(name + ".get" + order, get_cells, gets);
+    timed((name + ".get").append(order), get_cells, gets);
     std::shuffle(blocks.begin(), blocks.end(), std::mt19937_64(count));
   }
 }

@@ -21,7 +21,7 @@ std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
     std::shared_ptr<net::Window::Turn> turn;
     std::atomic_flag ended;
   };
-  const auto end = [held = std::make_shared<Held>(std::move(turn))] {
+  auto end = [held = std::make_shared<Held>(std::move(turn))] {
     if (!held->ended.test_and_set()) held->turn.reset();
   };
   network_.schedule(net::tuning::turn_patience, end);

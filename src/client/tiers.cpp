@@ -51,9 +51,10 @@ struct Verifier {
     Links& links = context.session.links;
     const auto map = links.map();
     std::vector<std::shared_future<Result<Buffer>>> shards;
-    for (std::uint8_t index = 0; index < segment.placement.shards(); ++index) {
+    for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
       const auto holders = map->holders(segment, index);
-      const protocol::ReadShard request{{segment.id, index}, 0, 1, Priority::background, true};
+      const format::ShardId id{segment.id, static_cast<std::uint8_t>(index)};
+      const protocol::ReadShard request{id, 0, 1, Priority::background, true};
       if (!holders.empty()) shards.push_back(links.start(holders.front(), Lane::bulk_read, request).share());
     }
     std::function<Status()> archived;
