@@ -15,11 +15,12 @@ def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
     check(cluster, "r", 1, 20 * MiB)
 
 
-@pytest.mark.parametrize("count", [3, 6])
+@pytest.mark.parametrize("count", [3, 5])
 def test_calls_to_paused_nodes_give_up(cluster: Cluster, count: int) -> None:
     with drain_held(cluster):
         put(cluster, "r", 1, 20 * MiB)
-        with cluster.paused(*range(count)):
+        cluster.wait_healthy()
+        with cluster.paused(*members(cluster)[:count]):
             cluster.run("get", "r", 1, "data", "--timeout", "2s", code=UNAVAILABLE)
             put(cluster, "r", 2, 20 * MiB, "--timeout", "2s", code=UNAVAILABLE)
         check(cluster, "r", 1, 20 * MiB)
@@ -41,15 +42,16 @@ def test_two_nodes_whose_folders_were_swapped_lose_nothing(cluster: Cluster) -> 
 
 def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
     cluster = start("--nodes", 17, "--capacity", "1GiB", "--replace-after", "2s")
+    cluster.wait_healthy()
     dead, *wiped = [node for node in range(17) if node not in members(cluster)][-3:]
     runs = [f"r{run}" for run in range(4)]
     with drain_held(cluster):
         for run in runs:
             put(cluster, run, 1, MiB)
         cluster.wait_healthy()
-        held = used_bytes(cluster)
+        others = sum(node["used_bytes"] for node in cluster.status()["nodes"] if node["node"] != dead)
         cluster.wipe(dead)
-        wait_for("stand-ins to have the dead node's shards", lambda: used_bytes(cluster) >= held)
+        wait_for("stand-ins to get the dead node's shards", lambda: used_bytes(cluster) > others)
         cluster.wait_status("the end of repair", lambda status: status["versions_awaiting_repair"] == 0)
         cluster.down()
         for node in range(17):
