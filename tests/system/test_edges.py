@@ -49,7 +49,7 @@ def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
         for run in runs:
             put(cluster, run, 1, MiB)
         cluster.wait_healthy()
-        others = sum(node["used_bytes"] for node in cluster.status()["nodes"] if node["node"] != dead)
+        others: int = sum(node["used_bytes"] for node in cluster.status()["nodes"] if node["node"] != dead)
         cluster.wipe(dead)
         wait_for("stand-ins to get the dead node's shards", lambda: used_bytes(cluster) > others)
         cluster.wait_status("the end of repair", lambda status: status["versions_awaiting_repair"] == 0)
