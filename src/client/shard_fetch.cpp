@@ -7,6 +7,9 @@
 namespace cairn::client {
 namespace {
 
+constexpr Millis straggler_grace = 1s;
+constexpr Millis lone_bulk_grace = 10s;
+
 bool surely_gone(const Status& failure) {
   return failure.code == Errc::not_found || failure.code == Errc::corrupt;
 }
@@ -86,12 +89,35 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
                     : links_.start(node, lane_for(options_.priority), request, wait);
 }
 
+// A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
+bool ShardFetch::avoid_straggler() {
+  const auto pending = [](const Shard& shard) {
+    return !shard.out() && shard.reply.valid() && shard.reply.wait_for(0ms) != std::future_status::ready;
+  };
+  if (hedged_) return false;
+  const Instant began = Clock::now();
+  while (std::ranges::count_if(shards_, pending) > 1) {
+    if (const auto one = std::ranges::find_if(shards_, pending); one != shards_.end())
+      one->reply.wait_for(20ms);
+  }
+  const auto last = std::ranges::find_if(shards_, pending);
+  if (last == shards_.end()) return false;
+  // With no other shard to compare it with, a bulk read may simply be waiting for its turn.
+  const bool alone =
+      std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
+  const Millis grace = alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
+  if (last->reply.wait_for(grace + (Clock::now() - began)) == std::future_status::ready) return false;
+  hedged_ = last->avoided = true;
+  return true;
+}
+
 bool ShardFetch::collect() {
+  if (avoid_straggler()) return false;
   bool all_came = true;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];
     Status failure;
-    while (shard.reply.valid()) {
+    while (!shard.avoided && shard.reply.valid()) {
       Result<Buffer> reply = shard.reply.get();
       if (reply.ok() && reply.value().size() == shard.asked.end - shard.asked.begin) {
         shard.bytes = std::move(reply.value());

@@ -55,6 +55,8 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
+  /// Waits for the replies, unless one is far later than the rest. Returns whether it gave that one up.
+  bool avoid_straggler();
   /// Waits for all replies. Returns whether none was a failure.
   bool collect();
   Buffer assemble() const;
@@ -66,6 +68,7 @@ class ShardFetch {
   const std::shared_ptr<const commit::ClusterMap> map_;
   std::vector<Shard> shards_;
   bool redirected_ = false;
+  bool hedged_ = false;  ///< Only one straggler is given up, so a busy cluster is not read twice.
 };
 
 }  // namespace cairn::client

@@ -122,6 +122,12 @@ TEST_F(Fetch, ASegmentIsCalledGoneOnlyWhenThreeShardsSurelyAre) {
   EXPECT_EQ(start(0, length).finish().code(), Errc::not_found);
 }
 
+TEST_F(Fetch, ALiveNodeThatNeverAnswersIsReadAround) {
+  replies[1] = Reply::none;
+  EXPECT_TRUE(reads(0, length));
+  EXPECT_TRUE(reads(shard_bytes + 5, 100, Priority::small_read));
+}
+
 TEST_F(Fetch, ANodeThoughtToBeDownIsALastResort) {
   map.nodes[0].up = false;
   publish();
