@@ -183,7 +183,8 @@ void Home::tick() {
   const std::lock_guard lock(mutex_);
   const Instant now = Clock::now();
   while (!former_channels_.empty() && former_channels_.front().first < now) former_channels_.pop_front();
-  if (unanswered_ && (*unanswered_ += tick_period) > commit::timing::home_silence) {
+  if (unanswered_) *unanswered_ += tick_period;
+  if (unanswered_ && *unanswered_ > commit::timing::home_silence) {
     session_.links.suspect(node_);
     move();
   }

@@ -122,7 +122,7 @@ class Node {
 
 }  // namespace
 
-void serve(const ClusterConfig& config, NodeId self, std::stop_token stop) {
+void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
   const Descriptor lock = lock_folder(config.nodes.at(self).folder);
   Node node(config, self);
   node.start();

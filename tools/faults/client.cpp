@@ -54,7 +54,7 @@ class Client {
  public:
   /// With this much memory, a test's put returns even while the buffer has no room for it.
   explicit Client(cairn::Millis timeout)
-      : store_(cairn::Store::connect({.memory_bytes = std::size_t{128} << 20, .timeout = timeout})) {}
+      : store_(cairn::Store::connect({.timeout = timeout, .memory_bytes = std::size_t{128} << 20})) {}
 
   Json call(const Json& request) {
     const std::string op = request.at("op");

@@ -41,7 +41,7 @@ class Fetch : public testing::Test {
 
   void serve(NodeId node, const protocol::ReadShard& request, Callback<Buffer> reply) {
     asked_bytes[node] += request.length;
-    switch (replies[node]) {
+    switch (replies[node].load()) {
       case Reply::bytes:
         return reply(shards[request.id.index].slice(request.offset, request.length));
       case Reply::missing:
