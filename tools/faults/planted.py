@@ -42,7 +42,7 @@ BUGS = {
               [("commit/state.cpp", " || record->state == State::committed)", ")"),
                ("commit/state.cpp", "record->state == State::persisted,", "record->readable(),"),
                ("commit/room.cpp", "used = state.ledger.unpersisted_totals().footprint;", "used = 0;"),
-               ("commit/room.cpp", "used += state.roster.unevenness();", "used += 0;")],
+               ("commit/room.cpp", "used += unevenness_beyond(state.roster, used);", "used += 0;")],
               "--faults 5 --kinds kill", "acknowledged_is_read_at_the_end"),
     "P5": Bug("the deadline never fires",
               [("commit/open_versions.cpp", "version.ranks.pass(elapsed);", "")],
@@ -86,6 +86,8 @@ def is_caught(promise: str, folder: Path, seed: int) -> bool:
 
 
 def run(args: Namespace) -> bool:
+    for promise in args.promises:
+        edited(BUGS[promise])  # An edit that no longer fits should fail before the long build.
     with tempfile.TemporaryDirectory(prefix="cairn-planted-") as top, ThreadPoolExecutor() as pool:
         copy = Path(top, "cairn")
         shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
