@@ -21,5 +21,10 @@ buffered is asked of the nodes when someone lists it, so there is no flag to go 
 We took the third. All slack together starts at a quarter of the free room and is cut when that halves. A node's
 own capacity is the hard limit behind it, so an overshoot delays a shard and drops nothing.
 
+The fault harness then found what a sum hides. Four nodes, each down in turn, filled to 14.5, 15.8, 12.1 and 16 of 16 MiB, and
+the full one had no room to repair into. Room is now granted as if every node were as full as the fullest. Our first two
+versions of that hung a writer: one counted a dead node's bytes twice, and the next relied on a report that a new
+coordinator never gets from a dead node.
+
 With no unused credit, "can never fit" and "nothing can drain" are exact, and there is nothing to take back before
 aborting the last in line.

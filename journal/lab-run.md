@@ -1,0 +1,35 @@
+# 8,000 writers on 64 nodes
+
+We expected the coordinator or the index to break first. Neither did: the first run committed every version. What cost time
+was packets. A rank has 1 MB, so a shard is 48 KB, and a version is 128,000 calls on as many connections, through tunnels
+that pay for each packet. The stored bytes need 3.87 s.
+
+| Change | Stalls, s |
+|---|---|
+| As tuned on 16 nodes and 32 ranks | 7.70, 6.70, 6.48 |
+| Small shards may overshoot the window together; the drain waits 250 ms after the last shard; fewer pulses | 6.58, 7.39, 6.21, 9.64 |
+| A writer keeps its group; a long line is shuffled | 6.65, 5.73, 5.87, 5.94, 6.05 |
+
+The last two rows had a small buffer and a second load beside them, and the first did not. Each row is one run, and
+changes were made in pairs, so we cannot say what each one bought.
+
+- **The window was four shards wide.** Writers that are short of CPU answer a grant late, which looks like a queue, so the
+  window sat at its floor. One 512 KiB shard may overshoot it anyway; now ten small ones may.
+- **We had seeded a writer's group with the transaction,** to spread single-rank jobs. That gave every writer 16 new
+  connections for each version and left the old ones open: 4,200 on a node after two versions, on the way to all-to-all. It is
+  now seeded with the job.
+- **Traces showed dips of 150 ms.** Our guess is that a host's 250 writers ask together and so stand together in the line,
+  and a hiccup on that host holds every turn. The one trace taken after shuffling had a single dip, at its start.
+- **Small versions starved the archive.** The checker's load committed hundreds while a large version drained. They waited
+  behind it, then went four at a time with the link nearly idle, and the lag grew from 37 to 46 s. They now have their own lane.
+
+## Still missed
+
+The commit takes 0.3 to 0.7 s, against 0.09 s with 2,000 ranks on 16 nodes and 5 ms of CPU in the index. It is a chain of about a
+dozen round trips, three of them to all 64 homes, each as slow as its slowest link, and it ends by waking 250 processes on each
+host. We have not timed the links of that chain. Sending keys to their range's builder as each rank finishes, with ranges taken
+from the version before, would take the sampling and the fetch out of it.
+
+Nodes drain a version's packs by hash. With 64 packs on 16 nodes some get one and some eight, so the next version starts while
+the first has far to go, and both finish late. Waiting for three quarters of the portions in place of any one took the third
+version's stall only from 49 to 45 s, where 26 is possible. Portions of equal bytes would be the real fix.
