@@ -1,5 +1,6 @@
 #include "commit/task_board.hpp"
 
+#include "base/trial.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -11,6 +12,11 @@ TaskBoard::Running::~Running() {
 }
 
 TaskBoard::Handle TaskBoard::start(Task task, std::optional<NodeId> preferred) {
+  // Each node drains what it holds, so the portions go to the live nodes one each.
+  if (const auto* drain = std::get_if<DrainTask>(&task); drain != nullptr && on_trial("own-shards")) {
+    if (const auto up = roster_.up_nodes(); drain->portion.part < up.size())
+      preferred = up[drain->portion.part];
+  }
   for (std::uint32_t tried = 0; !preferred || !roster_.map().up(*preferred); ++tried) {
     if (tried == roster_.size()) return nullptr;
     preferred = last_node_ = (last_node_ + 1) % roster_.size();

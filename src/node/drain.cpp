@@ -1,6 +1,8 @@
 #include "node/drain.hpp"
 
 #include "archive/log.hpp"
+#include "base/trial.hpp"
+#include "client/shard_sender.hpp"
 
 namespace cairn::node {
 namespace {
@@ -46,10 +48,47 @@ void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack
   node.archive->put(name, parts, patience);
 }
 
+// Uploads the data shards that this node holds, each with its header, and a parity shard where a node with
+// data is down. No reader knows this layout: it is here only to be timed.
+void upload_own_shards(Resources& node, const std::vector<format::SegmentRef>& segments,
+                       const archive::Patience& patience) {
+  const auto map = node.links().map();
+  std::vector<Buffer> parts;
+  std::size_t bytes = 0;
+  std::size_t objects = 0;
+  const auto flush = [&] {
+    const std::uint64_t txn = number_of(segments.front().id.pack.txn);
+    if (bytes > 0)
+      node.archive->put(fmt::format("shards/{:016x}/{}-{}-{}", txn, node.self, map->stamp.serial, objects++),
+                        parts, patience);
+    parts.clear();
+    bytes = 0;
+  };
+  for (const format::SegmentRef& segment : segments) {
+    std::uint32_t covered = 0;
+    for (std::uint8_t index = 0;
+         index < segment.placement.shards() && covered < segment.placement.data_shards(); ++index) {
+      const NodeId holder = map->holders(segment, index).front();
+      covered += map->up(holder) ? 1 : 0;
+      if (holder != node.self || !node.store.holds({segment.id, index})) continue;
+      std::promise<Result<Buffer>> read;
+      node.store.read({segment.id, index}, 0, segment.shard_bytes(), true, Priority::background,
+                      [&read](Result<Buffer> shard) { read.set_value(std::move(shard)); });
+      std::ranges::move(client::shard_record({segment.id, index}, read.get_future().get().value()),
+                        std::back_inserter(parts));
+      bytes += segment.shard_bytes();
+    }
+    if (bytes >= 32 * MiB) flush();
+  }
+  flush();
+}
+
 }  // namespace
 
 void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop) {
   client::SegmentReader reader(node.session, {background_patience, stop});
+  if (on_trial("own-shards"))
+    return upload_own_shards(node, segments_of({portion.root}, reader), {archive_patience, stop});
   const std::vector<format::SegmentRef> segments = segments_of(portion, reader);
   std::vector<Background::Job> jobs;
   for (auto first = segments.begin(); first != segments.end();) {
