@@ -29,6 +29,8 @@ constexpr std::size_t least_inflow_bytes = 192 * KiB;
 constexpr std::size_t inflow_burst_bytes = 448 * KiB;
 /// Long enough for the commit that follows a checkpoint's last shard.
 constexpr Millis inflow_lull = 250ms;
+/// A lull lasts at most the time for which the link was busy, over this.
+constexpr int busy_per_lull = 8;
 /// A reply counts until all of it is confirmed, so a second must fit beside a full shard.
 constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;

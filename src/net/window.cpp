@@ -57,7 +57,10 @@ Window::Line* Window::next_line() {
   if (foreground_.outstanding + std::min(bytes, shape_.burst_bytes) >= size_ + shape_.burst_bytes)
     return nullptr;
   background_credit_ += bytes / tuning::foreground_weight;
-  quiet_at_ = after(shape_.lull);
+  // The lull is earned by keeping the link busy, or a trickle of small writes would starve the background.
+  const Instant now = Clock::now();
+  if (foreground_.outstanding == 0 && now >= quiet_at_) busy_since_ = now;
+  quiet_at_ = now + std::min<Clock::duration>(shape_.lull, (now - busy_since_) / tuning::busy_per_lull);
   return &foreground_;
 }
 

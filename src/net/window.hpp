@@ -41,7 +41,7 @@ class Window : public std::enable_shared_from_this<Window> {
   struct Shape {
     std::size_t least_bytes = 0;
     std::size_t burst_bytes = 0;
-    /// Background work gets the whole link only this long after the last other turn. Then poll is needed.
+    /// After other turns, background work waits up to this long for the whole link. Then poll is needed.
     Millis lull{0};
   };
 
@@ -79,6 +79,7 @@ class Window : public std::enable_shared_from_this<Window> {
   std::uint64_t arrivals_ = 0;
   std::size_t background_credit_ = 0;
   const Shape shape_;
+  Instant busy_since_;
   Instant quiet_at_;
   std::size_t size_;
   bool granting_ = false;

@@ -41,6 +41,16 @@ class Windows : public testing::Test {
   Instant now = Clock::now();
 };
 
+TEST(Lull, ALoneWriteDoesNotHoldBackgroundWorkOffAnIdleLink) {
+  const auto window = std::make_shared<Window>(Window::Shape{1000, 0, std::chrono::hours(1)});
+  int granted = 0;
+  for (int round = 0; round < 3; ++round) {
+    window->acquire(10, Priority::checkpoint, [](const auto&) {});
+    window->acquire(900, Priority::background, [&](const auto&) { ++granted; });
+  }
+  EXPECT_EQ(granted, 3);
+}
+
 TEST_F(Windows, TurnsComeOnlyWhileLessThanTheWindowIsOnItsWay) {
   ask_for(5, 400);
   EXPECT_EQ(granted.size(), 3U);
