@@ -45,7 +45,7 @@ writer delays its own bytes, but a queue delays everyone's.
 - Gathering three packs at once on each node meant that none was ready for 9 s, with the archive idle.
 - The drain was made to wait 250 ms after any write, to keep it out of the commit's way. On eight real machines a trickle of
   small versions then held repair to a fifteenth of that trickle, on idle links: 1,580 versions would have taken 20 minutes,
-  and a second disk was wiped after 50 s, which lost versions. The wait is now an eighth of the time for which the link was busy.
+  and a second disk was wiped after 50 s, which lost one version. The wait is now an eighth of the time for which the link was busy.
 
 ## What it costs
 

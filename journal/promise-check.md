@@ -64,7 +64,7 @@ The checker passed four wrong histories that were made for it:
 | `wait_next` finds nothing, though a higher ID had been seen | Empty answers are skipped |
 
 So each later read below was judged with the earlier final reads discounted, and a separate script looked for the
-other three in every history. It found none. The checker itself still has these four gaps.
+other three in every history. It found none. Its rules have since joined the checker, which now fails all four.
 
 ## On eight machines
 

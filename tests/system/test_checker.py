@@ -46,6 +46,11 @@ GOOD = [
 
 BAD = {
     "acknowledged, never read": ("acknowledged_is_read_at_the_end", saved(60, 5, job="b")[:-1]),
+    "a listing omits a commit": ("saved_stays_saved", [call(60, "versions", 3, [])]),
+    "listed as lost": ("saved_stays_saved", [call(60, "versions", 3, [info(3, "lost")])]),
+    "persisted no more": ("saved_stays_saved", [call(60, "open", 3, info(3, "persisted")),
+                                                call(61, "open", 3, info(3))]),
+    "a follower is told of none": ("visible_in_order", [call(60, "next", 1)]),
     "told aborted, yet committed": ("one_outcome", [call(60, "outcome", 1, info(1, "aborted"))]),
     "aborted, yet opened": ("one_outcome", [call(60, "open", 2, info(2))]),
     "one ID committed twice": ("one_outcome", saved(60, 3, attempt=1)),

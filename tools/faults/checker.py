@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from .facts import WRITES, Facts, described, version_given
+from .facts import SAVED, WRITES, Facts, described, version_given
 from .history import Call, Txn
 
 Findings = Iterator[tuple[str, Call]]
@@ -24,6 +24,25 @@ def acknowledged_is_read_at_the_end(facts: Facts) -> Findings:
     for txn, call in facts.acknowledged.items():
         if txn not in read:
             yield "the final read did not get this version", call
+
+
+def saved_stays_saved(facts: Facts) -> Findings:
+    committed: dict[str, dict[Txn, Call]] = defaultdict(dict)
+    for txn, call in facts.committed.items():
+        committed[txn.run][txn] = call
+    persisted: dict[Txn, Call] = {}
+    for call in sorted(facts.calls, key=lambda call: call.end):
+        states = dict(described(call))
+        for txn, state in states.items():
+            if state == "persisted":
+                persisted.setdefault(txn, call)
+            elif txn in persisted and facts.before(persisted[txn], call):
+                yield f"version {txn.version} had been persisted, yet is {state}", call
+        if call.op == "versions" and call.ok:
+            for txn, known in committed[call.run].items():
+                asked = call.args.get("version", txn.version) == txn.version
+                if asked and states.get(txn) not in SAVED and facts.before(known, call):
+                    yield f"version {txn.version} had committed, yet is not listed so", call
 
 
 def one_outcome(facts: Facts) -> Findings:
@@ -81,6 +100,8 @@ def visible_in_order(facts: Facts) -> Findings:
             above = ids[call.run][bisect.bisect_right(ids[call.run], call.args["version"]):][:1]
             if above != [call.result]:
                 yield f"the next committed version is {above}", call
+        elif call.ok and facts.newest_before(call) > call.args["version"]:
+            yield f"version {facts.newest_before(call)} had been seen before", call
 
 
 def restart_agrees_and_fences(facts: Facts) -> Findings:
@@ -151,6 +172,7 @@ def one_failure_costs_only_time(facts: Facts) -> Findings:
 
 RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P1", acknowledged_is_read_at_the_end),
+    ("P1", saved_stays_saved),
     ("P1", one_outcome),
     ("P2", exact_bytes),
     ("P2", nothing_unfinished_is_seen),
