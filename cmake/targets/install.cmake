@@ -6,7 +6,7 @@ set_target_properties(cairn_base cairn_format cairn_net cairn_commit cairn_clien
 
 # Hidden visibility leaves only CAIRN_API of ours. This hides what std and Boost mark as visible.
 set(exports ${CMAKE_BINARY_DIR}/package/exports.map)
-file(CONFIGURE OUTPUT ${exports} CONTENT "{ global: _ZN5cairn*; _ZNK5cairn*; _ZT[ISV]N5cairn*; local: *; };\n")
+file(CONFIGURE OUTPUT ${exports} CONTENT "{ global: cairn_*; _ZN5cairn*; _ZNK5cairn*; _ZT[ISV]N5cairn*; local: *; };\n")
 
 add_library(cairn_shared SHARED include/cairn/cairn.hpp)
 set_target_properties(cairn_shared PROPERTIES

@@ -2,6 +2,7 @@
 // destructor. Store, Run and Version are cheap to copy and safe to use from many threads.
 #pragma once
 
+#include <cairn/array.hpp>
 #include <cairn/error.hpp>
 #include <cairn/types.hpp>
 
@@ -56,6 +57,11 @@ class CAIRN_API Version {
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const std::function<void(const void*, std::size_t)>& sink) const;
 
+  /// Throws NotFound if the version has no such array. Arrays and blocks do not share their names.
+  Array array(std::string_view name) const;
+  /// Visits the arrays whose names start with `prefix`, in byte order.
+  void arrays(std::string_view prefix, const std::function<void(const ArrayInfo&)>& visit) const;
+
  private:
   friend class Run;
   explicit Version(std::shared_ptr<client::VersionReader> reader) : reader_(std::move(reader)) {}
@@ -99,6 +105,16 @@ class CAIRN_API Transaction {
   void put_stream(std::string_view key,
                   const std::function<std::size_t(void* into, std::size_t capacity)>& source,
                   const Layout& layout = {});
+  /// Puts one box of an array. The memory is reusable on return. Boxes that overlap abort the version, and
+  /// so do boxes of one array that differ in type or dimensions. An empty box is ignored.
+  void put_box(std::string_view array, const Box& box, const Source& cells);
+
+  /// Leaves out a block of the base, if it has one. Several ranks may erase a key, and one may put it too.
+  void erase(std::string_view key);
+  /// Leaves out the base's box that is exactly this one. To replace such a box, just put it.
+  void erase_box(std::string_view array, const Box& box);
+  /// Leaves out all the base's boxes of an array, as when the mesh has changed.
+  void erase_array(std::string_view array);
 
   /// Returns when every rank has finished and the version is saved.
   WriteStats commit() { return commit_async().wait(); }
@@ -137,6 +153,13 @@ class CAIRN_API Run {
   /// Every ID's latest attempt, in ID order. Throws NotFound if the run was never written.
   std::vector<VersionInfo> versions() const;
 
+  /// One cell in each committed version from `first` to `last`, in ID order.
+  std::vector<Sample> history(std::string_view array, const Point& at, VersionId first = 0,
+                              VersionId last = ~VersionId{0}) const;
+
+  /// Whether a version of this many bytes, from all ranks together, would now have to wait for room.
+  Advice advise(std::uint64_t bytes) const;
+
   /// How the job's attempt ended (its latest, if none is given); State::open or finished if it has not.
   /// Throws NotFound if the store never admitted it.
   VersionInfo outcome(VersionId version, const std::string& job,
@@ -144,6 +167,13 @@ class CAIRN_API Run {
   /// Aborts an open version. Throws Refused if it has committed.
   void abort(VersionId version, std::string_view reason = "aborted on request") const;
   void mark(VersionId version, const Marks& marks) const;
+
+  /// Deletes the versions that the rule does not keep. They are gone on return, and the cluster then frees
+  /// their bytes by itself. Throws Invalid if the rule keeps nothing.
+  PruneReport prune(const Retention& rule, bool dry_run = false) const;
+  /// Has the cluster prune the run by this rule from now on. An empty one ends that.
+  void set_retention(const std::optional<Retention>& rule) const;
+  std::optional<Retention> retention() const;
 
   /// Whether the version is persisted, after waiting up to `limit` for that.
   bool persist(VersionId version, Millis limit = Millis::max()) const;

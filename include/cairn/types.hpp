@@ -62,7 +62,12 @@ struct WriteOptions {
   Millis deadline = std::chrono::seconds(60);  ///< How long any rank may go without progress.
   WhenFull when_full = WhenFull::wait;
   Millis room_wait = std::chrono::hours(1);  ///< How long the version may wait for room, in all.
-  Attributes attributes;                     ///< Rank 0's are kept.
+  Attributes attributes;                     ///< Rank 0's are kept, as are its step and time.
+  std::optional<std::int64_t> step;
+  std::optional<double> time;
+  /// A committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
+  /// All ranks give the same.
+  std::optional<VersionId> base;
 };
 
 struct WriteStats {
@@ -93,6 +98,9 @@ struct VersionInfo {
   std::uint32_t attempt = 0;
   Attributes attributes;
   std::string reason;  ///< Why it was aborted or lost, or which ranks an open version waits for.
+  std::optional<std::int64_t> step;
+  std::optional<double> time;
+  std::optional<VersionId> base;
 };
 
 /// One read of Version::get_many: `size` bytes from `offset` of the block, into `into`.
@@ -106,6 +114,25 @@ struct ReadRequest {
 struct Marks {
   std::optional<bool> unfit;
   std::optional<bool> pinned;
+};
+
+/// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
+struct Retention {
+  std::uint64_t keep_last = 0;   ///< The newest this many.
+  std::uint64_t keep_every = 0;  ///< Those whose ID is a multiple of this.
+};
+
+struct PruneReport {
+  std::vector<VersionId> pruned;
+  std::vector<std::pair<VersionId, std::string>> spared;  ///< Kept although the rule does not, and why.
+};
+
+struct Advice {
+  bool fits = true;        ///< False if it would be refused however long it waited.
+  bool must_wait = false;  ///< For room.
+  /// For how long, at the drain's recent rate. Empty if it does not fit, or nothing has drained lately.
+  std::optional<Millis> wait;
+  std::uint64_t free_bytes = 0;  ///< The largest version that would not wait.
 };
 
 struct VerifyReport {

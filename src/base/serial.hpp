@@ -7,6 +7,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include <bit>
 #include <chrono>
 #include <cstdint>
 #include <limits>
@@ -65,7 +66,11 @@ class Reader {
 
 template <class T>
 void put(std::string& out, const T& value) {
-  if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+  if constexpr (std::is_same_v<T, std::int64_t>) {
+    put_varint(out, (static_cast<std::uint64_t>(value) << 1) ^ static_cast<std::uint64_t>(value >> 63));
+  } else if constexpr (std::is_same_v<T, double>) {
+    put_varint(out, std::bit_cast<std::uint64_t>(value));
+  } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     put_varint(out, static_cast<std::uint64_t>(value));
   } else if constexpr (is<T, std::chrono::duration>) {
     put_varint(out, value.count() < 0 ? 0 : value.count());
@@ -97,8 +102,13 @@ template <class T>
 void get(Reader& in, T& value) {
   if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(in.varint(std::numeric_limits<std::underlying_type_t<T>>::max()));
+  } else if constexpr (std::is_same_v<T, std::int64_t>) {
+    const std::uint64_t folded = in.varint();
+    value = static_cast<T>((folded >> 1) ^ (0 - (folded & 1)));
+  } else if constexpr (std::is_same_v<T, double>) {
+    value = std::bit_cast<double>(in.varint());
   } else if constexpr (std::is_integral_v<T>) {
-    static_assert(std::is_unsigned_v<T>, "records hold unsigned numbers only");
+    static_assert(std::is_unsigned_v<T>, "the only signed number in records is std::int64_t");
     value = static_cast<T>(in.varint(std::numeric_limits<T>::max()));
   } else if constexpr (is<T, std::chrono::duration>) {
     value = T(in.varint(T::max().count()));
