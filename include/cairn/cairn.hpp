@@ -30,6 +30,9 @@ struct StoreOptions {
   /// Threads that share the compression and decompression of a large block: at most one for each 8 MiB of
   /// memory is used. Raise it for a process that has cores to itself.
   unsigned threads = 1;
+  /// Reads straight from an archive, with no cluster: s3://BUCKET/PREFIX, a directory, or a configuration
+  /// file that has an [archive]. It shows only persisted versions, and whatever would write throws Refused.
+  std::string archive;
 };
 
 /// A committed version. Reads return exactly its bytes, from whichever tier has them.
