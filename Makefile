@@ -22,7 +22,7 @@ demo: build
 	scripts/demo.sh
 
 test: all
-	scripts/test.sh $(JOBS)
+	scripts/test.sh $(JOBS) $(PRESET)
 
 lint: configure
 	scripts/lint.sh

@@ -1,55 +1,43 @@
 #!/usr/bin/env bash
-# Uses the installation and the bundle outside the checkout, as a user with g++ would.
+# Uses the installation as a user would: installs once, starts one cluster from the installed programs, and runs
+# the executable files of tests/installed/ side by side. With arguments, such as `cpp.sh`, it runs only those.
+#
+# Each starts in an empty folder outside the checkout. The cluster is shared, so each names its own runs. It gets:
+#   PREFIX         the installation, which PATH, PKG_CONFIG_PATH and CMAKE_PREFIX_PATH also lead to
+#   CAIRN_CONFIG   the cluster's client.toml
+#   SOURCE         the checkout, to copy sources from
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work=$(mktemp -d)
-bundled=$work/cairn/bin/cairn
-trap '[[ ! -d $work/cluster ]] || "$bundled" down "$work/cluster"; rm -rf "$work"' EXIT
+export SOURCE=$PWD PREFIX=$work/prefix CAIRN_CONFIG=$work/cluster/client.toml
+trap '[[ ! -d $work/cluster ]] || "$PREFIX/bin/cairn" down "$work/cluster"; rm -rf "$work"' EXIT
 
-make install bundle PREFIX="$work/prefix"
-tar -xzf "${CAIRN_BUILD:-${BUILD:-build}}/cairn-bundle.tar.gz" -C "$work"
-cp examples/minimal.cpp "$work"
-cd "$work"
+names=("$@")
+(($# > 0)) || mapfile -t names < <(find tests/installed -maxdepth 1 -type f -executable -printf '%f\n' | sort)
 
-echo "== The library exports only the public API"
-if nm -DC --defined-only prefix/lib/libcairn.so | cut -d' ' -f3- |
-  grep -vE '^((typeinfo|typeinfo name|vtable) for )?cairn::(Store|Run|Version|Transaction|Commit|Error|ErrorOf)\b'; then
-  exit 1
-fi
+make install PREFIX="$PREFIX" >"$work/install.log" || { cat "$work/install.log" && exit 1; }
+export PATH=$PREFIX/bin:$PATH PKG_CONFIG_PATH=$PREFIX/lib/pkgconfig CMAKE_PREFIX_PATH=$PREFIX
+cairn up "$work/cluster" --nodes 4 --capacity 2GiB
 
-echo "== The bundle takes nothing but the C library from the host"
-if ldd cairn/bin/cairn cairn/bin/cairn-object-service cairn/bin/etcd cairn/lib/libcairn.so |
-  grep '=>' | grep -vE "=> $work/|^\s+lib(c|m|dl|rt|pthread|resolv)\.so"; then
-  exit 1
-fi
-env -i PATH=/nonexistent "$bundled" up cluster --nodes 4 --capacity 256MiB
-export CAIRN_CONFIG=$work/cluster/client.toml
-
-echo "== CMake finds the library"
-cat >CMakeLists.txt <<'END'
-cmake_minimum_required(VERSION 3.16)
-project(user CXX)
-find_package(cairn 0.1 REQUIRED)
-add_executable(minimal minimal.cpp)
-target_link_libraries(minimal cairn::cairn)
-END
-cmake -B user -DCMAKE_CXX_COMPILER=g++ -DCMAKE_PREFIX_PATH="$work/prefix"
-cmake --build user
-user/minimal
-
-echo "== pkg-config finds it, and its exceptions can be caught"
-cat >catch.cpp <<'END'
-#include <cairn/cairn.hpp>
-int main() try {
-  cairn::Store::connect().run("never-written").open(1);
-  return 1;
-} catch (const cairn::NotFound&) {
-  return 0;
+run_test() {
+  local name=$1 start=$SECONDS
+  mkdir -p "$work/tests/$name"
+  if env -C "$work/tests/$name" timeout 900 "$SOURCE/tests/installed/$name" >"$work/$name.log" 2>&1; then
+    echo "ok      installed/$name ($((SECONDS - start)) s)"
+  else
+    echo "FAILED  installed/$name ($((SECONDS - start)) s)"
+    echo "$name" >>"$work/failed"
+  fi
 }
-END
-for root in prefix cairn; do
-  read -ra flags < <(PKG_CONFIG_PATH=$work/$root/lib/pkgconfig pkg-config --cflags --libs cairn)
-  g++ -std=c++17 catch.cpp "${flags[@]}" -o catch
-  ./catch
-done
-prefix/bin/cairn status
+
+for name in "${names[@]}"; do run_test "$name" & done
+wait
+
+if [[ -e $work/failed ]]; then
+  while read -r name; do
+    echo "==== The end of what installed/$name printed"
+    tail -n 100 "$work/$name.log"
+  done <"$work/failed"
+  exit 1
+fi
+echo "All ${#names[@]} tests of the installation passed."
