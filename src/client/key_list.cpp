@@ -50,7 +50,8 @@ format::Extent KeyList::extent_of(const Stretch& stretch) const {
   return extent;
 }
 
-SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party) const {
+SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
+                         const std::optional<Erasures>& erasures) const {
   std::vector<const Block*> order;
   order.reserve(blocks_.size());
   for (const Block& block : blocks_) order.push_back(&block);
@@ -63,7 +64,10 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party) const {
   // The kinds of entry follow each other in the order of their first bytes.
   SortedKeys sorted;
   ChunkWriter chunks([&](protocol::KeyChunk chunk) { sorted.chunks.push_back(std::move(chunk)); });
+  auto erasure = erasures ? erasures->begin() : Erasures::const_iterator();
   const auto add = [&](std::string_view index_key, std::string_view value) {
+    for (; erasures && erasure != erasures->end() && *erasure <= index_key; ++erasure, ++sorted.entries)
+      chunks.add(*erasure, {});
     chunks.add(index_key, value);
     ++sorted.entries;
   };
@@ -75,6 +79,8 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party) const {
     add(format::block_key(key(block)), format::encode_block(entry));
   }
   for (const Block* block : order) {
+    // The block that it replaces may have been cut elsewhere.
+    if (erasures) add(format::extent_key(key(block), 0), {});
     std::uint64_t end = 0;
     for (std::size_t i = 0; i < block->stretches; ++i) {
       const Stretch& stretch = stretches_[block->first_stretch + i];

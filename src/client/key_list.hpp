@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/protocol.hpp"
 #include "format/entry.hpp"
@@ -13,6 +14,9 @@ struct SortedKeys {
   std::uint64_t entries = 0;
   std::uint64_t bytes = 0;  ///< Before compression.
 };
+
+/// The index keys that a rank leaves out of the base (see format::Overlay).
+using Erasures = std::set<std::string, std::less<>>;
 
 class KeyList {
  public:
@@ -26,8 +30,9 @@ class KeyList {
   void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);
 
   std::size_t blocks() const { return blocks_.size(); }
-  /// Throws Aborted if a key was put twice.
-  SortedKeys sort(std::uint32_t rank, commit::PartyId party) const;
+  /// Throws Aborted if a key was put twice. `erasures` is empty for a version with no base.
+  SortedKeys sort(std::uint32_t rank, commit::PartyId party,
+                  const std::optional<Erasures>& erasures = {}) const;
 
  private:
   struct Block {

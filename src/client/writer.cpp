@@ -36,6 +36,7 @@ Writer::Writer(Context& context, const std::string& run, VersionId version, cons
       intake_(context, stop_.get_token()) {
   commit::Report report{.run = run, .job = me.job, .take_over = me.take_over};
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
+  if (options.base) erasures_.emplace();
   if (me.rank != 0) report.writing->options.attributes.clear();
   seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
   gauge_ = seat_->gauge();
@@ -87,6 +88,12 @@ void Writer::put_stream(std::string_view key, const Intake::Source& source, cons
   } catch (...) {
     fail_put(key);
   }
+}
+
+void Writer::erase_entry(std::string index_key) {
+  check_open();
+  if (erasures_) erasures_->insert(std::move(index_key));
+  ++gauge_->progress;
 }
 
 void Writer::commit() {
@@ -153,7 +160,7 @@ void Writer::write(SegmentWriter& segments) {
     ++gauge_->progress;
   }
   const KeyList& list = packer.finish();
-  const SortedKeys keys = list.sort(me_.rank, seat_->party());
+  const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 

@@ -16,6 +16,8 @@ class Writer {
 
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
+  /// Leaves an entry of the base out of the index, if there is a base.
+  void erase_entry(std::string index_key);
   void commit();
   bool committing() const { return committing_; }
   /// Asks for an abort, and returns the outcome, which is a success if the commit won.
@@ -48,6 +50,7 @@ class Writer {
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
   Intake intake_;
+  std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;
   bool handed_in_ = false;
   std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.

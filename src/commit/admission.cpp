@@ -89,6 +89,10 @@ Status Admission::check_new_version(const Report& report) const {
     return failure(Errc::refused, "attempt {} at {} is older than attempt {}; use a higher attempt",
                    writing.attempt, name_of(*latest), latest->attempt);
   }
+  if (writing.options.base && !run.readable.contains(*writing.options.base)) {
+    return failure(Errc::not_found, "run {} has no committed version {} to be the base of version {}",
+                   quote(report.run), *writing.options.base, writing.version);
+  }
   if (versions_.all().size() >= limits::open_versions) {
     return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
                    limits::open_versions);

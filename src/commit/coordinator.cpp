@@ -111,7 +111,7 @@ void Coordinator::step() {
   if (serving_ && state_.ledger.cluster().halted.empty()) {
     admission_.reconsider();
     repair_.observe();
-    for (const TxnId txn : decide(state_, versions_)) repair_.add(txn);
+    for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
     repair_.advance();
     drain_.advance();

@@ -5,8 +5,13 @@
 namespace cairn::commit {
 namespace {
 
-BuildTask plan_build(const OpenVersion& version) {
+BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
   BuildTask task{version.record.txn};
+  if (version.record.base) {
+    const Record& base = ledger.at(version.record.base->txn);
+    task.base = base.root;
+    task.base_entries = base.totals.blocks + base.totals.bytes / limits::segment_bytes;
+  }
   std::map<NodeId, std::vector<PartyId>> homes;
   for (const auto& [number, rank] : version.ranks.present()) {
     homes[*rank.finished_at].push_back(rank.party);
@@ -20,6 +25,8 @@ void take_index(OpenVersion& version, const TaskResult& built) {
   version.record.root = built.root;
   version.record.totals = built.totals;
   version.record.attributes = version.options.attributes;
+  version.record.step = version.options.step;
+  version.record.time = version.options.time;
   version.holdings.insert(built.holdings.begin(), built.holdings.end());
   for (const auto& [number, rank] : version.ranks.present()) {
     version.record.totals += rank.receipt.totals;
@@ -44,7 +51,7 @@ Status build_index(CoordinatorState& state, OpenVersion& version) {
   if (!version.build && state.now >= version.build_at) {
     // The coordinator's own node is the nearest, and the surest to be alive.
     const auto first_choice = version.trouble.ok() ? std::optional(state.settings.self) : std::nullopt;
-    version.build = state.tasks.start(plan_build(version), first_choice);
+    version.build = state.tasks.start(plan_build(state.ledger, version), first_choice);
     if (!version.build) version.trouble = {Errc::unavailable, "no buffer node is up"};
   }
   return {};
@@ -60,6 +67,17 @@ int least_spare(const Roster& roster, const OpenVersion& version) {
 bool safe_to_commit(const Roster& roster, const OpenVersion& version) {
   const bool doubted = version.damages != roster.damages() || version.repair;
   return (version.surveyed || !doubted) && least_spare(roster, version) >= 1;
+}
+
+// What a version inherits must survive a failure as well as what it adds.
+Status check_bases(const Ledger& ledger, const RepairPlan& repair, const Record& record) {
+  for (const Record* heir = &record; heir->base;) {
+    heir = &ledger.at(heir->base->txn);
+    if (heir->state != State::committed) break;
+    if (!repair.has_spare(heir->txn))
+      return failure(Errc::unavailable, "it inherits from version {}, which awaits repair", heir->version);
+  }
+  return {};
 }
 
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.
@@ -88,7 +106,7 @@ int spare_shards(const Roster& roster, const Holding& holding) {
   return static_cast<int>(roster.live_shards(holding)) - static_cast<int>(holding.placement.data_shards());
 }
 
-std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions) {
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair) {
   std::map<std::pair<std::string_view, VersionId>, TxnId> finished;
   for (const auto& [txn, version] : versions.all()) {
     if (version.finished()) finished[{state.ledger.at(txn).run, version.record.version}] = txn;
@@ -109,6 +127,8 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions) {
     if (!fatal.ok()) {
       versions.abort(txn, fatal.code, fatal.message);
     } else if (next && safe_to_commit(state.roster, version)) {
+      version.trouble = check_bases(state.ledger, repair, version.record);
+      if (!version.trouble.ok()) continue;
       const bool whole = least_spare(state.roster, version) == limits::parity_shards;
       if (!whole || version.damages != state.roster.damages()) degraded.push_back(txn);
       versions.commit(txn);

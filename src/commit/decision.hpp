@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/open_versions.hpp"
+#include "commit/repair_plan.hpp"
 
 namespace cairn::commit {
 
@@ -9,6 +10,6 @@ namespace cairn::commit {
 int spare_shards(const Roster& roster, const Holding& holding);
 
 /// Returns the versions that it committed with a shard that is or may be missing.
-std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions);
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair);
 
 }  // namespace cairn::commit

@@ -103,6 +103,8 @@ struct BuildTask {
   TxnId txn = TxnId::none;
   std::vector<KeySource> sources;
   std::uint64_t entries = 0;
+  std::optional<format::FrameRef> base;  ///< The root of the base's index.
+  std::uint64_t base_entries = 0;        ///< About.
 };
 
 /// One node's share of a version's packs.

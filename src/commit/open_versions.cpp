@@ -5,6 +5,13 @@
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
+namespace {
+
+std::string base_name(std::optional<VersionId> base) {
+  return base ? fmt::format("base {}", *base) : "no base";
+}
+
+}  // namespace
 
 Verdict final_verdict(const Record& record) {
   return {record.txn, record.state, record.ending, record.commit_term, 0, record.root};
@@ -24,6 +31,8 @@ TxnId OpenVersions::open(const Report& report) {
                 .attempt = writing.attempt,
                 .ranks = writing.ranks,
                 .order = state_.ledger.next_order()};
+  if (const auto base = writing.options.base)
+    record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
   do {
     record.txn = make_txn(state_.settings.incarnation, state_.random());
   } while (state_.ledger.find(record.txn) != nullptr);
@@ -41,6 +50,10 @@ void OpenVersions::update(Party& party, TxnId txn) {
   if (holder != version.ranks.present().end() && holder->second.party != report.party) {
     ending = failure(Errc::aborted, "two processes claimed rank {}, on {} and {}", writing.rank,
                      quote(holder->second.host), quote(report.host));
+  }
+  if (const auto base = version.record.base_id(); writing.options.base != base) {
+    ending = failure(Errc::aborted, "it was opened on {}, but rank {} names {}", base_name(base),
+                     writing.rank, base_name(writing.options.base));
   }
   if (ending) {
     const PartyId id = report.party;

@@ -16,7 +16,10 @@ VersionInfo describe(const Record& record) {
           .job = record.job,
           .attempt = record.attempt,
           .attributes = record.attributes,
-          .reason = record.ending.message};
+          .reason = record.ending.message,
+          .step = record.step,
+          .time = record.time,
+          .base = record.base_id()};
 }
 
 std::string name_of(const Record& record) {

@@ -10,7 +10,7 @@ namespace cairn::commit {
 
 /// What a rank, or a whole version, adds up to.
 struct Totals {
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = 0;         ///< Of a version, these and its blocks include what it inherits.
   std::uint64_t stored_bytes = 0;  ///< Segments' lengths.
   std::uint64_t footprint = 0;     ///< Disk bytes in the buffer, parity included.
   std::uint64_t blocks = 0;
@@ -23,6 +23,14 @@ struct Totals {
     return *this;
   }
   bool operator==(const Totals&) const = default;
+};
+
+/// The committed version that another inherits from.
+struct Base {
+  VersionId version = 0;
+  TxnId txn = TxnId::none;
+
+  bool operator==(const Base&) const = default;
 };
 
 /// One attempt at one version. In the archive's log it is the version's manifest.
@@ -47,6 +55,12 @@ struct Record {
   std::uint32_t revision = 0;   ///< Rises with each change that the archive must learn. The highest wins.
   std::uint32_t published = 0;  ///< The highest revision in the archive's log.
 
+  std::optional<std::int64_t> step;
+  std::optional<double> time;
+  std::optional<Base> base;
+  bool swept = false;  ///< It is pruned, and what only it needed is gone from the archive.
+
+  std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }
   bool operator==(const Record&) const = default;
 };

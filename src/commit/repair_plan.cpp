@@ -17,7 +17,7 @@ void RepairPlan::observe() {
   if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
-  for (const auto& [order, txn] : state_.ledger.unpersisted()) due_[txn].at = state_.now;
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) due_[txn] = {state_.now, due_[txn].trouble};
 }
 
 void RepairPlan::regroup_nodes() {
@@ -54,13 +54,13 @@ void RepairPlan::advance() {
       ++entry;
       continue;
     }
-    const auto whole = [this](const Holding& holding) {
-      return spare_shards(state_.roster, holding) == limits::parity_shards;
-    };
-    if (done && std::ranges::all_of(spread.holdings(), whole)) {
+    int least = done ? limits::parity_shards : 0;
+    for (const Holding& holding : spread.holdings())
+      least = std::min(least, spare_shards(state_.roster, holding));
+    if (least == limits::parity_shards) {
       due_.erase(txn);
     } else {
-      due_[txn] = {state_.now + timing::repair_retry, trouble};
+      due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0};
     }
     entry = running_.erase(entry);
   }

@@ -12,7 +12,9 @@ class RepairPlan {
   /// Notes what has happened to the nodes. Call it before commits are decided.
   void observe();
   /// The version has just committed with a shard missing.
-  void add(TxnId txn) { due_[txn] = {}; }
+  void add(TxnId txn) { due_[txn] = {.spare = true}; }
+  /// Whether the unpersisted version is known to survive one more failure.
+  bool has_spare(TxnId txn) const { return !due_.contains(txn) || due_.at(txn).spare; }
   void advance();
   void describe(Health& health) const;
 
@@ -20,6 +22,7 @@ class RepairPlan {
   struct Due {
     Millis at{0};
     Status trouble;
+    bool spare = false;
   };
 
   void regroup_nodes();

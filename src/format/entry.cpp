@@ -9,10 +9,12 @@
 namespace cairn::format {
 namespace {
 
+constexpr char prefix_erasure_kind = '!';
 constexpr char block_kind = 'b';
 constexpr char extent_kind = 'e';
 constexpr char segment_kind = 's';
 constexpr char writer_kind = 'w';
+constexpr char borrowed_kind = 'x';
 constexpr std::size_t usual_value_bytes = 64;
 
 template <class Number>
@@ -80,6 +82,22 @@ void check_end(const serial::Reader& in) {
   if (!in.done()) fail(Errc::corrupt, "an index entry has bytes after its end");
 }
 
+std::string with_place(std::string key, const SegmentId& id) {
+  for (const std::uint32_t part : {id.pack.rank, id.pack.nonce, id.pack.number, id.offset}) {
+    append_big_endian(key, part);
+  }
+  return key;
+}
+
+void visit_table(const IndexReader& index, char kind, const std::function<void(const SegmentRef&)>& visit) {
+  const std::string from(1, kind);
+  for (const auto table = index.scan(from, prefix_end(from)); table->next();) {
+    const auto segment = serial::decode<SegmentRef>(table->value());
+    if (!segment.valid()) fail(Errc::corrupt, "the segment table names an impossible segment");
+    visit(segment);
+  }
+}
+
 }  // namespace
 
 std::string block_key(std::string_view key) { return std::string(1, block_kind).append(key); }
@@ -104,12 +122,24 @@ std::uint64_t extent_end(std::string_view index_key) {
   return end;
 }
 
-std::string segment_key(const SegmentId& id) {
-  std::string key(1, segment_kind);
-  for (const std::uint32_t part : {id.pack.rank, id.pack.nonce, id.pack.number, id.offset}) {
-    append_big_endian(key, part);
-  }
-  return key;
+std::string segment_key(const SegmentId& id) { return with_place(std::string(1, segment_kind), id); }
+
+std::string borrowed_key(const SegmentId& id) {
+  std::string key(1, borrowed_kind);
+  append_big_endian(key, number_of(id.pack.txn));
+  return with_place(std::move(key), id);
+}
+
+std::string prefix_erasure_key(std::string_view prefix) {
+  return std::string(1, prefix_erasure_kind).append(prefix);
+}
+
+std::string range_bound(std::string_view index_key) {
+  constexpr std::size_t end_bytes = sizeof(std::uint64_t);
+  std::string bound(index_key);
+  if (bound.starts_with(extent_kind) && bound.size() > end_bytes)
+    bound.replace(bound.size() - end_bytes, end_bytes, end_bytes, '\0');
+  return bound;
 }
 
 std::string writer_key(std::uint32_t rank) {
@@ -169,13 +199,19 @@ Extent parse_extent(std::string_view value) {
   return extent;
 }
 
+Contents contents_of(std::string_view index_key, std::string_view value) {
+  if (index_key.starts_with(extent_kind)) return {.segment = parse_extent(value).segment};
+  if (!index_key.starts_with(block_kind)) return {};
+  const BlockEntry entry = parse_block(value);
+  return {1, entry.size, entry.first ? std::optional(entry.first->segment) : std::nullopt};
+}
+
+void visit_borrowed(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit) {
+  visit_table(index, borrowed_kind, visit);
+}
+
 void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit) {
-  const std::string kind(1, segment_kind);
-  for (const auto table = index.scan(kind, prefix_end(kind)); table->next();) {
-    const auto segment = serial::decode<SegmentRef>(table->value());
-    if (!segment.valid()) fail(Errc::corrupt, "the segment table names an impossible segment");
-    visit(segment);
-  }
+  visit_table(index, segment_kind, visit);
   std::set<SegmentRef> pages;
   index.visit_pages([&](const FrameRef& page) { pages.insert(page.segment); });
   for (const SegmentRef& segment : pages) visit(segment);

@@ -38,6 +38,15 @@ std::uint64_t extent_end(std::string_view index_key);
 std::string segment_key(const SegmentId& id);
 /// Holds the random ID of the process that wrote as that rank.
 std::string writer_key(std::uint32_t rank);
+/// Holds the SegmentRef of an earlier version's segment that this one refers to. These sort as IDs do.
+std::string borrowed_key(const SegmentId& id);
+
+/// A writer's order to leave out the base's entries that start with `prefix`. Its value is empty.
+std::string prefix_erasure_key(std::string_view prefix);
+/// A version inherits only its base's entries below this key.
+constexpr std::string_view inherited_end = "s";
+/// Where a range of keys may start, at or just before `index_key`, so that a block's extents stay together.
+std::string range_bound(std::string_view index_key);
 
 /// The lowest key above all that start with `prefix`, which starts with the byte of a kind.
 std::string prefix_end(std::string prefix);
@@ -49,6 +58,16 @@ std::string encode_extent(const Extent& extent);
 BlockEntry parse_block(std::string_view value);
 Extent parse_extent(std::string_view value);
 
+/// What an entry that can be inherited adds to a version.
+struct Contents {
+  std::uint64_t blocks = 0;
+  std::uint64_t bytes = 0;
+  std::optional<SegmentRef> segment;
+};
+Contents contents_of(std::string_view index_key, std::string_view value);
+
+/// Visits the segments of earlier versions that this one refers to, in order.
+void visit_borrowed(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit);
 /// Visits every segment that the version's writers and index builders made, a pack's together and in order.
 void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit);
 

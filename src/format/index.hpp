@@ -72,6 +72,8 @@ class IndexReader {
   /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
   /// end. The reader must outlive the cursor.
   std::unique_ptr<Cursor> scan(std::string from, std::string to) const;
+  /// The first keys of about `count` pages that are spread evenly, or of all leaves if there are fewer.
+  std::vector<std::string> sample_keys(std::size_t count) const;
   /// Visits the place of every page, without reading the leaves below the root.
   void visit_pages(const std::function<void(const FrameRef&)>& visit) const;
 

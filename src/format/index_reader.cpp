@@ -1,5 +1,7 @@
 // Every step down checks the page against its link: the height, the first key, and that it ends before
 // the next link's key. So no damaged tree can loop, show a page twice, or give keys out of order.
+#include <algorithm>
+
 #include "format/index.hpp"
 #include "format/page.hpp"
 
@@ -128,6 +130,30 @@ std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& 
 
 std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
   return std::make_unique<ScanCursor>(source_, hint_, root_, std::move(from), std::move(to));
+}
+
+std::vector<std::string> IndexReader::sample_keys(std::size_t count) const {
+  std::vector<std::string> keys;
+  for (std::vector<Visit> level{open_root(source_, root_, {})}; !level.empty();) {
+    std::vector<Visit> links;
+    for (Visit& page : level) {
+      for (bool more = page.page->height() > 0; more; more = page.at.next()) links.push_back(page);
+    }
+    level.clear();
+    const bool enough = keys.size() + links.size() >= count;
+    for (const Visit& link : links) {
+      if (enough || decode_child(link.at.value()).height == 0) {
+        keys.emplace_back(link.at.key());
+      } else {
+        level.push_back(open_child(source_, link, {}));
+      }
+    }
+  }
+  std::ranges::sort(keys);
+  if (keys.size() <= count) return keys;
+  std::vector<std::string> spread(count);
+  for (std::size_t i = 0; i < count; ++i) spread[i] = std::move(keys[i * keys.size() / count]);
+  return spread;
 }
 
 void IndexReader::visit_pages(const std::function<void(const FrameRef&)>& visit) const {

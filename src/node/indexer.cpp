@@ -4,6 +4,8 @@
 #include "client/segment_writer.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
+#include "format/overlay.hpp"
+#include "node/inheritance.hpp"
 
 namespace cairn::node {
 namespace {
@@ -16,6 +18,8 @@ constexpr std::uint64_t ranges_per_node = 4;
 constexpr std::uint64_t samples_per_range = 64;
 constexpr std::size_t least_page_bytes = 16 * KiB;
 constexpr Millis patience = 2s;
+// A base may have to come from a slow archive.
+constexpr Millis base_patience = 20s;
 
 // One home's entries in a range. The next page is on its way while this one is read.
 class HomeCursor : public format::Cursor {
@@ -71,6 +75,11 @@ class Indexer::PageWriter {
     std::ranges::move(segments_.finish(), std::back_inserter(built.holdings));
     built.totals += segments_.totals();
   }
+  /// For pages that are no part of the version, and only take room.
+  void finish_scratch(BuiltRange& built) {
+    segments_.finish();
+    built.totals.footprint += segments_.totals().footprint;
+  }
 
  private:
   std::vector<format::FrameRef> store(const std::vector<std::string>& pages) {
@@ -103,7 +112,7 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(
   serve_on<BuildRange>(ranges_, router, [this](const BuildRange& range) {
     PageWriter pages(*this, range.txn, node_.stop());
     BuiltRange built;
-    merge_range(range, pages, built);
+    merge_range(range, pages, built, node_.stop());
     pages.finish(built);
     return built;
   });
@@ -114,7 +123,7 @@ void Indexer::stop() {
   key_pages_.stop();
 }
 
-void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange& built) {
+std::unique_ptr<format::Cursor> Indexer::written_in(const BuildRange& range) {
   // Each of a node's ranges has two pages of every home.
   const std::size_t page_bytes = std::max(
       node_.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(range.lists.size(), 1)),
@@ -125,26 +134,47 @@ void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange
     homes.push_back(
         std::make_unique<HomeCursor>(node_.links(), home, FetchKeys{list, range.from, range.to, page_bytes}));
   }
+  return format::merge(std::move(homes));
+}
+
+void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange& built,
+                          const std::stop_token& stop) {
+  client::SegmentReader reader(node_.session, {base_patience, stop});
+  const format::IndexReader base =
+      client::open_index(reader, range.base.value_or(format::FrameRef{}), nullptr);
+  const std::string_view base_end =
+      range.to.empty() ? format::inherited_end : std::min<std::string_view>(range.to, format::inherited_end);
+  format::Overlay entries(written_in(range),
+                          range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
+                          range.erased_prefixes);
+  PageWriter scratch(*this, range.txn, stop);
+  Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
   format::IndexBuilder builder(pages.sink(), pages.batch_sink());
   std::string key;
   std::string value;
-  for (const auto entries = format::merge(std::move(homes)); entries->next(); ++built.entries) {
-    if (entries->key() != key) {
-      key = entries->key();
-      value = entries->value();
+  while (entries.next()) {
+    if (entries.key() != key) {
+      key = entries.key();
+      value = entries.value();
       builder.add(key, value);
+      if (entries.inherited()) inheritance.add(key, value);
     } else if (const auto block = format::block_named_by(key)) {
       // A repeated extent belongs to a repeated block, which some range reports here.
       const auto [first, second] =
-          std::minmax({format::parse_block(value).rank, format::parse_block(entries->value()).rank});
+          std::minmax({format::parse_block(value).rank, format::parse_block(entries.value()).rank});
       fail(Errc::invalid, "ranks {} and {} both wrote the key {}", first, second, quote(*block));
     }
   }
+  built.entries = entries.written_entries();
   built.links = builder.finish();
+  inheritance.finish();
+  scratch.finish_scratch(built);
 }
 
-std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, std::size_t wanted) {
-  const std::uint64_t stride = wanted == 1 ? 0 : task.entries / (wanted * samples_per_range);
+std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, client::SegmentReader& reader) {
+  const std::uint64_t entries = task.entries + task.base_entries;
+  const std::size_t wanted = ranges_for(entries, node_.links().size());
+  const std::uint64_t stride = wanted == 1 ? 0 : entries / (wanted * samples_per_range);
   std::vector<std::future<Result<MergedKeys>>> replies;
   replies.reserve(task.sources.size());
   for (const commit::KeySource& source : task.sources) {
@@ -157,10 +187,26 @@ std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, std:
     whole.lists.emplace_back(task.sources[source].home, merged.list);
     std::ranges::move(merged.samples, std::back_inserter(samples));
   }
+  if (task.base) {
+    whole.base = task.base;
+    const std::string kind = format::prefix_erasure_key({});
+    for (const auto erasures = written_in({task.txn, whole.lists, kind, format::prefix_end(kind)});
+         erasures->next();) {
+      const std::string_view prefix = erasures->key().substr(kind.size());
+      if (whole.erased_prefixes.empty() || whole.erased_prefixes.back() != prefix)
+        whole.erased_prefixes.emplace_back(prefix);
+    }
+  }
+  if (task.base && stride > 0) {
+    // A small base has fewer pages than its share of the samples, so each stands for several.
+    const std::size_t share = task.base_entries / stride;
+    const std::vector<std::string> keys = client::open_index(reader, *task.base, nullptr).sample_keys(share);
+    for (std::size_t i = 0; i < share && !keys.empty(); ++i) samples.push_back(keys[i * keys.size() / share]);
+  }
   std::ranges::sort(samples);
   std::vector<BuildRange> ranges{whole};
   for (std::size_t range = 1; range < wanted && !samples.empty(); ++range) {
-    const std::string& bound = samples[range * samples.size() / wanted];
+    const std::string bound = format::range_bound(samples[range * samples.size() / wanted]);
     if (bound == ranges.back().from) continue;
     ranges.back().to = bound;
     ranges.emplace_back(whole).from = bound;
@@ -170,11 +216,12 @@ std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, std:
 
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
-  const std::vector<BuildRange> ranges = plan_ranges(task, ranges_for(task.entries, links.size()));
+  client::SegmentReader reader(node_.session, {base_patience, stop});
+  const std::vector<BuildRange> ranges = plan_ranges(task, reader);
   PageWriter pages(*this, task.txn, stop);
   BuiltRange all;
   if (ranges.size() == 1) {
-    merge_range(ranges.front(), pages, all);
+    merge_range(ranges.front(), pages, all, stop);
   } else {
     std::vector<std::future<Result<BuiltRange>>> replies;
     NodeId builder = node_.self;
@@ -186,6 +233,7 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
       BuiltRange built = std::move(reply.get().value());
       std::ranges::move(built.links, std::back_inserter(all.links));
       std::ranges::move(built.holdings, std::back_inserter(all.holdings));
+      std::ranges::move(built.borrowed, std::back_inserter(all.borrowed));
       all.totals += built.totals;
       all.entries += built.entries;
     }
@@ -193,6 +241,10 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
   if (all.entries != task.entries) {
     fail(Errc::corrupt, "the writers listed {} index entries, but {} were merged", task.entries, all.entries);
   }
+  // The tables that sum up the ranges sort after all other entries.
+  format::IndexBuilder tables(pages.sink(), pages.batch_sink());
+  add_borrowed_table(all.borrowed, reader, tables);
+  std::ranges::move(tables.finish(), std::back_inserter(all.links));
   const format::FrameRef root = format::join_index(all.links, pages.sink());
   pages.finish(all);
   return {.holdings = std::move(all.holdings), .root = root, .totals = all.totals};

@@ -1,6 +1,7 @@
 // Merges the writers' sorted keys into a version's index: on their homes first, then by key range.
 #pragma once
 
+#include "client/segment_reader.hpp"
 #include "node/key_shelf.hpp"
 #include "node/resources.hpp"
 
@@ -20,10 +21,13 @@ class Indexer {
  private:
   class PageWriter;
 
-  /// Has each home merge its writers' keys, and cuts those lists into about that many ranges.
-  std::vector<protocol::BuildRange> plan_ranges(const commit::BuildTask& task, std::size_t wanted);
+  /// Has each home merge its writers' keys, and cuts those lists and the base's index into ranges.
+  std::vector<protocol::BuildRange> plan_ranges(const commit::BuildTask& task, client::SegmentReader& reader);
+  /// The writers' entries in a range.
+  std::unique_ptr<format::Cursor> written_in(const protocol::BuildRange& range);
   /// Adds the range's entries to `built`, and its pages to `pages`.
-  void merge_range(const protocol::BuildRange& range, PageWriter& pages, protocol::BuiltRange& built);
+  void merge_range(const protocol::BuildRange& range, PageWriter& pages, protocol::BuiltRange& built,
+                   const std::stop_token& stop);
 
   Resources& node_;
   client::MemoryPool memory_{node_.memory.index_pages};

@@ -38,7 +38,8 @@ struct BuiltRange {
   std::vector<format::PageLink> links;
   std::vector<commit::Holding> holdings;
   commit::Totals totals;
-  std::uint64_t entries = 0;
+  std::uint64_t entries = 0;               ///< Of the writers'.
+  std::vector<format::FrameRef> borrowed;  ///< Lists of the segments that inherited entries refer to.
 };
 
 /// Builds and stores the index pages for one range of keys.
@@ -49,6 +50,8 @@ struct BuildRange {
   std::vector<std::pair<NodeId, std::uint64_t>> lists;  ///< Each home's merged list.
   std::string from;
   std::string to;
+  std::optional<format::FrameRef> base;  ///< The root of the base's index.
+  std::vector<std::string> erased_prefixes;
 };
 
 struct Inventory {

@@ -1,4 +1,5 @@
 #include "client/writer.hpp"
+#include "commit/validate.hpp"
 
 namespace cairn {
 namespace {
@@ -44,6 +45,12 @@ void Transaction::put_stream(std::string_view key,
                              const std::function<std::size_t(void*, std::size_t)>& source,
                              const Layout& layout) {
   usable(writer_).put_stream(key, source, layout);
+}
+
+void Transaction::erase(std::string_view key) {
+  commit::check_key(key);
+  usable(writer_).erase_entry(format::block_key(key));
+  writer_->erase_entry(format::extent_key(key, 0));
 }
 
 Commit Transaction::commit_async() {
