@@ -1,5 +1,6 @@
 #include "base/buffer.hpp"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -63,6 +64,12 @@ class Arena {
     auto operator<=>(const Place&) const = default;
   };
   using Gaps = std::map<Place, std::size_t>;
+
+  // A forked child may connect anew, so it must not inherit the lock from a thread that it does not have.
+  Arena() {
+    const auto unlock = [] { instance().mutex_.unlock(); };
+    pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock);
+  }
 
   Gaps::iterator add_chunk() {
     std::size_t mapped = chunk_bytes + huge_page_bytes;

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "base/interrupt.hpp"
 #include "base/units.hpp"
 #include "commit/timing.hpp"
 #include "commit/validate.hpp"
@@ -77,6 +78,9 @@ Standing Home::Seat::wait(const std::function<bool(const Standing&)>& ready, con
   while (!home_.news_.wait_until(lock, patience.stop, std::min(end, after(tick_period)),
                                  [&] { return ready(standing) || refused(); })) {
     check_stop(patience.stop);
+    lock.unlock();
+    check_interrupt();
+    lock.lock();
     if (Clock::now() >= end) break;
     const auto out_of_touch = std::chrono::floor<Millis>(Clock::now() - std::max(began, home_.in_touch_));
     if (out_of_touch > std::max(patience.timeout, commit::timing::home_silence)) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/interrupt.hpp"
 #include "commit/cluster_map.hpp"
 #include "net/rpc.hpp"
 
@@ -79,7 +80,7 @@ class Links {
     for (NodeId node = 0; node < size(); ++node) calls.push_back(start(node, Lane::small, request, wait));
     std::vector<Result<net::ReplyOf<Request>>> results;
     results.reserve(size());
-    for (auto& call : calls) results.push_back(call.get());
+    for (auto& call : calls) results.push_back(await(call));
     return results;
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt.hpp"
 #include "client/pages_ahead.hpp"
 #include "format/frame.hpp"
 
@@ -63,10 +64,10 @@ void SegmentReader::start_shared(Pending& pending) {
 }
 
 Result<Buffer> SegmentReader::first_try(Pending& pending) {
-  Result<Buffer> read = pending.from_buffer ? pending.from_buffer->finish() : pending.from_node.get();
+  Result<Buffer> read = pending.from_buffer ? pending.from_buffer->finish() : await(pending.from_node);
   if (read.ok() && read.value().empty()) {
     start_shared(pending);
-    read = pending.from_node.get();
+    read = await(pending.from_node);
   }
   if (!read.ok() && pending.mode.sharing == Sharing::always) session_.leave_contact(pending.node);
   return checked(std::move(read), pending.range);
@@ -88,7 +89,7 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
                                        read.mode.priority};
   const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
   Result<Buffer> got =
-      session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}).get();
+      await(session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}));
   if (!got.ok() || !got.value().empty()) return checked(std::move(got), read.range);
 
   Pending shared{read.range, read.mode};

@@ -1,5 +1,6 @@
 #include "client/session.hpp"
 
+#include "base/interrupt.hpp"
 #include "base/units.hpp"
 
 namespace cairn::client {
@@ -27,7 +28,7 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
   for (Retry retry(patience);;) {
     const NodeId node = contact();
     const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
-    auto reply = links.start(node, Lane::small, commit::Ask{query, links.map()->stamp}, wait).get();
+    auto reply = await(links.start(node, Lane::small, commit::Ask{query, links.map()->stamp}, wait));
     if (!reply.ok()) {
       leave_contact(node);
       retry.again(reply.failure());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt.hpp"
 #include "format/parity.hpp"
 
 namespace cairn::client {
@@ -98,7 +99,7 @@ bool ShardFetch::avoid_straggler() {
   const Instant began = Clock::now();
   while (std::ranges::count_if(shards_, pending) > 1) {
     if (const auto one = std::ranges::find_if(shards_, pending); one != shards_.end())
-      one->reply.wait_for(20ms);
+      ready_within(one->reply, 20ms);
   }
   const auto last = std::ranges::find_if(shards_, pending);
   if (last == shards_.end()) return false;
@@ -106,7 +107,7 @@ bool ShardFetch::avoid_straggler() {
   const bool alone =
       std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
   const Millis grace = alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
-  if (last->reply.wait_for(grace + (Clock::now() - began)) == std::future_status::ready) return false;
+  if (ready_within(last->reply, grace + std::chrono::ceil<Millis>(Clock::now() - began))) return false;
   hedged_ = last->avoided = true;
   return true;
 }
@@ -118,7 +119,7 @@ bool ShardFetch::collect() {
     Shard& shard = shards_[index];
     Status failure;
     while (!shard.avoided && shard.reply.valid()) {
-      Result<Buffer> reply = shard.reply.get();
+      Result<Buffer> reply = await(shard.reply);
       if (reply.ok() && reply.value().size() == shard.asked.end - shard.asked.begin) {
         shard.bytes = std::move(reply.value());
       } else if (reply.ok()) {

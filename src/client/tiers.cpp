@@ -1,5 +1,6 @@
 #include "client/tiers.hpp"
 
+#include "base/interrupt.hpp"
 #include "client/segment_reader.hpp"
 #include "format/entry.hpp"
 
@@ -32,10 +33,10 @@ std::function<Status()> ask_owner(Context& context, const Request& request) {
   };
   return [&context, send, first = send(0)] {
     Retry retry(context.patience());
-    Result<Done> result = first.get();
+    Result<Done> result = await(first);
     for (std::uint32_t tries = 1; result.code() == Errc::unavailable; ++tries) {
       retry.again(result.failure());
-      result = send(tries).get();
+      result = await(send(tries));
     }
     return result.ok() ? Status{} : result.failure();
   };
@@ -68,7 +69,7 @@ struct Verifier {
     ++report.segments;
     std::uint64_t good = 0;
     for (const auto& shard : shards) {
-      const Errc code = shard.get().code();
+      const Errc code = await(shard).code();
       ++(code == Errc::ok ? good : code == Errc::corrupt ? report.bad_shards : missing);
     }
     const Status copy = archived ? archived() : Status{Errc::not_found};

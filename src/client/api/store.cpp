@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "base/interrupt.hpp"
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/protocol.hpp"
@@ -85,7 +86,7 @@ RecoverReport Store::recover() const {
   client::Links& links = context_->session.links;
   client::Retry retry(context_->patience());
   for (NodeId node = 0;; node = (node + 1) % links.size()) {
-    auto reply = links.start(node, client::Lane::small, protocol::Recover{}, {.silence = 2s}).get();
+    auto reply = await(links.start(node, client::Lane::small, protocol::Recover{}, {.silence = 2s}));
     if (reply.ok()) return reply.value();
     retry.again(reply.failure());
   }

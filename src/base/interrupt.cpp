@@ -1,0 +1,28 @@
+#include "base/interrupt.hpp"
+
+#include "base/result.hpp"
+
+namespace cairn {
+namespace {
+
+thread_local InterruptScope* innermost = nullptr;
+
+}  // namespace
+
+InterruptScope::InterruptScope(std::function<bool()> wanted)
+    : wanted_(std::move(wanted)), outer_(std::exchange(innermost, this)) {}
+
+InterruptScope::~InterruptScope() { innermost = outer_; }
+
+void check_interrupt() {
+  InterruptScope* const scope = innermost;
+  if (scope == nullptr || !scope->wanted_) return;
+  if (!scope->due_) scope->due_ = after(InterruptScope::period);
+  if (!scope->interrupted_ && Clock::now() >= *scope->due_) {
+    scope->interrupted_ = scope->wanted_();
+    scope->due_ = after(InterruptScope::period);
+  }
+  if (scope->interrupted_) fail(Errc::unavailable, "the call was interrupted");
+}
+
+}  // namespace cairn
