@@ -1,5 +1,6 @@
 #include "client/writer.hpp"
 
+#include "base/interrupt.hpp"
 #include "base/text.hpp"
 #include "client/segment_reader.hpp"
 
@@ -111,13 +112,15 @@ Status Writer::abort(std::string_view reason) {
 }
 
 bool Writer::ready(Millis limit) const {
-  std::unique_lock lock(mutex_);
-  return ended_.wait_until(lock, after(limit), [this] { return outcome_.has_value(); });
+  return wait_interruptibly(limit, [this](Instant end) {
+    std::unique_lock lock(mutex_);
+    return ended_.wait_until(lock, end, [this] { return outcome_.has_value(); });
+  });
 }
 
 Status Writer::outcome() const {
-  std::unique_lock lock(mutex_);
-  ended_.wait(lock, [this] { return outcome_.has_value(); });
+  ready(Millis::max());
+  const std::lock_guard lock(mutex_);
   return *outcome_;
 }
 
