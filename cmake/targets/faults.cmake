@@ -3,7 +3,8 @@ if(CAIRN_TESTS)
   add_executable(cairn-load-client tools/faults/client.cpp)
   target_link_libraries(cairn-load-client PRIVATE cairn_client nlohmann_json::nlohmann_json)
 
-  add_executable(api_test tests/system/api/api_test.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS tests/system/api/*_test.cpp)
+  add_executable(api_test ${sources})
   target_link_libraries(api_test PRIVATE cairn_client GTest::gtest_main)
 
   add_library(bad_disk MODULE tests/system/bad_disk.cpp)

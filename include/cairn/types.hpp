@@ -77,10 +77,10 @@ struct WriteStats {
   std::chrono::system_clock::time_point finished;  ///< When all of this rank's shards were durable.
 };
 
-enum class State : std::uint8_t { open, finished, committed, persisted, aborted, lost };
+enum class State : std::uint8_t { open, finished, committed, persisted, aborted, lost, pruned };
 
 constexpr const char* name_of(State state) {
-  constexpr const char* names[] = {"open", "finished", "committed", "persisted", "aborted", "lost"};
+  constexpr const char* names[] = {"open", "finished", "committed", "persisted", "aborted", "lost", "pruned"};
   return names[static_cast<std::size_t>(state)];
 }
 
@@ -120,6 +120,10 @@ struct Marks {
 struct Retention {
   std::uint64_t keep_last = 0;   ///< The newest this many.
   std::uint64_t keep_every = 0;  ///< Those whose ID is a multiple of this.
+
+  bool operator==(const Retention& other) const {
+    return keep_last == other.keep_last && keep_every == other.keep_every;
+  }
 };
 
 struct PruneReport {

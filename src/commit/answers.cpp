@@ -1,6 +1,10 @@
 #include "commit/answers.hpp"
 
+#include <ranges>
+
 #include "base/text.hpp"
+#include "commit/retention.hpp"
+#include "commit/validate.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -73,6 +77,7 @@ struct Answerer {
     }
     const Record& latest = ledger.at(attempts->second.back());
     if (latest.state == State::lost) raise(latest.ending);
+    if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned", name_of(latest));
     fail(Errc::not_found, "{} is {}, not committed", name_of(latest), name_of(latest.state));
   }
 
@@ -96,7 +101,8 @@ struct Answerer {
     auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
     for (; entry != run.attempts.end() && page.records.size() < page_size; ++entry) {
       const auto readable = run.readable.find(entry->first);
-      page.records.push_back(shown(readable == run.readable.end() ? entry->second.back() : readable->second));
+      const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
+      if (ledger.at(txn).state != State::pruned) page.records.push_back(shown(txn));
     }
     return page;
   }
@@ -142,17 +148,62 @@ struct Answerer {
     return found(query.txn);
   }
 
-  Answer operator()(const query::Lose& query) {
-    Record record = known(query.txn);
-    if (record.state != State::committed) return found(query.txn);
-    if (const RunRecord& run = ledger.run(record.run).record; run.pick && run.pick->txn == query.txn)
+  void lose(Record record, std::string_view reason) {
+    if (const RunRecord& run = ledger.run(record.run).record; run.pick && run.pick->txn == record.txn)
       ledger.save(record.run, RunRecord{run.owner});
     record.state = State::lost;
     record.ending =
-        failure(Errc::lost, "{} is lost: {}", name_of(record), query.reason.substr(0, limits::reason_bytes));
+        failure(Errc::lost, "{} is lost: {}", name_of(record), reason.substr(0, limits::reason_bytes));
     ++record.revision;
     state.announce(record);
-    return found(query.txn);
+  }
+
+  Answer operator()(const query::Lose& query) {
+    const Record base = known(query.txn);
+    if (base.state != State::committed && base.state != State::lost) return found(query.txn);
+    std::vector<TxnId> line{query.txn};
+    for (std::size_t next = 0; next < line.size(); ++next) {
+      const auto [first, end] = ledger.run(base.run).heirs.equal_range(line[next]);
+      for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
+    }
+    // Heirs go first, so that a crash leaves none without its base.
+    const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);
+    Answer lost;
+    for (const TxnId txn : std::views::reverse(line)) {
+      const Record& record = ledger.at(txn);
+      if (record.state == State::open) versions.abort(txn, Errc::aborted, inherited);
+      if (record.state == State::committed) lose(record, txn == query.txn ? query.reason : inherited);
+      if (record.state == State::lost && (lost.records.size() < page_size || txn == query.txn))
+        lost.records.push_back(record);
+    }
+    return lost;
+  }
+
+  Answer operator()(const query::PlanPrune& query) const {
+    if (ledger.run(query.run).attempts.empty()) fail(Errc::not_found, "there is no run {}", quote(query.run));
+    return {.prune = plan_prune(ledger, query.run, query.rule)};
+  }
+
+  Answer operator()(const query::Prune& query) {
+    PruneReport report = plan_prune(ledger, query.run, query.rule);
+    const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
+    const auto& attempts = ledger.run(query.run).attempts;
+    for (const VersionId version : std::set(query.planned.begin(), query.planned.end())) {
+      if (std::ranges::binary_search(allowed, version)) prune(state, query.run, version);
+      const auto tried = attempts.find(version);
+      if (tried != attempts.end() && ledger.at(tried->second.back()).state == State::pruned)
+        report.pruned.push_back(version);
+    }
+    return {.prune = std::move(report)};
+  }
+
+  Answer operator()(const query::GetRule& query) const { return {.rule = ledger.run(query.run).rule}; }
+
+  Answer operator()(const query::SetRule& query) {
+    check_run_name(query.run);
+    if (query.rule.keep) check(*query.rule.keep);
+    if (query.rule.revision == ledger.run(query.run).rule.revision + 1) ledger.save(query.run, query.rule);
+    return {.rule = ledger.run(query.run).rule};
   }
 
   Answer operator()(const query::Health&) const {

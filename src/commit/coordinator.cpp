@@ -4,6 +4,7 @@
 
 #include "commit/answers.hpp"
 #include "commit/decision.hpp"
+#include "commit/retention.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
 
@@ -114,6 +115,8 @@ void Coordinator::step() {
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
     repair_.advance();
+    apply_rules(state_);
+    sweep_.advance();
     drain_.advance();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
@@ -128,6 +131,7 @@ void Coordinator::answer_all() {
     if (std::holds_alternative<query::Health>(ask.query)) {
       drain_.describe(reply.health);
       repair_.describe(reply.health);
+      sweep_.describe(reply.health);
     }
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));

@@ -5,6 +5,7 @@
 #include "commit/admission.hpp"
 #include "commit/drain_plan.hpp"
 #include "commit/repair_plan.hpp"
+#include "commit/sweep_plan.hpp"
 
 namespace cairn::commit {
 
@@ -35,6 +36,7 @@ class Coordinator {
   Admission admission_;
   DrainPlan drain_;
   RepairPlan repair_;
+  SweepPlan sweep_{state_};
   Outbox outbox_;
 
   bool serving_ = false;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
+constexpr std::string_view rule_prefix = "rule/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view cluster_key = "cluster";
 constexpr std::string_view groups_key = "groups";
@@ -22,7 +23,7 @@ std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, numb
 // Only a user's order changes such a record again.
 bool settled(const Record& record) {
   return record.state != State::open && record.state != State::committed &&
-         record.published >= record.revision;
+         record.published >= record.revision && (record.state != State::pruned || record.swept);
 }
 
 }  // namespace
@@ -40,6 +41,8 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       latest[record.txn] = record;
     } else if (key.starts_with(run_prefix)) {
       runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
+    } else if (key.starts_with(rule_prefix)) {
+      runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
     } else if (key.starts_with(fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
@@ -87,6 +90,7 @@ void Ledger::index(const Record& record) {
   const auto [place, fresh] = records_.try_emplace(record.txn);
   if (fresh) {
     run.attempts[record.version].push_back(record.txn);
+    if (record.base) run.heirs.emplace(record.base->txn, record.txn);
   } else {
     const Record& old = place->second;
     if (old.state == State::open) run.open.erase(old.version);
@@ -97,10 +101,13 @@ void Ledger::index(const Record& record) {
       unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
     }
     unpublished_.erase(old.txn);
+    unswept_.erase(old.txn);
   }
   place->second = record;
   last_order_ = std::max(last_order_, record.order);
 
+  if (run.rule.keep) changed_runs_.insert(record.run);
+  if (record.gone_for_good() && !record.swept) unswept_.insert(record.txn);
   if (record.state == State::open) run.open[record.version] = record.txn;
   if (record.readable()) run.readable[record.version] = record.txn;
   if (record.state == State::committed) {
@@ -133,6 +140,12 @@ void Ledger::bundle(std::size_t count) {
 void Ledger::save(const std::string& run, const RunRecord& record) {
   changes_.push_back({std::string(run_prefix) + run, encode_stored(record)});
   runs_[run].record = record;
+}
+
+void Ledger::save(const std::string& run, const Rule& rule) {
+  changes_.push_back({std::string(rule_prefix) + run, encode_stored(rule)});
+  runs_[run].rule = rule;
+  changed_runs_.insert(run);
 }
 
 void Ledger::save(const ClusterRecord& cluster) {

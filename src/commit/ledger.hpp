@@ -17,6 +17,8 @@ class Ledger {
     std::map<VersionId, std::vector<TxnId>> attempts;  ///< Oldest first.
     std::map<VersionId, TxnId> readable;
     std::map<VersionId, TxnId> open;
+    std::multimap<TxnId, TxnId> heirs;  ///< For each base, the attempts that named it.
+    Rule rule;
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -34,14 +36,17 @@ class Ledger {
   /// Committed versions by commit order, which within a run is ID order.
   const std::map<std::uint64_t, TxnId>& unpersisted() const { return unpersisted_; }
   const Totals& unpersisted_totals() const { return unpersisted_totals_; }
-  /// Persisted or lost versions with a change that the archive lacks.
+  /// Persisted, lost or pruned versions with a change that the archive lacks.
   const std::set<TxnId>& unpublished() const { return unpublished_; }
+  /// Versions that are gone for good, whose bytes are still to be freed.
+  const std::set<TxnId>& unswept() const { return unswept_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
 
   std::uint64_t next_order() { return ++last_order_; }
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
+  void save(const std::string& run, const Rule& rule);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void fence(const std::string& run, const std::string& job);
@@ -49,6 +54,8 @@ class Ledger {
   /// new coordinator loads a few large values far faster than many small ones.
   void bundle(std::size_t count);
 
+  /// The runs with a retention rule that have changed since the last call.
+  std::set<std::string> take_changed_runs() { return std::exchange(changed_runs_, {}); }
   std::vector<catalog::Change> take_changes() { return std::exchange(changes_, {}); }
 
  private:
@@ -59,6 +66,8 @@ class Ledger {
   std::map<std::uint64_t, TxnId> unpersisted_;
   Totals unpersisted_totals_;
   std::set<TxnId> unpublished_;
+  std::set<TxnId> unswept_;
+  std::set<std::string> changed_runs_;
   std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
   std::uint64_t bundles_ = 0;
   ClusterRecord cluster_;

@@ -134,8 +134,18 @@ struct PublishTask {
   LogPayload payload;
 };
 
+/// Deletes a portion of a pruned version's packs from the archive.
+struct SweepTask {
+  enum class Stage : std::uint8_t { data, index };
+
+  Portion portion;
+  Stage stage = Stage::data;
+  std::string run;
+  std::vector<format::FrameRef> kept;  ///< The indexes of versions whose packs must stay.
+};
+
 using TaskId = std::uint64_t;
-using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask>;
+using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask>;
 
 struct TaskResult {
   /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.

@@ -57,18 +57,38 @@ struct Mark {
   TxnId txn = TxnId::none;
   Marks marks;
 };
-/// Gives up a committed version that cannot be read.
+/// Gives up a committed version that cannot be read, and all that inherit from it. Finds them all, it last.
 struct Lose {
   TxnId txn = TxnId::none;
   std::string reason;
 };
 struct Health {};
 
+struct PlanPrune {
+  std::string run;
+  Retention rule;
+};
+/// Prunes those of the planned versions that the rule still does not keep, so a late copy takes no others.
+struct Prune {
+  std::string run;
+  Retention rule;
+  std::vector<VersionId> planned;
+};
+struct GetRule {
+  std::string run;
+};
+/// Takes effect only if the revision is the next. Answers with the rule then in force.
+struct SetRule {
+  std::string run;
+  Rule rule;
+};
+
 }  // namespace query
 
-using Query = std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome,
-                           query::ByTxn, query::Versions, query::Runs, query::Unpersisted, query::Abort,
-                           query::Mark, query::Lose, query::Health>;
+using Query =
+    std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
+                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
+                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
 
 struct Health {
   std::uint64_t open_versions = 0;
@@ -85,6 +105,8 @@ struct Answer {
   std::vector<std::string> runs;
   Health health;
   std::optional<ClusterMap> map;
+  PruneReport prune;
+  Rule rule;
 };
 
 /// Client to any node, which passes it to the coordinator.

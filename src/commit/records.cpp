@@ -27,8 +27,10 @@ std::string name_of(const Record& record) {
 }
 
 void check(const Record& record) {
-  if (record.txn == TxnId::none || record.state > State::lost || record.state == State::finished ||
-      (record.state == State::open && record.ranks == 0) || (record.readable() && !record.root.valid())) {
+  if (record.txn == TxnId::none || record.state > State::pruned || record.state == State::finished ||
+      (record.state == State::open && record.ranks == 0) ||
+      ((record.readable() || record.state == State::pruned) && !record.root.valid()) ||
+      (record.base && record.base->version >= record.version)) {
     fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
   }
 }
@@ -37,7 +39,7 @@ LogPayload parse_log_payload(std::string_view bytes) {
   auto payload = decode_stored<LogPayload>(bytes);
   for (const Record& record : payload.records) {
     check(record);
-    if (record.state != State::persisted && record.state != State::lost) {
+    if (record.state != State::persisted && record.state != State::lost && record.state != State::pruned) {
       fail(Errc::corrupt, "the archive's log shows {} as {}", name_of(record), name_of(record.state));
     }
   }

@@ -62,6 +62,8 @@ struct Record {
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }
+  /// Its prune is in the archive's log, so that no recovery brings it back.
+  bool gone_for_good() const { return state == State::pruned && published >= revision; }
   bool operator==(const Record&) const = default;
 };
 
@@ -78,6 +80,12 @@ struct Pick {
 struct RunRecord {
   std::string owner;
   std::optional<Pick> pick;
+};
+
+/// How a run is pruned as it goes.
+struct Rule {
+  std::optional<Retention> keep;
+  std::uint64_t revision = 0;  ///< Rises with each change, so that a late order changes nothing.
 };
 
 /// One place in a placement group. The first node holds its shards now. The others did before, and still

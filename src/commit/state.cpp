@@ -22,7 +22,7 @@ std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
     return std::nullopt;
   }
   if (record->state == State::open || record->state == State::committed) return std::nullopt;
-  return Fate{txn, record->state == State::persisted, record->order};
+  return Fate{txn, record->state == State::persisted || record->state == State::pruned, record->order};
 }
 
 }  // namespace cairn::commit

@@ -33,7 +33,8 @@ void TaskBoard::fail_all_on(NodeId node) {
   }
 }
 
-Spread::Spread(const Record& record, std::size_t nodes, MakeTask make) : root_(record.root), make_(make) {
+Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
+    : root_(record.root), make_(std::move(make)) {
   // Every portion reads the whole segment table, so a small version is not cut finely.
   const std::uint64_t worthwhile = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 16;
   parts_.resize(std::clamp<std::uint64_t>(nodes, 1, worthwhile));

@@ -1,6 +1,7 @@
 // Work that the coordinator hands to nodes.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "commit/roster.hpp"
@@ -45,11 +46,11 @@ class TaskBoard {
   NodeId last_node_ = 0;
 };
 
-/// A drain or repair of one version, cut into portions for many nodes. A portion that fails is tried again
-/// elsewhere until the Spread is dropped.
+/// A drain, repair or sweep of one version, cut into portions for many nodes. A portion that fails is tried
+/// again elsewhere until the Spread is dropped.
 class Spread {
  public:
-  using MakeTask = Task (*)(const Portion&);
+  using MakeTask = std::function<Task(const Portion&)>;
 
   Spread(const Record& record, std::size_t nodes, MakeTask make);
 

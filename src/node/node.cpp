@@ -69,7 +69,8 @@ class Node {
  private:
   Done evict(TxnId txn) {
     const auto records = node_.session.ask(commit::query::ByTxn{txn}, {5s, node_.stop()}).records;
-    if (records.empty() || records.front().state != State::persisted) {
+    if (records.empty() ||
+        (records.front().state != State::persisted && records.front().state != State::pruned)) {
       fail(Errc::refused, "the version is not persisted, so it cannot be evicted");
     }
     node_.store.drop(txn);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/repair.hpp"
+#include "node/sweep.hpp"
 
 namespace cairn::node {
 
@@ -13,7 +14,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
   tasks_.run([this, id, source, task = std::move(task), done = std::move(done)] {
     auto result = attempt([&] { return run(task, source.get_token()); });
     if (!result.ok() && !source.stop_requested()) {
-      constexpr std::array names = {"index build", "repair", "drain", "publication"};
+      constexpr std::array names = {"index build", "repair", "drain", "publication", "sweep"};
       spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -30,6 +31,8 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const std::stop_tok
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
+  if (const auto* pruned = std::get_if<commit::SweepTask>(&task))
+    return sweep(node_, sweeps_, *pruned, stop), commit::TaskResult{};
   drain(node_, drains_, std::get<commit::DrainTask>(task).portion, stop);
   return {};
 }

@@ -28,6 +28,7 @@ class TaskRunner {
   // Apart, so that a slow archive never holds up a repair.
   Drains drains_{{node_.memory.background / 4 * 3, 8}};
   Background repairs_{node_.memory.background / 4, 4};
+  Background sweeps_{MiB, 8};
   Pool tasks_{256};
 };
 

@@ -107,6 +107,16 @@ void Job::begin(VersionId version, std::uint32_t number) {
     options = {random.one_of({1s, 4s}), random.percent(15) ? WhenFull::refuse : WhenFull::wait,
                random.one_of({2s, 6s})};
   }
+  // With one failure nothing may be refused, and any other base could be pruned before the ranks begin.
+  if (const commit::Record newest = world_.oracle.newest(claim_.run);
+      !script_.probe && newest.version > 0 && random.percent(world_.plan.based)) {
+    options.base = newest.version;
+    for (const auto& [txn, record] : world_.oracle.records()) {
+      if (!world_.plan.single_failure && record.run == claim_.run && record.readable() && random.percent(10))
+        options.base = record.version;
+    }
+    ++world_.counts["versions on a base"];
+  }
   commit::Report report = claim_;
   for (std::uint32_t i = 0; i < size_; ++i) {
     report.writing = {version, number, i, size_, options};

@@ -12,7 +12,7 @@ using commit::Record;
 bool may_follow(State before, State after) {
   if (before == State::open) return after == State::committed || after == State::aborted;
   if (before == State::committed) return after != State::open && after != State::aborted;
-  return before == after;
+  return before == after || (before == State::persisted && after == State::pruned);
 }
 
 }  // namespace
@@ -22,9 +22,10 @@ void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& h
     if (!change.key.starts_with("txn/") || !change.value) continue;
     const auto record = decode_stored<Record>(*change.value);
     if (record.state != State::committed || record.revision != 1) continue;
-    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+    for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       // A failure that the coordinator cannot have noticed yet is the one that P1 covers.
       const Segment& segment = world_.tiers.segment(number);
+      if (segment.archived) continue;
       std::set<std::uint8_t> slots;
       std::set<NodeId> nodes;
       for (const auto& [slot, node, life] : segment.copies) {
@@ -61,7 +62,7 @@ void Oracle::guarded(Incarnation incarnation, const Entry& entry) {
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
-  if (!change.value || change.key.starts_with("bundle/")) return;
+  if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/")) return;
   const std::string& value = *change.value;
   if (change.key.starts_with("txn/")) {
     take_record(book, decode_stored<Record>(value));
@@ -102,6 +103,7 @@ void Oracle::take_record(Book& book, const Record& record) {
            "job {} writes {} without owning the run", record.job, name_of(record));
   }
   if (before.state == State::open && record.readable()) take_commit(book, record);
+  if (before.state != State::pruned && record.state == State::pruned) take_prune(book, before);
   place->second = record;
   note_choice(book, record.run);
   if (before.state == record.state) return;
@@ -136,6 +138,52 @@ void Oracle::take_commit(Book& book, const Record& record) {
            name_of(record), rank);
     authors_.insert(party);
   }
+}
+
+void Oracle::take_prune(Book& book, const Record& record) {
+  ++world_.counts["prunes"];
+  bool replaced = false;
+  for (const auto& [txn, other] : book.records) {
+    if (other.run != record.run) continue;
+    replaced |=
+        other.version > record.version && other.state == State::persisted && (record.unfit || !other.unfit);
+    const bool waiting = other.state == State::open || other.state == State::committed;
+    demand(!waiting || !other.base || other.base->txn != record.txn, "{} is pruned under its heir {}",
+           name_of(record), other.version);
+  }
+  demand(record.state == State::persisted && !record.pinned && replaced, "{} is pruned, but must be spared",
+         name_of(record));
+}
+
+void Oracle::deleting(SegmentNumber number) {
+  ++world_.counts["packs deleted"];
+  const auto check = [&](const Record& record) {
+    demand(!record.readable() || gone_for_good(record.txn) ||
+               std::ranges::count(world_.tiers.index(record.root).needed(), number) == 0,
+           "P1: a sweep deletes what {} needs", name_of(record));
+  };
+  for (const auto& [txn, record] : logged_) check(record);
+  for (const auto& [txn, record] : records()) check(record);
+}
+
+bool Oracle::gone_for_good(TxnId txn) {
+  return logged_.contains(txn) && logged_.at(txn).state == State::pruned;
+}
+
+bool Oracle::swept() {
+  std::set<SegmentNumber> left;
+  for (const bool pruned : {true, false}) {
+    for (const auto& [txn, record] : records()) {
+      if (pruned ? record.state != State::pruned : !record.readable()) continue;
+      for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
+        // A drain that nobody waits for any more may upload a pack again.
+        const Segment& segment = world_.tiers.segment(number);
+        if (pruned && segment.archived && !segment.uploaded_late) left.insert(number);
+        if (!pruned) left.erase(number);
+      }
+    }
+  }
+  return left.empty();
 }
 
 void Oracle::take_owner(Book& book, const std::string& run, const std::string& owner) {
@@ -182,7 +230,7 @@ void Oracle::take_founding(Book& book, Incarnation incarnation) {
     const bool kept = book.records.contains(txn);
     if (!kept) given_up_.insert(txn);
     if (old.groups != book.groups) regrouped_.insert(txn);
-    demand(record.state != State::persisted || readable(incarnation, txn),
+    demand(record.state != State::persisted || readable(incarnation, txn) || gone_for_good(txn),
            "P1: a recovery drops {}, which was persisted", name_of(record));
     demand(kept || !record.readable() || !book.attested.contains(txn),
            "a recovery drops {}, to which a node testified", name_of(record));
@@ -195,7 +243,9 @@ void Oracle::published(Incarnation incarnation, const commit::LogPayload& payloa
   for (const Record& record : payload.records) {
     demand(books_[incarnation].records.at(record.txn).revision >= record.revision,
            "P6: {} is published before the catalog has it", name_of(record));
-    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+    // A publication may be repeated, or overtaken by a later one.
+    if (logged_.contains(record.txn) && logged_.at(record.txn).revision >= record.revision) continue;
+    for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       demand(record.state == State::lost || world_.tiers.segment(number).archived,
              "P1: {} is published before its data", name_of(record));
     }
@@ -256,7 +306,7 @@ void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, con
 }
 
 bool Oracle::exists(const Record& record) {
-  return std::ranges::all_of(world_.tiers.index(record.root).segments, [&](SegmentNumber number) {
+  return std::ranges::all_of(world_.tiers.index(record.root).needed(), [&](SegmentNumber number) {
     return world_.tiers.exists(books_[current_].groups, number);
   });
 }
@@ -264,7 +314,7 @@ bool Oracle::exists(const Record& record) {
 void Oracle::check_data() {
   for (const auto& [txn, record] : records()) {
     if (!record.readable() || given_up_.contains(txn) || regrouped_.contains(txn)) continue;
-    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+    for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       demand(world_.tiers.exists(books_[current_].groups, number) ||
                  (record.state == State::committed && world_.tiers.segment(number).blows.size() > 1),
              "P1: {} cannot be read, though at most one failure hit it", name_of(record));

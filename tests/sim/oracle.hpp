@@ -25,6 +25,9 @@ class Oracle {
   void recovering(const catalog::Roster& roster) const;
   void founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies);
 
+  /// A sweep deletes the segment from the archive.
+  void deleting(SegmentNumber number);
+
   // What leaves a coordinator.
   void ruled(Incarnation incarnation, const commit::Verdict& verdict);
   void shown(Incarnation incarnation, const commit::Record& record);
@@ -38,6 +41,8 @@ class Oracle {
   void check_data();
   /// Whether every unpersisted version has each shard on its node, where there is room.
   bool repaired();
+  /// Whether the archive holds nothing that only pruned versions refer to.
+  bool swept();
 
   /// The latest catalog that has been founded, and what it holds.
   Incarnation incarnation() const { return current_; }
@@ -46,6 +51,7 @@ class Oracle {
   commit::Record newest(const std::string& run);
   bool readable(Incarnation incarnation, TxnId txn);
   bool exists(const commit::Record& record);
+  bool gone_for_good(TxnId txn);
 
   /// Disks wiped or rolled back, and archives taken by another cluster. One alone may not need a recovery.
   std::uint32_t disasters = 0;
@@ -70,6 +76,7 @@ class Oracle {
   void apply(Book& book, Incarnation incarnation, const catalog::Change& change);
   void take_record(Book& book, const commit::Record& record);
   void take_commit(Book& book, const commit::Record& record);
+  void take_prune(Book& book, const commit::Record& record);
   void take_owner(Book& book, const std::string& run, const std::string& owner);
   void take_founding(Book& book, Incarnation incarnation);
   void note_choice(Book& book, const std::string& run);

@@ -24,7 +24,8 @@ struct Plan {
         catalog_time(random.one_of({2ms, 10ms, 60ms})),
         fault_gap(random.one_of({250ms, 700ms, 2000ms})),
         storm(random.between(3000ms, 9000ms)),
-        mischief(single_failure ? 0 : random.one_of({0, 3, 10})) {}
+        mischief(single_failure ? 0 : random.one_of({0, 3, 10})),
+        based(random.one_of({0, 50, 100})) {}
 
   /// One node fails once and nothing else goes wrong, so nothing may be aborted.
   bool single_failure;
@@ -44,6 +45,7 @@ struct Plan {
   Millis fault_gap;
   Millis storm;       ///< How long faults go on.
   unsigned mischief;  ///< The percent chance of each way for a writer to misbehave.
+  unsigned based;     ///< The percent of versions that have a base.
 };
 
 }  // namespace cairn::sim

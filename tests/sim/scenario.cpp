@@ -134,7 +134,7 @@ class Scenario {
   std::string unsettled_versions() {
     for (const auto& [txn, record] : world_.oracle.records()) {
       if (record.state == State::open || record.state == State::committed ||
-          record.published < record.revision) {
+          record.published < record.revision || (record.state == State::pruned && !record.swept)) {
         return fmt::format("{} is {}", name_of(record), name_of(record.state));
       }
     }
@@ -142,6 +142,7 @@ class Scenario {
   }
 
   std::string leftovers() {
+    if (!world_.oracle.swept()) return "the archive keeps what only pruned versions need";
     std::uint32_t coordinators = 0;
     for (const auto& node : world_.nodes) {
       const Disk& disk = world_.tiers.disks[node->id];

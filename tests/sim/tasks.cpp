@@ -49,6 +49,13 @@ class Work : public std::enable_shared_from_this<Work> {
         std::ranges::copy(keys->second.segments, std::back_inserter(index_.segments));
       }
     }
+    if (!task.base) return {};
+    const Index& base = world_.tiers.index(*task.base);
+    if (const Errc code = read(base.segments.back()); code != Errc::ok)
+      return {code, "the base has no index"};
+    for (const SegmentNumber number : base.needed()) {
+      if (number != base.segments.back() && world_.random.percent(75)) index_.borrowed.push_back(number);
+    }
     return {};
   }
 
@@ -108,6 +115,8 @@ class Work : public std::enable_shared_from_this<Work> {
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
       if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
       tiers.segment(number).archived = true;
+      tiers.segment(number).uploaded_late =
+          world_.oracle.gone_for_good(tiers.segment(number).ref.id.pack.txn);
     }
     return TaskResult{};
   }
@@ -134,6 +143,38 @@ class Work : public std::enable_shared_from_this<Work> {
     return {};
   }
 
+  // The first step decides, and each later one deletes a pack, so it can be cut short or run very late.
+  Step step(const commit::SweepTask& task) {
+    Tiers& tiers = world_.tiers;
+    if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+    if (result_ && doomed_.empty()) return result_;
+    if (result_) {
+      const SegmentNumber number = doomed_.extract(doomed_.begin()).value();
+      world_.oracle.deleting(number);
+      tiers.segment(number).archived = false;
+      return {};
+    }
+    const Index& index = tiers.index(task.portion.root);
+    const Errc own = read(index.segments.back());
+    if (own == Errc::unavailable) return failed(own, "no index");
+    for (const SegmentNumber number : index.needed()) {
+      const format::PackId& pack = tiers.segment(number).ref.id.pack;
+      const bool data = number != index.segments.back();
+      if (data == (task.stage == commit::SweepTask::Stage::data) && (own == Errc::ok || !data) &&
+          task.portion.covers(pack) && world_.oracle.gone_for_good(pack.txn)) {
+        doomed_.insert(number);
+      }
+    }
+    for (const format::FrameRef& root : task.kept) {
+      const Index& kept = tiers.index(root);
+      if (const Errc code = read(kept.segments.back()); code != Errc::ok)
+        return failed(code, "no kept index");
+      for (const SegmentNumber number : kept.needed()) world_.counts["packs spared"] += doomed_.erase(number);
+    }
+    result_.emplace();
+    return {};
+  }
+
   bool archive_answers() {
     return world_.tiers.archive_up && !world_.random.percent(world_.schedule.weather.lost);
   }
@@ -146,6 +187,7 @@ class Work : public std::enable_shared_from_this<Work> {
   Index index_;
   std::shared_ptr<Flight> flight_;
   Step result_;
+  std::set<SegmentNumber> doomed_;
 };
 
 }  // namespace

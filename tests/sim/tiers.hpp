@@ -18,6 +18,7 @@ using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its slot.
 struct Segment {
   format::SegmentRef ref;
   bool archived = false;
+  bool uploaded_late = false;  ///< After its version was pruned.
   /// Every slot that a node has held, with each life of the node in which it did.
   std::set<std::tuple<std::uint8_t, NodeId, std::uint32_t>> copies;
   std::set<std::uint32_t> blows;  ///< The faults that destroyed one of its shards.
@@ -36,6 +37,13 @@ struct Keys {
 struct Index {
   std::vector<SegmentNumber> segments;  ///< Its own is the last.
   std::map<std::uint32_t, commit::PartyId> authors;
+  std::vector<SegmentNumber> borrowed;
+
+  std::vector<SegmentNumber> needed() const {
+    std::vector<SegmentNumber> all = borrowed;
+    all.insert(all.end(), segments.begin(), segments.end());
+    return all;
+  }
 };
 
 /// The synced part of a node's shard store.

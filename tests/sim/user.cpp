@@ -56,7 +56,20 @@ void browse(World& world) {
   const commit::Record& any = std::next(records.begin(), random.below(records.size()))->second;
   const commit::Record newest = world.oracle.newest(any.run);
   const auto ignore = [](const Answer&, Incarnation) {};
-  switch (random.below(8)) {
+  const Retention rule{random.between(world.plan.single_failure ? 4U : 1U, 4U), random.one_of({0U, 0U, 5U})};
+  switch (random.below(11)) {
+    case 8:
+    case 9:
+      return ask(world, world.user, query::PlanPrune{any.run, rule},
+                 [&world, rule, run = any.run, ignore](const Answer& plan, Incarnation) {
+                   ask(world, world.user, query::Prune{run, rule, plan.prune.pruned}, ignore);
+                 });
+    case 10:
+      return ask(
+          world, world.user,
+          query::SetRule{any.run,
+                         {random.percent(70) ? std::optional(rule) : std::nullopt, random.between(1U, 2U)}},
+          ignore);
     case 0:
       return ask_for(world, query::Open{any.run, any.version}, any.readable() ? any : commit::Record{});
     case 1:
@@ -65,8 +78,10 @@ void browse(World& world) {
       return ask_for(world, query::Outcome{any.run, any.version, any.job, any.attempt},
                      any.readable() ? any : commit::Record{});
     case 3:
-      return ask(world, world.user,
-                 query::Mark{(random.percent(70) ? newest : any).txn, {random.percent(60)}}, ignore);
+      return ask(
+          world, world.user,
+          query::Mark{(random.percent(70) ? newest : any).txn, {random.percent(60), random.percent(20)}},
+          ignore);
     case 4:
       if (random.percent(world.plan.mischief * 5)) {
         const auto open =

@@ -1,4 +1,4 @@
-"""Runs each test of api/api_test.cpp in a process of its own."""
+"""Runs each test of api/*_test.cpp in a process of its own."""
 
 import re
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster
 
-SOURCE = (Path(__file__).parent / "api" / "api_test.cpp").read_text()
+SOURCE = "".join(file.read_text() for file in sorted((Path(__file__).parent / "api").glob("*_test.cpp")))
 NAMES = [".".join(parts) for parts in re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", SOURCE, re.MULTILINE)]
 
 

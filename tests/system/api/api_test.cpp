@@ -1,7 +1,4 @@
-// What only the library can do, against the running cluster that CAIRN_CONFIG names.
-#include <gtest/gtest.h>
-#include <cairn/cairn.hpp>
-
+// What only the library can do.
 #include <algorithm>
 #include <csignal>
 #include <cstring>
@@ -9,38 +6,9 @@
 #include <future>
 #include <numeric>
 
+#include "api.hpp"
+
 namespace {
-
-using namespace std::chrono_literals;
-using Words = std::vector<std::uint64_t>;
-constexpr std::size_t MiB = std::size_t{1} << 20;
-
-std::string run_name() { return testing::UnitTest::GetInstance()->current_test_info()->name(); }
-
-/// The word at a position of an endless sequence that does not compress.
-std::uint64_t noise(std::uint64_t position) {
-  std::uint64_t word = (position + 1) * 0x9e3779b97f4a7c15;
-  word = (word ^ (word >> 31)) * 0xbf58476d1ce4e5b9;
-  return word ^ (word >> 29);
-}
-
-Words noise(std::uint64_t first, std::size_t count) {
-  Words words(count);
-  for (auto& word : words) word = noise(first++);
-  return words;
-}
-
-Words read_words(const cairn::Version& version, const std::string& key) {
-  Words words(version.stat(key).value().size / 8);
-  version.get(key, 0, words.data(), words.size() * 8);
-  return words;
-}
-
-std::vector<std::string> keys(const cairn::Version& version, const std::string& prefix) {
-  std::vector<std::string> found;
-  version.list(prefix, [&](const cairn::BlockInfo& block) { found.push_back(block.key); });
-  return found;
-}
 
 std::size_t peak_memory_bytes() {
   std::ifstream status("/proc/self/status");
@@ -50,17 +18,6 @@ std::size_t peak_memory_bytes() {
   }
   return kib * 1024;
 }
-
-class Api : public testing::Test {
- protected:
-  cairn::Store store = cairn::Store::connect();
-  cairn::Run run = store.run(run_name());
-
-  void evict(cairn::VersionId version) {
-    ASSERT_TRUE(run.persist(version));
-    run.evict(version);
-  }
-};
 
 TEST_F(Api, TypesShapesAndAttributesSurviveBothTiers) {
   std::vector<double> field(24 * 20 * 16);

@@ -1,0 +1,84 @@
+#include "commit/retention.hpp"
+
+#include <ranges>
+
+namespace cairn::commit {
+namespace {
+
+// The versions that no rule may take, each with its first reason.
+std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const Ledger::Run& run) {
+  std::map<VersionId, std::string> reasons;
+  const auto spare_newest = [&](bool fit, bool persisted, const char* reason) {
+    for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+      const Record& record = ledger.at(txn);
+      if ((fit && record.unfit) || (persisted && record.state != State::persisted)) continue;
+      return void(reasons.emplace(version, reason));
+    }
+  };
+  spare_newest(false, false, "it is the newest");
+  spare_newest(true, false, "it is the newest that is fit");
+  // A restart needs these if the whole buffer is lost.
+  spare_newest(false, true, "it is the newest that is persisted");
+  spare_newest(true, true, "it is the newest that is fit and persisted");
+
+  // Until its heir is in the archive, only the base's record keeps the inherited bytes there.
+  const auto spare_base_of = [&](const Record& heir) {
+    if (!heir.base) return;
+    reasons.emplace(heir.base->version,
+                    fmt::format("it is the base of version {}, which is not yet persisted", heir.version));
+  };
+  for (const auto& [version, txn] : run.readable) {
+    const Record& record = ledger.at(txn);
+    if (record.pinned) reasons.emplace(version, "it is pinned");
+    if (run.record.pick && run.record.pick->txn == txn) reasons.emplace(version, "the job restarts from it");
+    if (record.state == State::persisted) continue;
+    reasons.emplace(version, "it is not yet persisted");
+    spare_base_of(record);
+  }
+  for (const auto& [version, txn] : run.open) spare_base_of(ledger.at(txn));
+  return reasons;
+}
+
+}  // namespace
+
+void check(const Retention& rule) {
+  if (rule.keep_last == 0 && rule.keep_every == 0)
+    fail(Errc::invalid, "the rule keeps nothing; give a number of last versions, or a multiple, to keep");
+}
+
+PruneReport plan_prune(const Ledger& ledger, const std::string& name, const Retention& rule) {
+  check(rule);
+  const Ledger::Run& run = ledger.run(name);
+  const auto reasons = protected_versions(ledger, run);
+  PruneReport report;
+  std::uint64_t later = run.readable.size();
+  for (const auto& [version, txn] : run.readable) {
+    if (--later < rule.keep_last || (rule.keep_every > 0 && version % rule.keep_every == 0)) continue;
+    if (const auto reason = reasons.find(version); reason != reasons.end()) {
+      report.spared.emplace_back(*reason);
+    } else {
+      report.pruned.push_back(version);
+    }
+  }
+  return report;
+}
+
+void prune(CoordinatorState& state, const std::string& run, VersionId version) {
+  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
+  require(record.state == State::persisted, "only a persisted version is pruned");
+  record.state = State::pruned;
+  record.attributes.clear();
+  ++record.revision;
+  // The nodes already know that they may evict it.
+  state.ledger.save(record);
+}
+
+void apply_rules(CoordinatorState& state) {
+  for (const std::string& run : state.ledger.take_changed_runs()) {
+    const std::optional<Retention> rule = state.ledger.run(run).rule.keep;
+    if (!rule) continue;
+    for (const VersionId version : plan_prune(state.ledger, run, *rule).pruned) prune(state, run, version);
+  }
+}
+
+}  // namespace cairn::commit
