@@ -2,9 +2,7 @@
 
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
-#include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "base/limits.hpp"
@@ -44,16 +42,5 @@ std::string Sha256::hex() {
   EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(hash.data()), nullptr);
   return hex_of(hash);
 }
-
-std::string hmac_sha256(std::string_view key, std::string_view text) {
-  std::string code(SHA256_DIGEST_LENGTH, '\0');
-  require(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-               reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-               reinterpret_cast<unsigned char*>(code.data()), nullptr) != nullptr,
-          "OpenSSL has HMAC-SHA-256");
-  return code;
-}
-
-std::string hex_of(std::string_view bytes) { return boost::algorithm::hex_lower(std::string(bytes)); }
 
 }  // namespace cairn::archive

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/buffer.hpp"
+#include "base/keys.hpp"
 
 namespace cairn::archive {
 
@@ -24,9 +25,5 @@ class Sha256 {
  private:
   std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_;
 };
-
-/// The raw 32 bytes.
-std::string hmac_sha256(std::string_view key, std::string_view text);
-std::string hex_of(std::string_view bytes);
 
 }  // namespace cairn::archive

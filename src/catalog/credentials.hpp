@@ -4,15 +4,11 @@
 #include <string>
 
 #include "catalog/roster.hpp"
+#include "net/certificates.hpp"
 
 namespace cairn::catalog {
 
-/// PEM text.
-struct Credentials {
-  std::string authority;
-  std::string certificate;  ///< For use as a server on `host`, and as a client.
-  std::string key;
-};
+using Credentials = net::Pem;
 
 /// Each catalog has its own authority, so no message meant for one can reach another on the same ports.
 /// The certificates are valid whatever the clocks say.

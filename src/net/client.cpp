@@ -41,7 +41,7 @@ class ClientConnection;
 /// What a channel shares with its connections, which may outlive it.
 struct Link {
   const std::shared_ptr<Loop> loop;
-  const std::string secret;
+  const std::shared_ptr<const Identity> identity;
   const Address address;
   const ChannelHooks hooks;
   Silence silence;
@@ -67,7 +67,7 @@ struct PendingCall {
 class ClientConnection final : public Connection {
  public:
   explicit ClientConnection(const std::shared_ptr<Link>& link)
-      : Connection(link->loop, Role::client, link->secret), link_(link) {}
+      : Connection(link->loop, Role::client, link->identity), link_(link) {}
 
   /// The link's connection, which is made if it has none.
   static std::shared_ptr<ClientConnection> of(const std::shared_ptr<Link>& link) {
@@ -227,10 +227,10 @@ class LoopChannel final : public Channel {
 
 }  // namespace
 
-std::shared_ptr<Channel> make_channel(std::shared_ptr<Loop> loop, std::string secret, Address address,
-                                      ChannelHooks hooks) {
+std::shared_ptr<Channel> make_channel(std::shared_ptr<Loop> loop, std::shared_ptr<const Identity> identity,
+                                      Address address, ChannelHooks hooks) {
   return std::make_shared<LoopChannel>(
-      std::make_shared<Link>(std::move(loop), std::move(secret), std::move(address), std::move(hooks)));
+      std::make_shared<Link>(std::move(loop), std::move(identity), std::move(address), std::move(hooks)));
 }
 
 }  // namespace cairn::net

@@ -1,6 +1,7 @@
 #include "net/connection.hpp"
 
 #include "base/serial.hpp"
+#include "net/tls_stream.hpp"
 
 namespace cairn::net {
 namespace {
@@ -20,8 +21,8 @@ class Turn {
 
 }  // namespace
 
-Connection::Connection(std::shared_ptr<Loop> loop, Role role, std::string secret)
-    : loop_(std::move(loop)), role_(role), handshake_(std::make_unique<Handshake>(role, std::move(secret))) {}
+Connection::Connection(std::shared_ptr<Loop> loop, Role role, std::shared_ptr<const Identity> identity)
+    : loop_(std::move(loop)), role_(role), identity_(std::move(identity)) {}
 
 void Connection::begin() {
   loop_->adopt(shared_from_this());
@@ -29,10 +30,41 @@ void Connection::begin() {
   begun_at_ = read_at_ = written_at_ = loop_->awake();
 }
 
-void Connection::attach(std::unique_ptr<Stream> stream) {
+void Connection::attach(std::unique_ptr<Stream> stream, TlsContext serving) {
   stream_ = std::move(stream);
-  if (role_ == Role::client) greetings_.push(Kind::handshake, 0, {.head = handshake_->hello()});
+  serving_ = std::move(serving);
+  try {
+    if (role_ == Role::client) {
+      start_handshake(needs_tls(identity_->tls, ends().same_host) ? identity_->client_context() : nullptr);
+      greetings_.push(Kind::handshake, 0, {.head = handshake_->hello()});
+    }
+  } catch (...) {
+    return close(current_failure());
+  }
   flush();
+}
+
+void Connection::start_handshake(const TlsContext& tls) {
+  handshake_ = std::make_unique<Handshake>(role_, *identity_, tls ? Binding{} : Binding::to(ends(), role_));
+  if (tls) stream_ = encrypt(std::move(stream_), *loop_, tls, role_);
+}
+
+bool Connection::follow_client() {
+  try {
+    const std::optional<std::byte> first = stream_->peek().value();
+    if (!first) return false;
+    const bool encrypted = first == first_tls_byte;
+    const TlsContext serving = std::exchange(serving_, nullptr);
+    start_handshake(encrypted ? serving : nullptr);
+    if (!encrypted && needs_tls(identity_->tls, ends().same_host)) {
+      reject(failure(Errc::refused, R"(this node requires TLS; set tls = "{}" in the client's configuration)",
+                     name_of(identity_->tls)));
+    }
+    return true;
+  } catch (...) {
+    close(current_failure());
+    return false;
+  }
 }
 
 bool Connection::tick() {
@@ -45,6 +77,7 @@ bool Connection::tick() {
 // Reading.
 
 void Connection::read() {
+  if (serving_ && wants_bytes() && wants_messages() && !follow_client()) return await_bytes();
   std::array<std::byte, read_ahead_bytes> ahead;
   for (Turn turn; wants_bytes() && !turn.over();) {
     const ByteSpan target = gap();
@@ -117,11 +150,13 @@ void Connection::dispatch(Message message) {
 }
 
 void Connection::shake_hands(std::string_view head) {
-  if (auto answer = handshake_->receive(head))
-    greetings_.push(Kind::handshake, 0, {.head = std::move(*answer)});
+  auto answer = handshake_->receive(head);
+  if (handshake_->done()) on_trusted(handshake_->other());
+  if (answer) greetings_.push(Kind::handshake, 0, {.head = std::move(*answer)});
   flush_soon();
   if (!handshake_->done()) return;
   handshake_.reset();
+  greeting_ = false;
   trusted_ = true;
   inbox_.trust();
 }
@@ -151,7 +186,7 @@ void Connection::release_body() {
 
 Outbox* Connection::next_to_write() {
   if (!greetings_.empty()) return &greetings_;
-  return handshake_ || outbox_.empty() || outbox_.held() ? nullptr : &outbox_;
+  return greeting_ || outbox_.empty() || outbox_.held() ? nullptr : &outbox_;
 }
 
 // The work that is posted already runs first, so all the messages that it sends share one write.
@@ -199,7 +234,7 @@ void Connection::close(const Status& why) {
   const auto self = shared_from_this();
   const State before = std::exchange(state_, State::closed);
   stream_.reset();
-  handshake_.reset();
+  greeting_ = false;
   inbox_ = {};
   outbox_ = {};
   loop_->release(*this);
@@ -219,7 +254,7 @@ void Connection::finish(const Status& why) {
 
 void Connection::reject(const Status& why) {
   if (!open()) return close(why);
-  handshake_.reset();
+  greeting_ = false;
   outbox_.withdraw_all();
   outbox_.push(Kind::goodbye, 0, {.head = serial::encode(why)});
   finish(why);

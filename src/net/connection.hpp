@@ -21,9 +21,11 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   bool tick() final;
 
  protected:
-  Connection(std::shared_ptr<Loop> loop, Role role, std::string secret);
+  Connection(std::shared_ptr<Loop> loop, Role role, std::shared_ptr<const Identity> identity);
 
-  /// A message from a peer that has proved the secret. An exception rejects the peer.
+  /// The peer has proved its credential. An exception rejects it.
+  virtual void on_trusted(CredentialId) {}
+  /// A message from a peer that has proved its credential. An exception rejects the peer.
   virtual void on_message(Message message) = 0;
   /// The message being read needs a buffer. Nothing more is read until give_body, now or later.
   virtual void on_body_needed(std::size_t bytes, Priority priority) = 0;
@@ -43,7 +45,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
 
   /// Moves onto the loop. Messages may be queued from now on; they leave after the handshake.
   void begin();
-  void attach(std::unique_ptr<Stream> stream);
+  /// A client uses TLS if its setting asks for it. A server, which gives its context, follows the client.
+  void attach(std::unique_ptr<Stream> stream, TlsContext serving = nullptr);
   void send(Kind kind, std::uint64_t call, Outgoing message);
   void withdraw(std::uint64_t call) { outbox_.withdraw(call); }
   /// Sends the body that the server has asked for. Throws Invalid if none waits.
@@ -63,6 +66,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   const Outbox& outbox() const { return outbox_; }
   bool attached() const { return stream_ != nullptr; }
   Stream::RoundTrip round_trip() const { return stream_->round_trip(); }
+  Stream::Ends ends() const { return stream_->ends(); }
   bool trusted() const { return trusted_; }
   bool receiving() const { return inbox_.midway(); }
   /// Whether it is this end that keeps bytes from arriving.
@@ -76,9 +80,12 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
  private:
   enum class State : std::uint8_t { open, closing, closed };
 
-  bool wants_messages() const { return open() || handshake_; }
+  bool wants_messages() const { return open() || greeting_; }
   bool wants_bytes() const { return stream_ && !(open() && holding_back()); }
   ByteSpan gap() { return wants_messages() ? inbox_.gap() : ByteSpan(); }
+  void start_handshake(const TlsContext& tls);
+  /// Starts a server's handshake once the client's first byte shows its kind. Returns whether it has.
+  bool follow_client();
   void read();
   void await_bytes();
   void digest(std::size_t placed, ByteView more);
@@ -91,6 +98,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
 
   const std::shared_ptr<Loop> loop_;
   const Role role_;
+  const std::shared_ptr<const Identity> identity_;
+  TlsContext serving_;  ///< Until the client's first byte.
   State state_ = State::open;
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<Handshake> handshake_;  ///< Only while it is under way.
@@ -99,6 +108,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Outbox greetings_;      ///< The handshake, which goes ahead of the outbox.
   Outbox outbox_;
   Millis begun_at_{}, read_at_{}, written_at_{};  ///< On the loop's awake clock.
+  bool greeting_ = true;                          ///< The handshake has been neither finished nor given up.
   bool trusted_ = false;
   bool digesting_ = false;
   bool awaiting_bytes_ = false;

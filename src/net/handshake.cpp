@@ -1,11 +1,5 @@
 #include "net/handshake.hpp"
 
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
-
-#include "base/ids.hpp"
 #include "base/serial.hpp"
 
 namespace cairn::net {
@@ -13,42 +7,57 @@ namespace {
 
 constexpr std::size_t nonce_bytes = 16;
 
-/// These fields stay first in every protocol version, so that a mismatch can always be named.
+/// The first two fields stay first in every protocol version, so that a mismatch can always be named.
 struct Hello {
   std::uint32_t version = 0;
   std::string nonce;
+  CredentialId credential{};
 };
 
 struct Transcript {
   std::string label;
   std::string client_hello;
   std::string server_hello;
+  std::string addresses;
 };
 
 }  // namespace
 
-Handshake::Handshake(Role role, std::string secret, std::uint32_t version)
+// Between hosts, the client's address may be translated on the way.
+Binding Binding::to(const Stream::Ends& ends, Role own) {
+  const auto& [client, server] =
+      own == Role::client ? std::tie(ends.own, ends.other) : std::tie(ends.other, ends.own);
+  return {ends.same_host ? to_string(server) + " " + to_string(client) : to_string(server)};
+}
+
+Handshake::Handshake(Role role, const Identity& own, Binding binding, std::uint32_t version)
     : role_(role),
+      own_(own),
+      binding_(std::move(binding)),
       version_(version),
-      secret_(std::move(secret)),
-      hello_(serial::encode(Hello{version, random_token(nonce_bytes)})) {}
+      hello_(serial::encode(Hello{version, random_token(nonce_bytes), own.credential.id})) {}
 
 std::optional<std::string> Handshake::receive(std::string_view head) {
   const bool client = role_ == Role::client;
+  const bool plain = !binding_.addresses.empty();
   if (other_hello_.empty()) {
-    check_hello(head);
-    other_hello_ = head;
-    return client ? proof_by(Role::client) : hello_;
+    take_hello(head);
+    return client ? hmac_sha256(own_.credential.key, transcript(Role::client)) : hello_;
   }
-  const std::string expected = proof_by(client ? Role::server : Role::client);
-  if (head.size() != expected.size() || CRYPTO_memcmp(head.data(), expected.data(), head.size()) != 0)
-    fail(Errc::refused, "the client's secret is not the server's; use the configuration of this cluster");
-  done_ = true;
+  if (client) {
+    done_ = !plain || own_.credential.nodes.verify(transcript(Role::server), head);
+  } else {
+    done_ = same_secret(head, hmac_sha256(credential_key(own_.secret, other_), transcript(Role::client)));
+  }
+  if (!done_) {
+    fail(Errc::refused, "{}{}", wrong_secret,
+         plain ? R"( (or, through a forwarded port, set tls = "always" in it))" : "");
+  }
   if (client) return std::nullopt;
-  return proof_by(Role::server);
+  return plain ? own_.credential.nodes.sign(transcript(Role::server)) : "";
 }
 
-void Handshake::check_hello(std::string_view head) const {
+void Handshake::take_hello(std::string_view head) {
   const auto hello = serial::decode<Hello>(head);
   if (hello.version != version_) {
     const bool client = role_ == Role::client;
@@ -56,19 +65,15 @@ void Handshake::check_hello(std::string_view head) const {
          client ? version_ : hello.version, client ? hello.version : version_);
   }
   if (hello.nonce.size() != 2 * nonce_bytes) fail(Errc::invalid, "a handshake's nonce has the wrong size");
+  other_hello_ = head;
+  other_ = hello.credential;
 }
 
-std::string Handshake::proof_by(Role prover) const {
+std::string Handshake::transcript(Role prover) const {
   const bool client = role_ == Role::client;
-  const std::string text =
-      serial::encode(Transcript{prover == Role::client ? "cairn client" : "cairn server",
-                                client ? hello_ : other_hello_, client ? other_hello_ : hello_});
-  std::string proof(SHA256_DIGEST_LENGTH, '\0');
-  if (HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
-           reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-           reinterpret_cast<unsigned char*>(proof.data()), nullptr) == nullptr)
-    fail(Errc::io, "OpenSSL could not compute an HMAC-SHA256");
-  return proof;
+  return serial::encode(Transcript{prover == Role::client ? "cairn client" : "cairn server",
+                                   client ? hello_ : other_hello_, client ? other_hello_ : hello_,
+                                   binding_.addresses});
 }
 
 }  // namespace cairn::net

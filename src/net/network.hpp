@@ -11,7 +11,9 @@
 
 #include "base/buffer.hpp"
 #include "base/config.hpp"
+#include "base/credential.hpp"
 #include "base/result.hpp"
+#include "base/tls.hpp"
 #include "net/window.hpp"
 
 namespace cairn::net {
@@ -37,8 +39,12 @@ class Peer {
   virtual ~Peer() = default;
   /// Unique in this process.
   virtual std::uint64_t id() const = 0;
+  /// The one that it proved.
+  virtual CredentialId credential() const = 0;
   /// It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
+  /// Runs `work` among the connection's callbacks, unless it has closed by then. It must not throw.
+  virtual void resume(std::function<void()> work) = 0;
 };
 
 /// Answers one call, from any thread. Only the first answer counts. If every copy is dropped without
@@ -55,6 +61,8 @@ struct ServerHooks {
   std::size_t body_budget_bytes = 256 * MiB;
   /// Schedules what comes in. The process may take turns of its own, for replies that it asks for.
   std::shared_ptr<Window> inflow = std::make_shared<Window>();
+  /// A client has proved this credential. An exception turns it away.
+  std::function<void(CredentialId)> admit;
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last
@@ -89,8 +97,8 @@ struct ChannelHooks {
 class Network {
  public:
   /// The threads block all signals but their own faults. No socket raises SIGPIPE or passes to a child
-  /// process.
-  Network(std::string secret, unsigned threads);
+  /// process. `secret` is a credential, or the cluster's secret, which is needed to listen.
+  Network(std::string secret, unsigned threads, Tls tls = Tls::on);
   /// Calls stop.
   ~Network();
 

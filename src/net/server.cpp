@@ -10,7 +10,8 @@ namespace cairn::net {
 namespace {
 
 struct Server {
-  const std::string secret;
+  const std::shared_ptr<const Identity> identity;
+  const TlsContext tls;
   const ServerHooks hooks;
   Budget budget{hooks.body_budget_bytes};
   const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
@@ -25,7 +26,11 @@ class Handle final : public Peer {
       : loop_(std::move(loop)), connection_(std::move(connection)) {}
 
   std::uint64_t id() const override { return id_; }
+  CredentialId credential() const override { return credential_; }
   void notify(Outgoing notice) override;
+  void resume(std::function<void()> work) override;
+  /// Comes before any other thread sees the handle.
+  void trust(CredentialId credential) { credential_ = credential; }
   void answer(std::uint64_t call, Result<Outgoing> result) const;
   void grant(std::size_t bytes, Budget::Share share) const;
 
@@ -42,6 +47,7 @@ class Handle final : public Peer {
   const std::uint64_t id_ = ++last_id;
   const std::shared_ptr<Loop> loop_;
   const std::weak_ptr<ServerConnection> connection_;
+  CredentialId credential_{};
 };
 
 /// Shared by the copies of one Respond, to see that its call is answered exactly once.
@@ -65,13 +71,13 @@ class Answer {
 class ServerConnection final : public Connection {
  public:
   ServerConnection(std::shared_ptr<Loop> loop, const std::shared_ptr<Server>& server)
-      : Connection(std::move(loop), Role::server, server->secret), server_(server) {}
+      : Connection(std::move(loop), Role::server, server->identity), server_(server) {}
 
   void start(std::unique_ptr<Stream> stream) {
     handle_ =
         std::make_shared<Handle>(loop(), std::static_pointer_cast<ServerConnection>(shared_from_this()));
     begin();
-    attach(std::move(stream));
+    attach(std::move(stream), server_->tls);
   }
 
   void answer(std::uint64_t call, Result<Outgoing> result) {
@@ -106,6 +112,11 @@ class ServerConnection final : public Connection {
   }
 
  private:
+  void on_trusted(CredentialId credential) override {
+    if (server_->hooks.admit) server_->hooks.admit(credential);
+    handle_->trust(credential);
+  }
+
   void on_message(Message message) override {
     if (message.kind == Kind::got) return confirm_reply();
     body_turn_.reset();
@@ -246,6 +257,12 @@ void Handle::notify(Outgoing notice) {
   post([notice = std::move(notice)](ServerConnection& to) mutable { to.notify(std::move(notice)); });
 }
 
+void Handle::resume(std::function<void()> work) {
+  post([work = std::move(work)](const ServerConnection& to) {
+    if (to.open()) work();
+  });
+}
+
 void Handle::answer(std::uint64_t call, Result<Outgoing> result) const {
   post([call, result = std::move(result)](ServerConnection& to) mutable {
     to.answer(call, std::move(result));
@@ -263,8 +280,11 @@ void Handle::grant(std::size_t bytes, Budget::Share share) const {
 
 }  // namespace
 
-OnAccept make_server(std::string secret, ServerHooks hooks) {
-  return [server = std::make_shared<Server>(std::move(secret), std::move(hooks))](
+OnAccept make_server(std::shared_ptr<const Identity> identity, const std::string& host, ServerHooks hooks) {
+  if (identity->credential.id != CredentialId::node)
+    fail(Errc::refused, "a node needs the cluster's secret, not a client's credential");
+  TlsContext tls = server_context(identity->secret, host);
+  return [server = std::make_shared<Server>(std::move(identity), std::move(tls), std::move(hooks))](
              const std::shared_ptr<Loop>& loop, std::unique_ptr<Stream> stream) {
     std::make_shared<ServerConnection>(loop, server)->start(std::move(stream));
   };

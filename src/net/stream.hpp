@@ -1,8 +1,10 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "base/buffer.hpp"
+#include "base/config.hpp"
 #include "base/result.hpp"
 
 namespace cairn::net {
@@ -15,10 +17,13 @@ class Stream {
 
   virtual ~Stream() = default;
 
-  /// These return the number of bytes moved, which is zero if none can be moved yet, or Unavailable once
+  /// These return the number of bytes moved, which is zero if none can be moved yet, or a failure once
   /// the stream has ended. A read fills `first` before `second`.
   virtual Result<std::size_t> read(ByteSpan first, ByteSpan second) = 0;
   virtual Result<std::size_t> write(std::span<const ByteView> pieces) = 0;
+
+  /// The next byte on the wire, if one has come. It is left there.
+  virtual Result<std::optional<std::byte>> peek() = 0;
 
   /// These call `ready` once, never from inside this call, as soon as the operation would make progress
   /// or fail. It may be called after the stream is destroyed.
@@ -34,6 +39,14 @@ class Stream {
   };
   /// As the transport measures it, without the time that the other process takes.
   virtual RoundTrip round_trip() = 0;
+
+  struct Ends {
+    Address own;
+    Address other;
+    bool same_host = false;
+  };
+  /// Numeric addresses.
+  virtual Ends ends() = 0;
 
   /// The other end sees the end of the stream after the bytes written so far.
   virtual void end_writing() = 0;

@@ -23,6 +23,15 @@ void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
 }
 
+/// The address as the other end would write it.
+tcp::endpoint unmapped(const tcp::endpoint& endpoint) {
+  if (endpoint.address().is_v4()) return endpoint;
+  const asio::ip::address_v6 address(endpoint.address().to_v6().to_bytes());
+  if (address.is_v4_mapped())
+    return {asio::ip::make_address_v4(asio::ip::v4_mapped, address), endpoint.port()};
+  return {address, endpoint.port()};
+}
+
 /// A socket that Asio does not own yet.
 class Descriptor {
  public:
@@ -68,9 +77,7 @@ class TcpStream final : public Stream {
   Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
     std::array<iovec, 2> parts{{{first.data(), first.size()}, {second.data(), second.size()}}};
     msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    const ssize_t moved = ::recvmsg(socket_.native_handle(), &message, 0);
-    if (moved == 0) return Status{Errc::unavailable, "the connection was closed"};
-    return outcome(moved);
+    return received(::recvmsg(socket_.native_handle(), &message, 0));
   }
 
   Result<std::size_t> write(std::span<const ByteView> pieces) override {
@@ -80,6 +87,13 @@ class TcpStream final : public Stream {
       parts[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
     return outcome(::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
+  }
+
+  Result<std::optional<std::byte>> peek() override {
+    std::byte next{};
+    auto got = received(::recv(socket_.native_handle(), &next, 1, MSG_PEEK));
+    if (!got.ok()) return got.failure();
+    return got.value() == 0 ? std::nullopt : std::optional(next);
   }
 
   void when_readable(std::function<void()> ready) override { wait(tcp::socket::wait_read, std::move(ready)); }
@@ -108,9 +122,23 @@ class TcpStream final : public Stream {
             std::chrono::microseconds(info.known.tcpi_rtt)};
   }
 
+  Ends ends() override {
+    error_code gone;
+    const tcp::endpoint own = unmapped(socket_.local_endpoint(gone));
+    const tcp::endpoint other = unmapped(socket_.remote_endpoint(gone));
+    return {{own.address().to_string(), own.port()},
+            {other.address().to_string(), other.port()},
+            !gone && (other.address().is_loopback() || other.address() == own.address())};
+  }
+
   void end_writing() override { ::shutdown(socket_.native_handle(), SHUT_WR); }
 
  private:
+  static Result<std::size_t> received(ssize_t moved) {
+    if (moved == 0) return Status{Errc::unavailable, "the connection was closed"};
+    return outcome(moved);
+  }
+
   static Result<std::size_t> outcome(ssize_t moved) {
     if (moved >= 0) return static_cast<std::size_t>(moved);
     if (errno == EAGAIN || errno == EINTR) return std::size_t{0};

@@ -66,7 +66,8 @@ Done read_messages(std::string_view stream, std::size_t step, bool trusted) {
 }
 
 void shake_hands(Role role, std::string_view bytes, std::size_t hello_bytes) {
-  Handshake handshake(role, "a secret");
+  static const Identity own("a secret");
+  Handshake handshake(role, own, {"some addresses"});
   const std::string_view hello = bytes.substr(0, hello_bytes);
   const auto result = attempt([&] {
     handshake.receive(hello);

@@ -188,7 +188,7 @@ void list_objects(const Call& call) {
   pugi::xml_node page = document.append_child("ListBucketResult");
   const bool more = end != first && end != keys.end();
   add_text(page, "IsTruncated", more ? "true" : "false");
-  if (more) add_text(page, "NextContinuationToken", archive::hex_of(*(end - 1)));
+  if (more) add_text(page, "NextContinuationToken", hex_of(*(end - 1)));
   for (const std::string& key : std::span(first, end)) {
     const auto object = call.bucket.find(key);
     if (!object || call.conditions.strikes(Fault::omit_listing)) continue;

@@ -51,7 +51,7 @@ TEST_F(BadClient, NothingButASmallHandshakeIsTakenFromAStranger) {
   large.write(encoded({.kind = Kind::handshake, .head_bytes = stranger_head_bytes + 1}));
   large.expect_goodbye(Errc::invalid, "over the limit of 512");
   newer.connect(address);
-  newer.greet(Handshake(Role::client, secret, 77).hello());
+  newer.greet(Handshake(Role::client, own, anywhere, 77).hello());
   newer.expect_goodbye(Errc::refused, "client speaks protocol version 77");
   EXPECT_EQ(kept.size() + closed.size(), 0U);
 }

@@ -17,7 +17,7 @@ TEST_F(BadServer, AServerThatCannotProveTheSecretGetsNoCall) {
   auto call = start_call(*channel, {echo, "private"});
   RawPeer peer = raw.accept();
   peer.read();
-  peer.greet(Handshake(Role::server, "a guess").hello());
+  peer.greet(Handshake(Role::server, own, anywhere).hello());
   peer.greet(peer.read().content.head);
   expect_failure(call.result.get(), Errc::refused, "secret");
   EXPECT_EQ(peer.read().kind, Kind::goodbye);
@@ -27,7 +27,7 @@ TEST_F(BadServer, AServerThatCannotProveTheSecretGetsNoCall) {
 TEST_F(BadServer, AnotherProtocolVersionIsRefused) {
   auto call = start_call(*channel, {echo});
   RawPeer peer = raw.accept();
-  peer.greet(Handshake(Role::server, secret, 77).hello());
+  peer.greet(Handshake(Role::server, own, anywhere, 77).hello());
   expect_failure(call.result.get(), Errc::refused, "the server version 77");
   EXPECT_EQ(broken.take().code, Errc::refused);
 }

@@ -50,7 +50,7 @@ TEST_F(Process, OnlyTheNetworksThreadsBlockSignals) {
 TEST_F(Process, AServerSurvivesRunningOutOfDescriptors) {
   expect_serving();
   RawPeer raw;
-  const std::string hello = encoded(Kind::handshake, 0, {0, Handshake(Role::client, secret).hello()});
+  const std::string hello = encoded(Kind::handshake, 0, {0, Handshake(Role::client, own, anywhere).hello()});
   rlimit usual{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
   const rlimit none{3, usual.rlim_max};

@@ -13,6 +13,9 @@
 
 namespace cairn::net::test {
 
+inline const Identity own(secret);
+inline const Binding anywhere{"some addresses"};
+
 /// Takes all that may leave out of an outbox, at most `step` bytes at a time.
 inline std::string drain(Outbox& outbox, std::size_t step = SIZE_MAX) {
   std::string bytes;
@@ -56,6 +59,12 @@ class RawSocket {
   static sockaddr loopback_port(std::uint16_t port) {
     return std::bit_cast<sockaddr>(sockaddr_in{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}});
   }
+  Address address_by(int (*ask)(int, sockaddr*, socklen_t*)) const {
+    sockaddr found{};
+    socklen_t size = sizeof found;
+    check(ask(number_, &found, &size));
+    return loopback(ntohs(std::bit_cast<sockaddr_in>(found).sin_port));
+  }
 
   const int number_;
 };
@@ -75,6 +84,15 @@ class RawPeer : public RawSocket {
   }
   void greet(std::string head) { write(encoded(Kind::handshake, 0, {0, std::move(head)})); }
 
+  /// What has come within a moment, which may be nothing. Throws Unavailable at the end of the stream.
+  std::string read_bytes() {
+    if (!readable_within(1ms)) return "";
+    std::string bytes(64 * KiB, '\0');
+    bytes.resize(check(::recv(number_, bytes.data(), bytes.size(), 0)));
+    if (bytes.empty()) fail(Errc::unavailable, "the stream ended");
+    return bytes;
+  }
+
   /// Throws Unavailable at the end of the stream.
   Message read() {
     while (inbox_.stage() != Inbox::Stage::complete) receive();
@@ -93,16 +111,18 @@ class RawPeer : public RawSocket {
     return message;
   }
 
-  void shake_hands(Role role) {
-    Handshake handshake(role, secret);
+  Stream::Ends ends() const { return {address_by(::getsockname), address_by(::getpeername), true}; }
+
+  void shake_hands(Role role, const Identity& as = own) {
+    Handshake handshake(role, as, Binding::to(ends(), role));
     if (role == Role::client) greet(handshake.hello());
     while (!handshake.done())
       if (const auto answer = handshake.receive(read().content.head)) greet(*answer);
   }
 
-  void join(const Address& address) {
+  void join(const Address& address, const Identity& as = own) {
     connect(address);
-    shake_hands(Role::client);
+    shake_hands(Role::client, as);
   }
 
   void expect_goodbye(Errc code, const std::string& words) {
@@ -134,12 +154,7 @@ class Port : public RawSocket {
     check(::bind(number_, &any, sizeof any));
   }
 
-  Address address() const {
-    sockaddr bound{};
-    socklen_t size = sizeof bound;
-    check(::getsockname(number_, &bound, &size));
-    return loopback(ntohs(std::bit_cast<sockaddr_in>(bound).sin_port));
-  }
+  Address address() const { return address_by(::getsockname); }
 };
 
 class RawServer : public Port {

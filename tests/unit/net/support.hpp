@@ -87,6 +87,8 @@ inline void expect_failure(const Result<Incoming>& result, Errc code, const std:
 /// The server answers a message of type `echo` with itself, and passes any other to the test.
 class NetworkTest : public ::testing::Test {
  protected:
+  explicit NetworkTest(Tls tls = Tls::on) : server(secret, 2, tls), client(secret, 2, tls) {}
+
   static constexpr std::uint16_t echo = 1;
   static constexpr std::uint16_t keep = 2;
   static constexpr std::size_t budget_bytes = 1 * MiB;
@@ -120,8 +122,8 @@ class NetworkTest : public ::testing::Test {
   Mailbox<std::uint64_t> closed;
   Mailbox<Incoming> notices;
   Mailbox<Status> broken;
-  Network server{secret, 2};
-  Network client{secret, 2};
+  Network server;
+  Network client;
   Address address = loopback(server.listen(loopback(0), server_hooks()));
   std::shared_ptr<Channel> channel = connect(address);
 };

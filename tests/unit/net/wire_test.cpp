@@ -113,7 +113,7 @@ TEST(Wire, APacedCallStopsAfterItsHeadAndHoldsThoseBehindIt) {
 }
 
 TEST(Handshakes, BothEndsProveTheSecretWithoutSendingIt) {
-  Handshake client(Role::client, secret), server(Role::server, secret);
+  Handshake client(Role::client, own, anywhere), server(Role::server, own, anywhere);
   const std::string challenge = server.receive(client.hello()).value();
   const std::string client_proof = client.receive(challenge).value();
   EXPECT_FALSE(client.done() || server.done());
@@ -124,8 +124,8 @@ TEST(Handshakes, BothEndsProveTheSecretWithoutSendingIt) {
 }
 
 TEST(Handshakes, AProofHoldsOnlyForItsNoncesAndItsRole) {
-  Handshake client(Role::client, secret), server(Role::server, secret);
-  Handshake other_client(Role::client, secret), other_server(Role::server, secret);
+  Handshake client(Role::client, own, anywhere), server(Role::server, own, anywhere);
+  Handshake other_client(Role::client, own, anywhere), other_server(Role::server, own, anywhere);
   const std::string proof = client.receive(server.receive(client.hello()).value()).value();
   other_server.receive(client.hello());
   other_client.receive(server.hello());
