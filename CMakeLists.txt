@@ -33,8 +33,8 @@ cairn_part(archive cairn_base CURL::libcurl pugixml::pugixml PkgConfig::isal)
 cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net CURL::libcurl nlohmann_json::nlohmann_json spdlog::spdlog)
 cairn_part(commit cairn_format)
-cairn_part(client cairn_commit cairn_net)
-cairn_part(node cairn_client cairn_archive cairn_store cairn_catalog)
+cairn_part(client cairn_commit cairn_net cairn_archive)
+cairn_part(node cairn_client cairn_store cairn_catalog)
 
 # Programs, tests and installation: one file each.
 file(GLOB targets CONFIGURE_DEPENDS cmake/targets/*.cmake)

@@ -1,7 +1,7 @@
 # libcairn.so, and what `make install` puts under its prefix. The prefix can be moved afterwards.
 include(CMakePackageConfigHelpers)
 
-set_target_properties(cairn_base cairn_format cairn_net cairn_commit cairn_client
+set_target_properties(cairn_base cairn_format cairn_net cairn_archive cairn_commit cairn_client
   PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 
 # Hidden visibility leaves only CAIRN_API of ours. This hides what std and Boost mark as visible.

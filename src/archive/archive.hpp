@@ -4,6 +4,7 @@
 #include <cairn/error.hpp>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -19,6 +20,8 @@ namespace cairn::archive {
 struct Patience {
   Millis without_progress = 20s;  ///< A slow transfer that keeps moving is never cut.
   std::stop_token stop;
+  std::function<void(std::uint64_t bytes)>
+      on_progress;  ///< Is told whenever a try gets further than any before.
 };
 
 struct Counters {

@@ -17,6 +17,7 @@ void Effort::moved(std::uint64_t bytes) {
   if (try_bytes_ <= best_bytes_) return;
   best_bytes_ = try_bytes_;
   deadline_ = try_deadline_;
+  if (patience_.on_progress) patience_.on_progress(best_bytes_);
 }
 
 void Effort::check_stop() const {

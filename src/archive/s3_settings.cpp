@@ -43,7 +43,7 @@ class Sources {
 
   /// All three parts come from one place.
   Credentials credentials() {
-    Credentials found{config_.access_key, config_.secret_key, ""};
+    Credentials found{config_.access_key, config_.secret_key, config_.session_token};
     const char* place = "the configuration";
     if (found.access_key.empty() && found.secret_key.empty()) {
       found = {environment_("AWS_ACCESS_KEY_ID"), environment_("AWS_SECRET_ACCESS_KEY"),

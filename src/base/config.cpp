@@ -76,12 +76,13 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
 }
 
 ArchiveConfig read_archive(const ConfigTable& table) {
-  table.allow_only({"url", "endpoint", "region", "access_key", "secret_key", "ca_file"});
+  table.allow_only({"url", "endpoint", "region", "access_key", "secret_key", "session_token", "ca_file"});
   ArchiveConfig archive{.url = table.text("url"),
                         .endpoint = table.text("endpoint", ""),
                         .region = table.text("region", ""),
                         .access_key = table.text("access_key", ""),
-                        .secret_key = table.text("secret_key", "")};
+                        .secret_key = table.text("secret_key", ""),
+                        .session_token = table.text("session_token", "")};
   if (archive.url.find("://") == std::string::npos) {
     archive.url = table.path("url");
   } else if (!archive.url.starts_with("s3://") || archive.url == "s3://") {
@@ -91,6 +92,8 @@ ArchiveConfig read_archive(const ConfigTable& table) {
     table.reject(archive.access_key.empty() ? "secret_key" : "access_key",
                  "give both access_key and secret_key, or neither");
   }
+  if (archive.access_key.empty() && !archive.session_token.empty())
+    table.reject("session_token", "give it with its access_key and secret_key");
   if (table.has("ca_file")) archive.ca_file = table.path("ca_file");
   return archive;
 }
@@ -158,6 +161,10 @@ ClientConfig ClusterConfig::for_clients() const {
 
 ClientConfig load_client_config(const std::filesystem::path& file) {
   const ConfigTable top = ConfigTable::load(file);
+  if (top.has("archive") && !top.has("node") && !top.has("secret")) {
+    top.allow_only({"format", "archive"});
+    return {.archive = read_archive(top.table("archive"))};
+  }
   if (top.has("archive")) return read_cluster(top).for_clients();
   top.allow_only({"format", "secret", "nodes"});
   ClientConfig config{.secret = top.text("secret")};
@@ -176,6 +183,13 @@ ClusterConfig load_cluster_config(const std::filesystem::path& file) {
   if (top.has("nodes") && !top.has("archive"))
     top.reject("nodes", "this is a client's file; use cluster.toml");
   return read_cluster(top);
+}
+
+ArchiveConfig find_archive(const std::string& name) {
+  if (name.find("://") != std::string::npos) return {.url = name};
+  std::error_code unknown;
+  if (!std::filesystem::is_regular_file(name, unknown)) return {.url = std::filesystem::absolute(name)};
+  return read_archive(ConfigTable::load(name).table("archive"));
 }
 
 std::string to_toml(const ClientConfig& config) {
@@ -210,6 +224,7 @@ std::string to_toml(const ClusterConfig& config) {
   add("region", config.archive.region);
   add("access_key", config.archive.access_key);
   add("secret_key", config.archive.secret_key);
+  add("session_token", config.archive.session_token);
   add("ca_file", config.archive.ca_file);
   text += "\n# A node's number is its position here, from 0. Its capacity is disk bytes, parity included.";
   for (const NodeConfig& node : config.nodes) {

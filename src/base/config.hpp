@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,19 +24,6 @@ std::string to_string(const Address& address);
 /// The reverse. Without a port, it is `default_port`, unless that is 0. Throws Invalid.
 Address parse_address(std::string_view text, std::uint16_t default_port = 0);
 
-struct ClientConfig {
-  std::string secret;
-  std::vector<Address> nodes;  ///< By node number.
-};
-
-struct NodeConfig {
-  Address address;
-  std::uint16_t catalog_peer_port = 0;
-  std::uint16_t catalog_client_port = 0;
-  std::filesystem::path folder;  ///< Absolute once loaded.
-  std::uint64_t capacity_bytes = 0;
-};
-
 struct ArchiveConfig {
   std::string url;  ///< "s3://bucket/prefix", or the absolute path of a directory.
   // For S3. What is left empty comes from the AWS_* variables and ~/.aws, as for other S3 tools.
@@ -44,6 +32,21 @@ struct ArchiveConfig {
   std::string access_key;
   std::string secret_key;
   std::string ca_file;
+  std::string session_token;
+};
+
+struct ClientConfig {
+  std::string secret;
+  std::vector<Address> nodes;            ///< By node number.
+  std::optional<ArchiveConfig> archive;  ///< Instead of all the rest, to read with no cluster.
+};
+
+struct NodeConfig {
+  Address address;
+  std::uint16_t catalog_peer_port = 0;
+  std::uint16_t catalog_client_port = 0;
+  std::filesystem::path folder;  ///< Absolute once loaded.
+  std::uint64_t capacity_bytes = 0;
 };
 
 struct ClusterConfig {
@@ -61,6 +64,8 @@ struct ClusterConfig {
 /// These throw Invalid, naming the file and the line. A cluster's file also serves as a client's.
 ClientConfig load_client_config(const std::filesystem::path& file);
 ClusterConfig load_cluster_config(const std::filesystem::path& file);
+/// The archive that a user names: s3://BUCKET/PREFIX, a directory, or a configuration file that has one.
+ArchiveConfig find_archive(const std::string& name);
 
 /// Commented text that loads as `config`. It holds the secrets, so keep it from other users.
 std::string to_toml(const ClientConfig& config);

@@ -16,6 +16,7 @@ class Arguments {
  public:
   explicit Arguments(std::map<std::string, std::vector<std::string>> values) : values_(std::move(values)) {}
 
+  bool declares(const std::string& name) const { return values_.contains(name); }
   bool has(const std::string& name) const { return !all(name).empty(); }
   const std::vector<std::string>& all(const std::string& name) const;
 

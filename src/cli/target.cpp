@@ -9,7 +9,13 @@
 namespace cairn::cli {
 
 Store connect(const Arguments& arguments, bool alone) {
-  StoreOptions options{.config = arguments.config_file()};
+  StoreOptions options;
+  if (arguments.declares("--archive") && arguments.has("--archive")) {
+    options.archive = *arguments.text("--archive");
+    if (options.archive.empty()) fail(Errc::invalid, "--archive is empty");
+  } else {
+    options.config = arguments.config_file();
+  }
   if (alone) options.threads = std::thread::hardware_concurrency();
   options.timeout = arguments.timeout().value_or(options.timeout);
   return Store::connect(options);

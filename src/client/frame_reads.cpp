@@ -66,7 +66,9 @@ FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
   const Want& first = wants.front();
   std::uint32_t end = first.offset;
   const auto apart = std::ranges::find_if_not(wants, [&](const Want& want) {
-    const bool joins = want.segment == first.segment && want.offset >= first.offset && want.offset <= end;
+    const bool joins = want.segment == first.segment && want.offset >= first.offset &&
+                       (want.offset < end ||
+                        (want.offset == end && end - first.offset < setup_.reader.longest_read_bytes()));
     if (joins) end = std::max(end, want.offset + want.length);
     return joins;
   });

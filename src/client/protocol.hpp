@@ -54,6 +54,7 @@ struct VerifyArchived {
   static constexpr std::uint16_t type = 14;
   using Reply = Done;
   format::SegmentRef segment;
+  Millis patience = 20s;
 };
 
 /// Has the owner node keep a copy of the segment on its disk.
@@ -61,6 +62,7 @@ struct StageSegment {
   static constexpr std::uint16_t type = 15;
   using Reply = Done;
   format::SegmentRef segment;
+  Millis patience = 20s;
 };
 
 /// Drops a version from the node, which first makes sure that it is persisted.

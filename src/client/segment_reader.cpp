@@ -43,7 +43,9 @@ NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint3
 SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
   Pending pending{range, mode};
   const bool may_redirect = mode.sharing == Sharing::if_hot;
-  if (mode.sharing == Sharing::always) {
+  if (session_.archive) {
+    pending.from_node = session_.archive->start(range, patience_.timeout);
+  } else if (mode.sharing == Sharing::always) {
     start_shared(pending);
   } else if (evicted_) {
     pending.from_node = session_.links.start(
@@ -98,6 +100,11 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
 }
 
 Buffer SegmentReader::finish(Pending pending) {
+  if (session_.archive) {
+    Result<Buffer> read = await(pending.from_node);
+    if (definite(read)) raise(explain_absence(pending.range.segment.id.pack.txn, read.failure()));
+    return std::move(read.value());
+  }
   Retry retry(patience_);
   Result<Buffer> first = first_try(pending);
   if (has_bytes(first)) return first.value();

@@ -31,6 +31,10 @@ class SegmentReader {
 
   SegmentReader(Session& session, Patience patience) : session_(session), patience_(std::move(patience)) {}
 
+  /// A range that has grown to this is better not joined to the next.
+  std::uint32_t longest_read_bytes() const {
+    return session_.archive ? BareArchive::longest_read_bytes : limits::segment_bytes;
+  }
   /// `range` is whole frames.
   Pending start(const format::FrameRef& range, const ReadMode& mode);
   /// Throws Unavailable, Lost or Corrupt.

@@ -22,9 +22,15 @@ void Retry::again(const Status& failure) {
 Session::Session(const ClientConfig& config, unsigned threads)
     : network(config.secret, threads),
       links(network, config.nodes),
-      contact_(random_u64() % config.nodes.size()) {}
+      archive(config.archive ? std::make_unique<BareArchive>(*config.archive) : nullptr),
+      contact_(archive ? 0 : random_u64() % config.nodes.size()) {}
+
+void Session::require_cluster(std::string_view deed) const {
+  if (archive) commit::refuse_without_cluster(deed);
+}
 
 commit::Answer Session::ask(const commit::Query& query, const Patience& patience) {
+  if (archive) return archive->ask(query, patience.timeout);
   for (Retry retry(patience);;) {
     const NodeId node = contact();
     const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};

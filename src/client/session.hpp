@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/threads.hpp"
+#include "client/bare_archive.hpp"
 #include "client/links.hpp"
 #include "commit/queries.hpp"
 
@@ -37,6 +38,8 @@ class Session {
 
   /// Asks the coordinator, through any node. Throws the answer's failure.
   commit::Answer ask(const commit::Query& query, const Patience& patience);
+  /// Throws Refused if there is only an archive. `deed` is like "writing a version".
+  void require_cluster(std::string_view deed) const;
   /// The node that this process uses when any would do.
   NodeId contact() const { return contact_; }
   /// Picks another, if that is still the one.
@@ -44,6 +47,8 @@ class Session {
 
   net::Network network;
   Links links;
+  /// If set, there are no nodes: it answers the questions, and a SegmentReader reads from it.
+  const std::unique_ptr<BareArchive> archive;
 
  private:
   std::atomic<NodeId> contact_;

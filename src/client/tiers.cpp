@@ -17,7 +17,7 @@ void sweep(Context& context, const commit::Record& record,
   format::visit_segments(open_index(reader, record.root, &context.pages),
                          [&](const format::SegmentRef& segment) {
                            started.push_back(start(segment));
-                           if (started.size() <= 4 * context.session.links.size()) return;
+                           if (started.size() <= std::max(8U, 4 * context.session.links.size())) return;
                            started.front()();
                            started.pop_front();
                          });
@@ -26,17 +26,18 @@ void sweep(Context& context, const commit::Record& record,
 
 // Sends the request to the segment's owner, and when waited for, to others if that one cannot be reached.
 template <class Request>
-std::function<Status()> ask_owner(Context& context, const Request& request) {
+std::function<Status()> ask_owner(Context& context, const format::SegmentRef& segment) {
   Links& links = context.session.links;
-  const auto send = [&links, request](std::uint32_t tries) {
-    return links.start(owner_of(links, request.segment.id, tries / 2), Lane::bulk_read, request).share();
+  const auto send = [&links, segment](std::uint32_t tries, Millis patience) {
+    return links.start(owner_of(links, segment.id, tries / 2), Lane::bulk_read, Request{segment, patience})
+        .share();
   };
-  return [&context, send, first = send(0)] {
+  return [&context, send, first = send(0, context.options.timeout)] {
     Retry retry(context.patience());
     Result<Done> result = await(first);
     for (std::uint32_t tries = 1; result.code() == Errc::unavailable; ++tries) {
       retry.again(result.failure());
-      result = await(send(tries));
+      result = await(send(tries, retry.left()));
     }
     return result.ok() ? Status{} : result.failure();
   };
@@ -59,7 +60,7 @@ struct Verifier {
       if (!holders.empty()) shards.push_back(links.start(holders.front(), Lane::bulk_read, request).share());
     }
     std::function<Status()> archived;
-    if (record.state == State::persisted) archived = ask_owner(context, protocol::VerifyArchived{segment});
+    if (record.state == State::persisted) archived = ask_owner<protocol::VerifyArchived>(context, segment);
     return [=, this] { finish(segment, shards, archived); };
   }
 
@@ -84,6 +85,26 @@ struct Verifier {
     if (!read.ok()) ++report.unreadable_segments;
   }
 };
+
+VerifyReport verify_bare(Context& context, const commit::Record& record) {
+  VerifyReport report;
+  sweep(context, record, [&](const format::SegmentRef& segment) {
+    return
+        [&,
+         read =
+             context.session.archive->start({segment, 0, segment.length}, context.options.timeout).share()] {
+          const Errc code = await(read).code();
+          ++report.segments;
+          if (code == Errc::ok) return;
+          if (code != Errc::not_found && code != Errc::corrupt) raise(read.get().failure());
+          ++report.bad_archive_segments;
+          ++report.unreadable_segments;
+        };
+  });
+  // What a prune has deleted meanwhile is no damage.
+  if (report.unreadable_segments > 0) context.ask(commit::query::Open{record.run, record.version});
+  return report;
+}
 
 }  // namespace
 
@@ -113,6 +134,7 @@ std::vector<bool> find_buffered(Context& context, const std::vector<commit::Reco
 }
 
 void evict(Context& context, const commit::Record& record) {
+  context.session.require_cluster("evicting");
   if (record.state != State::persisted) {
     fail(Errc::refused, "{} is not persisted yet, so it cannot be evicted; persist it first",
          commit::name_of(record));
@@ -131,9 +153,10 @@ void evict(Context& context, const commit::Record& record) {
 }
 
 void stage(Context& context, const commit::Record& record) {
+  context.session.require_cluster("staging");
   if (find_buffered(context, {record}).front()) return;
   sweep(context, record, [&](const format::SegmentRef& segment) {
-    return [&record, staged = ask_owner(context, protocol::StageSegment{segment})] {
+    return [&record, staged = ask_owner<protocol::StageSegment>(context, segment)] {
       const Status status = staged();
       if (status.ok()) return;
       fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
@@ -143,6 +166,7 @@ void stage(Context& context, const commit::Record& record) {
 }
 
 VerifyReport verify(Context& context, const commit::Record& record) {
+  if (context.session.archive) return verify_bare(context, record);
   Verifier verifier{context, record};
   sweep(context, record, [&](const format::SegmentRef& segment) { return verifier.start(segment); });
   // Shards may go once a version is persisted, which it may have become meanwhile.

@@ -6,6 +6,20 @@
 
 namespace cairn::commit {
 
+void Remains::take(Incarnation incarnation, std::string_view payload, std::uint64_t founding,
+                   Incarnation own) {
+  LogPayload parsed = incarnation == 0 ? LogPayload{} : parse_log_payload(payload);
+  ++log_position;
+  if (incarnation == 0) return;
+  if (founding != 0 && parsed.founding == founding) {
+    entered = true;
+    return;
+  }
+  superseded |= incarnation >= own;
+  last_incarnation = incarnation;
+  std::ranges::move(parsed.records, std::back_inserter(archived));
+}
+
 void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
   std::map<TxnId, Record> latest;
   std::map<std::pair<std::string, VersionId>, TxnId> by_id;

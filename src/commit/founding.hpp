@@ -12,6 +12,12 @@ struct Remains {
   std::uint64_t log_position = 0;
   bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.
   std::vector<Group> groups;  ///< The last catalog's, if it had several and as many nodes.
+  bool entered = false;       ///< The log has the new catalog's own entry.
+
+  /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
+  /// Corrupt, or Refused for a newer format, and then changes nothing.
+  void take(Incarnation incarnation, std::string_view payload, std::uint64_t founding = 0,
+            Incarnation own = std::numeric_limits<Incarnation>::max());
 };
 
 /// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be

@@ -66,21 +66,14 @@ void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incar
   const archive::LogEntry own{incarnation, commit::encode_stored(commit::LogPayload{founding})};
 
   commit::Remains remains;
-  bool entered = false;
   const auto take = [&](const archive::LogEntry& entry) {
-    if (entry.incarnation == 0) return;
-    commit::LogPayload payload = commit::parse_log_payload(entry.payload);
-    entered |= payload.founding == founding;
-    if (payload.founding == founding) return;
-    remains.superseded |= entry.incarnation >= incarnation;
-    remains.last_incarnation = entry.incarnation;
-    std::ranges::move(payload.records, std::back_inserter(remains.archived));
+    remains.take(entry.incarnation, entry.payload, founding, incarnation);
   };
   const archive::Patience patience{.stop = stop};
-  remains.log_position = archive::scan_log(*node.archive, 0, patience, take);
+  archive::scan_log(*node.archive, 0, patience, take);
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
-  while (!entered && !remains.superseded)
-    take(archive::append_log(*node.archive, remains.log_position++, own, patience));
+  while (!remains.entered && !remains.superseded)
+    take(archive::append_log(*node.archive, remains.log_position, own, patience));
 
   for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
     if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));

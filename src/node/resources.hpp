@@ -3,6 +3,7 @@
 
 #include "archive/archive.hpp"
 #include "base/budget.hpp"
+#include "client/archived_frames.hpp"
 #include "client/memory_pool.hpp"
 #include "client/session.hpp"
 #include "store/shard_store.hpp"
@@ -41,8 +42,7 @@ struct Resources {
   client::Session session;  ///< For its calls to nodes, itself included.
 };
 
-/// The name of a pack's object in the archive.
-std::string object_name(const format::PackId& pack);
+using client::object_name;
 
 /// Answers a call with what `work` returns or throws, on one of the pool's threads.
 template <class Request, class Work>

@@ -9,6 +9,8 @@ using namespace protocol;
 
 constexpr Millis shortest_patience = 1s;
 constexpr Millis longest_patience = 20s;
+// An error's text is no progress.
+constexpr std::uint64_t longest_error_bytes = 4 * KiB;
 
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
 
@@ -18,6 +20,17 @@ void check(const format::FrameRef& range) {
 
 }  // namespace
 
+template <class Order, class Work>
+void Stager::take_orders(net::Router& router, Work work) {
+  router.on_call<Order>([this, work](const Order& order, net::Call<Order> call) {
+    const Millis patience = std::max(order.patience, shortest_patience);
+    orders_.run([this, work, segment = order.segment, patience, due = after(patience),
+                 reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
+      reply(attempt([&] { return check_due(due), work(segment, patience), Done{}; }));
+    });
+  });
+}
+
 Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : node_(node), shards_(shards) {
   router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
     check(request.range);
@@ -25,13 +38,10 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
         request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
     hot ? call.reply(Buffer()) : read(request, call.reply);
   });
-  serve_on<StageSegment>(orders_, router, [this](const StageSegment& request) {
-    stage(request.segment);
-    return Done{};
-  });
-  serve_on<VerifyArchived>(orders_, router, [this](const VerifyArchived& request) {
-    download(whole(request.segment), longest_patience);
-    return Done{};
+  take_orders<StageSegment>(
+      router, [this](const format::SegmentRef& segment, Millis patience) { stage(segment, patience); });
+  take_orders<VerifyArchived>(router, [this](const format::SegmentRef& segment, Millis patience) {
+    download(whole(segment), patience);
   });
 }
 
@@ -61,14 +71,11 @@ void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
   const format::FrameRef all = whole(range.segment);
   const format::FrameRef fetched =
       cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
-  const Instant due = after(std::max(request.patience, shortest_patience));
-  const auto load = [this, fetched, all, due, patience = request.patience] {
-    // A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.
-    if (unanswered_ && Clock::now() >= due)
-      fail(Errc::unavailable, "the archive does not answer node {}", node_.self);
-    Result<Buffer> got = attempt([&] { return download(fetched, patience); });
-    unanswered_ = got.code() == Errc::unavailable;
-    Buffer bytes = std::move(got.value());
+  const Millis patience = std::max(request.patience, shortest_patience);
+  if (patience < longest_patience) done = impatience_.bound(patience, std::move(done));
+  const auto load = [this, fetched, all, due = after(patience), patience] {
+    check_due(due);
+    Buffer bytes = download(fetched, patience);
     // The reader has its bytes whether or not the copy can be kept.
     if (fetched == all && has_room(all.segment)) (void)keep(all.segment, bytes);
     return bytes;
@@ -80,7 +87,7 @@ void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
       });
 }
 
-void Stager::stage(const format::SegmentRef& segment) {
+void Stager::stage(const format::SegmentRef& segment, Millis patience) {
   check(whole(segment));
   const format::ShardId copy{segment.id, format::staged_copy};
   if (node_.store.holds(copy)) return;
@@ -88,7 +95,7 @@ void Stager::stage(const format::SegmentRef& segment) {
     fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
   const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
   auto future = fetched->get_future();
-  read_archive({whole(segment), true, longest_patience},
+  read_archive({whole(segment), true, patience},
                [fetched](Result<Buffer> bytes) { fetched->set_value(std::move(bytes)); });
   while (future.wait_for(100ms) != std::future_status::ready) check_stop(node_.stop());
   const Buffer bytes = future.get().value();
@@ -97,14 +104,22 @@ void Stager::stage(const format::SegmentRef& segment) {
 
 Buffer Stager::download(const format::FrameRef& range, Millis patience) {
   check(range);
-  const format::SegmentId& id = range.segment.id;
-  const std::string name = object_name(id.pack);
-  auto bytes = node_.archive->get_range(
-      name, id.offset + range.offset, range.length,
-      {std::clamp<Millis>(patience, shortest_patience, longest_patience), node_.stop()});
-  if (!bytes) fail(Errc::not_found, "the archive has no object {}", name);
-  format::check_frames(*bytes, id, range.offset);
-  return *bytes;
+  const auto on_progress = [this](std::uint64_t bytes) {
+    if (bytes > longest_error_bytes) impatience_.heard();
+  };
+  Result<Buffer> got = attempt([&] {
+    return client::download(*node_.archive, range,
+                            {std::min(patience, longest_patience), node_.stop(), on_progress});
+  });
+  unanswered_ = got.code() == Errc::unavailable;
+  if (got.code() != Errc::unavailable) impatience_.heard();
+  return std::move(got.value());
+}
+
+// A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.
+void Stager::check_due(Instant due) const {
+  if (unanswered_ && Clock::now() >= due)
+    fail(Errc::unavailable, "the archive does not answer node {}", node_.self);
 }
 
 bool Stager::has_room(const format::SegmentRef& segment) const {

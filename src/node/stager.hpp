@@ -3,6 +3,7 @@
 
 #include "client/protocol.hpp"
 #include "node/fetch_cache.hpp"
+#include "node/impatience.hpp"
 #include "node/shard_service.hpp"
 
 namespace cairn::node {
@@ -17,9 +18,12 @@ class Stager {
  private:
   void read(const protocol::ReadArchived& request, const Callback<Buffer>& done);
   void read_archive(const protocol::ReadArchived& request, Callback<Buffer> done);
-  void stage(const format::SegmentRef& segment);
+  template <class Order, class Work>
+  void take_orders(net::Router& router, Work work);
+  void stage(const format::SegmentRef& segment, Millis patience);
   /// Throws NotFound or Corrupt if the archive lacks these frames.
   Buffer download(const format::FrameRef& range, Millis patience);
+  void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment) const;
   Result<Done> keep(const format::SegmentRef& segment, const Buffer& bytes);
 
@@ -27,6 +31,7 @@ class Stager {
   ShardService& shards_;
   FetchCache cache_{node_.memory.archive_cache};
   HotSpots hot_;
+  Impatience impatience_{node_.session.network};
   std::atomic<bool> unanswered_ = false;  ///< The last fetch that ended got no answer from the archive.
   // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
   // disk, never for another node, so nodes that stage from each other cannot deadlock.

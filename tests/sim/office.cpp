@@ -97,17 +97,9 @@ void Office::found() {
   const std::uint64_t founding = ledger.cluster().founding;
   const Incarnation incarnation = held_->vacant.incarnation;
   commit::Remains remains;
-  bool entered = false;
-  for (const LogEntry& entry : tiers.log) {
-    if (entry.incarnation == 0) continue;
-    commit::LogPayload payload = commit::parse_log_payload(entry.payload);
-    entered |= payload.founding == founding;
-    if (payload.founding == founding) continue;
-    remains.superseded |= entry.incarnation >= incarnation;
-    remains.last_incarnation = entry.incarnation;
-    std::ranges::move(payload.records, std::back_inserter(remains.archived));
-  }
-  if (!entered && !remains.superseded)
+  for (const LogEntry& entry : tiers.log)
+    remains.take(entry.incarnation, entry.payload, founding, incarnation);
+  if (!remains.entered && !remains.superseded)
     tiers.log.push_back({incarnation, encode_stored(commit::LogPayload{founding})});
   remains.log_position = tiers.log.size();
   for (NodeId other = 0; other < world_.plan.nodes; ++other) {

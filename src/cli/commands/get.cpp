@@ -29,7 +29,8 @@ Command get_command() {
            version_parameter,
            {"KEY", "The block's key"},
            {"--offset BYTES", "Where to start [0]"},
-           {"--length BYTES", "How much to read [up to the block's end]"}},
+           {"--length BYTES", "How much to read [up to the block's end]"},
+           archive_parameter},
           {"cairn get supernova newest density > rho.bin",
            "cairn get supernova 7 density --offset 4KiB --length 8 | od -t f8"},
           get};

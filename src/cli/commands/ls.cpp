@@ -68,8 +68,10 @@ Command ls_command() {
           {{"[RUN]", run_parameter.help},
            {"[VERSION]", version_parameter.help},
            {"--prefix TEXT", "Only the keys that start with this"},
-           json_parameter},
-          {"cairn ls", "cairn ls supernova --json", "cairn ls supernova newest --prefix level/2/"},
+           json_parameter,
+           archive_parameter},
+          {"cairn ls", "cairn ls supernova --json", "cairn ls supernova newest --prefix level/2/",
+           "cairn ls supernova --archive s3://checkpoints/lab"},
           ls};
 }
 

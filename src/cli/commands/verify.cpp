@@ -36,8 +36,9 @@ Command verify_command() {
           {run_parameter,
            version_parameter,
            json_parameter,
+           archive_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
-          {"cairn verify supernova newest"},
+          {"cairn verify supernova newest", "cairn verify supernova 7 --archive /lustre/cairn"},
           verify};
 }
 

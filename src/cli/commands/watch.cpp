@@ -40,6 +40,7 @@ Command watch_command() {
            {"--all", "Start with the run's first version"},
            {"--count N", "Exit after this many [never]"},
            {"--json", "Print one JSON object a line"},
+           archive_parameter,
            {"--timeout TIME", "Exit 6 after this long without a new version [no limit]"}},
           {"cairn watch supernova --timeout 1h | while read -r id; do ./analyse \"$id\"; done"},
           watch};

@@ -51,6 +51,7 @@ const std::string& Run::name() const { return handle_->name; }
 
 Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
   const auto& context = handle_->context;
+  context->session.require_cluster("writing a version");
   const Participant me = with_token(*context, given);
   auto writer = std::make_shared<client::Writer>(*context, name(), version, me, options);
   context->keep(writer);
@@ -63,6 +64,16 @@ Transaction Run::begin(VersionId version, const Participant& given, const WriteO
 
 std::optional<Version> Run::restart(const Participant& given) const {
   const auto& context = handle_->context;
+  if (context->session.archive) {
+    // A cluster may be adding to the archive, and nothing would hold the ranks to one version.
+    if (given.ranks > 1) {
+      fail(Errc::refused,
+           "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
+           "newest fit version, and open that on all");
+    }
+    const auto fit = newest_fit();
+    return fit ? std::optional(open(*fit)) : std::nullopt;
+  }
   const Participant me = with_token(*context, given);
   try {
     handle_->claim(me)->admission(context->options.timeout);
@@ -123,6 +134,7 @@ VersionInfo Run::outcome(VersionId version, const std::string& job,
 }
 
 void Run::abort(VersionId version, std::string_view reason) const {
+  handle_->context->session.require_cluster("aborting a version");
   const auto latest =
       find(*handle_, query::Versions{name(), version == 0 ? std::nullopt : std::optional(version - 1)});
   if (!latest || latest->version != version)
@@ -131,6 +143,7 @@ void Run::abort(VersionId version, std::string_view reason) const {
 }
 
 void Run::mark(VersionId version, const Marks& marks) const {
+  handle_->context->session.require_cluster("marking a version");
   const TxnId txn = readable(*handle_, version).txn;
   handle_->context->ask(query::Mark{txn, marks});
   // The mark is in force now. Giving it a moment to reach the archive lets it outlive the buffer too.

@@ -30,18 +30,23 @@ void add_health(client::Context& context, ClusterStatus& status) {
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
 }
 
-}  // namespace
-
-Store Store::connect(const StoreOptions& options) {
+ClientConfig find_config(const StoreOptions& options) {
+  if (!options.archive.empty()) return {.archive = find_archive(options.archive)};
   const char* variable = std::getenv("CAIRN_CONFIG");
   const std::string file = options.config.empty() && variable != nullptr ? variable : options.config;
   if (file.empty())
     fail(Errc::invalid, "no configuration: set CAIRN_CONFIG to the cluster's client.toml, or pass its path");
+  return load_client_config(file);
+}
+
+}  // namespace
+
+Store Store::connect(const StoreOptions& options) {
   if (options.memory_bytes < limits::min_client_memory_bytes) {
     fail(Errc::invalid, "the client's memory must be at least {}",
          format_size(limits::min_client_memory_bytes));
   }
-  return Store(std::make_shared<client::Context>(load_client_config(file), options));
+  return Store(std::make_shared<client::Context>(find_config(options), options));
 }
 
 Run Store::run(const std::string& name) const {
@@ -59,6 +64,7 @@ std::vector<std::string> Store::runs() const {
 }
 
 ClusterStatus Store::status() const {
+  context_->session.require_cluster("a status");
   client::Links& links = context_->session.links;
   ClusterStatus status;
   bool any_in_touch = false;
@@ -82,6 +88,7 @@ ClusterStatus Store::status() const {
 }
 
 RecoverReport Store::recover() const {
+  context_->session.require_cluster("recovering");
   // Two recoveries at once would fight, so every client tries the nodes in the same order.
   client::Links& links = context_->session.links;
   client::Retry retry(context_->patience());

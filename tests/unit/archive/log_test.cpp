@@ -6,6 +6,7 @@
 
 #include "archive/digest.hpp"
 #include "archive/log_format.hpp"
+#include "archive/log_volume.hpp"
 #include "archive/names.hpp"
 #include "servers.hpp"
 
@@ -76,6 +77,28 @@ TEST_F(Log, AWideGapIsCorruptAndNoFreshStart) {
   EXPECT_THROW(scan(0), Corrupt);
   EXPECT_THROW(awaits_first_cluster(*archive, patient), Corrupt);
   EXPECT_THROW(initialise_log(*archive, patient), Corrupt);
+}
+
+TEST_F(Log, VolumesSaveRequestsAndAreNeverNeeded) {
+  constexpr std::uint64_t end = 3 * volume_entries + 2;
+  append(0, end);
+  const auto reads_of_a_scan = [&] {
+    const std::uint64_t before = archive->counters.reads;
+    EXPECT_EQ(scan(0), end);
+    return archive->counters.reads - before;
+  };
+  EXPECT_LT(reads_of_a_scan(), 20U);
+  for (const std::uint64_t start : {std::uint64_t{1}, volume_entries - 1, volume_entries, end - 2})
+    EXPECT_EQ(scan(start), end);
+
+  const std::string first = archive->get(volume_name(0), patient).value();
+  for (const std::string& bad : {first, ""s, "damaged"s}) {
+    archive->put(volume_name(volume_entries), {Buffer::copy_of(bytes_of(bad))}, patient);
+    EXPECT_GT(reads_of_a_scan(), volume_entries);
+  }
+  archive->remove(volume_name(volume_entries), patient);
+  EXPECT_THAT(reads_of_a_scan(),
+              testing::AllOf(testing::Gt(volume_entries), testing::Lt(2 * volume_entries)));
 }
 
 TEST_F(Log, AnAppendLeavesNoGap) {

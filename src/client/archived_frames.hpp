@@ -1,0 +1,15 @@
+// Where a segment's frames lie in the archive.
+#pragma once
+
+#include "archive/archive.hpp"
+#include "format/segment.hpp"
+
+namespace cairn::client {
+
+/// The name of a pack's object in the archive.
+std::string object_name(const format::PackId& pack);
+
+/// Whole frames that have passed their checksums. Throws NotFound or Corrupt if the archive lacks them.
+Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience);
+
+}  // namespace cairn::client

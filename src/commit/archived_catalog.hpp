@@ -1,0 +1,29 @@
+// The catalog that a recovery would make from the archive's log alone, held in memory for readers.
+#pragma once
+
+#include "commit/founding.hpp"
+#include "commit/open_versions.hpp"
+#include "commit/queries.hpp"
+
+namespace cairn::commit {
+
+class ArchivedCatalog {
+ public:
+  explicit ArchivedCatalog(const Remains& remains);
+  ArchivedCatalog(const ArchivedCatalog&) = delete;
+  ArchivedCatalog& operator=(const ArchivedCatalog&) = delete;
+
+  /// Throws Refused for a query that changes something, or that only a cluster can answer truly.
+  static void check_answerable(const Query& query);
+  /// Throws the answer's failure.
+  Answer answer(const Query& query);
+
+ private:
+  CoordinatorState state_;
+  OpenVersions open_{state_};
+};
+
+/// Throws Refused. `deed` is like "writing a version".
+[[noreturn]] void refuse_without_cluster(std::string_view deed);
+
+}  // namespace cairn::commit
