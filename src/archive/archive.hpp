@@ -28,6 +28,8 @@ struct Counters {
   std::atomic<std::uint64_t> bytes_read = 0;
   std::atomic<std::uint64_t> bytes_written = 0;
   std::atomic<std::uint64_t> reads = 0;
+  /// By put, as they go. It falls again by the bytes of a try that fails.
+  std::atomic<std::uint64_t> bytes_sent = 0;
 };
 
 /// All methods block, and are safe on many threads. They retry what may pass, then throw Unavailable, or

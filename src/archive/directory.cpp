@@ -18,7 +18,7 @@ class DirectoryArchive final : public Archive {
 
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) override {
     check_name(name);
-    Effort effort(patience);
+    Effort effort(patience, &counters.bytes_sent);
     effort.persevere([&] {
       const FileTree tree = open_archive();
       sweep_when_due(tree);

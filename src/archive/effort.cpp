@@ -7,17 +7,25 @@
 
 namespace cairn::archive {
 
-Effort::Effort(const Patience& patience)
-    : patience_(patience), deadline_(after(patience.without_progress)), try_deadline_(deadline_) {}
+Effort::Effort(const Patience& patience, std::atomic<std::uint64_t>* tally)
+    : patience_(patience),
+      tally_(tally),
+      deadline_(after(patience.without_progress)),
+      try_deadline_(deadline_) {}
 
 void Effort::moved(std::uint64_t bytes) {
   if (bytes == 0) return;
   try_deadline_ = after(patience_.without_progress);
   try_bytes_ += bytes;
+  if (tally_ != nullptr) *tally_ += bytes;
   if (try_bytes_ <= best_bytes_) return;
   best_bytes_ = try_bytes_;
   deadline_ = try_deadline_;
   if (patience_.on_progress) patience_.on_progress(best_bytes_);
+}
+
+void Effort::take_back() {
+  if (tally_ != nullptr) *tally_ -= try_bytes_;
 }
 
 void Effort::check_stop() const {

@@ -11,7 +11,8 @@ namespace cairn::archive {
 /// upload and then fails it cannot hold the caller for ever.
 class Effort {
  public:
-  explicit Effort(const Patience& patience);
+  /// `tally`, if given, gains the bytes that a try moves, and loses them if the try fails.
+  explicit Effort(const Patience& patience, std::atomic<std::uint64_t>* tally = nullptr);
 
   /// Calls `one_try` until it throws something other than Unavailable, returns, or patience ends.
   template <class Try>
@@ -21,7 +22,11 @@ class Effort {
       try {
         return one_try();
       } catch (const Unavailable& error) {
+        take_back();
         if (!pause(error)) raise(last_failure_);
+      } catch (...) {
+        take_back();
+        throw;
       }
     }
   }
@@ -36,8 +41,10 @@ class Effort {
  private:
   /// Waits before the next try. Returns false if there is to be none.
   bool pause(const Unavailable& error);
+  void take_back();
 
   Patience patience_;
+  std::atomic<std::uint64_t>* tally_;
   Instant deadline_;
   Instant try_deadline_;
   std::uint64_t try_bytes_ = 0;

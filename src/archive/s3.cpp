@@ -72,7 +72,7 @@ class S3Archive final : public Archive {
     std::uint64_t size = 0;
     for (const ByteView part : body) size += part.size();
 
-    Effort effort(patience);
+    Effort effort(patience, &counters.bytes_sent);
     bool uploaded = false;  // A confirmation that fails is not worth another upload.
     effort.persevere([&] {
       if (!uploaded) upload(name, body, effort);

@@ -145,4 +145,13 @@ std::string format_duration(Millis duration) {
   return number + "s";
 }
 
+std::string format_roughly(Millis duration) {
+  if (duration < 9950ms) return fmt::format("{:.1f}s", std::chrono::duration<double>(duration).count());
+  const auto seconds = std::chrono::round<std::chrono::seconds>(duration);
+  if (seconds < 100s) return fmt::format("{}s", seconds.count());
+  if (seconds < 1h) return fmt::format("{}m{}s", seconds / 1min, seconds % 1min / 1s);
+  if (seconds < 48h) return fmt::format("{}h{}m", seconds / 1h, seconds % 1h / 1min);
+  return fmt::format("{}d{}h", seconds / 24h, seconds % 24h / 1h);
+}
+
 }  // namespace cairn

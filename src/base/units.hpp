@@ -25,5 +25,7 @@ std::uint64_t parse_unsigned(std::string_view text, std::string_view what);
 std::string format_size(std::uint64_t bytes);
 /// Exact, so that parse_duration gives the value back: "250ms", "1.5s", "90s", "15m".
 std::string format_duration(Millis duration);
+/// Rounded for reading: "0.3s", "42s", "16m2s", "3h5m", "2d4h".
+std::string format_roughly(Millis duration);
 
 }  // namespace cairn

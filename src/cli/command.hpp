@@ -71,6 +71,7 @@ Command verify_command();
 Command watch_command();
 Command recover_command();
 Command status_command();
+Command advise_command();
 Command bench_command();
 
 }  // namespace cairn::cli

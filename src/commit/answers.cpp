@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
+#include "commit/advice.hpp"
 #include "commit/retention.hpp"
 #include "commit/validate.hpp"
 
@@ -14,6 +15,7 @@ constexpr std::size_t page_size = 1000;
 struct Answerer {
   CoordinatorState& state;
   OpenVersions& versions;
+  const Plans& plans;
   Ledger& ledger = state.ledger;
 
   /// The record as users see it: an open one says what it waits for.
@@ -206,21 +208,28 @@ struct Answerer {
     return {.rule = ledger.run(query.run).rule};
   }
 
+  Answer operator()(const query::Advise& query) const {
+    return {.advice = advise(state, versions, plans.drain.pace(), query.run, query.bytes)};
+  }
+
   Answer operator()(const query::Health&) const {
     Answer answer{.health = {.open_versions = versions.all().size()}};
     for (const auto& [name, run] : ledger.runs()) answer.health.readable_versions += run.readable.size();
+    plans.drain.describe(answer.health);
+    plans.repair.describe(answer.health);
+    plans.sweep.describe(answer.health);
     return answer;
   }
 };
 
 }  // namespace
 
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Query& query) {
+Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Query& query) {
   if (const std::string& halted = state.ledger.cluster().halted; !halted.empty()) {
     return {.status = {Errc::unavailable, halted}};
   }
   try {
-    return std::visit(Answerer{state, versions}, query);
+    return std::visit(Answerer{state, versions, plans}, query);
   } catch (const Error&) {
     return {.status = current_failure()};
   }

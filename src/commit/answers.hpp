@@ -1,12 +1,21 @@
 #pragma once
 
+#include "commit/drain_plan.hpp"
 #include "commit/open_versions.hpp"
 #include "commit/queries.hpp"
+#include "commit/repair_plan.hpp"
+#include "commit/sweep_plan.hpp"
 
 namespace cairn::commit {
 
-/// Answers a query from the ledger, and carries it out if it is an order. The map and the drain's and
-/// repair's share of the health are left to the caller.
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Query& query);
+/// The background work, which some answers describe.
+struct Plans {
+  const DrainPlan& drain;
+  const RepairPlan& repair;
+  const SweepPlan& sweep;
+};
+
+/// Answers a query from the ledger, and carries it out if it is an order. The map is left to the caller.
+Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Query& query);
 
 }  // namespace cairn::commit

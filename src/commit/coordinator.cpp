@@ -27,6 +27,7 @@ void Coordinator::receive(Batch batch) {
       state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
     }
   }
+  if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
   // A catalog that may be behind the archive must not have anything deleted on its word.
   if (batch.facts && serving_ && state_.ledger.cluster().halted.empty()) {
     for (const TxnId txn : batch.facts->unsettled) {
@@ -60,6 +61,7 @@ void Coordinator::lose_touch(NodeId node) {
 void Coordinator::pass(Millis elapsed) {
   elapsed = std::min(elapsed, timing::longest_tick);
   state_.now += elapsed;
+  drain_.pass(elapsed);
   const Millis flowing = outbox_.writing() ? 0ms : elapsed;
   for (const NodeId node : state_.roster.expire(state_.now, flowing)) lose_touch(node);
   if (state_.now - confirmed_ >= timing::coordinator_silence) {
@@ -127,12 +129,7 @@ void Coordinator::step() {
 
 void Coordinator::answer_all() {
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, ask.query);
-    if (std::holds_alternative<query::Health>(ask.query)) {
-      drain_.describe(reply.health);
-      repair_.describe(reply.health);
-      sweep_.describe(reply.health);
-    }
+    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_}, ask.query);
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }

@@ -53,6 +53,7 @@ void DrainPlan::drain_data() {
     if (spread.advance(state_.tasks, state_.now)) {
       draining_.erase(txn);
       drained_.insert(txn);
+      meter_.settle(record.totals.stored_bytes);
     } else if (spread.trouble().code != Errc::lost) {
       lane.places -= lane.places > 0 ? 1 : 0;
       lane.open &= is_small || spread.mostly_done() || !spread.trouble().ok();
@@ -114,6 +115,21 @@ void DrainPlan::halt(std::string reason) {
   ClusterRecord cluster = state_.ledger.cluster();
   cluster.halted = std::move(reason);
   state_.ledger.save(cluster);
+}
+
+DrainPace DrainPlan::pace() const {
+  DrainPace pace = meter_.pace();
+  const auto stored = [this](TxnId txn) {
+    const Record& record = state_.ledger.at(txn);
+    return record.state == State::committed ? record.totals.stored_bytes : 0;
+  };
+  std::uint64_t draining = 0;
+  for (const auto& [txn, spread] : draining_) draining += stored(txn);
+  pace.sent_bytes = std::min(pace.sent_bytes, draining);
+  for (const TxnId txn : drained_) pace.sent_bytes += stored(txn);
+  pace.stalled |= !trouble_.ok() && !state_.ledger.unpersisted().empty();
+  if (pace.stalled) pace.bytes_per_s = 0;
+  return pace;
 }
 
 void DrainPlan::describe(Health& health) const {

@@ -1,6 +1,7 @@
 // Moves committed versions to the archive: data first, in commit order, then the manifest into the log.
 #pragma once
 
+#include "commit/drain_meter.hpp"
 #include "commit/state.hpp"
 
 namespace cairn::commit {
@@ -10,6 +11,11 @@ class DrainPlan {
   explicit DrainPlan(CoordinatorState& state) : state_(state) {}
 
   void advance();
+  void hear(NodeId node, const NodeFacts& facts, bool new_session) {
+    meter_.hear(node, facts.sent_bytes, new_session);
+  }
+  void pass(Millis elapsed) { meter_.pass(elapsed, !state_.ledger.unpersisted().empty()); }
+  DrainPace pace() const;
   /// Whether this term has read the log to its end, or has tried and failed.
   bool tried_archive() const { return checked_ || !trouble_.ok(); }
   void describe(Health& health) const;
@@ -23,6 +29,7 @@ class DrainPlan {
   CoordinatorState& state_;
   std::map<TxnId, Spread> draining_;
   std::set<TxnId> drained_;
+  DrainMeter meter_;
 
   TaskBoard::Handle publishing_;
   std::vector<Record> published_;  ///< What that task carries.

@@ -164,6 +164,7 @@ struct NodeFacts {
   std::uint64_t damage = 0;  ///< Changes when shards are found bad.
   bool disk_failed = false;
   std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict.
+  std::uint64_t sent_bytes = 0;  ///< To the archive, uploads under way included.
 };
 
 /// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new

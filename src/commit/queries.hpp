@@ -63,6 +63,10 @@ struct Lose {
   std::string reason;
 };
 struct Health {};
+struct Advise {
+  std::string run;
+  std::uint64_t bytes = 0;
+};
 
 struct PlanPrune {
   std::string run;
@@ -85,10 +89,10 @@ struct SetRule {
 
 }  // namespace query
 
-using Query =
-    std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
-                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
-                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
+using Query = std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome,
+                           query::ByTxn, query::Versions, query::Runs, query::Unpersisted, query::Abort,
+                           query::Mark, query::Lose, query::Health, query::PlanPrune, query::Prune,
+                           query::GetRule, query::SetRule, query::Advise>;
 
 struct Health {
   std::uint64_t open_versions = 0;
@@ -107,6 +111,7 @@ struct Answer {
   std::optional<ClusterMap> map;
   PruneReport prune;
   Rule rule;
+  Advice advice;
 };
 
 /// Client to any node, which passes it to the coordinator.

@@ -77,17 +77,22 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
 
 }  // namespace
 
+Room survey_room(const CoordinatorState& state, const OpenVersions& versions) {
+  Room room{writable(state.roster.live_capacity()), state.ledger.unpersisted_totals().footprint};
+  for (const auto& [txn, version] : versions.all()) {
+    room.open += version.ranks.room();
+    room.wanted += version.ranks.shortfall();
+  }
+  // Keeping the fullest node short of its capacity leaves room to repair there. That may hold writers
+  // back only while the drain can end their wait.
+  if (!state.ledger.unpersisted().empty()) room.uneven = unevenness_beyond(state.roster, room.used());
+  return room;
+}
+
 void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
-    std::uint64_t used = state.ledger.unpersisted_totals().footprint;
-    for (const OpenVersion* version : line) used += version->ranks.room();
-    std::uint64_t free = writable(state.roster.live_capacity());
-    // Keeping the fullest node short of its capacity leaves room to repair there. That may hold writers
-    // back only while the drain can end their wait.
-    if (!state.ledger.unpersisted().empty()) used += unevenness_beyond(state.roster, used);
-    free -= std::min(free, used);
-
+    std::uint64_t free = survey_room(state, versions).free();
     for (OpenVersion* version : line) {
       for (const std::uint32_t rank : version->ranks.grant(free)) versions.tell_room(*version, rank);
       version->blocked = version->ranks.shortfall() > 0;

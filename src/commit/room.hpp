@@ -9,6 +9,20 @@ namespace cairn::commit {
 /// The part of a capacity that writers may fill. The rest absorbs uneven placement, repair and staging.
 constexpr std::uint64_t writable(std::uint64_t capacity) { return capacity - capacity / 12; }
 
+/// The buffer's room now, in disk bytes.
+struct Room {
+  std::uint64_t limit = 0;        ///< What writers may fill of the nodes that are up.
+  std::uint64_t unpersisted = 0;  ///< Taken by committed versions.
+  std::uint64_t open = 0;         ///< Granted to open ones.
+  std::uint64_t uneven = 0;       ///< Held back, because the fullest node lacks its share of it.
+  std::uint64_t wanted = 0;       ///< Asked for, and not yet granted.
+
+  std::uint64_t used() const { return unpersisted + open + uneven; }
+  std::uint64_t free() const { return limit - std::min(limit, used()); }
+};
+
+Room survey_room(const CoordinatorState& state, const OpenVersions& versions);
+
 /// Grants room in line order, holds back those for whom there is none, and aborts a version as "buffer
 /// full" when it asked not to wait, has waited too long, or when waiting cannot help.
 void share_room(CoordinatorState& state, OpenVersions& versions);

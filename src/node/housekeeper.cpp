@@ -137,7 +137,8 @@ commit::NodeFacts Housekeeper::facts() const {
           usage.pinned_bytes,
           usage.damage,
           !usage.disk_failure.empty(),
-          {unsettled.begin(), unsettled.end()}};
+          {unsettled.begin(), unsettled.end()},
+          node_.archive->counters.bytes_sent};
 }
 
 }  // namespace cairn::node

@@ -133,6 +133,7 @@ commit::NodeFacts Node::facts() const {
     if (!held.evictable && !disk.testimonies.contains(txn)) facts.unsettled.push_back(txn);
   }
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
+  facts.sent_bytes = sent_bytes;
   return facts;
 }
 

@@ -36,6 +36,7 @@ class Node {
   const NodeId id;
   Process process{.alive = false};
   Memory memory;
+  std::uint64_t sent_bytes = 0;  ///< To the archive.
 
  private:
   struct Running {

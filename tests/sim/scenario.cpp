@@ -39,6 +39,10 @@ class Scenario {
     write_again();
     await("draining again", [this] { return unsettled_versions(); });
     await("cleaning up", [this] { return leftovers(); });
+    await("advising", [this] {
+      seek_advice(world_, World::run_name(0), true, [this] { advised_ = true; });
+      return advised_ ? "" : "there is no answer";
+    });
   }
 
  private:
@@ -163,6 +167,7 @@ class Scenario {
   Millis operator_at_{0};
   Millis served_at_{0};
   int tries_ = 0;
+  bool advised_ = false;
 };
 
 }  // namespace

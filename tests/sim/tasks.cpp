@@ -114,7 +114,8 @@ class Work : public std::enable_shared_from_this<Work> {
       if (!task.portion.covers(tiers.segment(number).ref.id.pack)) continue;
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
       if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
-      tiers.segment(number).archived = true;
+      if (!std::exchange(tiers.segment(number).archived, true))
+        node_.sent_bytes += tiers.segment(number).ref.length;
       tiers.segment(number).uploaded_late =
           world_.oracle.gone_for_good(tiers.segment(number).ref.id.pack.txn);
     }

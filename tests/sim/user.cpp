@@ -49,6 +49,27 @@ void ask(World& world, Process& asker, const commit::Query& query, const Office:
   repeat(world, asker, std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience}));
 }
 
+void seek_advice(World& world, const std::string& run, bool idle, const Schedule::Action& done) {
+  const std::uint64_t capacity = world.plan.node_bytes * world.plan.nodes;
+  const std::uint64_t bytes = world.random.below(capacity >> world.random.below(4));
+  ask(world, world.user, query::Advise{run, bytes}, [=, &world](const Answer& answer, Incarnation) {
+    if (!answer.status.ok()) return;
+    const Advice& advice = answer.advice;
+    const bool goes = advice.fits && !advice.must_wait;
+    ++world.counts[goes ? "advised to write" : advice.wait ? "advised of a wait" : "advised of no room"];
+    demand(goes == (advice.wait == 0ms) && (advice.fits || !advice.wait) &&
+               (!goes || bytes <= advice.free_bytes) && (goes || bytes >= advice.free_bytes),
+           "advice on {} bytes contradicts itself", bytes);
+    // Nothing here compresses, and no stripe is wider than 14+2.
+    const std::uint64_t most = capacity / 16 * 14;
+    demand(advice.free_bytes <= most && (!advice.fits || bytes <= most),
+           "advice promises more than the buffer holds");
+    demand(!idle || (!advice.must_wait && advice.free_bytes > capacity / 4),
+           "advice says that an empty buffer is full");
+    done();
+  });
+}
+
 void browse(World& world) {
   Random& random = world.random;
   const auto& records = world.oracle.records();
@@ -91,6 +112,7 @@ void browse(World& world) {
       }
       return ask(world, world.user, query::Versions{any.run}, ignore);
     default:
+      if (random.percent(40)) seek_advice(world, any.run, false);
       return ask_for(world, query::Newest{any.run}, newest);
   }
 }

@@ -11,6 +11,10 @@ void ask(World& world, Process& asker, const commit::Query& query, const Office:
 /// Makes one query, mark or abort at random, and checks the answer.
 void browse(World& world);
 
+/// Asks for advice on a size drawn at random, and checks the answer against the cluster's size. If `idle`,
+/// every node is up and nothing is open or unpersisted, so a version that fits may not be told to wait.
+void seek_advice(World& world, const std::string& run, bool idle, const Schedule::Action& done = [] {});
+
 /// The first half of `cairn recover`: replaces the catalog, if this node finds it lost or halted, or
 /// `in_vain` has waited for it as long as the command does.
 void recover_catalog(World& world, Node& node, bool in_vain);

@@ -104,6 +104,7 @@ class Rig {
   std::optional<NodeId> deaf;
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
+  bool log_answers = false;
 
  private:
   void store(const std::vector<catalog::Change>& changes) {
@@ -113,11 +114,12 @@ class Rig {
     }
   }
 
-  /// The archive never answers.
+  /// No drain ever ends.
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
       return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
     }
+    if (log_answers && std::holds_alternative<PublishTask>(task)) return TaskResult{};
     if (!std::holds_alternative<RepairTask>(task)) return std::nullopt;
     ++repairs;
     return TaskResult{.holdings = {held_by(shards_after_repair)}};

@@ -1,0 +1,119 @@
+#include "commit/advice.hpp"
+
+#include <gtest/gtest.h>
+
+#include "commit/room.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Four nodes make 2+2 stripes, so a stored byte takes two.
+class Advising : public testing::Test {
+ protected:
+  static constexpr std::uint64_t limit = writable(4 * GiB);
+
+  Advising() {
+    rig.log_answers = true;
+    rig.fail_over();
+    rig.settle();
+  }
+
+  void commit(VersionId version, std::uint64_t bytes, std::uint64_t stored) {
+    Report report = finished(writer_of(version, version));
+    report.writing->receipt->totals = {bytes, stored, 2 * stored};
+    rig.report(0, report);
+    rig.settle();
+    ASSERT_EQ(rig.verdicts[version].state, State::committed);
+  }
+
+  void drain_for(Millis time, std::uint64_t bytes_per_s) {
+    for (; time > 0ms; time -= 100ms) {
+      for (NodeFacts& facts : rig.facts) facts.sent_bytes += bytes_per_s / 10 / Rig::nodes;
+      rig.pass(100ms);
+    }
+  }
+
+  Advice advise(std::uint64_t bytes, const std::string& run = "run") {
+    return rig.ask(query::Advise{run, bytes}).advice;
+  }
+  double wait_s(std::uint64_t bytes) {
+    return std::chrono::duration<double>(advise(bytes).wait.value()).count();
+  }
+
+  Rig rig;
+};
+
+TEST_F(Advising, AnEmptyBufferTakesWhatFitsWithItsParity) {
+  const Advice small = advise(GiB);
+  EXPECT_TRUE(small.fits && !small.must_wait && small.wait == 0ms);
+  EXPECT_NEAR(small.free_bytes, limit / 2.0, limit / 100.0);
+  EXPECT_TRUE(advise(small.free_bytes).fits);
+  for (const std::uint64_t bytes : {small.free_bytes + 1, ~std::uint64_t{0}}) {
+    const Advice large = advise(bytes);
+    EXPECT_TRUE(!large.fits && !large.must_wait && !large.wait);
+  }
+}
+
+TEST_F(Advising, ARunIsJudgedByItsWorstRecentCompression) {
+  commit(1, 40 * MiB, 10 * MiB);
+  commit(2, 10, 500);
+  EXPECT_NEAR(advise(0).free_bytes, limit * 2.0, limit / 50.0);
+  EXPECT_NEAR(advise(0, "other").free_bytes, limit / 2.0, limit / 50.0);
+  commit(3, 4 * MiB, 2 * MiB);
+  EXPECT_NEAR(advise(0).free_bytes, limit, limit / 50.0);
+  for (const VersionId version : {4, 5, 6}) commit(version, 4 * MiB, MiB);
+  EXPECT_NEAR(advise(0).free_bytes, limit * 2.0, limit / 25.0);
+}
+
+TEST_F(Advising, RoomComesBackAWholeVersionAtATime) {
+  commit(1, 800 * MiB, 800 * MiB);
+  commit(2, 800 * MiB, 800 * MiB);
+  EXPECT_TRUE(advise(400 * MiB).must_wait);
+  EXPECT_FALSE(advise(400 * MiB).wait);
+  drain_for(3s, 100 * MiB);
+  const std::uint64_t free = advise(0).free_bytes;
+  EXPECT_FALSE(advise(free).must_wait);
+  EXPECT_NEAR(wait_s(free + 1), 5, 0.5);
+  EXPECT_NEAR(wait_s(free + 790 * MiB), 5, 0.5);
+  EXPECT_NEAR(wait_s(free + 810 * MiB), 13, 1);
+}
+
+TEST_F(Advising, OpenVersionsComeFirst) {
+  commit(1, 800 * MiB, 800 * MiB);
+  drain_for(3s, 100 * MiB);
+  Report report = writer_of(2, 2);
+  report.writing->wanted = 3000 * MiB;
+  rig.report(0, report);
+  rig.settle();
+  EXPECT_EQ(advise(0).free_bytes, 0);
+  EXPECT_TRUE(advise(0).must_wait);
+  EXPECT_NEAR(wait_s(100 * MiB), 5, 0.5);
+  EXPECT_NEAR(wait_s(800 * MiB), 20, 1.5);
+}
+
+TEST_F(Advising, AStalledDrainPromisesNothingUntilItMovesAgain) {
+  commit(1, 1800 * MiB, 1800 * MiB);
+  drain_for(3s, 100 * MiB);
+  ASSERT_TRUE(advise(GiB).wait);
+  // Each upload gets some way and fails.
+  for (int tries = 0; tries < 12; ++tries) {
+    const auto before = rig.facts;
+    drain_for(1s, 100 * MiB);
+    rig.facts = before;
+    rig.pass(100ms);
+  }
+  EXPECT_FALSE(advise(GiB).wait);
+  drain_for(5s, 100 * MiB);
+  EXPECT_NEAR(wait_s(GiB), 10, 1.5);
+}
+
+TEST_F(Advising, WithANodeDownALargeVersionWaitsForIt) {
+  rig.facts[3].disk_failed = true;
+  rig.pass(200ms);
+  const Advice advice = advise(1100 * MiB);
+  EXPECT_TRUE(advice.fits && advice.must_wait && !advice.wait);
+}
+
+}  // namespace
+}  // namespace cairn::commit
