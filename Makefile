@@ -9,7 +9,7 @@ PREFIX ?= /usr/local
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 
-.PHONY: build all demo test lint install bundle clean packages configure
+.PHONY: build all demo test lint install bundle deb clean packages configure
 .NOTPARALLEL:
 
 build: configure
@@ -33,6 +33,9 @@ install: build
 
 bundle: build
 	scripts/bundle.sh
+
+deb: build
+	scripts/deb.sh
 
 clean:
 	rm -rf build build-asan build-tsan

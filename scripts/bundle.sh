@@ -9,7 +9,7 @@ root=$stage/cairn
 DESTDIR='' cmake --install "$build" --prefix "$root" --strip >/dev/null
 install -m 755 "$(command -v etcd)" "$root/bin/etcd"
 mkdir -p "$root/lib/cairn" "$root/share/licenses"
-client=$(realpath "$root/lib/libcairn.so")
+mapfile -t ours < <(find "$root/bin" "$root/lib" -type f \( -name 'cairn*' -path '*/bin/*' -o -name '*.so*' \))
 
 # Debian's record of a file's copyright and licence travels with the file.
 add_license() {
@@ -21,19 +21,17 @@ add_license "$(realpath "$(command -v etcd)")"
 cp -r /usr/share/common-licenses "$root/share/licenses/"
 
 # The C library must be the host's own, as it goes with the host's loader and name services.
-ldd "$root/bin/cairn" "$root/bin/cairn-object-service" "$root/bin/etcd" "$client" |
-  awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread|resolv)\.so/ { print $3 }' | sort -u |
+LD_LIBRARY_PATH=$root/lib ldd "${ours[@]}" "$root/bin/etcd" |
+  awk '$2 == "=>" && $1 !~ /^lib((c|m|dl|rt|pthread|resolv)\.so|cairn)/ { print $3 }' | sort -u |
   while read -r library; do
     cp "$library" "$root/lib/cairn/"
     add_license "$(realpath "$library")"
   done
 
-# shellcheck disable=SC2016 # The loader expands $ORIGIN.
-{
-  patchelf --set-rpath '$ORIGIN/../lib/cairn' "$root/bin/cairn" "$root/bin/cairn-object-service"
-  patchelf --set-rpath '$ORIGIN/cairn' "$client"
-  patchelf --set-rpath '$ORIGIN' "$root"/lib/cairn/*
-}
+for file in "${ours[@]}" "$root"/lib/cairn/*; do
+  lib=\$ORIGIN/$(realpath --relative-to "$(dirname "$file")" "$root/lib")
+  patchelf --set-rpath "$lib:$lib/cairn" "$file"
+done
 
 tar -czf "$build/cairn-bundle.tar.gz" --owner=0 --group=0 -C "$stage" cairn
 echo "Wrote $build/cairn-bundle.tar.gz"

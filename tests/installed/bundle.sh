@@ -1,19 +1,31 @@
 #!/usr/bin/env bash
-# The bundle, unpacked and run as on a host with nothing installed.
+# The bundle, unpacked and run as on a host with nothing installed, by a user who is not root.
 set -euo pipefail
-trap '[[ ! -d cluster ]] || cairn/bin/cairn down cluster' EXIT
-
 env -C "$SOURCE" scripts/bundle.sh
-tar -xzf "${CAIRN_BUILD:-$SOURCE/build}/cairn-bundle.tar.gz"
+
+home=$(mktemp -d)
+cd "$home"
+trap '[[ ! -d cluster ]] || cairn/bin/cairn down cluster; rm -rf "$home"' EXIT
+cp "${CAIRN_BUILD:-$SOURCE/build}/cairn-bundle.tar.gz" .
+user=()
+if ((EUID == 0)); then
+  chown -R nobody .
+  user=(setpriv --reuid=nobody --regid=nogroup --clear-groups)
+fi
+"${user[@]}" tar -xzf cairn-bundle.tar.gz
+bare=("${user[@]}" env -i PATH=/nonexistent CAIRN_CONFIG=cluster/client.toml)
 
 echo "== It takes nothing but the C library from the host"
-if ldd cairn/bin/cairn cairn/bin/cairn-object-service cairn/bin/etcd cairn/lib/libcairn.so |
+if find cairn/bin cairn/lib -type f \( -path '*/bin/*' -o -name '*.so*' \) -exec ldd {} + |
   grep '=>' | grep -vE "=> $PWD/|^\s+lib(c|m|dl|rt|pthread|resolv)\.so"; then
   exit 1
 fi
 
-echo "== Its cluster serves a program that links its library"
-env -i PATH=/nonexistent cairn/bin/cairn up cluster --nodes 4 --capacity 256MiB
+echo "== It runs the main job"
+"${bare[@]}" cairn/bin/cairn up cluster --nodes 4 --capacity 256MiB
+"${bare[@]}" cairn/bin/cairn bench --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'
+
+echo "== A program links its library"
 read -ra flags < <(PKG_CONFIG_PATH=$PWD/cairn/lib/pkgconfig pkg-config --cflags --libs cairn)
 g++ -std=c++17 "$SOURCE/tests/installed/catch.cpp" "${flags[@]}" -o catch
-CAIRN_CONFIG=cluster/client.toml ./catch
+"${bare[@]}" ./catch

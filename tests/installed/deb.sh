@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# The Debian package, unpacked here rather than installed, so that the test needs no root.
+set -euo pipefail
+trap '[[ ! -d cluster ]] || root/usr/bin/cairn down cluster' EXIT
+
+env -C "$SOURCE" scripts/deb.sh "$PWD"
+dpkg-deb --raw-extract cairn_*.deb root
+
+echo "== It follows Debian's policy"
+lintian --fail-on error,warning cairn_*.deb
+
+echo "== It needs no etcd service, and neither starts nor enables its own"
+if dpkg-deb --field cairn_*.deb Depends Recommends | grep etcd || grep -E 'invoke.* (re)?start' root/DEBIAN/postinst; then
+  exit 1
+fi
+
+echo "== systemd has no complaint about the unit"
+sed "s|^ExecStart=|&$PWD/root|" root/lib/systemd/system/cairn.service >cairn.service
+systemd-analyze verify --man=no --recursive-errors=no ./cairn.service
+
+echo "== It runs the main job, with its own etcd"
+env -i PATH=/nonexistent root/usr/bin/cairn up cluster --nodes 4 --capacity 256MiB
+root/usr/bin/cairn bench --config cluster/client.toml --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'
