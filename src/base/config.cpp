@@ -1,9 +1,11 @@
 #include "base/config.hpp"
 
 #include <charconv>
+#include <map>
 #include <set>
 
 #include "base/config_table.hpp"
+#include "base/membership.hpp"
 #include "base/result.hpp"
 #include "base/units.hpp"
 
@@ -12,6 +14,7 @@ namespace {
 
 constexpr std::size_t min_secret_bytes = 16;
 constexpr std::uint64_t min_node_memory_bytes = 32 * MiB;
+constexpr std::string_view retired_word = "retired";
 
 void check_node_count(const ConfigTable& table, std::string_view key, std::size_t count) {
   if (count >= limits::min_nodes && count <= limits::nodes) return;
@@ -39,7 +42,8 @@ std::uint16_t read_port(const ConfigTable& table, std::string_view key, std::uin
 }
 
 NodeConfig read_node(const ConfigTable& table) {
-  table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "folder", "capacity"});
+  table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "folder", "capacity", "disks",
+                    "host", "rack", "retired"});
   NodeConfig node;
   const std::string address = table.text("address");
   try {
@@ -50,7 +54,12 @@ NodeConfig read_node(const ConfigTable& table) {
   node.catalog_peer_port = read_port(table, "catalog_peer_port", node.address.port + 1);
   node.catalog_client_port = read_port(table, "catalog_client_port", node.address.port + 2);
   node.folder = table.path("folder");
-  node.capacity_bytes = read_size(table, "capacity", limits::min_node_capacity_bytes);
+  if (table.has("disks")) node.disks = table.paths("disks");
+  node.capacity_bytes = read_size(
+      table, "capacity", std::max<std::size_t>(node.disks.size(), 1) * limits::min_node_capacity_bytes);
+  node.host = table.text("host", "");
+  node.rack = table.text("rack", "");
+  node.retired = table.flag("retired");
   return node;
 }
 
@@ -58,8 +67,11 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
   std::vector<NodeConfig> nodes;
   std::set<Address> ports;
   std::set<std::pair<std::string, std::filesystem::path>> folders;
+  std::set<std::pair<std::string, std::filesystem::path>> disks;
+  std::map<std::string, std::string> racks;
   for (const ConfigTable& table : top.tables("node")) {
     const NodeConfig& node = nodes.emplace_back(read_node(table));
+    if (node.retired) continue;
     const auto claim = [&](std::string_view key, std::uint16_t port) {
       const Address address{node.address.host, port};
       if (!ports.insert(address).second) table.reject(key, to_string(address) + " is used twice");
@@ -70,8 +82,14 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
     if (!folders.emplace(node.address.host, (node.folder / "").lexically_normal()).second) {
       table.reject("folder", "another node on this host has the same folder");
     }
+    for (const std::filesystem::path& disk : node.disks.empty() ? std::vector{node.folder} : node.disks) {
+      if (!disks.emplace(node.address.host, (disk / "").lexically_normal()).second)
+        table.reject("disks", disk.string() + " is used twice on this host");
+    }
+    if (racks.try_emplace(record_of(node).host, node.rack).first->second != node.rack && !node.host.empty())
+      table.reject("rack", "another node on this host is in another rack");
   }
-  check_node_count(top, "node", nodes.size());
+  check_node_count(top, "node", active_nodes(membership_of(nodes)).size());
   return nodes;
 }
 
@@ -155,7 +173,7 @@ Address parse_address(std::string_view text, std::uint16_t default_port) {
 
 ClientConfig ClusterConfig::for_clients() const {
   ClientConfig config{.secret = secret};
-  for (const NodeConfig& node : nodes) config.nodes.push_back(node.address);
+  for (const NodeConfig& node : nodes) config.nodes.push_back(node.retired ? Address{} : node.address);
   return config;
 }
 
@@ -171,10 +189,11 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   if (config.secret.empty()) top.reject("secret", "must not be empty");
   std::set<Address> seen;
   top.each_text("nodes", [&](const std::string& text) {
+    if (text == retired_word) return config.nodes.push_back({});
     config.nodes.push_back(parse_address(text));
     if (!seen.insert(config.nodes.back()).second) fail(Errc::invalid, "{} is listed twice", text);
   });
-  check_node_count(top, "nodes", config.nodes.size());
+  check_node_count(top, "nodes", seen.size());
   return config;
 }
 
@@ -192,13 +211,34 @@ ArchiveConfig find_archive(const std::string& name) {
   return read_archive(ConfigTable::load(name).table("archive"));
 }
 
+std::string to_toml(const std::vector<Address>& nodes) {
+  std::string text = "nodes = [\n";
+  for (const Address& address : nodes)
+    text += fmt::format("  {},\n",
+                        toml_string(address.port == 0 ? std::string(retired_word) : to_string(address)));
+  return text + "]";
+}
+
+std::string to_toml(const NodeConfig& node) {
+  std::string text = fmt::format(
+      "[[node]]\n{}address = {}\ncatalog_peer_port = {}\ncatalog_client_port = {}\nfolder = {}\n"
+      "capacity = \"{}\"\n",
+      node.retired ? "retired = true\n" : "", toml_string(to_string(node.address)), node.catalog_peer_port,
+      node.catalog_client_port, toml_string(node.folder.string()), exact_size(node.capacity_bytes));
+  std::string disks;
+  for (const auto& disk : node.disks) disks += (disks.empty() ? "" : ", ") + toml_string(disk.string());
+  if (!disks.empty()) text += fmt::format("disks = [{}]\n", disks);
+  if (!node.host.empty()) text += fmt::format("host = {}\n", toml_string(node.host));
+  if (!node.rack.empty()) text += fmt::format("rack = {}\n", toml_string(node.rack));
+  return text;
+}
+
 std::string to_toml(const ClientConfig& config) {
   std::string text = fmt::format(
       "# What a Cairn client needs. Whoever can read this file can read and write every run.\n"
-      "format = {}\nsecret = {}\n\n# Every node, in the order of cluster.toml.\nnodes = [\n",
+      "format = {}\nsecret = {}\n\n# Every node, in the order of cluster.toml.\n",
       config_format, toml_string(config.secret));
-  for (const Address& address : config.nodes) text += fmt::format("  {},\n", toml_string(to_string(address)));
-  return text + "]\n";
+  return text + to_toml(config.nodes) + "\n";
 }
 
 std::string to_toml(const ClusterConfig& config) {
@@ -226,14 +266,14 @@ std::string to_toml(const ClusterConfig& config) {
   add("secret_key", config.archive.secret_key);
   add("session_token", config.archive.session_token);
   add("ca_file", config.archive.ca_file);
-  text += "\n# A node's number is its position here, from 0. Its capacity is disk bytes, parity included.";
-  for (const NodeConfig& node : config.nodes) {
-    text += fmt::format(
-        "\n[[node]]\naddress = {}\ncatalog_peer_port = {}\ncatalog_client_port = {}\nfolder = {}\n"
-        "capacity = \"{}\"\n",
-        toml_string(to_string(node.address)), node.catalog_peer_port, node.catalog_client_port,
-        toml_string(node.folder.string()), exact_size(node.capacity_bytes));
-  }
+  text +=
+      "\n# A node's number is its position here, from 0, so leave the order to `cairn add` and `cairn "
+      "retire`.\n"
+      "# Its capacity is disk bytes, parity included. It may also have these:\n"
+      "#   disks = [\"/nvme0/cairn\", \"/nvme1/cairn\"]  Its shards go there, not in its folder.\n"
+      "#   host = \"b1\"  Its machine, if the address does not show that.\n"
+      "#   rack = \"r1\"  With four racks or more, the buffer survives the loss of one.";
+  for (const NodeConfig& node : config.nodes) text += "\n" + to_toml(node);
   return text;
 }
 

@@ -37,7 +37,7 @@ struct ArchiveConfig {
 
 struct ClientConfig {
   std::string secret;
-  std::vector<Address> nodes;            ///< By node number.
+  std::vector<Address> nodes;            ///< By node number. A retired node has an empty one.
   std::optional<ArchiveConfig> archive;  ///< Instead of all the rest, to read with no cluster.
 };
 
@@ -47,6 +47,10 @@ struct NodeConfig {
   std::uint16_t catalog_client_port = 0;
   std::filesystem::path folder;  ///< Absolute once loaded.
   std::uint64_t capacity_bytes = 0;
+  std::vector<std::filesystem::path> disks;  ///< Where its shards go. If there are none, in its folder.
+  std::string host;                          ///< If empty, that of its address.
+  std::string rack;
+  bool retired = false;
 };
 
 struct ClusterConfig {
@@ -70,6 +74,9 @@ ArchiveConfig find_archive(const std::string& name);
 /// Commented text that loads as `config`. It holds the secrets, so keep it from other users.
 std::string to_toml(const ClientConfig& config);
 std::string to_toml(const ClusterConfig& config);
+/// Parts of those: one [[node]] table, and the list of `nodes`.
+std::string to_toml(const NodeConfig& node);
+std::string to_toml(const std::vector<Address>& nodes);
 
 /// The least `lease` and `replace_after`.
 constexpr Millis shortest_silence = 100ms;

@@ -52,6 +52,19 @@ struct ConfigTable::Place {
     return value;
   }
 
+  std::filesystem::path path(const toml::node& node, std::string_view key) const {
+    const std::string& value = text(node, key);
+    if (value.empty()) reject(node, key, "must not be empty");
+    if (value.starts_with('~')) reject(node, key, "~ is not expanded; write the whole path");
+    return std::filesystem::absolute(file).parent_path() / value;
+  }
+
+  const toml::array& list(std::string_view key) const {
+    const toml::node& node = required(key);
+    if (!node.is_array()) reject(node, key, "must be a list in square brackets");
+    return *node.as_array();
+  }
+
   ConfigTable child(const toml::table* inner) const {
     return ConfigTable(std::make_shared<Place>(Place{file, root, inner}));
   }
@@ -89,10 +102,18 @@ std::string ConfigTable::text(std::string_view key, const std::optional<std::str
 }
 
 std::filesystem::path ConfigTable::path(std::string_view key) const {
-  const std::string value = text(key);
-  if (value.empty()) reject(key, "must not be empty");
-  if (value.starts_with('~')) reject(key, "~ is not expanded; write the whole path");
-  return std::filesystem::absolute(place_->file).parent_path() / value;
+  return place_->path(place_->required(key), key);
+}
+
+std::vector<std::filesystem::path> ConfigTable::paths(std::string_view key) const {
+  std::vector<std::filesystem::path> found;
+  for (const toml::node& element : place_->list(key)) found.push_back(place_->path(element, key));
+  return found;
+}
+
+bool ConfigTable::flag(std::string_view key) const {
+  if (has(key) && !place_->required(key).is_boolean()) reject(key, "must be true or false");
+  return has(key) && place_->required(key).as_boolean()->get();
 }
 
 template <class T, class Parse>
@@ -141,9 +162,7 @@ std::vector<ConfigTable> ConfigTable::tables(std::string_view key) const {
 
 void ConfigTable::each_text(std::string_view key,
                             const std::function<void(const std::string&)>& visit) const {
-  const toml::array* array = place_->required(key).as_array();
-  if (array == nullptr) reject(key, "must be a list in square brackets");
-  for (const toml::node& element : *array) {
+  for (const toml::node& element : place_->list(key)) {
     const std::string& value = place_->text(element, key);
     try {
       visit(value);

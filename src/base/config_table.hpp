@@ -30,6 +30,9 @@ class ConfigTable {
   std::string text(std::string_view key, const std::optional<std::string>& fallback = {}) const;
   /// Made absolute, from the file's folder.
   std::filesystem::path path(std::string_view key) const;
+  std::vector<std::filesystem::path> paths(std::string_view key) const;
+  /// False if absent.
+  bool flag(std::string_view key) const;
   std::uint64_t number(std::string_view key, std::optional<std::uint64_t> fallback = {}) const;
   std::uint64_t size(std::string_view key, std::optional<std::uint64_t> fallback = {}) const;
   std::uint64_t rate(std::string_view key, std::optional<std::uint64_t> fallback = {}) const;

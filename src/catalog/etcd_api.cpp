@@ -20,16 +20,14 @@ Request about_member(const char* verb, MemberId id) {
 
 }  // namespace
 
-std::string client_url(const NodeConfig& node) {
+std::string client_url(const NodeRecord& node) {
   return "https://" + to_string(Address{node.address.host, node.catalog_client_port});
 }
 
 std::string member_name(const Seat& seat) { return fmt::format("{}-{:016x}", seat.node, seat.token); }
 
-std::string peer_url(const ClusterConfig& config, const Seat& seat) {
-  if (seat.node >= config.nodes.size())
-    fail(Errc::invalid, "the catalog has a member on node {}, which the configuration lacks", seat.node);
-  const NodeConfig& node = config.nodes[seat.node];
+std::string peer_url(const AddressBook& book, const Seat& seat) {
+  const NodeRecord node = book.at(seat.node);
   return fmt::format("https://{}@{}", member_name(seat),
                      to_string(Address{node.address.host, node.catalog_peer_port}));
 }
@@ -106,6 +104,9 @@ Request add_learner(const std::string& peer_url) {
 }
 Request promote_member(MemberId id) { return about_member("promote", id); }
 Request remove_member(MemberId id) { return about_member("remove", id); }
+Request move_leader(MemberId id) {
+  return {"/v3/maintenance/transfer-leadership", Json{{"targetID", std::to_string(id)}}.dump()};
+}
 
 Members members_of(const Json& reply) {
   static const std::regex seat_in_url("^https://([0-9]{1,9})-([0-9a-f]{16})@");

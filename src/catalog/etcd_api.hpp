@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "base/config.hpp"
+#include "base/membership.hpp"
 #include "catalog/roster.hpp"
 
 namespace cairn::catalog::etcd {
@@ -19,10 +19,10 @@ struct Request {
   std::string body;
 };
 
-std::string client_url(const NodeConfig& node);
+std::string client_url(const NodeRecord& node);
 /// The seat's node and token ride in the user part of the URL. So etcd's own list names the seats, and a
 /// new member that asks a lagging peer for that list cannot be handed the identity of its predecessor.
-std::string peer_url(const ClusterConfig& config, const Seat& seat);
+std::string peer_url(const AddressBook& book, const Seat& seat);
 std::string member_name(const Seat& seat);
 
 std::string to_base64(std::string_view bytes);
@@ -59,6 +59,7 @@ Request list_members();
 Request add_learner(const std::string& peer_url);
 Request promote_member(MemberId id);
 Request remove_member(MemberId id);
+Request move_leader(MemberId id);
 
 struct Members {
   std::vector<Seat> seats;  ///< In a roster's order.

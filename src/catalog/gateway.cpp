@@ -51,8 +51,8 @@ struct Gateway::Transfer {
   }
 };
 
-Gateway::Gateway(const ClusterConfig& config, NodeId self, CatalogId catalog)
-    : config_(config),
+Gateway::Gateway(const ClusterConfig& config, const AddressBook& book, NodeId self, CatalogId catalog)
+    : book_(book),
       catalog_(catalog),
       credentials_(derive_credentials(config.secret, catalog, config.nodes.at(self).address.host)) {
   static const CURLcode initialised = curl_global_init(CURL_GLOBAL_DEFAULT);
@@ -76,7 +76,7 @@ void Gateway::forget() {
 }
 
 void Gateway::send(NodeId node, const etcd::Request& request, Millis timeout, int tag) {
-  const std::string url = etcd::client_url(config_.nodes.at(node)) + request.path;
+  const std::string url = etcd::client_url(book_.at(node)) + request.path;
   Transfer& transfer = transfers_.emplace_back(Transfer{node, tag, after(timeout)});
   CURL* easy = transfer.easy.get();
   curl_easy_setopt(easy, CURLOPT_URL, url.c_str());

@@ -19,7 +19,7 @@ class Gateway {
     Result<etcd::Json> reply;  ///< Unavailable unless etcd answered with success.
   };
 
-  Gateway(const ClusterConfig& config, NodeId self, CatalogId catalog);
+  Gateway(const ClusterConfig& config, const AddressBook& book, NodeId self, CatalogId catalog);
   ~Gateway();
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
@@ -43,7 +43,7 @@ class Gateway {
   struct Curl;
   std::optional<Answer> collect();
 
-  const ClusterConfig& config_;
+  const AddressBook& book_;
   CatalogId catalog_;
   Credentials credentials_;
   std::unique_ptr<Curl> curl_;

@@ -66,15 +66,15 @@ Json operations_for(std::span<const Change> changes) {
 
 class GuardedCatalog final : public Catalog {
  public:
-  GuardedCatalog(const ClusterConfig& config, NodeId self, Bulletin& bulletin)
-      : config_(config), self_(self), bulletin_(bulletin) {}
+  GuardedCatalog(const ClusterConfig& config, const AddressBook& book, NodeId self, Bulletin& bulletin)
+      : config_(config), book_(book), self_(self), bulletin_(bulletin) {}
 
   Office office(std::stop_token stop) override {
     const Roster roster = bulletin_.read().saved;
     if (!roster.exists())
       fail(Errc::unavailable, "the catalog is unavailable: too few of its members have been heard");
     if (!quorum_ || quorum_->catalog() != roster.catalog)
-      quorum_ = std::make_unique<Quorum>(config_, self_, roster.catalog, bulletin_);
+      quorum_ = std::make_unique<Quorum>(config_, book_, self_, roster.catalog, bulletin_);
     const auto head = read_head(stop);
     if (!head) return {Term{roster.incarnation} << 32, std::nullopt, roster.incarnation};
     return {head->term, head->node, roster.incarnation};
@@ -171,6 +171,7 @@ class GuardedCatalog final : public Catalog {
   }
 
   const ClusterConfig& config_;
+  const AddressBook& book_;
   NodeId self_;
   Bulletin& bulletin_;
   std::uint64_t claimant_ = random_u64();
@@ -181,8 +182,9 @@ class GuardedCatalog final : public Catalog {
 
 }  // namespace
 
-std::unique_ptr<Catalog> open_guarded(const ClusterConfig& config, NodeId self, Bulletin& bulletin) {
-  return std::make_unique<GuardedCatalog>(config, self, bulletin);
+std::unique_ptr<Catalog> open_guarded(const ClusterConfig& config, const AddressBook& book, NodeId self,
+                                      Bulletin& bulletin) {
+  return std::make_unique<GuardedCatalog>(config, book, self, bulletin);
 }
 
 }  // namespace cairn::catalog

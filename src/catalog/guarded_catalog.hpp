@@ -9,6 +9,7 @@
 namespace cairn::catalog {
 
 /// A handle on whichever catalog the bulletin names. It must not outlive its arguments.
-std::unique_ptr<Catalog> open_guarded(const ClusterConfig& config, NodeId self, Bulletin& bulletin);
+std::unique_ptr<Catalog> open_guarded(const ClusterConfig& config, const AddressBook& book, NodeId self,
+                                      Bulletin& bulletin);
 
 }  // namespace cairn::catalog

@@ -19,8 +19,6 @@ constexpr Millis quick_for = 2s;
 constexpr Millis member_round = 100ms;
 constexpr Millis other_round = 300ms;
 
-/// Always asked, with the members. Foundings and replacements prefer these nodes.
-constexpr NodeId first_nodes = 8;
 /// How often all nodes, or the archive, are asked when there is a reason to.
 constexpr Millis inquiry_period = 1s;
 
@@ -56,12 +54,13 @@ class FoundingPermit {
 }  // namespace
 
 struct Keeper::Impl {
-  Impl(ClusterConfig cluster, NodeId node, net::Network& network, net::Router& router,
-       std::function<bool()> may_found)
+  Impl(ClusterConfig cluster, const AddressBook& addresses, NodeId node, net::Network& network,
+       net::Router& router, std::function<bool()> may_found)
       : config(std::move(cluster)),
+        book(addresses),
         self(node),
-        warden(config, self),
-        survey(config, self, network, router),
+        warden(config, book, self),
+        survey(book, self, network, router),
         permit(std::move(may_found)) {
     survey.publish(warden.report());
     bulletin.post(warden.report().knows);
@@ -80,6 +79,8 @@ struct Keeper::Impl {
       changed.wait_for(lock, stop, Clock::now() < quick_until ? quick_round : idle, [] { return false; });
     }
     adopt(warden.report().knows);
+    if (warden.leader() != nullptr && next_leader)
+      warden.leader()->apply({SeatChange::Kind::hand_lead, *next_leader});
     warden.close();
   }
 
@@ -98,6 +99,7 @@ struct Keeper::Impl {
     announce();
     if (warden.report().knows.roster != before.knows.roster || warden.report().running != before.running)
       quick_until = after(quick_for);
+    if (const auto next = heir(view)) next_leader = next;
     if (Member* leader = warden.leader()) change_seats(*leader);
   }
 
@@ -117,8 +119,8 @@ struct Keeper::Impl {
         !health.problem.empty() || refounding != 0 || (warden.leader() != nullptr && !health.full_strength);
     const bool all = in_need && Clock::now() >= next_census;
     if (all || !in_need) next_census = after(inquiry_period);
-    std::set<NodeId> nodes;
-    for (NodeId node = 0; node < (all ? config.nodes.size() : first_nodes); ++node) nodes.insert(node);
+    std::set<NodeId> nodes = usual_nodes(view);
+    if (all) std::ranges::copy(view.present(), std::inserter(nodes, nodes.end()));
     for (const Seat& seat : warden.report().knows.roster.seats) nodes.insert(seat.node);
     return nodes;
   }
@@ -140,7 +142,7 @@ struct Keeper::Impl {
   void change_seats(Member& leader) {
     const auto change = decide_seats(view, config.replace_after);
     if (!change) return;
-    constexpr std::array verbs{"adding", "promoting", "removing"};
+    constexpr std::array verbs{"adding", "promoting", "removing", "handing the lead to"};
     spdlog::info("catalog: {} the member on node {}", verbs.at(static_cast<std::size_t>(change->kind)),
                  change->seat.node);
     leader.apply(*change);
@@ -151,8 +153,9 @@ struct Keeper::Impl {
     health = assess(view, permit.denied());
     const Report& own = view.own();
     const Seat* seat = view.roster().find(own.running);
-    KeeperStatus now{view.roster().incarnation, seat != nullptr && seat->voter, health.full_strength,
-                     health.problem, health.needs_recovery};
+    KeeperStatus now{view.roster().incarnation, seat != nullptr && seat->voter,
+                     health.full_strength,      health.problem,
+                     health.needs_recovery,     settled_seats(view)};
     const std::string& cause = view.roster().exists() ? warden.trouble() : permit.trouble();
     if (!now.problem.empty() && !cause.empty()) now.problem += " (" + cause + ")";
 
@@ -165,6 +168,7 @@ struct Keeper::Impl {
   }
 
   const ClusterConfig config;
+  const AddressBook& book;
   const NodeId self;
   Bulletin bulletin;
   std::atomic<Incarnation> refounding = 0;  ///< While a call of refound waits.
@@ -173,7 +177,8 @@ struct Keeper::Impl {
   Warden warden;
   Survey survey;
   FoundingPermit permit;
-  View view;
+  View view = View::of(self, *book.read());
+  std::optional<Seat> next_leader;  ///< Kept, since no node answers any more by the time this one stops.
   Health health{.problem = "starting"};
   Instant started = Clock::now();
   Instant quick_until = after(quick_for);
@@ -189,9 +194,9 @@ struct Keeper::Impl {
   std::jthread thread;
 };
 
-Keeper::Keeper(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router,
-               std::function<bool()> may_found)
-    : impl_(std::make_unique<Impl>(config, self, network, router, std::move(may_found))) {}
+Keeper::Keeper(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
+               net::Router& router, std::function<bool()> may_found)
+    : impl_(std::make_unique<Impl>(config, book, self, network, router, std::move(may_found))) {}
 
 Keeper::~Keeper() = default;
 
@@ -204,7 +209,9 @@ KeeperStatus Keeper::status() const {
   return impl_->status;
 }
 
-std::unique_ptr<Catalog> Keeper::open() { return open_guarded(impl_->config, impl_->self, impl_->bulletin); }
+std::unique_ptr<Catalog> Keeper::open() {
+  return open_guarded(impl_->config, impl_->book, impl_->self, impl_->bulletin);
+}
 
 void Keeper::refound(Incarnation incarnation, std::stop_token stop) {
   Impl& impl = *impl_;

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/membership.hpp"
 #include "catalog/catalog.hpp"
 #include "net/rpc.hpp"
 
@@ -15,15 +16,16 @@ struct KeeperStatus {
   bool full_strength = false;   ///< Five voting members (four of four nodes) are up and caught up.
   std::string problem;          ///< Why the catalog cannot be used from here. Empty if it can.
   bool needs_recovery = false;  ///< The nodes that answer prove that only `cairn recover` can help.
+  std::vector<NodeId> seats;    ///< The nodes of the voters. Empty while they are changing.
 };
 
 class Keeper {
  public:
   /// Keeps its files in the node's folder, under catalog/. Adds its messages (types 200 to 299) to the
   /// router. `may_found` blocks, may throw, and says whether the archive awaits its first cluster.
-  Keeper(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router,
-         std::function<bool()> may_found);
-  /// Stops the member. The network must have stopped first.
+  Keeper(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
+         net::Router& router, std::function<bool()> may_found);
+  /// Stops the member, which first hands on the lead if it has that. The network must have stopped first.
   ~Keeper();
 
   /// Call it once the node listens.

@@ -31,8 +31,8 @@ std::string listen_url(const std::string& host, std::uint16_t port) {
 }
 
 /// Writes the member's credentials, and returns etcd's arguments.
-std::vector<std::string> prepare(const ClusterConfig& config, const Folder& folder, const Roster& roster,
-                                 const Seat& seat) {
+std::vector<std::string> prepare(const ClusterConfig& config, const AddressBook& book, const Folder& folder,
+                                 const Roster& roster, const Seat& seat) {
   const NodeConfig& node = config.nodes.at(seat.node);
   std::vector<std::string> arguments;
   const auto add = [&](std::string_view flag, const auto& value) {
@@ -42,14 +42,14 @@ std::vector<std::string> prepare(const ClusterConfig& config, const Folder& fold
   add("data-dir", folder.member_data(seat.token).string());
   add("listen-peer-urls", listen_url(node.address.host, node.catalog_peer_port));
   add("listen-client-urls", listen_url(node.address.host, node.catalog_client_port));
-  add("initial-advertise-peer-urls", etcd::peer_url(config, seat));
-  add("advertise-client-urls", etcd::client_url(node));
+  add("initial-advertise-peer-urls", etcd::peer_url(book, seat));
+  add("advertise-client-urls", etcd::client_url(record_of(node)));
 
   // etcd ignores these three when it has data. Should the data vanish just now, "existing" makes it fail.
   const bool fresh = !folder.has_log(seat.token);
   std::vector<std::string> peers;
   for (const Seat& peer : fresh ? roster.seats : std::vector{seat})
-    peers.push_back(etcd::member_name(peer) + "=" + etcd::peer_url(config, peer));
+    peers.push_back(etcd::member_name(peer) + "=" + etcd::peer_url(book, peer));
   add("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
   add("initial-cluster-state", fresh && seat.voter ? "new" : "existing");
   add("initial-cluster-token", roster.catalog);
@@ -91,13 +91,14 @@ std::vector<std::string> prepare(const ClusterConfig& config, const Folder& fold
 
 }  // namespace
 
-Member::Member(const ClusterConfig& config, const Folder& folder, const Roster& roster, const Seat& seat)
-    : config_(config),
+Member::Member(const ClusterConfig& config, const AddressBook& book, const Folder& folder,
+               const Roster& roster, const Seat& seat)
+    : book_(book),
       self_(seat.node),
       log_(folder.file("etcd.log")),
       log_start_(exists(log_) ? file_size(log_) : 0),
-      gateway_(config, seat.node, roster.catalog),
-      child_(find_program("etcd"), prepare(config, folder, roster, seat), {"GOMAXPROCS=4"}, log_) {}
+      gateway_(config, book, seat.node, roster.catalog),
+      child_(find_program("etcd"), prepare(config, book, folder, roster, seat), {"GOMAXPROCS=4"}, log_) {}
 
 Result<etcd::Json> Member::call(const etcd::Request& request) {
   return gateway_.call(self_, request, call_timeout);
@@ -150,10 +151,14 @@ std::optional<Member::Sighting> Member::look() {
 
 void Member::apply(const SeatChange& change) {
   if (change.kind == SeatChange::Kind::add_learner) {
-    call(etcd::add_learner(etcd::peer_url(config_, change.seat))).value();
+    call(etcd::add_learner(etcd::peer_url(book_, change.seat))).value();
     return;
   }
   const auto id = members_.ids.find(change.seat.token);
+  if (change.kind == SeatChange::Kind::hand_lead) {
+    if (id != members_.ids.end()) (void)call(etcd::move_leader(id->second));
+    return;
+  }
   if (id == members_.ids.end()) fail(Errc::unavailable, "node {} has no such member", change.seat.node);
   call(change.kind == SeatChange::Kind::promote ? etcd::promote_member(id->second)
                                                 : etcd::remove_member(id->second))

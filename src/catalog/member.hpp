@@ -19,20 +19,22 @@ class Member {
   };
 
   /// Starts the process from its data if it has any, or else as a founder or a learner of the roster.
-  Member(const ClusterConfig& config, const Folder& folder, const Roster& roster, const Seat& seat);
+  Member(const ClusterConfig& config, const AddressBook& book, const Folder& folder, const Roster& roster,
+         const Seat& seat);
 
   bool running() { return child_.running(); }
   /// Why the process ended, as far as its log tells, and where the log is.
   std::string last_words() const;
   /// Nothing if it does not answer, as before it has first caught up. Blocks for a second or two at most.
   std::optional<Sighting> look();
-  /// Throws Unavailable if the change is refused or its outcome is unknown.
+  /// Throws Unavailable if the change is refused or its outcome is unknown. Handing on the lead is only
+  /// tried.
   void apply(const SeatChange& change);
 
  private:
   Result<etcd::Json> call(const etcd::Request& request);
 
-  const ClusterConfig& config_;
+  const AddressBook& book_;
   NodeId self_;
   std::filesystem::path log_;
   std::uintmax_t log_start_;  ///< Where this process's output begins.

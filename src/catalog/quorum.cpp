@@ -53,8 +53,9 @@ std::set<Token> tokens_of(const etcd::Members& members, const std::map<NodeId, S
 
 }  // namespace
 
-Quorum::Quorum(const ClusterConfig& config, NodeId self, CatalogId catalog, Bulletin& bulletin)
-    : nodes_(config.nodes.size()), bulletin_(bulletin), gateway_(config, self, catalog), favourite_(self) {}
+Quorum::Quorum(const ClusterConfig& config, const AddressBook& book, NodeId self, CatalogId catalog,
+               Bulletin& bulletin)
+    : book_(book), bulletin_(bulletin), gateway_(config, book, self, catalog), favourite_(self) {}
 
 Knowledge Quorum::knowledge() const {
   Knowledge knows = bulletin_.read();
@@ -65,9 +66,10 @@ Knowledge Quorum::knowledge() const {
 
 /// The favourite comes first.
 std::vector<NodeId> Quorum::nodes_of(const std::vector<Seat>& seats) const {
+  const std::size_t known = book_.read()->size();
   std::vector<NodeId> nodes;
   for (const Seat& seat : seats) {
-    if (seat.node < nodes_) nodes.push_back(seat.node);
+    if (seat.node < known) nodes.push_back(seat.node);
   }
   std::ranges::rotate(nodes, std::ranges::find(nodes, favourite_));
   return nodes;

@@ -13,7 +13,8 @@ namespace cairn::catalog {
 /// once another catalog has replaced this one.
 class Quorum {
  public:
-  Quorum(const ClusterConfig& config, NodeId self, CatalogId catalog, Bulletin& bulletin);
+  Quorum(const ClusterConfig& config, const AddressBook& book, NodeId self, CatalogId catalog,
+         Bulletin& bulletin);
 
   CatalogId catalog() const { return gateway_.catalog(); }
 
@@ -29,7 +30,7 @@ class Quorum {
   Knowledge knowledge() const;
   std::vector<NodeId> nodes_of(const std::vector<Seat>& seats) const;
 
-  std::size_t nodes_;
+  const AddressBook& book_;
   Bulletin& bulletin_;
   Gateway gateway_;
   NodeId favourite_;  ///< The last to answer.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <span>
 
 namespace cairn::catalog {
 namespace {
@@ -47,7 +48,9 @@ bool was_asked(const View& view, NodeId node) {
   return node >= view.nodes || view.reports.contains(node) || view.silent.contains(node);
 }
 
-std::size_t wanted_members(const View& view) { return std::min<std::size_t>(view.nodes, full_members); }
+std::size_t wanted_members(const View& view) { return std::min(view.present().size(), full_members); }
+
+bool active(const View& view, NodeId node) { return view.tenure(node) == Tenure::active; }
 
 /// Whether a disk with older voters is sure to find no majority under them among members out of sight.
 bool old_voters_accounted_for(const View& view, const Disk& disk) {
@@ -82,13 +85,42 @@ std::optional<Seat> longest_silent(const View& view, const std::vector<Seat>& se
   return longest;
 }
 
+std::size_t seats_beside(const View& view, NodeId node) {
+  return std::ranges::count(view.roster().seats, view.domains.of(node),
+                            [&](const Seat& seat) { return view.domains.of(seat.node); });
+}
+
+/// On the lowest free node of the failure domains with the fewest seats.
 std::optional<Seat> free_seat(const View& view) {
-  const auto& seats = view.roster().seats;
+  const auto rank = [&](NodeId node) {
+    return std::pair(view.reports.at(node).troubled, seats_beside(view, node));
+  };
+  std::optional<Seat> best;
   for (const auto& [node, report] : view.reports) {
-    if (!report.resting && std::ranges::find(seats, node, &Seat::node) == seats.end())
-      return Seat{node, report.offer, false};
+    if (report.resting || !active(view, node) ||
+        std::ranges::count(view.roster().seats, node, &Seat::node) > 0)
+      continue;
+    if (!best || rank(node) < rank(best->node)) best = Seat{node, report.offer, false};
   }
-  return std::nullopt;
+  return best;
+}
+
+/// Frees a seat that could be kept: that of a leaving node, or one that would be safer in another failure
+/// domain. It takes five settled voters of which the other four serve.
+std::optional<SeatChange> vacate(const View& view, const std::optional<Seat>& spare) {
+  const auto voters = view.roster().voters();
+  if (voters.size() < full_members || !same_voters(view.roster(), view.own().knows.settled))
+    return std::nullopt;
+  const auto serving = select(view, voters, serves);
+  for (const Seat& seat : voters) {
+    if (serving.size() - std::ranges::count(serving, seat) < voters.size() - 1) continue;
+    const bool crowded = spare && !view.reports.at(spare->node).troubled &&
+                         seats_beside(view, seat.node) > seats_beside(view, spare->node) + 1;
+    if (seat.node != view.self && (crowded || !active(view, seat.node)))
+      return SeatChange{SeatChange::Kind::remove, seat};
+  }
+  const auto next = active(view, view.self) ? std::nullopt : heir(view);
+  return next ? std::optional(SeatChange{SeatChange::Kind::hand_lead, *next}) : std::nullopt;
 }
 
 /// For speed alone: a founding etcd first asks the others in turn whether it has run before, and waits a
@@ -100,15 +132,15 @@ bool after_first_founder(const View& view, const Seat& seat) {
 
 /// Whether the voters can neither be running as a quorum nor ever gather enough disks to resume.
 bool beyond_repair(const View& view) {
-  auto voters = view.roster().voters();
-  const std::size_t all = voters.size();
-  std::erase_if(voters, [&](const Seat& seat) { return seat.node >= view.nodes; });
-  return voters.size() - select(view, voters, lost).size() < guard_count(all) &&
-         voters.size() - select(view, voters, vacated).size() < majority(all);
+  const std::size_t voters = view.roster().voters().size();
+  return voters - count_voters(view, view.roster(), lost) < guard_count(voters) &&
+         voters - count_voters(view, view.roster(), vacated) < majority(voters);
 }
 
 Health assess_without_catalog(const View& view, bool founded_before) {
-  if (founded_before && view.nodes - view.reports.size() < min_members)
+  const std::size_t unheard =
+      std::ranges::count_if(view.present(), [&](NodeId node) { return !view.reports.contains(node); });
+  if (founded_before && unheard < min_members)
     return {.problem = "no node has a catalog, but the archive has been used; run `cairn recover`",
             .needs_recovery = true};
   return {.problem = fmt::format(
@@ -117,6 +149,36 @@ Health assess_without_catalog(const View& view, bool founded_before) {
 }
 
 }  // namespace
+
+View View::of(NodeId self, const Membership& members) {
+  View view{
+      .self = self, .nodes = static_cast<std::uint32_t>(members.size()), .domains = domains_of(members)};
+  for (const NodeRecord& node : members) view.tenures.push_back(node.tenure);
+  return view;
+}
+
+std::vector<NodeId> View::present() const {
+  std::vector<NodeId> found;
+  for (NodeId node = 0; node < nodes; ++node) {
+    if (tenure(node) != Tenure::retired) found.push_back(node);
+  }
+  return found;
+}
+
+bool View::all_asked() const {
+  return std::ranges::all_of(present(), [this](NodeId node) { return was_asked(*this, node); });
+}
+
+std::set<NodeId> usual_nodes(const View& view) {
+  constexpr std::size_t few = 8;
+  std::set<NodeId> nodes;
+  std::set<std::uint32_t> domains;
+  for (const NodeId node : view.present()) {
+    const bool new_domain = domains.size() < few && domains.insert(view.domains.of(node)).second;
+    if (nodes.size() < few || new_domain) nodes.insert(node);
+  }
+  return nodes;
+}
 
 Knowledge learn(const View& view) {
   Knowledge knows;
@@ -196,8 +258,9 @@ bool founding_failed(const View& view) {
 }
 
 bool should_found(const View& view) {
-  if (view.self != 0 || !view.all_asked()) return false;
-  for (NodeId node = 0; node < wanted_members(view); ++node) {
+  const std::vector<NodeId> nodes = view.present();
+  if (view.self != nodes.front() || !view.all_asked()) return false;
+  for (const NodeId node : std::span(nodes).first(wanted_members(view))) {
     if (!view.reports.contains(node) || view.reports.at(node).resting) return false;
   }
   return !view.roster().exists() || (view.roster().incarnation == 1 && founding_failed(view));
@@ -206,7 +269,8 @@ bool should_found(const View& view) {
 std::optional<Roster> plan_founding(const View& view, Incarnation incarnation, CatalogId catalog) {
   Roster plan{.incarnation = incarnation, .attempt = view.roster().attempt + 1, .catalog = catalog};
   for (const auto& [node, report] : view.reports) {
-    if (plan.seats.size() < full_members && !report.resting) plan.seats.push_back({node, report.offer});
+    if (plan.seats.size() < full_members && !report.resting && view.tenure(node) != Tenure::retired)
+      plan.seats.push_back({node, report.offer});
   }
   if (plan.seats.size() < min_members) return std::nullopt;
   return plan;
@@ -225,7 +289,7 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   const auto learner = std::ranges::find(roster.seats, false, &Seat::voter);
   const bool learning = learner != roster.seats.end();
   if (learning) {
-    if (!short_of_voters || !select(view, {*learner}, vacated).empty() ||
+    if (!short_of_voters || !active(view, learner->node) || !select(view, {*learner}, vacated).empty() ||
         longest_silent(view, {*learner}, short_grace))
       return SeatChange{remove, *learner};
     if (!select(view, {*learner}, has_disk).empty()) return SeatChange{promote, *learner};
@@ -250,7 +314,22 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   }
   const auto dead = longest_silent(view, voters, replace_after);
   if (spare && dead) return SeatChange{remove, *dead};
+  return vacate(view, spare);
+}
+
+std::optional<Seat> heir(const View& view) {
+  for (const Seat& seat : select(view, view.roster().voters(), serves)) {
+    if (seat.node != view.self && active(view, seat.node)) return seat;
+  }
   return std::nullopt;
+}
+
+std::vector<NodeId> settled_seats(const View& view) {
+  const Roster& roster = view.roster();
+  std::vector<NodeId> nodes;
+  if (roster.seats != roster.voters() || !same_voters(roster, view.own().knows.settled)) return nodes;
+  for (const Seat& seat : roster.seats) nodes.push_back(seat.node);
+  return nodes;
 }
 
 Health assess(const View& view, bool founded_before) {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/clock.hpp"
+#include "base/domains.hpp"
 #include "catalog/roster.hpp"
 
 namespace cairn::catalog {
@@ -47,18 +48,30 @@ struct Report {
   bool resting = false;             ///< Its member failed to start, and it will not try again for a while.
   bool stalled = false;             ///< Its member runs, but has not served for `stall_time`.
   std::vector<Token> resumed_with;  ///< If its member resumed: the offers of all who were to resume then.
+  bool troubled = false;            ///< Its last member failed, and none has caught up since.
 };
 
 struct View {
   NodeId self = 0;
-  std::uint32_t nodes = 0;           ///< In the configuration.
+  std::uint32_t nodes = 0;           ///< As far as this one knows, the retired included.
   std::map<NodeId, Report> reports;  ///< The nodes that answer, this one included.
   std::map<NodeId, Millis> silent;   ///< Those that were asked and do not, and for how long.
+  std::vector<Tenure> tenures;       ///< A node beyond them counts as active.
+  Domains domains;
 
+  /// With no reports yet.
+  static View of(NodeId self, const Membership& members);
+
+  Tenure tenure(NodeId node) const { return node < tenures.size() ? tenures[node] : Tenure::active; }
+  /// Those that have not retired.
+  std::vector<NodeId> present() const;
   const Report& own() const { return reports.at(self); }
   const Roster& roster() const { return own().knows.roster; }
-  bool all_asked() const { return reports.size() + silent.size() == nodes; }
+  bool all_asked() const;
 };
+
+/// The nodes to ask in every round, with the members. Foundings and replacements prefer these.
+std::set<NodeId> usual_nodes(const View& view);
 
 /// What this node knows after hearing the reports. The functions below expect it in the node's own report.
 Knowledge learn(const View& view);
@@ -82,7 +95,7 @@ bool founding_failed(const View& view);
 std::optional<Roster> plan_founding(const View& view, Incarnation incarnation, CatalogId catalog);
 
 struct SeatChange {
-  enum class Kind : std::uint8_t { add_learner, promote, remove };
+  enum class Kind : std::uint8_t { add_learner, promote, remove, hand_lead };
   Kind kind = Kind::remove;
   Seat seat;
 
@@ -92,6 +105,11 @@ struct SeatChange {
 constexpr Millis short_grace = 500ms;
 /// The next change of membership. Only for the node whose member leads.
 std::optional<SeatChange> decide_seats(const View& view, Millis replace_after);
+
+/// A voter on another node that could take the lead from this node's member.
+std::optional<Seat> heir(const View& view);
+/// The nodes of the voters, or none while a change of seats is under way.
+std::vector<NodeId> settled_seats(const View& view);
 
 struct Health {
   bool full_strength = false;

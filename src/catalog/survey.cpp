@@ -13,9 +13,11 @@ constexpr Millis forget_after = 5s;
 
 }  // namespace
 
-Survey::Survey(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router)
-    : config_(config), self_(self), network_(network) {
-  router.on_call<AskKeeper>([shared = shared_](AskKeeper ask, const net::Call<AskKeeper>& call) {
+Survey::Survey(const AddressBook& book, NodeId self, net::Network& network, net::Router& router)
+    : book_(book), self_(self), network_(network) {
+  router.on_call<AskKeeper>([self, shared = shared_](AskKeeper ask, const net::Call<AskKeeper>& call) {
+    if (ask.asked.value_or(self) != self)
+      return call.reply(failure(Errc::unavailable, "this is node {}", self));
     std::unique_lock lock(shared->mutex);
     Report own = shared->own;
     if (ask.incarnation > own.knows.roster.incarnation) shared->with_news.insert(ask.asker);
@@ -35,8 +37,8 @@ void Survey::send(NodeId node) {
   if (contact.awaited) return;
   contact.awaited = true;
   contact.asked = Clock::now();
-  if (!contact.channel) contact.channel = network_.connect(config_.nodes[node].address);
-  const AskKeeper ask{self_, shared_->own.knows.roster.incarnation};
+  if (!contact.channel) contact.channel = network_.connect((*members_)[node].address);
+  const AskKeeper ask{self_, shared_->own.knows.roster.incarnation, node};
   lock.unlock();
   net::call(*contact.channel, ask, call_timeout,
             [weak = std::weak_ptr(shared_), node](Result<Report> report) {
@@ -57,11 +59,13 @@ void Survey::send(NodeId node) {
 }
 
 View Survey::ask(std::set<NodeId> nodes) {
+  if (const auto members = book_.read(); std::exchange(members_, members) != members)
+    blank_ = View::of(self_, *members);
   std::unique_lock lock(shared_->mutex);
   nodes.merge(std::exchange(shared_->with_news, {}));
   lock.unlock();
   for (const NodeId node : nodes) {
-    if (node != self_ && node < config_.nodes.size()) send(node);
+    if (node != self_ && node < members_->size()) send(node);
   }
   lock.lock();
   auto& contacts = shared_->contacts;
@@ -72,7 +76,7 @@ View Survey::ask(std::set<NodeId> nodes) {
     return !entry.second.awaited && Clock::now() > entry.second.asked + forget_after;
   });
 
-  View view{.self = self_, .nodes = static_cast<std::uint32_t>(config_.nodes.size())};
+  View view = blank_;
   view.reports[self_] = shared_->own;
   for (const auto& [node, contact] : contacts) {
     if (contact.report) view.reports[node] = *contact.report;

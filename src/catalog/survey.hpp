@@ -14,12 +14,13 @@ struct AskKeeper {
   using Reply = Report;
   NodeId asker = 0;
   Incarnation incarnation = 0;  ///< Of the asker's roster.
+  std::optional<NodeId> asked;  ///< A retired node's address may have gone to another, which must not answer.
 };
 
 /// `publish` is for any thread; the rest is for one.
 class Survey {
  public:
-  Survey(const ClusterConfig& config, NodeId self, net::Network& network, net::Router& router);
+  Survey(const AddressBook& book, NodeId self, net::Network& network, net::Router& router);
 
   /// Sets what this node answers from now on.
   void publish(const Report& report);
@@ -45,7 +46,9 @@ class Survey {
 
   void send(NodeId node);
 
-  const ClusterConfig& config_;
+  const AddressBook& book_;
+  std::shared_ptr<const Membership> members_;
+  View blank_;  ///< Of `members_`.
   NodeId self_;
   net::Network& network_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();

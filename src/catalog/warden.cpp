@@ -21,8 +21,12 @@ Token new_token() { return random_u64() | 1; }
 
 }  // namespace
 
-Warden::Warden(const ClusterConfig& config, NodeId self)
-    : config_(config), self_(self), folder_(config.nodes.at(self).folder), saved_(folder_.load()) {
+Warden::Warden(const ClusterConfig& config, const AddressBook& book, NodeId self)
+    : config_(config),
+      book_(book),
+      self_(self),
+      folder_(config.nodes.at(self).folder),
+      saved_(folder_.load()) {
   report_ = {.knows = {.roster = saved_.roster, .settled = saved_.settled, .floor = saved_.floor},
              .saved = true,
              .offer = new_token()};
@@ -57,6 +61,7 @@ void Warden::take_in(const Member::Sighting& sighting) {
   leads_ = sighting.leads;
   next_rest_ = {};
   trouble_.clear();
+  report_.troubled = false;
   report_.resumed_with.clear();
   if (sighting.revision) {
     served_until_ = after(serving_lasts);
@@ -126,7 +131,7 @@ void Warden::start(const View& view, MemberAction action) {
     if (old.token != 0 && old.roster.incarnation < roster.incarnation) folder_.set_aside(old);
     folder_.clear_members();
   }
-  member_ = std::make_unique<Member>(config_, folder_, roster, seat);
+  member_ = std::make_unique<Member>(config_, book_, folder_, roster, seat);
   if (action == MemberAction::take && seat.voter && seat == roster.seats.front()) {
     // The other founders wait for this report, and etcd answers them once it has made its log.
     const Instant deadline = after(first_founder_wait);
@@ -160,7 +165,7 @@ void Warden::rest(const std::string& why) {
   trouble_ = why;
   next_rest_ = std::clamp(2 * next_rest_, first_rest, longest_rest);
   rest_until_ = after(next_rest_);
-  report_.resting = true;
+  report_.resting = report_.troubled = true;
 }
 
 void Warden::close() {

@@ -8,7 +8,7 @@ namespace cairn::catalog {
 /// Carries out the rules' decisions about this node. For one thread, which must outlive the member.
 class Warden {
  public:
-  Warden(const ClusterConfig& config, NodeId self);
+  Warden(const ClusterConfig& config, const AddressBook& book, NodeId self);
 
   const Report& report() const { return report_; }
   /// Why the member last failed, until one has caught up.
@@ -34,6 +34,7 @@ class Warden {
   bool save(const Disk& disk);
 
   const ClusterConfig& config_;
+  const AddressBook& book_;
   NodeId self_;
   Folder folder_;
   Memory saved_;

@@ -105,9 +105,11 @@ class Node {
   Resources node_;
   net::Router router_;
   net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U)};
-  catalog::Keeper keeper_{node_.config, node_.self, node_.session.network, router_, [this] {
-                            return archive::awaits_first_cluster(*node_.archive, {2s, node_.stop()});
-                          }};
+  catalog::Keeper keeper_{
+      node_.config, node_.book,
+      node_.self,   node_.session.network,
+      router_,      [this] {
+                            return archive::awaits_first_cluster(*node_.archive, {2s, node_.stop()}); }};
   ShardService shards_{node_, router_};
   Stager stager_{node_, shards_, router_};
   SharedReads shared_reads_{node_, router_};

@@ -3,10 +3,11 @@
 
 #include "archive/archive.hpp"
 #include "base/budget.hpp"
+#include "base/membership.hpp"
 #include "client/archived_frames.hpp"
 #include "client/memory_pool.hpp"
 #include "client/session.hpp"
-#include "store/shard_store.hpp"
+#include "store/disk_set.hpp"
 
 namespace cairn::node {
 
@@ -36,9 +37,10 @@ struct Resources {
   const BootId boot = random_u64();
   const MemoryPlan memory{config.node_memory_bytes};
   std::stop_source stopping;
+  AddressBook book{membership_of(config.nodes)};  ///< For the keeper. It learns only what is on this disk.
 
   const std::unique_ptr<archive::Archive> archive;
-  store::ShardStore store;
+  store::DiskSet store;
   client::Session session;  ///< For its calls to nodes, itself included.
 };
 

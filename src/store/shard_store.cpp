@@ -88,6 +88,13 @@ Usage ShardStore::usage() const {
           state.holdings.txn_usage()};
 }
 
+std::optional<std::uint64_t> ShardStore::room() const {
+  State& state = impl_->state;
+  const Guard guard(state);
+  if (!state.disk_failure.empty()) return std::nullopt;
+  return state.capacity_bytes() - std::min(state.capacity_bytes(), state.holdings.pinned_bytes());
+}
+
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
   const Guard guard(impl_->state);
   impl_->state.holdings.allow_eviction(txn, age);

@@ -1,8 +1,9 @@
-// A node's disk: immutable shards, appended to a few large files for each transaction.
+// One of a node's disks: immutable shards, appended to a few large files for each transaction.
 #pragma once
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/priority.hpp"
@@ -69,6 +70,8 @@ class ShardStore {
   std::vector<format::ShardId> inventory(TxnId txn) const;
   /// Cheap enough to call many times a second.
   Usage usage() const;
+  /// The bytes that are free or may be evicted. Empty if the disk has failed.
+  std::optional<std::uint64_t> room() const;
 
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.

@@ -30,7 +30,7 @@ bool is_this_host(const std::string& host) {
 NodeId node_of_this_host(const ClusterConfig& config) {
   std::optional<NodeId> match;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (!is_this_host(config.nodes[node].address.host)) continue;
+    if (config.nodes[node].retired || !is_this_host(config.nodes[node].address.host)) continue;
     if (match) fail(Errc::invalid, "nodes {} and {} are both on this host; choose with --node", *match, node);
     match = node;
   }
@@ -56,6 +56,8 @@ void run_node(const Arguments& arguments) {
   if (self >= config.nodes.size()) {
     fail(Errc::invalid, "there is no node {}; the nodes are 0 to {}", self, config.nodes.size() - 1);
   }
+  if (config.nodes[self].retired)
+    fail(Errc::refused, "node {} has retired; `cairn add` gives its host a new number", self);
 
   // Made before any thread, since ThreadSanitizer cannot see how the system's spdlog guards its first use.
   spdlog::default_logger();

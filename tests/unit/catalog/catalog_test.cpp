@@ -83,7 +83,7 @@ TEST(Catalog, AWriteOnThreeDisksOfFiveIsNotConfirmed) {
   EXPECT_THROW(catalog->write({{"a", "1"}}, {}), Unavailable);
   EXPECT_THROW(catalog->write({{"b", "2"}}, {}), Invalid);
 
-  Gateway gateway(cluster.config, 0, cluster.memory(0).roster.catalog);
+  Gateway gateway(cluster.config, cluster.book(), 0, cluster.memory(0).roster.catalog);
   persevere([&] { EXPECT_EQ(etcd::value_of(gateway.call(0, etcd::read("r/a"), 5s).value()), "1"); });
   const auto rival = cluster.keeper(1).open();
   Office seen;

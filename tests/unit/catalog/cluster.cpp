@@ -75,7 +75,8 @@ void Site::roll_back(NodeId node) const {
 struct Cluster::Node {
   Node(Cluster& cluster, NodeId self)
       : network(cluster.config.secret, 1),
-        keeper(cluster.config, self, network, router, [&cluster] { return cluster.archive_is_new.load(); }) {
+        keeper(cluster.config, cluster.book(), self, network, router,
+               [&cluster] { return cluster.archive_is_new.load(); }) {
     const auto route = [this](const auto& peer, net::Incoming in, net::Respond respond) {
       router.route(peer, std::move(in), std::move(respond));
     };

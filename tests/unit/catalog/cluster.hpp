@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <list>
 
 #include <atomic>
 #include <source_location>
@@ -33,12 +34,16 @@ class Site {
   void copy_disk(NodeId node) const;
   void roll_back(NodeId node) const;
 
+  /// Of the configuration as it is now. It lasts as long as the site.
+  const AddressBook& book() const { return books_.emplace_back(membership_of(config.nodes)); }
+
   ClusterConfig config;
 
  private:
   std::uint16_t reserve_port();
 
   std::filesystem::path root_;
+  mutable std::list<AddressBook> books_;
   std::vector<Descriptor> ports_;
 };
 

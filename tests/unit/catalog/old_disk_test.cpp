@@ -16,10 +16,10 @@ TEST(OldDisk, PlainEtcdLosesAnAcknowledgedWrite) {
     for (const NodeId node : nodes) {
       const Folder folder(site.config.nodes[node].folder);
       folder.save({});
-      members[node] = std::make_unique<Member>(site.config, folder, roster, roster.seats[node]);
+      members[node] = std::make_unique<Member>(site.config, site.book(), folder, roster, roster.seats[node]);
     }
   };
-  Gateway gateway(site.config, 0, roster.catalog);
+  Gateway gateway(site.config, site.book(), 0, roster.catalog);
   const auto read = [&](NodeId node) {
     std::optional<std::string> value;
     persevere([&] { value = etcd::value_of(gateway.call(node, etcd::read("version"), 2s).value()); });

@@ -13,7 +13,7 @@ class Holders : public testing::Test {
     cluster.found();
     roster = cluster.memory(0).roster;
     bulletin.post({.roster = roster, .settled = roster});
-    quorum.emplace(cluster.config, 0, roster.catalog, bulletin);
+    quorum.emplace(cluster.config, cluster.book(), 0, roster.catalog, bulletin);
   }
 
   etcd::Json put(std::string_view value) {

@@ -199,6 +199,35 @@ TEST(Rules, ASilentVoterKeepsItsSeatUnlessItBlocksWritesOrCanBeReplaced) {
   EXPECT_EQ(decide_seats(unsaved, 30s), std::nullopt);
 }
 
+TEST(Rules, ALeavingNodeGivesUpItsSeatOnlyWhenFourOthersServe) {
+  const auto change = [](std::string_view states, const Roster& roster, NodeId leaving) {
+    View view = view_of(states, roster);
+    view.tenures.resize(states.size());
+    view.tenures[leaving] = Tenure::leaving;
+    return decide_seats(view, 30s);
+  };
+  EXPECT_EQ(change("SSSSS", roster_of(5), 2), (SeatChange{Kind::remove, {2, token(2)}}));
+  EXPECT_EQ(change("SSxSS", roster_of(5), 2), (SeatChange{Kind::remove, {2, token(2)}}));
+  EXPECT_EQ(change("SSSSx", roster_of(5), 2), std::nullopt);
+  EXPECT_EQ(change("SSSSS", roster_of(5), 0), (SeatChange{Kind::hand_lead, {1, token(1)}}));
+  EXPECT_EQ(change("SSSSx", roster_of(4), 2), std::nullopt);
+  EXPECT_EQ(change("SSSSE", roster_of(4), 2), (SeatChange{Kind::add_learner, {4, offer(4), false}}));
+  EXPECT_EQ(change("SSSSD", roster_of(4), 4), std::nullopt);
+}
+
+TEST(Rules, SeatsSpreadOverFailureDomains) {
+  const Domains racks{DomainKind::rack, {0, 0, 0, 1, 1, 1, 2, 3}};
+  View crowded = view_of("SSSSSEEx", roster_of(5));
+  crowded.domains = racks;
+  EXPECT_EQ(decide_seats(crowded, 30s), (SeatChange{Kind::remove, {1, token(1)}}));
+  crowded.reports[6].troubled = true;
+  EXPECT_EQ(decide_seats(crowded, 30s), std::nullopt);
+
+  View short_of_one = view_of("SSSSEEEE", roster_of(4));
+  short_of_one.domains = racks;
+  EXPECT_EQ(decide_seats(short_of_one, 30s), (SeatChange{Kind::add_learner, {6, offer(6), false}}));
+}
+
 TEST(Rules, OnlyNodeZeroFoundsAndOnlyWithAllFoundersEmpty) {
   EXPECT_TRUE(should_found(view_of("EEEEEx", {})));
   EXPECT_FALSE(should_found(view_of("EEEEEx", {}, 1)));

@@ -14,7 +14,7 @@ TEST(Warden, ADiskIsNotTakenForThatOfAnotherCatalogWithTheSameToken) {
   create_directories(folder.member_data(10) / "member" / "wal");
   write_file_durably(folder.member_data(10) / "member" / "wal" / "log", "entries");
 
-  Warden warden(site.config, 0);
+  Warden warden(site.config, site.book(), 0);
   EXPECT_EQ(warden.report().disk.token, 10U);
   EXPECT_EQ(warden.report().knows.settled, old);
   warden.know({.roster = {.incarnation = 2, .catalog = 8, .seats = {{0, 10}, {1, 21}, {2, 22}}}});
@@ -31,7 +31,7 @@ TEST(Warden, AMemberCannotForgetTheVotersThatItsDiskIsSaidToHave) {
   const Memory memory = cluster.memory(0);
 
   // Nothing else writes, so a later entry than the removal can only be a keeper's.
-  Gateway gateway(cluster.config, 0, memory.roster.catalog);
+  Gateway gateway(cluster.config, cluster.book(), 0, memory.roster.catalog);
   etcd::Json status;
   persevere([&] { status = gateway.call(0, etcd::status(), 2s).value(); });
   EXPECT_GT(etcd::number_field(status, "raftAppliedIndex"), memory.disk.roster.index);

@@ -1,0 +1,70 @@
+// Who belongs to a cluster. A node keeps its number and address for good, and no number is used twice, so an
+// old list of nodes is always the start of today's.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "base/config.hpp"
+#include "base/ids.hpp"
+
+namespace cairn {
+
+/// It only moves forward.
+enum class Tenure : std::uint8_t {
+  active,
+  leaving,  ///< It takes no new shards, but still serves those that it has.
+  retired,  ///< Nothing depends on it.
+};
+
+/// Stored in the catalog: see base/serial.hpp before changing it.
+struct NodeRecord {
+  Address address;
+  std::uint16_t catalog_peer_port = 0;
+  std::uint16_t catalog_client_port = 0;
+  std::string host;
+  std::string rack;
+  Tenure tenure = Tenure::active;
+  std::optional<NodeId> replaces;  ///< That node leaves once this one is up.
+
+  bool active() const { return tenure == Tenure::active; }
+  bool retired() const { return tenure == Tenure::retired; }
+  bool operator==(const NodeRecord&) const = default;
+};
+
+/// By node number.
+using Membership = std::vector<NodeRecord>;
+
+NodeRecord record_of(const NodeConfig& node);
+Membership membership_of(const std::vector<NodeConfig>& nodes);
+/// From a client's list, in which a retired node has no address.
+Membership membership_of(const std::vector<Address>& nodes);
+
+/// The numbers of the nodes that are active, or that have not yet retired.
+std::vector<NodeId> active_nodes(const Membership& members);
+std::vector<NodeId> present_nodes(const Membership& members);
+
+/// What a process knows of the membership: its configuration, brought up to date by the catalog's record.
+/// The configuration's addresses stand, since a host may know a node by another name. Safe on many threads.
+class AddressBook {
+ public:
+  /// Orders the records that a process hears of: a coordinator's term, and a count within it.
+  using Edition = std::pair<Term, std::uint64_t>;
+
+  explicit AddressBook(Membership configured);
+
+  std::shared_ptr<const Membership> read() const;
+  /// Throws Unavailable for a number that it does not know.
+  NodeRecord at(NodeId node) const;
+  /// Does nothing if it has a later edition.
+  void learn(const Membership& recorded, Edition edition);
+
+ private:
+  const Membership configured_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Membership> known_;
+  Edition edition_;
+};
+
+}  // namespace cairn

@@ -1,0 +1,176 @@
+#include "store/disk_set.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+#include <numeric>
+#include <thread>
+
+namespace cairn::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Folders on one file system share its size. One that cannot be examined counts as the largest, so that the
+// others keep the parts that they had.
+std::vector<double> weights_of(const std::vector<fs::path>& folders) {
+  std::vector<double> weights(folders.size());
+  std::multimap<dev_t, std::size_t> devices;
+  for (std::size_t disk = 0; disk < folders.size(); ++disk) {
+    std::error_code error;
+    fs::create_directories(folders[disk], error);
+    const fs::space_info space = fs::space(folders[disk], error);
+    struct stat status{};
+    if (error || stat(folders[disk].c_str(), &status) != 0) continue;
+    weights[disk] = static_cast<double>(space.capacity);
+    devices.emplace(status.st_dev, disk);
+  }
+  const auto sharers = [&](dev_t device) { return static_cast<double>(devices.count(device)); };
+  for (const auto& [device, disk] : devices) weights[disk] /= sharers(device);
+  std::ranges::replace(weights, 0.0, std::max(1.0, std::ranges::max(weights)));
+  return weights;
+}
+
+void add_to(TxnUsage& sum, const TxnUsage& part) {
+  sum.shard_bytes += part.shard_bytes;
+  sum.staged_bytes += part.staged_bytes;
+  sum.trimmed |= part.trimmed;
+  sum.evictable &= part.evictable;
+  sum.age = std::max(sum.age, part.age);
+}
+
+}  // namespace
+
+DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_bytes,
+                 std::uint64_t scrub_bytes_per_s) {
+  const std::vector<double> weights = weights_of(folders);
+  const double total = std::reduce(weights.begin(), weights.end());
+  std::vector<std::future<std::unique_ptr<ShardStore>>> opening;
+  for (std::size_t disk = 0; disk < folders.size(); ++disk) {
+    const auto part =
+        static_cast<std::uint64_t>(static_cast<double>(capacity_bytes) * (weights[disk] / total));
+    const StoreOptions options{folders[disk], part, scrub_bytes_per_s};
+    opening.push_back(
+        std::async(std::launch::async, [options] { return std::make_unique<ShardStore>(options); }));
+  }
+  for (auto& future : opening) {
+    auto disk = attempt([&] { return future.get(); });
+    if (disk.ok()) {
+      disks_.push_back(std::move(disk.value()));
+      continue;
+    }
+    unopened_.push_back(disk.failure().message);
+    if (disk.code() == Errc::refused || unopened_.size() == folders.size()) raise(disk.failure());
+    spdlog::error("a disk is left out: {}", unopened_.back());
+  }
+}
+
+DiskSet::~DiskSet() {
+  closing_ = true;
+  while (retrying_ > 0) std::this_thread::yield();
+  disks_.clear();
+}
+
+DiskSet::Disks DiskSet::working() const {
+  Disks disks;
+  for (const auto& disk : disks_) {
+    if (disk->room()) disks.push_back(disk.get());
+  }
+  return disks;
+}
+
+void DiskSet::put(Buffer record, Priority priority, Callback<Done> done) {
+  auto header = attempt([&] { return format::read_shard_header(record); });
+  Disks disks = working();
+  if (disks.size() < 2 || !header.ok())
+    return (disks.empty() ? *disks_.front() : *disks.front())
+        .put(std::move(record), priority, std::move(done));
+  const format::ShardId& id = header.value().id;
+  const auto holder = std::ranges::find_if(disks, [&](const ShardStore* disk) { return disk->holds(id); });
+  if (holder != disks.end()) disks = {*holder};
+  put_on(std::move(disks), id, std::move(record), priority, std::move(done));
+}
+
+// The draw is weighted by free room, so the disks write side by side and fill up together.
+void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Priority priority,
+                     Callback<Done> done) {
+  std::vector<std::uint64_t> ends;
+  for (const ShardStore* disk : disks)
+    ends.push_back((ends.empty() ? 0 : ends.back()) + disk->room().value_or(0) + 1);
+  const std::uint64_t draw = mix(format::hash_of(id.segment) + id.index) % ends.back();
+  const auto chosen = disks.begin() + (std::ranges::upper_bound(ends, draw) - ends.begin());
+  ShardStore& disk = **chosen;
+  disks.erase(chosen);
+  if (disks.empty()) return disk.put(std::move(record), priority, std::move(done));
+
+  disk.put(record, priority, [=, this, done = std::move(done)](Result<Done> put) {
+    if (put.code() != Errc::buffer_full && put.code() != Errc::io) return done(std::move(put));
+    ++retrying_;
+    closing_ ? done(std::move(put)) : put_on(disks, id, record, priority, done);
+    --retrying_;
+  });
+}
+
+void DiskSet::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+                   Priority priority, Callback<Buffer> done) {
+  // What a failed disk still gives is checked like any other bytes.
+  ShardStore* source = disks_.front().get();
+  for (std::size_t disk = 1; disk < disks_.size(); ++disk) {
+    if (disks_[disk]->holds(id) && !(source->holds(id) && source->room())) source = disks_[disk].get();
+  }
+  source->read(id, offset, length, verify, priority, std::move(done));
+}
+
+bool DiskSet::holds(const format::ShardId& id) const {
+  return std::ranges::any_of(disks_, [&](const auto& disk) { return disk->holds(id); });
+}
+
+std::vector<format::ShardId> DiskSet::inventory(TxnId txn) const {
+  std::vector<format::ShardId> all;
+  for (const ShardStore* disk : working()) std::ranges::copy(disk->inventory(txn), std::back_inserter(all));
+  return all;
+}
+
+Usage DiskSet::usage() const {
+  const Disks disks = working();
+  if (disks.empty()) return disks_.front()->usage();
+  Usage sum{.damage = unopened_.size()};
+  std::map<TxnId, TxnUsage> txns;
+  for (const auto& disk : disks_) {
+    const Usage part = disk->usage();
+    sum.damage += part.damage;
+    if (std::ranges::count(disks, disk.get()) == 0) {
+      ++sum.damage;
+      continue;
+    }
+    sum.capacity_bytes += part.capacity_bytes;
+    sum.used_bytes += part.used_bytes;
+    sum.pinned_bytes += part.pinned_bytes;
+    for (const TxnUsage& txn : part.txns) {
+      if (const auto [known, fresh] = txns.try_emplace(txn.txn, txn); !fresh) add_to(known->second, txn);
+    }
+  }
+  for (const auto& [id, txn] : txns) sum.txns.push_back(txn);
+  return sum;
+}
+
+void DiskSet::allow_eviction(TxnId txn, std::uint64_t age) {
+  for (const auto& disk : disks_) disk->allow_eviction(txn, age);
+}
+
+void DiskSet::drop(TxnId txn) {
+  for (const auto& disk : disks_) disk->drop(txn);
+}
+
+std::vector<std::string> DiskSet::failures() const {
+  std::vector<std::string> causes = unopened_;
+  for (const auto& disk : disks_) {
+    if (!disk->room()) causes.push_back(disk->usage().disk_failure);
+  }
+  return causes;
+}
+
+}  // namespace cairn::store

@@ -1,0 +1,47 @@
+// A node's disks as one store. Each shard lies on one of them, so a failed disk costs only its own shards.
+#pragma once
+
+#include <atomic>
+
+#include "store/shard_store.hpp"
+
+namespace cairn::store {
+
+/// Its methods are those of ShardStore. It counts as failed only when all its disks have.
+class DiskSet {
+ public:
+  /// Divides the capacity among the folders by the sizes of their file systems. One that cannot be opened is
+  /// a failed disk. Throws if none can, or if one is of a newer format.
+  DiskSet(const std::vector<std::filesystem::path>& folders, std::uint64_t capacity_bytes,
+          std::uint64_t scrub_bytes_per_s);
+  /// For tests.
+  explicit DiskSet(std::vector<std::unique_ptr<ShardStore>> disks) : disks_(std::move(disks)) {}
+  ~DiskSet();
+
+  /// Chooses a disk by free room, and tries the others if that one is full or fails.
+  void put(Buffer record, Priority priority, Callback<Done> done);
+  void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
+            Priority priority, Callback<Buffer> done);
+  bool holds(const format::ShardId& id) const;
+  /// These leave out failed disks, and the failure of one counts as damage, so that its shards are rebuilt.
+  std::vector<format::ShardId> inventory(TxnId txn) const;
+  Usage usage() const;
+  void allow_eviction(TxnId txn, std::uint64_t age);
+  void drop(TxnId txn);
+
+  /// Why each failed disk has failed.
+  std::vector<std::string> failures() const;
+
+ private:
+  using Disks = std::vector<ShardStore*>;
+
+  Disks working() const;
+  void put_on(Disks disks, const format::ShardId& id, Buffer record, Priority priority, Callback<Done> done);
+
+  std::vector<std::unique_ptr<ShardStore>> disks_;
+  std::vector<std::string> unopened_;
+  std::atomic<bool> closing_ = false;
+  std::atomic<std::uint32_t> retrying_ = 0;  ///< Callbacks of one disk that may be calling another.
+};
+
+}  // namespace cairn::store
