@@ -47,7 +47,7 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
     pending.from_node = session_.archive->start(range, patience_.timeout);
   } else if (mode.sharing == Sharing::always) {
     start_shared(pending);
-  } else if (evicted_) {
+  } else if (evicted(range.segment.id.pack.txn)) {
     pending.from_node = session_.links.start(
         owner_of(session_.links, range.segment.id), lane_for(mode.priority),
         protocol::ReadArchived{range, mode.stage, patience_.timeout, may_redirect, mode.priority});
@@ -55,6 +55,16 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
     pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
   }
   return pending;
+}
+
+bool SegmentReader::evicted(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  return evicted_.contains(txn);
+}
+
+void SegmentReader::set_evicted(TxnId txn, bool evicted) {
+  const std::lock_guard lock(mutex_);
+  evicted ? void(evicted_.insert(txn)) : void(evicted_.erase(txn));
 }
 
 void SegmentReader::start_shared(Pending& pending) {
@@ -116,12 +126,12 @@ Buffer SegmentReader::finish(Pending pending) {
   for (std::uint32_t round = 0;; ++round) {
     Result<Buffer> buffered = round == 0 && buffer_lacks_it ? first : try_buffer(pending, retry.silence());
     if (has_bytes(buffered)) {
-      evicted_ = false;
+      set_evicted(txn, false);
       return buffered.value();
     }
     Result<Buffer> archived = try_archive(pending, retry, round);
     if (has_bytes(archived)) {
-      if (buffer_lacks_it && !pending.from_buffer->found_any()) evicted_ = true;
+      if (buffer_lacks_it && !pending.from_buffer->found_any()) set_evicted(txn, true);
       return archived.value();
     }
     if (definite(buffered) && definite(archived)) {
@@ -137,12 +147,20 @@ Buffer SegmentReader::finish(Pending pending) {
 }
 
 Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
-  const commit::Answer answer = session_.ask(commit::query::ByTxn{txn}, patience_);
-  if (answer.records.empty())
+  const auto records_of = [this](TxnId whose) {
+    return session_.ask(commit::query::ByTxn{whose}, patience_).records;
+  };
+  // A base is pruned or lost no later than the last heir that needs it, so the heir is asked about second.
+  const std::vector<commit::Record> owner = records_of(txn);
+  const std::vector<commit::Record> read =
+      version_ == TxnId::none || version_ == txn ? owner : records_of(version_);
+  if (owner.empty() || read.empty())
     return {Errc::lost, "this version was lost, and the store has since been recovered"};
-  const commit::Record& record = answer.records.front();
+  const commit::Record& record = read.front();
   if (!record.ending.ok()) return record.ending;
-  if (record.state == State::persisted) {
+  if (record.state == State::pruned)
+    return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
+  if (owner.front().state == State::persisted || owner.front().state == State::pruned) {
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
                    from_archive.message);
   }
@@ -159,6 +177,7 @@ std::shared_ptr<const format::Page> decode_page(const Buffer& stored) {
 }
 
 format::IndexReader open_index(SegmentReader& reader, const format::FrameRef& root, PageCache* cache) {
+  reader.set_version(root.segment.id.pack.txn);
   const auto pages = std::make_shared<PagesAhead>(
       reader, ReadMode{.sharing = cache != nullptr ? Sharing::always : Sharing::never});
   const auto source = [pages, cache](const format::FrameRef& place) {

@@ -1,6 +1,8 @@
 // Reads frames of one version from whichever tier has them, and returns only bytes that pass their checksums.
 #pragma once
 
+#include <set>
+
 #include "client/page_cache.hpp"
 #include "client/session.hpp"
 #include "client/shard_fetch.hpp"
@@ -35,6 +37,8 @@ class SegmentReader {
   std::uint32_t longest_read_bytes() const {
     return session_.archive ? BareArchive::longest_read_bytes : limits::segment_bytes;
   }
+  /// Names the version that is being read, so that a failure speaks of it and not of its base.
+  void set_version(TxnId txn) { version_ = txn; }
   /// `range` is whole frames.
   Pending start(const format::FrameRef& range, const ReadMode& mode);
   /// Throws Unavailable, Lost or Corrupt.
@@ -46,12 +50,16 @@ class SegmentReader {
   Result<Buffer> try_buffer(const Pending& read, Millis silence);
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_shared(Pending& pending);
+  bool evicted(TxnId txn);
+  void set_evicted(TxnId txn, bool evicted);
   /// Both tiers say that they lack the segment. Asks the coordinator what that means.
   Status explain_absence(TxnId txn, const Status& from_archive);
 
   Session& session_;
   const Patience patience_;
-  std::atomic<bool> evicted_ = false;  ///< So the archive's owners are asked first.
+  TxnId version_ = TxnId::none;
+  std::mutex mutex_;
+  std::set<TxnId> evicted_;  ///< For their segments, the archive's owners are asked first.
 };
 
 /// One page of an index, from its frame.

@@ -1,26 +1,29 @@
 #include "client/tiers.hpp"
 
 #include "base/interrupt.hpp"
+#include "client/census.hpp"
 #include "client/segment_reader.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
 namespace {
 
-// Calls `start` for each segment of the version, and later the function that it returned, with a bounded
-// number of segments in between.
+// Calls `start` for each segment that the version needs, and later the function that it returned, with a
+// bounded number of segments in between.
 using Finish = std::function<void()>;
-void sweep(Context& context, const commit::Record& record,
-           const std::function<Finish(const format::SegmentRef&)>& start) {
+void for_segments(Context& context, const commit::Record& record,
+                  const std::function<Finish(const format::SegmentRef&)>& start) {
   SegmentReader reader(context.session, context.patience());
   std::deque<Finish> started;
-  format::visit_segments(open_index(reader, record.root, &context.pages),
-                         [&](const format::SegmentRef& segment) {
-                           started.push_back(start(segment));
-                           if (started.size() <= std::max(8U, 4 * context.session.links.size())) return;
-                           started.front()();
-                           started.pop_front();
-                         });
+  const auto visit = [&](const format::SegmentRef& segment) {
+    started.push_back(start(segment));
+    if (started.size() <= std::max(8U, 4 * context.session.links.size())) return;
+    started.front()();
+    started.pop_front();
+  };
+  const format::IndexReader index = open_index(reader, record.root, &context.pages);
+  format::visit_segments(index, visit);
+  format::visit_borrowed(index, visit);
   for (const Finish& finish : started) finish();
 }
 
@@ -45,9 +48,9 @@ std::function<Status()> ask_owner(Context& context, const format::SegmentRef& se
 
 struct Verifier {
   Context& context;
-  const commit::Record& record;
+  Owners owners{context};
   VerifyReport report;
-  std::uint64_t missing = 0;
+  std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
 
   Finish start(const format::SegmentRef& segment) {
     Links& links = context.session.links;
@@ -60,7 +63,8 @@ struct Verifier {
       if (!holders.empty()) shards.push_back(links.start(holders.front(), Lane::bulk_read, request).share());
     }
     std::function<Status()> archived;
-    if (record.state == State::persisted) archived = ask_owner<protocol::VerifyArchived>(context, segment);
+    if (owners.of(segment.id.pack.txn).state != State::committed)
+      archived = ask_owner<protocol::VerifyArchived>(context, segment);
     return [=, this] { finish(segment, shards, archived); };
   }
 
@@ -71,7 +75,7 @@ struct Verifier {
     std::uint64_t good = 0;
     for (const auto& shard : shards) {
       const Errc code = await(shard).code();
-      ++(code == Errc::ok ? good : code == Errc::corrupt ? report.bad_shards : missing);
+      ++(code == Errc::ok ? good : code == Errc::corrupt ? report.bad_shards : missing[segment.id.pack.txn]);
     }
     const Status copy = archived ? archived() : Status{Errc::not_found};
     if (!copy.ok() && copy.code != Errc::not_found && copy.code != Errc::corrupt) raise(copy);
@@ -88,7 +92,7 @@ struct Verifier {
 
 VerifyReport verify_bare(Context& context, const commit::Record& record) {
   VerifyReport report;
-  sweep(context, record, [&](const format::SegmentRef& segment) {
+  for_segments(context, record, [&](const format::SegmentRef& segment) {
     return
         [&,
          read =
@@ -101,37 +105,26 @@ VerifyReport verify_bare(Context& context, const commit::Record& record) {
           ++report.unreadable_segments;
         };
   });
-  // What a prune has deleted meanwhile is no damage.
-  if (report.unreadable_segments > 0) context.ask(commit::query::Open{record.run, record.version});
   return report;
 }
 
-}  // namespace
-
-std::vector<bool> find_buffered(Context& context, const std::vector<commit::Record>& records) {
-  std::map<TxnId, protocol::Held> sums;
-  bool all_answered = true;
-  for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {2s})) {
-    all_answered &= node.ok();
-    if (!node.ok()) continue;
-    for (const protocol::Held& held : node.value()) {
-      protocol::Held& sum = sums[held.txn];
-      sum.shard_bytes += held.shard_bytes;
-      sum.staged_bytes += held.staged_bytes;
-      sum.trimmed |= held.trimmed;
-    }
+VerifyReport verify_tiers(Context& context, const commit::Record& record) {
+  Verifier verifier{context};
+  for_segments(context, record, [&](const format::SegmentRef& segment) { return verifier.start(segment); });
+  // Shards may go once their version is persisted, which it may have become meanwhile.
+  Owners now(context);
+  for (const auto& [owner, missing] : verifier.missing) {
+    if (now.of(owner).state == State::committed) verifier.report.bad_shards += missing;
   }
-  std::vector<bool> buffered;
-  for (const commit::Record& record : records) {
-    const protocol::Held& sum = sums[record.txn];
-    const std::uint64_t whole = record.totals.stored_bytes;
-    const bool held = (!sum.trimmed && sum.shard_bytes >= whole) || sum.staged_bytes >= whole;
-    // Nothing evicts an unpersisted version, so a silent node is taken to have its shards still.
-    buffered.push_back(record.state == State::committed ? held || !all_answered
-                                                        : record.state == State::persisted && held);
-  }
-  return buffered;
+  return verifier.report;
 }
+
+// What a prune has deleted meanwhile is no damage.
+void check_not_pruned(Context& context, const commit::Record& record) {
+  context.ask(commit::query::Open{record.run, record.version});
+}
+
+}  // namespace
 
 void evict(Context& context, const commit::Record& record) {
   context.session.require_cluster("evicting");
@@ -154,11 +147,17 @@ void evict(Context& context, const commit::Record& record) {
 
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
-  if (find_buffered(context, {record}).front()) return;
-  sweep(context, record, [&](const format::SegmentRef& segment) {
-    return [&record, staged = ask_owner<protocol::StageSegment>(context, segment)] {
+  Census census(context);
+  if (!record.base && census.buffered(record)) return;
+  Owners owners(context);
+  for_segments(context, record, [&](const format::SegmentRef& segment) -> Finish {
+    const TxnId owner = segment.id.pack.txn;
+    if (census.holds_all_of(owner) || (record.base && owners.of(owner).state == State::committed))
+      return [] {};
+    return [&, staged = ask_owner<protocol::StageSegment>(context, segment)] {
       const Status status = staged();
       if (status.ok()) return;
+      if (status.code == Errc::not_found) check_not_pruned(context, record);
       fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
            commit::name_of(record), status.message);
     };
@@ -166,14 +165,10 @@ void stage(Context& context, const commit::Record& record) {
 }
 
 VerifyReport verify(Context& context, const commit::Record& record) {
-  if (context.session.archive) return verify_bare(context, record);
-  Verifier verifier{context, record};
-  sweep(context, record, [&](const format::SegmentRef& segment) { return verifier.start(segment); });
-  // Shards may go once a version is persisted, which it may have become meanwhile.
-  const commit::Answer now = context.ask(commit::query::ByTxn{record.txn});
-  if (!now.records.empty() && now.records.front().state == State::committed)
-    verifier.report.bad_shards += verifier.missing;
-  return verifier.report;
+  const VerifyReport report =
+      context.session.archive ? verify_bare(context, record) : verify_tiers(context, record);
+  if (report.bad_archive_segments > 0) check_not_pruned(context, record);
+  return report;
 }
 
 }  // namespace cairn::client

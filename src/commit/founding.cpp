@@ -48,8 +48,8 @@ void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
   }
   for (const auto& [order, record] : attested) {
     const auto rival = by_id.find({record->run, record->version});
-    const bool written_again =
-        rival != by_id.end() && archived.contains(rival->second) && latest[rival->second].readable();
+    const bool written_again = rival != by_id.end() && archived.contains(rival->second) &&
+                               latest[rival->second].state != State::lost;
     if (!written_again) take(*record);
   }
 
@@ -57,6 +57,13 @@ void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
     if (ledger.find(txn) != nullptr || ledger.run(id.first).readable.contains(id.second)) continue;
     Record record = latest.at(txn);
     record.order = ledger.next_order();
+    if (const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
+        record.state == State::committed && record.base && (base == nullptr || !base->readable())) {
+      record.state = State::lost;
+      record.ending = failure(Errc::lost, "{} is lost: its base, version {}, is gone", name_of(record),
+                              record.base->version);
+      ++record.revision;
+    }
     ledger.save(record);
   }
   ledger.save(remains.groups.empty() ? first_groups(nodes) : remains.groups);

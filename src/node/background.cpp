@@ -8,6 +8,10 @@ std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, clie
   std::vector<format::SegmentRef> segments;
   format::visit_segments(client::open_index(reader, portion.root, nullptr),
                          [&](const format::SegmentRef& segment) {
+                           // The table comes from writers, and must not have another version's packs written
+                           // again.
+                           if (segment.id.pack.txn != portion.root.segment.id.pack.txn)
+                             fail(Errc::corrupt, "the segment table names another version's segment");
                            if (portion.covers(segment.id.pack)) segments.push_back(segment);
                          });
   return segments;

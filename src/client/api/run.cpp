@@ -1,5 +1,6 @@
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
+#include "client/census.hpp"
 #include "client/tiers.hpp"
 #include "client/version_reader.hpp"
 #include "client/writer.hpp"
@@ -119,10 +120,10 @@ std::vector<VersionInfo> Run::versions() const {
     records.insert(records.end(), page.begin(), page.end());
     next.after = page.back().version;
   }
-  const std::vector<bool> buffered = client::find_buffered(*handle_->context, records);
+  client::Census census(*handle_->context);
   std::vector<VersionInfo> infos;
-  for (std::size_t i = 0; i < records.size(); ++i)
-    infos.emplace_back(commit::describe(records[i])).buffered = buffered[i];
+  for (const commit::Record& record : records)
+    infos.emplace_back(commit::describe(record)).buffered = census.buffered(record);
   return infos;
 }
 
@@ -160,7 +161,7 @@ bool Run::persist(VersionId version, Millis limit) const {
     if (!record)
       fail(Errc::lost, "version {} of run {} was lost before it was persisted", version, quote(name()));
     if (!record->ending.ok()) raise(record->ending);
-    return record->state == State::persisted;
+    return record->state != State::committed;
   });
 }
 

@@ -1,0 +1,98 @@
+"""Pruning frees the archive's bytes, and never those of a kept version, whatever fails meanwhile."""
+
+from faults.cluster import Cluster, wait_for
+from support import (INVALID, NOT_FOUND, MiB, block, check, content, drain_held, info, put, put_cold,
+                     shard_files)
+
+
+def archived_bytes(cluster: Cluster) -> int:
+    try:
+        return sum(file.stat().st_size for file in (cluster.dir / "archive").rglob("data/*/*"))
+    except FileNotFoundError:  # A sweep is under way.
+        return archived_bytes(cluster)
+
+
+def wait_archived(cluster: Cluster, *versions: int, borrowed: int = 0) -> None:
+    """Until the archive holds just those versions of run r, and that many bytes of pruned ones."""
+    wanted = borrowed + sum(info(cluster, "r", version)["stored_bytes"] for version in versions)
+    wait_for(f"the archive to shrink to {wanted} bytes",
+             lambda: 0 <= archived_bytes(cluster) - wanted <= borrowed // 100)
+
+
+def put_on(cluster: Cluster, version: int, base: int, key: str) -> None:
+    cluster.run("put", "r", version, block(cluster, key, content("r", version, MiB, key)), "--base", base)
+
+
+def test_a_base_stays_in_the_archive_until_its_last_heir_is_pruned(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 9 * MiB)
+    put_on(cluster, 2, 1, "extra")
+    put_on(cluster, 3, 2, "extra")
+    cluster.run("persist", "r", 3)
+    before = archived_bytes(cluster)
+    assert before < 12 * MiB
+    assert cluster.json("prune", "r", "--keep-last", 1, "--dry-run")["pruned"] == [1, 2]
+    check(cluster, "r", 2, MiB, "extra")
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1, 2]
+    cluster.run("get", "r", 1, "data", code=NOT_FOUND)
+    wait_archived(cluster, 3, borrowed=9 * MiB)
+
+    # The archive alone knows of the prunes, and still holds all of what is kept.
+    cluster.wipe(*range(6))
+    cluster.up()
+    cluster.run("recover", "--yes")
+    assert [entry["version"] for entry in cluster.json("ls", "r")] == [3]
+    assert cluster.run("get", "r", 3, "data").out == content("r", 1, 9 * MiB)
+    cluster.run("verify", "r", 3)
+
+    assert cluster.json("retain", "r", "--keep-last", 1) == {"keep_last": 1, "keep_every": 0}
+    put_cold(cluster, "r", 4, MiB)
+    wait_archived(cluster, 4)
+    cluster.wait_healthy()
+
+
+def test_a_prune_is_finished_after_every_node_crashed_during_it(cluster: Cluster) -> None:
+    for version in range(1, 13):
+        put(cluster, "r", version, MiB)
+    cluster.run("persist", "r", 12)
+    before = archived_bytes(cluster)
+    cluster.set_archive("latency_ms=200")
+    cluster.run("prune", "r", "--keep-every", 5)
+    wait_for("the first deletion", lambda: archived_bytes(cluster) < before)
+    cluster.kill(*range(6))
+    assert archived_bytes(cluster) > 4 * MiB
+    cluster.set_archive("latency_ms=0")
+    cluster.up()
+    wait_archived(cluster, 5, 10, 12)
+    for version in (5, 10, 12):
+        cluster.run("evict", "r", version)
+        check(cluster, "r", version, MiB)
+
+
+def test_nothing_is_deleted_for_versions_that_are_not_yet_persisted(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    with drain_held(cluster):
+        put(cluster, "r", 2, MiB)
+        put(cluster, "r", 3, MiB)
+        report = cluster.json("prune", "r", "--keep-last", 1)
+        assert report["pruned"] == []
+        assert [entry["version"] for entry in report["spared"]] == [1, 2]
+    cluster.run("prune", "r", code=INVALID)
+    cluster.run("prune", "r", "--keep-last", 0, code=INVALID)
+    cluster.run("prune", "no such run", "--keep-last", 1, code=NOT_FOUND)
+
+
+def test_the_heirs_of_a_lost_base_are_lost_with_it(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    with drain_held(cluster):
+        put(cluster, "r", 2, 9 * MiB)
+        cluster.kill(0, 1, 2)
+        for file in [file for node in (0, 1, 2) for file in shard_files(cluster, node)]:
+            file.unlink()
+        cluster.up()
+        # It would not survive a failure, as what it inherits has not survived these.
+        heir = cluster.run("put", "r", 3, "--base", 2, "--deadline", "1s", code=None)
+        assert heir.code != 0
+        put_on(cluster, 4, 1, "extra")
+        cluster.run("recover", "--yes")
+    assert [info(cluster, "r", version)["state"] for version in (2, 3)] == ["lost", "aborted"]
+    check(cluster, "r", 4, MiB, "extra")
