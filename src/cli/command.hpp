@@ -67,6 +67,8 @@ Command evict_command();
 Command stage_command();
 Command abort_command();
 Command mark_command();
+Command prune_command();
+Command retain_command();
 Command verify_command();
 Command watch_command();
 Command recover_command();

@@ -1,0 +1,75 @@
+#include "cli/json.hpp"
+#include "cli/output.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+const Parameter keep_last{"--keep-last N", "Keep the newest N versions"};
+const Parameter keep_every{"--keep-every K", "Keep the versions whose ID is a multiple of K"};
+
+std::optional<Retention> rule_of(const Arguments& arguments) {
+  for (const std::string flag : {"--keep-last", "--keep-every"}) {
+    if (arguments.number(flag) == 0) fail(Errc::invalid, "{} must be at least 1", flag);
+  }
+  if (!arguments.has("--keep-last") && !arguments.has("--keep-every")) return std::nullopt;
+  return Retention{arguments.number("--keep-last").value_or(0), arguments.number("--keep-every").value_or(0)};
+}
+
+void prune(const Arguments& arguments) {
+  const std::optional<Retention> rule = rule_of(arguments);
+  if (!rule) fail(Errc::invalid, "say what to keep, with --keep-last N, --keep-every K or both");
+  const bool dry_run = arguments.has("--dry-run");
+  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  const PruneReport report = with_progress("pruning", [&] { return run.prune(*rule, dry_run); });
+
+  if (arguments.has("--json")) {
+    Json spared = Json::array();
+    for (const auto& [version, reason] : report.spared)
+      spared.push_back({{"version", version}, {"reason", reason}});
+    return print_json({{"dry_run", dry_run}, {"pruned", report.pruned}, {"spared", spared}});
+  }
+  for (const VersionId version : report.pruned)
+    print_line("{} {}", dry_run ? "would prune" : "pruned", version);
+  for (const auto& [version, reason] : report.spared) print_line("kept {}: {}", version, reason);
+  if (report.pruned.empty()) print_line("nothing to prune");
+}
+
+void retain(const Arguments& arguments) {
+  const std::optional<Retention> wanted = rule_of(arguments);
+  if (wanted && arguments.has("--all")) fail(Errc::invalid, "--all contradicts --keep-last and --keep-every");
+  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  const std::optional<Retention> rule = with_progress("asking", [&] {
+    if (!wanted && !arguments.has("--all")) return run.retention();
+    run.set_retention(wanted);
+    return wanted;
+  });
+
+  if (arguments.has("--json"))
+    return print_json(rule ? Json{{"keep_last", rule->keep_last}, {"keep_every", rule->keep_every}} : Json());
+  if (!rule) return print_line("keeps every version");
+  if (rule->keep_last > 0) print_line("keeps the last {}", rule->keep_last);
+  if (rule->keep_every > 0) print_line("keeps the multiples of {}", rule->keep_every);
+}
+
+}  // namespace
+
+Command prune_command() {
+  return {"prune",
+          "Delete the versions that a rule does not keep",
+          {run_parameter, keep_last, keep_every, {"--dry-run", "Only say what would go"}, json_parameter},
+          {"cairn prune supernova --keep-last 3 --keep-every 100 --dry-run",
+           "cairn prune supernova --keep-last 1"},
+          prune};
+}
+
+Command retain_command() {
+  return {"retain",
+          "Show or set the rule by which the cluster keeps pruning a run",
+          {run_parameter, keep_last, keep_every, {"--all", "Keep every version from now on"}, json_parameter},
+          {"cairn retain supernova --keep-last 3 --keep-every 100", "cairn retain supernova"},
+          retain};
+}
+
+}  // namespace cairn::cli
