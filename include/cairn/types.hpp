@@ -68,6 +68,9 @@ struct WriteOptions {
   /// A committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
   /// All ranks give the same.
   std::optional<VersionId> base;
+  /// Facts that ranks which cannot talk to each other must share, each under a name. Two ranks that give one
+  /// name different values abort the version, and the reason has that name. They are not stored.
+  Attributes agreed;
 };
 
 struct WriteStats {

@@ -55,6 +55,11 @@ void OpenVersions::update(Party& party, TxnId txn) {
     ending = failure(Errc::aborted, "it was opened on {}, but rank {} names {}", base_name(base),
                      writing.rank, base_name(writing.options.base));
   }
+  for (const auto& [name, value] : writing.options.agreed) {
+    const auto& [first, rank] = version.agreed.try_emplace(name, value, writing.rank).first->second;
+    if (value != first && !ending)
+      ending = failure(Errc::aborted, "ranks {} and {} differ on {}", rank, writing.rank, name);
+  }
   if (ending) {
     const PartyId id = report.party;
     abort(txn, ending->code == Errc::buffer_full ? Errc::buffer_full : Errc::aborted, ending->message);

@@ -13,6 +13,8 @@ struct OpenVersion {
   Record record;  ///< Gains its root and totals when the index is built.
   RankSet ranks;
   WriteOptions options;
+  /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
+  std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   Millis waited_for_room{0};
