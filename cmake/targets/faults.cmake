@@ -5,7 +5,8 @@ if(CAIRN_TESTS)
 
   file(GLOB sources CONFIGURE_DEPENDS tests/system/api/*_test.cpp)
   add_executable(api_test ${sources})
-  target_link_libraries(api_test PRIVATE cairn_client GTest::gtest_main)
+  target_include_directories(api_test PRIVATE tests)
+  target_link_libraries(api_test PRIVATE cairn_client GTest::gmock GTest::gtest_main)
 
   add_library(bad_disk MODULE tests/system/bad_disk.cpp)
   # A node passes it on to etcd, which has no sanitizer's runtime.

@@ -23,6 +23,12 @@ struct Box {
   Point count;
 };
 
+constexpr const char* name_of(Type type) {
+  constexpr const char* names[] = {"bytes", "i8",  "u8",  "i16", "u16", "i32",
+                                   "u32",   "i64", "u64", "f32", "f64"};
+  return type <= Type::f64 ? names[static_cast<std::size_t>(type)] : "unknown";
+}
+
 /// Which dimension varies fastest in memory: the last, or the first.
 enum class Order : std::uint8_t { c, fortran };
 

@@ -1,6 +1,7 @@
 #include "cli/json.hpp"
 
 #include <boost/algorithm/hex.hpp>
+#include <cairn/array.hpp>
 
 #include "cli/output.hpp"
 
@@ -8,13 +9,6 @@ namespace cairn::cli {
 namespace {
 
 std::string dump(const Json& value) { return value.dump(-1, ' ', true, Json::error_handler_t::replace); }
-
-const char* name_of(Type type) {
-  constexpr const char* names[] = {"bytes", "i8",  "u8",  "i16", "u16", "i32",
-                                   "u32",   "i64", "u64", "f32", "f64"};
-  const auto index = static_cast<std::size_t>(type);
-  return index < std::size(names) ? names[index] : "unknown";
-}
 
 }  // namespace
 

@@ -27,10 +27,17 @@ void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::ui
       continue;
     }
     const std::uint32_t part = std::min(size, frame_bytes - skip);
-    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, into});
+    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, 0, into});
     if (into != nullptr) into += part;
     size -= part;
   }
+}
+
+void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
+                     const CellMap& cells, std::uint64_t box_offset) {
+  add(extent, offset, size, nullptr);
+  scatters_.push_back({&cells, box_offset});
+  wants_.back().scatter = scatters_.size();
 }
 
 void FrameReads::fill() {
@@ -75,6 +82,12 @@ FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
   return {{segments_[first.segment], first.offset, end - first.offset}, {wants.begin(), apart}};
 }
 
+bool FrameReads::stages(const format::FrameRef& frames) const {
+  if (setup_.staging == Staging::if_most)
+    return frames.length > small_read_bytes && frames.length >= frames.segment.length / 2;
+  return setup_.staging == Staging::always || frames.length > small_read_bytes;
+}
+
 void FrameReads::run() {
   const bool small = is_small();
   std::deque<std::pair<Range, SegmentReader::Pending>> pending;
@@ -82,8 +95,7 @@ void FrameReads::run() {
   for (std::span<const Want> rest = wants_; !rest.empty() || !pending.empty();) {
     while (!rest.empty() && outstanding < setup_.window_bytes && pending.size() < most_outstanding) {
       const Range next = coalesce(rest);
-      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint,
-                          setup_.restart || next.frames.length > small_read_bytes};
+      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, stages(next.frames)};
       pending.emplace_back(next, setup_.reader.start(next.frames, mode));
       outstanding += next.frames.length;
       rest = rest.subspan(next.wants.size());
@@ -112,10 +124,14 @@ void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember
       const auto wants = frames[item].wants;
       frames[item].raw =
           decode(ByteView(stored).subspan(wants[0].offset - range.frames.offset, wants[0].length), wants);
+      // Only a sink needs its bytes in order. Others get theirs while they are in this core's cache.
+      if (sink_ != nullptr || !frames[item].raw) return;
+      for (const Want& want : wants) hand_over(want, *frames[item].raw);
     });
     for (const Frame& frame : frames) {
       if (!frame.raw) continue;
       if (remember) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
+      if (sink_ == nullptr) continue;
       for (const Want& want : frame.wants) hand_over(want, *frame.raw);
     }
   }
@@ -123,7 +139,8 @@ void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember
 
 std::shared_ptr<const Buffer> FrameReads::decode(ByteView frame, std::span<const Want> wants) const {
   const std::uint32_t size = format::frame_sizes(frame).raw;
-  if (sink_ == nullptr && wants.size() == 1 && wants[0].skip == 0 && wants[0].size == size) {
+  if (sink_ == nullptr && wants.size() == 1 && wants[0].scatter == 0 && wants[0].skip == 0 &&
+      wants[0].size == size) {
     format::decode_frame(frame, {wants[0].into, size});
     return nullptr;
   }
@@ -136,6 +153,10 @@ void FrameReads::hand_over(const Want& want, ByteView raw) const {
   if (want.skip + want.size > raw.size())
     fail(Errc::corrupt, "an index entry points past the end of its frame");
   if (sink_ != nullptr) return (*sink_)(&raw[want.skip], want.size);
+  if (want.scatter > 0) {
+    const auto [cells, box_offset] = scatters_[want.scatter - 1];
+    return cells->scatter(box_offset, raw.subspan(want.skip, want.size));
+  }
   std::copy_n(&raw[want.skip], want.size, want.into);
 }
 

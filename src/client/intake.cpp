@@ -53,23 +53,41 @@ void Intake::check(std::string_view key, const Layout& layout, std::optional<std
   }
 }
 
-void Intake::copy(std::string_view key, ByteView bytes, const Layout& layout) {
-  const std::size_t frame = format::plan_frames(layout).frame_bytes;
-  Piece piece{std::string(key), layout};
+template <class Fill>
+void Intake::add_copy(Piece piece, std::size_t total, const Fill& fill) {
+  const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
+  std::size_t done = 0;
   do {
-    const ByteSpan free = room(std::min(bytes.size(), frame));
-    const std::size_t size = bytes.size() <= free.size() ? bytes.size() : free.size() / frame * frame;
-    if (queued_ > cached_batches) {
-      copy_far(bytes.first(size), free.data());
-    } else {
-      std::ranges::copy(bytes.first(size), free.begin());
-    }
+    const std::size_t left = total - done;
+    const ByteSpan free = room(std::min(left, frame));
+    const std::size_t size = left <= free.size() ? left : free.size() / frame * frame;
+    fill(done, free.first(size));
     copied_ += size;
+    done += size;
     piece.bytes = free.first(size);
-    piece.whole = !piece.key.empty() && size == bytes.size();
-    bytes = bytes.subspan(size);
+    piece.whole = size == total;
     add(std::exchange(piece, {}));
-  } while (!bytes.empty());
+  } while (done < total);
+}
+
+void Intake::copy_dense(Piece piece, ByteView bytes) {
+  add_copy(std::move(piece), bytes.size(), [&](std::size_t offset, ByteSpan into) {
+    if (queued_ > cached_batches) {
+      copy_far(bytes.subspan(offset, into.size()), into.data());
+    } else {
+      std::ranges::copy(bytes.subspan(offset, into.size()), into.begin());
+    }
+  });
+}
+
+void Intake::copy(std::string_view key, ByteView bytes, const Layout& layout) {
+  copy_dense({std::string(key), layout}, bytes);
+}
+
+void Intake::copy_box(std::string index_key, const CellMap& cells, Layout layout) {
+  Piece piece{.key = std::move(index_key), .layout = std::move(layout), .box = true};
+  if (cells.dense()) return copy_dense(std::move(piece), {cells.memory(), cells.end()});
+  add_copy(std::move(piece), cells.end(), std::bind_front(&CellMap::gather, &cells));
 }
 
 void Intake::borrow(std::string_view key, ByteView bytes, const Layout& layout) {

@@ -1,6 +1,7 @@
 // The queue between an application's puts and the thread that packs them.
 #pragma once
 
+#include "client/array/cell_map.hpp"
 #include "client/packer.hpp"
 
 namespace cairn::client {
@@ -22,6 +23,8 @@ class Intake {
   static void check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size);
 
   void copy(std::string_view key, ByteView bytes, const Layout& layout);
+  /// `cells` is the whole box.
+  void copy_box(std::string index_key, const CellMap& cells, Layout layout);
   void borrow(std::string_view key, ByteView bytes, const Layout& layout);
   /// Returns the block's size.
   std::uint64_t stream(std::string_view key, const Source& source, const Layout& layout);
@@ -34,6 +37,10 @@ class Intake {
   void discard();
 
  private:
+  /// Adds a block that starts with `piece`. `fill(offset, into)` copies a part of its `total` bytes.
+  template <class Fill>
+  void add_copy(Piece piece, std::size_t total, const Fill& fill);
+  void copy_dense(Piece piece, ByteView bytes);
   /// The unused part of the open batch's memory, which is at least `bytes`.
   ByteSpan room(std::size_t bytes);
   void add(Piece piece);

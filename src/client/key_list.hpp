@@ -20,8 +20,9 @@ using Erasures = std::set<std::string, std::less<>>;
 
 class KeyList {
  public:
-  /// Blocks, frames and segments are numbered from 0, each in the order added.
-  std::size_t add_block(std::string_view key, const Layout& layout);
+  /// Blocks, frames and segments are numbered from 0, each in the order added. A box of an array is a block
+  /// whose key is a format::box_key.
+  std::size_t add_block(std::string_view key, const Layout& layout, bool box = false);
   /// The frame lies in the segment that will be added next.
   std::size_t add_frame(std::uint32_t offset, std::uint32_t stored);
   void add_segment(const format::SegmentRef& segment) { segments_.push_back(segment); }
@@ -41,6 +42,7 @@ class KeyList {
     std::uint32_t key_length = 0;
     std::uint32_t layout = 0;
     std::uint32_t stretches = 0;
+    bool box = false;
   };
   struct Frame {
     std::uint32_t segment, offset, stored;
@@ -51,6 +53,7 @@ class KeyList {
   };
 
   std::string_view key_of(const Block& block) const;
+  format::BlockEntry entry_of(const Block& block, std::uint32_t rank) const;
   format::Extent extent_of(const Stretch& stretch) const;
 
   std::string keys_;

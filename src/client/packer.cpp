@@ -14,7 +14,7 @@ constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhe
 
 void Packer::add(const Piece& piece) {
   if (!piece.key.empty()) {
-    block_ = keys_.add_block(piece.key, piece.layout);
+    block_ = keys_.add_block(piece.key, piece.layout, piece.box);
     if (piece.whole && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
     plan_ = format::plan_frames(piece.layout);
   }

@@ -14,6 +14,7 @@ struct Piece {
   Layout layout;
   ByteView bytes;
   bool whole = false;
+  bool box = false;  ///< The key is then that of an index entry.
 };
 
 class Packer {

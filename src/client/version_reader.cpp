@@ -81,8 +81,9 @@ void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& e
   }
 }
 
-FrameReads VersionReader::new_reads() {
-  return FrameReads({segments_, context_->frames, context_->crew, restart_,
+FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
+  return FrameReads({segments_, context_->frames, context_->crew,
+                     restart_ ? FrameReads::Staging::always : staging,
                      std::min(context_->options.memory_bytes / 3, 32 * MiB)});
 }
 

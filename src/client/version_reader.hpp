@@ -20,12 +20,16 @@ class VersionReader {
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const FrameReads::Sink& sink);
 
+  // For readers of its arrays.
+  const std::string& name() const { return name_; }
+  const format::IndexReader& index() const { return index_; }
+  FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large);
+
  private:
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
   void plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
-  FrameReads new_reads();
 
   const std::shared_ptr<Context> context_;
   const VersionInfo info_;

@@ -3,6 +3,8 @@
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
 #include "client/segment_reader.hpp"
+#include "commit/validate.hpp"
+#include "format/array/box_key.hpp"
 
 namespace cairn::client {
 namespace {
@@ -69,9 +71,31 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
   } catch (...) {
     fail_put(key);
   }
+  count_put(bytes.size());
+}
+
+void Writer::put_box(std::string_view array, const Box& box, const Source& cells) {
+  check_open();
+  commit::check_array_name(array);
+  const format::Region region = format::region_of(box);
+  const Strides strides = checked_strides(region, cells.data, cells.type, cells.strides);
+  if (region.empty()) return;
+  const Order order = order_of(region, strides);
+  // The map is only gathered from.
+  const CellMap map(region, order, size_of(cells.type), region,
+                    static_cast<std::byte*>(const_cast<void*>(cells.data)), strides);
+  try {
+    intake_.copy_box(format::box_key(array, region), map, format::box_layout(region, cells.type, order));
+  } catch (...) {
+    fail_put(array);
+  }
+  count_put(map.end());
+}
+
+void Writer::count_put(std::uint64_t bytes) {
   ++gauge_->progress;
   const std::lock_guard lock(mutex_);
-  stats_.bytes += bytes.size();
+  stats_.bytes += bytes;
 }
 
 void Writer::put_stream(std::string_view key, const Intake::Source& source, const Layout& layout) {
@@ -79,9 +103,7 @@ void Writer::put_stream(std::string_view key, const Intake::Source& source, cons
   Intake::check(key, layout, std::nullopt);
   const auto counted = [&](void* into, std::size_t capacity) {
     const std::size_t got = source(into, capacity);
-    ++gauge_->progress;
-    const std::lock_guard lock(mutex_);
-    stats_.bytes += got;
+    count_put(got);
     return got;
   };
   try {

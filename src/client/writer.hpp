@@ -16,6 +16,7 @@ class Writer {
 
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
+  void put_box(std::string_view array, const Box& box, const Source& cells);
   /// Leaves an entry of the base out of the index, if there is a base.
   void erase_entry(std::string index_key);
   void commit();
@@ -31,6 +32,8 @@ class Writer {
   void check_open() const;
   /// Aborts and rethrows the exception being handled, or throws the outcome if the version has ended.
   [[noreturn]] void fail_put(std::string_view key);
+
+  void count_put(std::uint64_t bytes);
 
   void run();
   void write(SegmentWriter& segments);

@@ -8,6 +8,7 @@ namespace cairn::commit {
 /// These throw Invalid.
 void check_run_name(std::string_view run);
 void check_key(std::string_view key);
+void check_array_name(std::string_view array);
 void check_report(const Report& report);
 
 }  // namespace cairn::commit

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/serial.hpp"
+#include "format/array/box_key.hpp"
 
 namespace cairn::format {
 namespace {
@@ -135,6 +136,7 @@ std::string prefix_erasure_key(std::string_view prefix) {
 }
 
 std::string range_bound(std::string_view index_key) {
+  if (const auto key = parse_array_key(index_key)) return std::string(key->box_key);
   constexpr std::size_t end_bytes = sizeof(std::uint64_t);
   std::string bound(index_key);
   if (bound.starts_with(extent_kind) && bound.size() > end_bytes)
@@ -200,8 +202,10 @@ Extent parse_extent(std::string_view value) {
 }
 
 Contents contents_of(std::string_view index_key, std::string_view value) {
-  if (index_key.starts_with(extent_kind)) return {.segment = parse_extent(value).segment};
-  if (!index_key.starts_with(block_kind)) return {};
+  const auto of_array = parse_array_key(index_key);
+  if (of_array ? of_array->role == Role::extent : index_key.starts_with(extent_kind))
+    return {.segment = parse_extent(value).segment};
+  if (of_array ? of_array->role != Role::box : !index_key.starts_with(block_kind)) return {};
   const BlockEntry entry = parse_block(value);
   return {1, entry.size, entry.first ? std::optional(entry.first->segment) : std::nullopt};
 }

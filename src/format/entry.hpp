@@ -45,7 +45,8 @@ std::string borrowed_key(const SegmentId& id);
 std::string prefix_erasure_key(std::string_view prefix);
 /// A version inherits only its base's entries below this key.
 constexpr std::string_view inherited_end = "s";
-/// Where a range of keys may start, at or just before `index_key`, so that a block's extents stay together.
+/// Where a range of keys may start, at or just before `index_key`, so that a block's extents stay together,
+/// and a box's stay with it.
 std::string range_bound(std::string_view index_key);
 
 /// The lowest key above all that start with `prefix`, which starts with the byte of a kind.

@@ -116,6 +116,13 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(
     pages.finish(built);
     return built;
   });
+  serve_on<CheckBoxes>(ranges_, router, [this](const CheckBoxes& request) {
+    client::SegmentReader reader(node_.session, {patience, node_.stop()});
+    client::PageCache pages(node_.memory.merging_keys / ranges_per_node);
+    const format::IndexReader index = client::open_index(reader, request.root, &pages);
+    for (const format::Suspects& suspects : request.suspects) check_suspects(index, suspects, request.txn);
+    return Done{};
+  });
 }
 
 void Indexer::stop() {
@@ -150,22 +157,27 @@ void Indexer::merge_range(const BuildRange& range, PageWriter& pages, BuiltRange
   PageWriter scratch(*this, range.txn, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
   format::IndexBuilder builder(pages.sink(), pages.batch_sink());
+  format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &builder));
   std::string key;
   std::string value;
   while (entries.next()) {
     if (entries.key() != key) {
       key = entries.key();
       value = entries.value();
-      builder.add(key, value);
+      trees.add(key, value);
       if (entries.inherited()) inheritance.add(key, value);
     } else if (const auto block = format::block_named_by(key)) {
       // A repeated extent belongs to a repeated block, which some range reports here.
       const auto [first, second] =
           std::minmax({format::parse_block(value).rank, format::parse_block(entries.value()).rank});
       fail(Errc::invalid, "ranks {} and {} both wrote the key {}", first, second, quote(*block));
+    } else if (const auto box = format::parse_array_key(key); box && box->role == format::Role::box) {
+      format::fail_overlap(box->array, {box->region, value}, {box->region, std::string(entries.value())},
+                           range.txn);
     }
   }
   built.entries = entries.written_entries();
+  built.arrays = trees.finish();
   built.links = builder.finish();
   inheritance.finish();
   scratch.finish_scratch(built);
@@ -214,6 +226,21 @@ std::vector<BuildRange> Indexer::plan_ranges(const commit::BuildTask& task, clie
   return ranges;
 }
 
+void Indexer::check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects) {
+  client::Links& links = node_.links();
+  const std::size_t shares = std::min<std::size_t>(suspects.size(), ranges_per_node * links.size());
+  std::vector<std::future<Result<Done>>> replies;
+  NodeId checker = node_.self;
+  for (std::size_t share = 0; share < shares; ++share) {
+    CheckBoxes request{txn, root};
+    for (std::size_t i = share; i < suspects.size(); i += shares)
+      request.suspects.push_back(std::move(suspects[i]));
+    checker = links.next_usable(checker);
+    replies.push_back(links.start(checker, Lane::small, request));
+  }
+  for (auto& reply : replies) reply.get().value();
+}
+
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
   client::SegmentReader reader(node_.session, {base_patience, stop});
@@ -234,6 +261,7 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
       std::ranges::move(built.links, std::back_inserter(all.links));
       std::ranges::move(built.holdings, std::back_inserter(all.holdings));
       std::ranges::move(built.borrowed, std::back_inserter(all.borrowed));
+      std::ranges::move(built.arrays, std::back_inserter(all.arrays));
       all.totals += built.totals;
       all.entries += built.entries;
     }
@@ -244,9 +272,12 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
   // The tables that sum up the ranges sort after all other entries.
   format::IndexBuilder tables(pages.sink(), pages.batch_sink());
   add_borrowed_table(all.borrowed, reader, tables);
+  auto suspects =
+      write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
   std::ranges::move(tables.finish(), std::back_inserter(all.links));
   const format::FrameRef root = format::join_index(all.links, pages.sink());
   pages.finish(all);
+  check_boxes(task.txn, root, std::move(suspects));
   return {.holdings = std::move(all.holdings), .root = root, .totals = all.totals};
 }
 

@@ -14,7 +14,7 @@ class Indexer {
  public:
   Indexer(Resources& node, KeyShelf& shelf, net::Router& router);
 
-  /// Throws Invalid, naming the ranks, if two wrote one key.
+  /// Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
   commit::TaskResult build(const commit::BuildTask& task, const std::stop_token& stop);
   void stop();
 
@@ -28,6 +28,9 @@ class Indexer {
   /// Adds the range's entries to `built`, and its pages to `pages`.
   void merge_range(const protocol::BuildRange& range, PageWriter& pages, protocol::BuiltRange& built,
                    const std::stop_token& stop);
+
+  /// Has the nodes check the boxes that no range could check alone.
+  void check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects);
 
   Resources& node_;
   client::MemoryPool memory_{node_.memory.index_pages};

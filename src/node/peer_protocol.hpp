@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/protocol.hpp"
-#include "format/index.hpp"
+#include "format/array/array_table.hpp"
 
 namespace cairn::protocol {
 
@@ -40,6 +40,7 @@ struct BuiltRange {
   commit::Totals totals;
   std::uint64_t entries = 0;               ///< Of the writers'.
   std::vector<format::FrameRef> borrowed;  ///< Lists of the segments that inherited entries refer to.
+  std::vector<format::ArrayPart> arrays;
 };
 
 /// Builds and stores the index pages for one range of keys.
@@ -52,6 +53,16 @@ struct BuildRange {
   std::string to;
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
   std::vector<std::string> erased_prefixes;
+};
+
+/// Looks for overlapping boxes in an index that has just been stored, and fails with Invalid if there are
+/// some.
+struct CheckBoxes {
+  static constexpr std::uint16_t type = 130;
+  using Reply = Done;
+  TxnId txn = TxnId::none;
+  format::FrameRef root;
+  std::vector<format::Suspects> suspects;
 };
 
 struct Inventory {

@@ -1,5 +1,6 @@
 #include "client/writer.hpp"
 #include "commit/validate.hpp"
+#include "format/array/box_key.hpp"
 
 namespace cairn {
 namespace {
@@ -45,6 +46,21 @@ void Transaction::put_stream(std::string_view key,
                              const std::function<std::size_t(void*, std::size_t)>& source,
                              const Layout& layout) {
   usable(writer_).put_stream(key, source, layout);
+}
+
+void Transaction::put_box(std::string_view array, const Box& box, const Source& cells) {
+  usable(writer_).put_box(array, box, cells);
+}
+
+void Transaction::erase_box(std::string_view array, const Box& box) {
+  commit::check_array_name(array);
+  const format::Region region = format::region_of(box);
+  if (!region.empty()) usable(writer_).erase_entry(format::box_key(array, region));
+}
+
+void Transaction::erase_array(std::string_view array) {
+  commit::check_array_name(array);
+  usable(writer_).erase_entry(format::prefix_erasure_key(format::array_prefix(array)));
 }
 
 void Transaction::erase(std::string_view key) {

@@ -1,0 +1,72 @@
+#include "base/text.hpp"
+#include "client/array/array_reader.hpp"
+
+namespace cairn {
+namespace {
+
+template <class Pointer, class Byte>
+Cells<Pointer> within(const Box& box, const Box& held, Byte* data, Type type, Order order) {
+  const format::Region inner = format::region_of(box);
+  const format::Region outer = format::region_of(held);
+  if (inner.dimensions != outer.dimensions || (!inner.empty() && hull(inner, outer) != outer))
+    fail(Errc::invalid, "the box {} is not within {}, which the memory holds", describe(inner),
+         describe(outer));
+  Point strides = strides_of(held.count, type, order);
+  for (std::size_t axis = 0; axis < inner.dimensions && data != nullptr && !inner.empty(); ++axis)
+    data += (inner.low[axis] - outer.low[axis]) * strides[axis];
+  return {data, type, std::move(strides)};
+}
+
+}  // namespace
+
+Point strides_of(const Point& count, Type type, Order order) {
+  const format::Region region = format::region_of({Point(count.size()), count});
+  if (type > Type::f64 || order > Order::fortran) fail(Errc::invalid, "there is no such type or order");
+  Point strides(count.size());
+  auto stride = static_cast<std::int64_t>(size_of(type));
+  for (std::size_t place = 0; place < count.size(); ++place) {
+    const std::size_t axis = order == Order::fortran ? place : count.size() - 1 - place;
+    strides[axis] = stride;
+    if (__builtin_mul_overflow(stride, count[axis], &stride))
+      fail(Errc::invalid, "the box {} has too many cells to be in memory", describe(region));
+  }
+  return strides;
+}
+
+Source cells_within(const Box& box, const Box& held, const void* data, Type type, Order order) {
+  return within<const void*>(box, held, static_cast<const std::byte*>(data), type, order);
+}
+
+Target cells_within(const Box& box, const Box& held, void* data, Type type, Order order) {
+  return within<void*>(box, held, static_cast<std::byte*>(data), type, order);
+}
+
+const ArrayInfo& Array::info() const { return reader_->info(); }
+
+void Array::boxes(const std::function<void(const Box&)>& visit) const { boxes(info().bounds, visit); }
+
+void Array::boxes(const Box& region, const std::function<void(const Box&)>& visit) const {
+  reader_->boxes(region, visit);
+}
+
+std::vector<Box> Array::read(const Box& region, const Target& into) const {
+  const RegionRequest request{region, into};
+  return std::move(reader_->read({&request, 1}).front());
+}
+
+std::vector<std::vector<Box>> Array::read_many(const std::vector<RegionRequest>& requests) const {
+  return reader_->read(requests);
+}
+
+Array Version::array(std::string_view name) const {
+  auto array = client::ArrayReader::open(reader_, name);
+  if (!array) fail(Errc::not_found, "{} has no array {}", reader_->name(), quote(name));
+  return Array(std::move(array));
+}
+
+void Version::arrays(std::string_view prefix, const std::function<void(const ArrayInfo&)>& visit) const {
+  format::visit_arrays(reader_->index(), prefix,
+                       [&](const format::ArrayHead& head) { visit(client::describe(head)); });
+}
+
+}  // namespace cairn

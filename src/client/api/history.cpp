@@ -1,0 +1,65 @@
+#include <cstring>
+
+#include "client/api/run_handle.hpp"
+#include "client/array/array_reader.hpp"
+#include "commit/validate.hpp"
+#include "format/array/cell_type.hpp"
+
+namespace cairn {
+namespace {
+
+// A cell takes a few round trips, one after another, and hardly any CPU time.
+constexpr unsigned versions_at_once = 16;
+
+double as_double(const Sample& sample) {
+  return format::with_cell_type(sample.type, [&](auto value) {
+    std::memcpy(&value, sample.bytes, sizeof value);
+    return static_cast<double>(value);
+  });
+}
+
+/// Empty if the version has been pruned.
+std::optional<Sample> read_sample(const std::shared_ptr<client::VersionReader>& version,
+                                  std::string_view name, const Box& cell) try {
+  Sample sample{version->info()};
+  if (const auto array = client::ArrayReader::open(version, name)) {
+    sample.type = array->info().type;
+    const RegionRequest request{cell, {sample.bytes, sample.type}};
+    sample.covered = array->read({&request, 1}).front().empty();
+    sample.value = as_double(sample);
+  }
+  return sample;
+} catch (const NotFound&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<Sample> Run::history(std::string_view array, const Point& at, VersionId first,
+                                 VersionId last) const {
+  const Box cell{at, Point(at.size(), 1)};
+  format::region_of(cell);
+  commit::check_array_name(array);
+  client::Crew crew(versions_at_once);
+  std::vector<Sample> history;
+  commit::query::Versions next{name(), first == 0 ? std::nullopt : std::optional(first - 1)};
+  while (!next.after || *next.after < last) {
+    std::vector<commit::Record> records = handle_->context->ask(next).records;
+    if (records.empty()) break;
+    next.after = records.back().version;
+    std::erase_if(records, [last](const commit::Record& record) {
+      return record.version > last || (record.state != State::committed && record.state != State::persisted);
+    });
+    std::vector<std::optional<Sample>> samples(records.size());
+    crew.for_each(records.size(), [&](std::size_t i, unsigned) {
+      samples[i] = read_sample(std::make_shared<client::VersionReader>(handle_->context, records[i], false),
+                               array, cell);
+    });
+    for (auto& sample : samples) {
+      if (sample) history.push_back(std::move(*sample));
+    }
+  }
+  return history;
+}
+
+}  // namespace cairn

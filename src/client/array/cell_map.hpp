@@ -1,0 +1,60 @@
+// Copies between a box as it is stored, dense and in C or Fortran order, and cells in a caller's memory.
+#pragma once
+
+#include "base/buffer.hpp"
+#include "format/array/region.hpp"
+
+namespace cairn::client {
+
+using Strides = format::Region::Corner;
+
+/// The caller's strides, or the dense ones if it gave none. Throws Invalid if the cells cannot be in memory.
+Strides checked_strides(const format::Region& region, const void* data, Type type, const Point& strides);
+/// The order in which cells with those strides are copied with the least jumping about.
+Order order_of(const format::Region& region, const Strides& strides);
+
+/// Pairs a part of a stored box with memory. Offsets are bytes of the stored box, and fall between cells.
+class CellMap {
+ public:
+  /// `part` is inside `box` and not empty. `memory` is the place of its first cell.
+  CellMap(const format::Region& box, Order order, std::size_t cell_bytes, const format::Region& part,
+          std::byte* memory, const Strides& strides);
+
+  /// The offset of the part's first cell, and that after its last.
+  std::uint64_t begin() const { return next(0); }
+  std::uint64_t end() const { return end_; }
+  /// The offset of the part's first cell at or after `offset`, or end() if there is none.
+  std::uint64_t next(std::uint64_t offset) const;
+  /// Whether the bytes from begin() to end() are just the part, and lie the same way in memory.
+  bool dense() const;
+  std::byte* memory() const { return memory_; }
+
+  /// These copy the part's cells among those that `stored` has, which is the box's bytes from `offset`.
+  void gather(std::uint64_t offset, ByteSpan stored) const;
+  void scatter(std::uint64_t offset, ByteView stored) const;
+
+ private:
+  /// One dimension, or several that act as one.
+  struct Axis {
+    std::uint64_t count;     ///< Of the box.
+    std::uint64_t from, to;  ///< Of the part.
+    std::uint64_t step;      ///< Bytes to the neighbour in the stored box.
+    std::int64_t stride;     ///< The same in memory.
+  };
+  using Index = std::array<std::uint64_t, limits::dimensions>;
+
+  /// Finds the part's first cell at or after `offset`. False if there is none.
+  bool seek(std::uint64_t offset, Index& index) const;
+  /// Moves on by one along the last of the first `axes` axes, and to the part's start along the rest.
+  bool advance(Index& index, std::size_t axes) const;
+  std::uint64_t offset_of(const Index& index) const;
+  template <class Copy>
+  void for_each_sheet(std::uint64_t offset, std::size_t size, const Copy& copy) const;
+
+  std::vector<Axis> axes_;  ///< Slowest first. There are at least two.
+  std::size_t cell_bytes_;
+  std::byte* memory_;
+  std::uint64_t end_ = 0;
+};
+
+}  // namespace cairn::client
