@@ -30,6 +30,15 @@ void run_soak(const std::filesystem::path& cluster, const SoakOptions& options);
 /// Times open and newest.
 void run_lookups(const std::filesystem::path& cluster, const std::string& run);
 
+struct BasesOptions {
+  std::uint64_t versions = 1000;
+  std::uint64_t blocks = 16384;
+  std::uint64_t changed = 32;
+};
+
+/// Writes each version on the one before, and reads the newest after 1, 10, 100 and so on.
+void run_bases(const std::filesystem::path& cluster, const BasesOptions& options);
+
 /// Drives the coordinator and the relays through one checkpoint, with a failover in its middle.
 void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seconds);
 

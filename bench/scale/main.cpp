@@ -50,6 +50,13 @@ int main(int argc, char** argv) try {
   lookups->add_option("--run", soak.run);
   lookups->callback([&] { run_lookups(folder, soak.run); });
 
+  BasesOptions bases;
+  CLI::App* line = command("bases", "Write each version on the one before", cluster);
+  line->add_option("--versions", bases.versions)->check(CLI::PositiveNumber);
+  line->add_option("--blocks", bases.blocks, "Of 32 KiB")->check(CLI::PositiveNumber);
+  line->add_option("--changed", bases.changed, "Blocks that each version replaces");
+  line->callback([&] { run_bases(folder, bases); });
+
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));
   protocol->add_option("--nodes", nodes)->check(CLI::Range(4, 1024));

@@ -192,6 +192,7 @@ struct Fate {
   TxnId txn = TxnId::none;
   bool persisted = false;
   std::uint64_t order = 0;
+  bool in_lineage = false;  ///< It has a base or an heir, so reads of later versions may need it.
 };
 
 /// Coordinator to node.

@@ -22,7 +22,8 @@ std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
     return std::nullopt;
   }
   if (record->state == State::open || record->state == State::committed) return std::nullopt;
-  return Fate{txn, record->state == State::persisted || record->state == State::pruned, record->order};
+  return Fate{txn, record->state == State::persisted || record->state == State::pruned, record->order,
+              record->base || ledger.run(record->run).heirs.contains(txn)};
 }
 
 }  // namespace cairn::commit

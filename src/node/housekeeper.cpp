@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 // one back costs the archive only a request or two.
 constexpr std::uint64_t small_version_bytes = 4 * MiB;
 constexpr std::size_t most_small_versions = 32;
+// One version may borrow from all of these, so evicting them would send its reads to the archive.
+constexpr std::size_t most_in_lineages = 4096;
 
 // A value's bytes, and their checksum.
 using Sealed = std::pair<std::string, std::uint32_t>;
@@ -99,6 +101,7 @@ void Housekeeper::settle(const commit::Fate& fate) {
   const TxnId txn = fate.txn;
   if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
   const std::lock_guard lock(mutex_);
+  if (fate.persisted && fate.in_lineage) in_lineage_.insert(txn);
   if (testimonies_.erase(txn) > 0) chore([this, txn] { fs::remove(file_of(txn)); });
   if (fate.persisted && !std::exchange(eviction_due_, true)) chore([this] { evict_small_versions(); });
   if (fate.persisted || !dropping_.insert(txn).second) return;
@@ -112,17 +115,23 @@ void Housekeeper::settle(const commit::Fate& fate) {
 }
 
 void Housekeeper::evict_small_versions() {
-  {
-    const std::lock_guard lock(mutex_);
-    eviction_due_ = false;
+  std::unique_lock lock(mutex_);
+  eviction_due_ = false;
+  std::set<TxnId> absent = in_lineage_;
+  lock.unlock();
+
+  std::vector<store::TxnUsage> held = node_.store.usage().txns;
+  std::ranges::sort(held, std::greater(), &store::TxnUsage::age);
+  std::size_t plain = 0;
+  std::size_t in_lineages = 0;
+  for (const store::TxnUsage& txn : held) {
+    const bool lineage = absent.erase(txn.txn) > 0;
+    if (!txn.evictable || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes) continue;
+    const bool surplus = lineage ? ++in_lineages > most_in_lineages : ++plain > most_small_versions;
+    if (surplus && !node_.stop().stop_requested()) node_.store.drop(txn.txn);
   }
-  std::vector<store::TxnUsage> small = node_.store.usage().txns;
-  std::erase_if(small, [](const store::TxnUsage& txn) {
-    return !txn.evictable || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes;
-  });
-  std::ranges::sort(small, std::greater(), &store::TxnUsage::age);
-  for (; small.size() > most_small_versions && !node_.stop().stop_requested(); small.pop_back())
-    node_.store.drop(small.back().txn);
+  lock.lock();
+  for (const TxnId txn : absent) in_lineage_.erase(txn);
 }
 
 commit::NodeFacts Housekeeper::facts() const {

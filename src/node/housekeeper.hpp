@@ -32,6 +32,7 @@ class Housekeeper {
   mutable std::mutex mutex_;
   commit::ClusterMap kept_map_;
   std::map<TxnId, commit::Testimony> testimonies_;
+  std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
   Pool chores_{1};
