@@ -45,6 +45,8 @@ class CAIRN_API Version {
   std::optional<BlockInfo> stat(std::string_view key) const;
   /// Visits the blocks whose keys start with `prefix`, in byte order, in bounded memory.
   void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
+  /// The first `most` of those whose keys are above `after`, for a caller that lists in steps.
+  std::vector<BlockInfo> list_page(std::string_view prefix, std::string_view after, std::size_t most) const;
 
   /// Throws NotFound for a missing key, and Invalid for a range past the block's end.
   void get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const;

@@ -29,11 +29,14 @@ std::optional<BlockInfo> VersionReader::stat(std::string_view key) const {
   return BlockInfo{std::string(key), entry.size, std::move(entry.layout)};
 }
 
-void VersionReader::list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const {
-  const std::string from = format::block_key(prefix);
-  for (const auto blocks = index_.scan(from, format::prefix_end(from)); blocks->next();) {
+void VersionReader::list(std::string_view prefix, std::string_view after,
+                         const std::function<bool(BlockInfo)>& visit) const {
+  const std::string first = format::block_key(prefix);
+  const std::string from = std::max(first, format::block_key(after) + '\0');
+  for (const auto blocks = index_.scan(from, format::prefix_end(first)); blocks->next();) {
     format::BlockEntry entry = format::parse_block(blocks->value());
-    visit({std::string(*format::block_named_by(blocks->key())), entry.size, std::move(entry.layout)});
+    if (!visit({std::string(*format::block_named_by(blocks->key())), entry.size, std::move(entry.layout)}))
+      return;
   }
 }
 

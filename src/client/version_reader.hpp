@@ -15,7 +15,9 @@ class VersionReader {
   std::optional<BlockInfo> stat(std::string_view key) const;
   /// Throws NotFound.
   std::uint64_t size_of(std::string_view key) const;
-  void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
+  /// Visits the keys above `after`, until `visit` returns false.
+  void list(std::string_view prefix, std::string_view after,
+            const std::function<bool(BlockInfo)>& visit) const;
   void read(std::span<const ReadRequest> requests);
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const FrameReads::Sink& sink);

@@ -7,7 +7,21 @@ const VersionInfo& Version::info() const { return reader_->info(); }
 std::optional<BlockInfo> Version::stat(std::string_view key) const { return reader_->stat(key); }
 
 void Version::list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const {
-  reader_->list(prefix, visit);
+  reader_->list(prefix, {}, [&](const BlockInfo& block) {
+    visit(block);
+    return true;
+  });
+}
+
+std::vector<BlockInfo> Version::list_page(std::string_view prefix, std::string_view after,
+                                          std::size_t most) const {
+  std::vector<BlockInfo> page;
+  if (most == 0) return page;
+  reader_->list(prefix, after, [&](BlockInfo block) {
+    page.push_back(std::move(block));
+    return page.size() < most;
+  });
+  return page;
 }
 
 void Version::get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const {
