@@ -41,7 +41,7 @@ Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decide
   report.host = host_name();
   commit::check_report(report);
   const std::lock_guard lock(home_.mutex_);
-  Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided)};
+  Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided), &news_};
   party.standing = {.home = home_.node_, .moves = home_.moves_};
   home_.send(party);
   if (!std::exchange(home_.ticking_, true))
@@ -75,8 +75,8 @@ Standing Home::Seat::wait(const std::function<bool(const Standing&)>& ready, con
   std::unique_lock lock(home_.mutex_);
   const Standing& standing = home_.parties_.at(party_).standing;
   const auto refused = [&] { return home_.trouble_.code == Errc::refused && !standing.verdict; };
-  while (!home_.news_.wait_until(lock, patience.stop, std::min(end, after(tick_period)),
-                                 [&] { return ready(standing) || refused(); })) {
+  while (!news_.wait_until(lock, patience.stop, std::min(end, after(tick_period)),
+                           [&] { return ready(standing) || refused(); })) {
     check_stop(patience.stop);
     lock.unlock();
     check_interrupt();
@@ -150,7 +150,7 @@ void Home::hear(std::uint64_t moves, const net::Incoming& message) {
         party.standing.decided() && party.decided) {
       party.decided();
     }
-    news_.notify_all();
+    party.news->notify_all();
   }
   if (!notice.in_touch && Clock::now() - moved_ > commit::timing::home_silence) move();
 }
@@ -159,7 +159,7 @@ void Home::broken(std::uint64_t moves, const Status& why) {
   const std::lock_guard lock(mutex_);
   if (moves != moves_) return;
   trouble_ = why;
-  news_.notify_all();
+  wake_all();
   session_.links.suspect(node_);
   // When every node has been tried in vain, the ticks set the pace.
   if (fruitless_moves_ < session_.links.size()) move();
@@ -180,7 +180,11 @@ void Home::move() {
     party.changed = true;
     if (!party.standing.decided()) send(party);
   }
-  news_.notify_all();
+  wake_all();
+}
+
+void Home::wake_all() {
+  for (const auto& [id, party] : parties_) party.news->notify_all();
 }
 
 void Home::tick() {

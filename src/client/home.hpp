@@ -51,6 +51,7 @@ class Home {
     Home& home_;
     const commit::PartyId party_ = random_u64();
     const std::shared_ptr<Gauge> gauge_ = std::make_shared<Gauge>();
+    std::condition_variable_any news_;  ///< Its own, as a process may hold hundreds of waiting ranks.
   };
 
   /// The session's network must stop before this is destroyed.
@@ -61,6 +62,7 @@ class Home {
     commit::Report report;
     std::shared_ptr<Gauge> gauge;
     std::function<void()> decided;
+    std::condition_variable_any* news = nullptr;
     Standing standing;
     bool changed = false;
     Instant sent;
@@ -70,11 +72,11 @@ class Home {
   void hear(std::uint64_t moves, const net::Incoming& message);
   void broken(std::uint64_t moves, const Status& why);
   void move();
+  void wake_all();
   void tick();
 
   Session& session_;
   mutable std::mutex mutex_;
-  std::condition_variable_any news_;
   std::map<commit::PartyId, Party> parties_;
   bool ticking_ = false;
 
