@@ -31,6 +31,33 @@ Forest aligned_copy(p4est_t& forest) {
   return copy;
 }
 
+/// Puts the largest square that starts with these quadrants and has only their level. Returns its cell count.
+std::size_t put_square(p4est_quadrant_t* first, std::size_t available, cairn::Transaction& transaction) {
+  const int shift = P4EST_MAXLEVEL - first->level;
+  const std::int64_t x = first->x >> shift;
+  const std::int64_t y = first->y >> shift;
+  const auto can_grow = [&](std::size_t side) {
+    return (x | y) % side == 0 && side * side <= available &&
+           std::all_of(first, first + side * side,
+                       [&](const auto& other) { return other.level == first->level; });
+  };
+  std::int64_t side = 1;
+  while (can_grow(2 * side)) side *= 2;
+
+  std::vector<double> density(side * side);
+  for (const p4est_quadrant_t* cell = first; cell < first + density.size(); ++cell)
+    density[((cell->x >> shift) - x) * side + (cell->y >> shift) - y] = cell_of(cell).density;
+  transaction.put_box("level/" + std::to_string(first->level) + "/density", {{x, y}, {side, side}},
+                      {density.data(), cairn::Type::f64});
+  return density.size();
+}
+
+void save_arrays(p4est_t& forest, cairn::Transaction& transaction) {
+  sc_array_t& quadrants = p4est_tree_array_index(forest.trees, 0)->quadrants;
+  for (std::size_t i = 0; i < quadrants.elem_count;)
+    i += put_square(p4est_quadrant_array_index(&quadrants, i), quadrants.elem_count - i, transaction);
+}
+
 }  // namespace
 
 cairn::Attributes describe(const p4est_t& forest) {
@@ -53,6 +80,7 @@ void save(p4est_t& forest, cairn::Transaction& transaction) {
     }
     ++cell;
   });
+  save_arrays(*aligned, transaction);
 }
 
 Forest load(const cairn::Version& version, MPI_Comm comm, const Domain& domain) {

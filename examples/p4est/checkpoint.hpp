@@ -6,6 +6,9 @@
 //
 // So neither keys nor bytes depend on the number of ranks, and a restarting rank can work out which ranges
 // of which blocks it needs without listing any key.
+//
+// For analysis, the density is also saved by coordinates. The array level/5/density has 2^5 by 2^5 cells, by
+// x and y, and covers just the parts of the square where the mesh is at that level.
 #pragma once
 
 #include <cairn/cairn.hpp>
@@ -16,7 +19,7 @@ namespace advection {
 
 /// What `load` needs besides the blocks. Pass it to Run::begin.
 cairn::Attributes describe(const p4est_t& forest);
-/// Puts this rank's blocks. Collective.
+/// Puts this rank's blocks and boxes. Collective.
 void save(p4est_t& forest, cairn::Transaction& transaction);
 /// Reads an even share of the cells on each rank. Collective.
 Forest load(const cairn::Version& version, MPI_Comm comm, const Domain& domain);

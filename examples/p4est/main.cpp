@@ -27,6 +27,7 @@ struct Options {
 void checkpoint(const cairn::Run& run, const cairn::Participant& me, p4est_t& forest, int step,
                 const Options& options) {
   cairn::WriteOptions write;
+  write.step = step;
   write.attributes = describe(forest);
   write.attributes["finest_level"] = std::to_string(options.finest_level);
   auto transaction = run.begin(step, me, write);

@@ -1,6 +1,7 @@
 #include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
+#include "cli/region_text.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
 
@@ -39,11 +40,30 @@ void list_versions(const Arguments& arguments) {
   }
 }
 
-void list_keys(const Arguments& arguments) {
+void list_arrays(const Version& version, const std::string& prefix, bool json) {
+  JsonArray list;
+  version.arrays(prefix, [&](const ArrayInfo& array) {
+    if (json) return list.add(json_of(array));
+    print_line("{:>12}  {}  [{}]", fmt::format("{} array", name_of(array.type)), printable(array.name),
+               format_region(array.bounds));
+  });
+  if (json) list.finish();
+}
+
+void list_boxes(const Array& array, bool json) {
+  JsonArray list;
+  array.boxes([&](const Box& box) { json ? list.add(json_of(box)) : print_line("{}", format_region(box)); });
+  if (json) list.finish();
+}
+
+void list_contents(const Arguments& arguments) {
   const Target target = find_target(arguments);
   const Version version =
       with_progress("opening " + target.label(), [&] { return target.run.open(target.version); });
   const std::string prefix = arguments.text("--prefix").value_or("");
+  if (const auto array = arguments.text("--boxes"))
+    return list_boxes(version.array(*array), arguments.has("--json"));
+  if (arguments.has("--arrays")) return list_arrays(version, prefix, arguments.has("--json"));
   if (arguments.has("--json")) {
     JsonArray array;
     version.list(prefix, [&](const BlockInfo& block) { array.add(json_of(block)); });
@@ -51,11 +71,15 @@ void list_keys(const Arguments& arguments) {
   }
   version.list(prefix,
                [](const BlockInfo& block) { print_line("{:>12}  {}", block.size, printable(block.key)); });
+  list_arrays(version, prefix, false);
 }
 
 void ls(const Arguments& arguments) {
-  if (arguments.has("VERSION")) return list_keys(arguments);
-  if (arguments.has("--prefix")) fail(Errc::invalid, "--prefix selects keys, so it needs RUN and VERSION");
+  if (arguments.has("VERSION")) return list_contents(arguments);
+  for (const char* flag : {"--prefix", "--arrays", "--boxes"}) {
+    if (arguments.has(flag))
+      fail(Errc::invalid, "{} selects from a version, so it needs RUN and VERSION", flag);
+  }
   if (arguments.has("RUN")) return list_versions(arguments);
   list_runs(arguments);
 }
@@ -64,10 +88,12 @@ void ls(const Arguments& arguments) {
 
 Command ls_command() {
   return {"ls",
-          "List the runs, a run's versions, or a version's keys",
+          "List the runs, a run's versions, or a version's keys and arrays",
           {{"[RUN]", run_parameter.help},
            {"[VERSION]", version_parameter.help},
-           {"--prefix TEXT", "Only the keys that start with this"},
+           {"--prefix TEXT", "Only the keys and arrays that start with this"},
+           {"--arrays", "Only the arrays, which --json otherwise leaves out"},
+           {"--boxes ARRAY", "The boxes of that array, as they were put"},
            json_parameter,
            archive_parameter},
           {"cairn ls", "cairn ls supernova --json", "cairn ls supernova newest --prefix level/2/",
