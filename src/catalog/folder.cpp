@@ -35,7 +35,7 @@ Memory Folder::load() const {
   const std::string bytes = read_file(path);
   auto envelope = attempt([&] { return serial::decode<Envelope>(bytes); });
   if (envelope.ok() && envelope.value().format > memory_format)
-    fail(Errc::invalid, "{} has format {}, which only a newer Cairn can read", path.string(),
+    fail(Errc::refused, "{} has format {}, which only a newer Cairn can read; upgrade it", path.string(),
          envelope.value().format);
   if (!envelope.ok() || envelope.value().checksum != checksum_of(envelope.value().contents)) {
     spdlog::warn("catalog: {} is damaged; this node starts as an empty one", path.string());

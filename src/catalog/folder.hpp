@@ -19,7 +19,7 @@ class Folder {
  public:
   explicit Folder(const std::filesystem::path& node_folder) : root_(node_folder / "catalog") {}
 
-  /// A missing or damaged file counts as an empty disk. Throws Invalid if its format is a newer one.
+  /// A missing or damaged file counts as an empty disk. Throws Refused if its format is a newer one.
   Memory load() const;
   void save(const Memory& memory) const;
 

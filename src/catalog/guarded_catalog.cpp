@@ -38,7 +38,8 @@ std::optional<Head> head_in(const Json& range) {
   if (!value) return std::nullopt;
   const auto head = serial::decode<Head>(*value);
   if (head.format > layout_format)
-    fail(Errc::invalid, "the catalog has format {}, which only a newer Cairn can read", head.format);
+    fail(Errc::invalid, "the catalog has format {}, which this release cannot read; upgrade Cairn",
+         head.format);
   return head;
 }
 

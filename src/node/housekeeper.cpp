@@ -28,8 +28,16 @@ std::string seal(const auto& value) {
 
 template <class Value>
 Value read_sealed(const fs::path& file) {
-  const auto [bytes, checksum] = commit::decode_stored<Sealed>(read_file(file));
-  if (checksum != format::checksum(bytes_of(bytes))) fail(Errc::corrupt, "it fails its checksum");
+  const std::string stored = read_file(file);
+  // Every format keeps the seal. It is checked first, so that damage is not taken for a newer one.
+  serial::Reader in(stored);
+  const std::uint64_t format = in.varint();
+  const auto [bytes, checksum] = serial::decode<Sealed>(in.rest());
+  if (format == 0 || bytes.empty() || checksum != format::checksum(bytes_of(bytes)))
+    fail(Errc::corrupt, "it fails its checksum");
+  if (format > commit::record_format)
+    fail(Errc::refused, "{} has format {}, which this release cannot read; upgrade Cairn", file.string(),
+         format);
   return serial::decode<Value>(bytes);
 }
 
@@ -46,6 +54,7 @@ Housekeeper::Housekeeper(Resources& node, net::Router& router)
   fs::create_directories(folder_);
   for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
     auto testimony = attempt([&] { return read_testimony(file); });
+    if (testimony.code() == Errc::refused) raise(testimony.failure());
     if (testimony.ok() && file == file_of(testimony.value().record.txn)) {
       testimonies_[testimony.value().record.txn] = testimony.value();
     } else {
@@ -59,8 +68,9 @@ Housekeeper::Housekeeper(Resources& node, net::Router& router)
     for (const auto& [txn, testimony] : testimonies_) all.push_back(testimony);
     return all;
   });
-  if (auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file_); }); map.ok())
-    kept_map_ = std::move(map.value());
+  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file_); });
+  if (map.code() == Errc::refused) raise(map.failure());
+  if (map.ok()) kept_map_ = std::move(map.value());
   serve_now<protocol::GetKeptMap>(router, [this](protocol::GetKeptMap) {
     const std::lock_guard lock(mutex_);
     return kept_map_;

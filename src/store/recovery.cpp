@@ -67,6 +67,7 @@ std::optional<Entry> record_at(Window& window, const FileName& name, std::uint64
   std::ranges::copy(window.at(offset, page_bytes).first(plain.size()), plain.begin());
   toggle_header_mask(plain, name, offset);
   auto read = attempt([&] { return format::read_shard_header(plain); });
+  if (read.code() == Errc::refused) raise(read.failure());
   if (!read.ok()) return std::nullopt;
 
   const format::ShardHeader& header = read.value();

@@ -94,7 +94,7 @@ TEST(Folder, DamageCountsAsEmptyAndANewerFormatIsRefused) {
     std::uint32_t format = 2;
   };
   write_file_durably(folder.file("memory"), serial::encode(Newer{}));
-  EXPECT_THAT([&] { folder.load(); }, testing::ThrowsMessage<Invalid>(testing::HasSubstr("newer")));
+  EXPECT_THAT([&] { folder.load(); }, testing::ThrowsMessage<Refused>(testing::HasSubstr("newer")));
 }
 
 }  // namespace
