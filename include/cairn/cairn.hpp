@@ -121,6 +121,10 @@ class CAIRN_API Transaction {
   /// Leaves out all the base's boxes of an array, as when the mesh has changed.
   void erase_array(std::string_view array);
 
+  /// Counts as progress, for a rank that works for longer than the deadline without putting anything. Throws
+  /// as a put would if the version has been aborted.
+  void advance();
+
   /// Returns when every rank has finished and the version is saved.
   WriteStats commit() { return commit_async().wait(); }
   Commit commit_async();

@@ -119,6 +119,12 @@ void Writer::erase_entry(std::string index_key) {
   ++gauge_->progress;
 }
 
+void Writer::advance() {
+  check_open();
+  if (stop_.stop_requested()) raise(outcome());
+  ++gauge_->progress;
+}
+
 void Writer::commit() {
   if (!committing_.exchange(true)) intake_.close();
 }

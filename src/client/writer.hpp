@@ -19,6 +19,7 @@ class Writer {
   void put_box(std::string_view array, const Box& box, const Source& cells);
   /// Leaves an entry of the base out of the index, if there is a base.
   void erase_entry(std::string index_key);
+  void advance();
   void commit();
   bool committing() const { return committing_; }
   /// Asks for an abort, and returns the outcome, which is a success if the commit won.

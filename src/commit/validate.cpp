@@ -31,6 +31,11 @@ void check_writing(const Writing& writing) {
   }
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
+  std::size_t agreed_bytes = 0;
+  for (const auto& [name, value] : writing.options.agreed) agreed_bytes += name.size() + value.size();
+  if (agreed_bytes > limits::attribute_bytes)
+    fail(Errc::invalid, "the agreed facts have {} bytes; the limit is {}", agreed_bytes,
+         limits::attribute_bytes);
   if (bytes > limits::attribute_bytes) {
     fail(Errc::invalid, "the attributes have {} bytes; the limit is {}, so put large ones in a block", bytes,
          limits::attribute_bytes);

@@ -69,6 +69,8 @@ void Transaction::erase(std::string_view key) {
   writer_->erase_entry(format::extent_key(key, 0));
 }
 
+void Transaction::advance() { usable(writer_).advance(); }
+
 Commit Transaction::commit_async() {
   usable(writer_).commit();
   return Commit(writer_);
