@@ -28,10 +28,10 @@ void check_stop(const std::stop_token& stop) {
   if (stop.stop_requested()) fail(Errc::unavailable, "the work was cancelled");
 }
 
-void Pool::run(std::function<void()> job) {
+void Pool::run(std::function<void()> job, Owner owner) {
   const std::lock_guard lock(mutex_);
   if (stopped_) return;
-  jobs_.push_back(std::move(job));
+  jobs_.push(owner, std::move(job));
   if (jobs_.size() > idle_ && threads_.size() < most_) {
     threads_.push_back(start_thread([this](const std::stop_token&) { work(); }));
   }
@@ -39,14 +39,14 @@ void Pool::run(std::function<void()> job) {
 }
 
 void Pool::stop() {
-  std::deque<std::function<void()>> dropped;
+  FairQueue<std::function<void()>> dropped;
   {
     const std::lock_guard lock(mutex_);
     stopped_ = true;
-    dropped.swap(jobs_);
+    std::swap(dropped, jobs_);
   }
   wake_.notify_all();
-  dropped.clear();
+  dropped = {};
   threads_.clear();
 }
 
@@ -57,8 +57,7 @@ void Pool::work() {
     wake_.wait(lock, [this] { return stopped_ || !jobs_.empty(); });
     --idle_;
     if (stopped_) return;
-    std::function<void()> job = std::move(jobs_.front());
-    jobs_.pop_front();
+    std::function<void()> job = jobs_.pop();
     lock.unlock();
     job();
     job = nullptr;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <stop_token>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/fair_queue.hpp"
 
 namespace cairn {
 
@@ -22,14 +22,15 @@ bool sleep_for(Millis time, const std::stop_token& stop);
 /// Throws Unavailable if a stop was requested.
 void check_stop(const std::stop_token& stop);
 
-/// Runs jobs in the order given, on up to a fixed number of threads, which it starts as they are needed.
+/// Runs each owner's jobs in the order given and the owners' in turn, on up to a fixed number of threads,
+/// which it starts as they are needed.
 class Pool {
  public:
   explicit Pool(unsigned threads) : most_(threads) {}
   ~Pool() { stop(); }
 
   /// The job must not throw. After stop, it is dropped.
-  void run(std::function<void()> job);
+  void run(std::function<void()> job, Owner owner = Owner::none);
   /// Drops the jobs that have not begun, and waits for the others.
   void stop();
 
@@ -39,7 +40,7 @@ class Pool {
   const unsigned most_;
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::deque<std::function<void()>> jobs_;
+  FairQueue<std::function<void()>> jobs_;
   std::size_t idle_ = 0;
   bool stopped_ = false;
   std::vector<std::jthread> threads_;

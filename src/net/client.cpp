@@ -107,6 +107,8 @@ class ClientConnection final : public Connection {
         return;
       case Kind::go:
         return release_body();
+      case Kind::nudge:
+        return show_life();
       case Kind::reply:
         if (message.paced) send(Kind::got, 0, {});
         return answer(message.call, std::move(message.content));

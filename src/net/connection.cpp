@@ -116,9 +116,9 @@ void Connection::digest(std::size_t placed, ByteView more) {
       if (inbox_.stage() == Inbox::Stage::complete) {
         dispatch(inbox_.take());
       } else if (inbox_.stage() == Inbox::Stage::needs_body) {
-        on_body_needed(inbox_.body_bytes(), inbox_.priority());
+        if (!std::exchange(body_asked_, true)) on_body_needed(inbox_.body_bytes(), inbox_.priority());
         if (inbox_.stage() != Inbox::Stage::needs_body) continue;
-        unparsed_ = text_of(more);
+        unparsed_ += text_of(more);
         break;
       } else if (more.empty()) {
         break;
@@ -135,6 +135,7 @@ void Connection::digest(std::size_t placed, ByteView more) {
 void Connection::give_body(Buffer body) {
   if (!open()) return;
   inbox_.give_body(std::move(body));
+  body_asked_ = false;
   read_at_ = loop_->awake();
   if (digesting_) return;
   std::string unparsed;
@@ -179,8 +180,14 @@ void Connection::send(Kind kind, std::uint64_t call, Outgoing message) {
 }
 
 void Connection::release_body() {
-  if (!outbox_.held()) fail(Errc::invalid, "the server asked for a body that was not offered");
+  if (!outbox_.offering()) fail(Errc::invalid, "the server asked for a body that was not offered");
   outbox_.release();
+  flush_soon();
+}
+
+void Connection::show_life() {
+  if (!outbox_.offering()) return send(Kind::pulse, 0, {});
+  outbox_.release_byte();
   flush_soon();
 }
 

@@ -40,6 +40,9 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   /// Whether to leave the stream unread until more has been written.
   virtual bool backlogged() const { return false; }
 
+  /// Whether to read a little of a body that has no buffer yet.
+  virtual bool listening() const { return false; }
+
   /// How many of the bytes that a message lacks may gather before the connection must be woken.
   virtual std::size_t unhurried_bytes() const { return limits::message_body_bytes; }
 
@@ -51,7 +54,11 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   void withdraw(std::uint64_t call) { outbox_.withdraw(call); }
   /// Sends the body that the server has asked for. Throws Invalid if none waits.
   void release_body();
+  /// Answers a nudge.
+  void show_life();
   void give_body(Buffer body);
+  /// Reads on, if this end has stopped holding back.
+  void await_bytes();
   /// Writes as much as the stream takes. Not for use inside on_message.
   void flush();
 
@@ -67,6 +74,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   bool attached() const { return stream_ != nullptr; }
   Stream::RoundTrip round_trip() const { return stream_->round_trip(); }
   Stream::Ends ends() const { return stream_->ends(); }
+  std::uint64_t delivered() const { return stream_->delivered(); }
   bool trusted() const { return trusted_; }
   bool receiving() const { return inbox_.midway(); }
   /// Whether it is this end that keeps bytes from arriving.
@@ -81,13 +89,14 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   enum class State : std::uint8_t { open, closing, closed };
 
   bool wants_messages() const { return open() || greeting_; }
-  bool wants_bytes() const { return stream_ && !(open() && holding_back()); }
+  bool wants_bytes() const {
+    return stream_ && (!(open() && holding_back()) || (body_asked_ && listening()));
+  }
   ByteSpan gap() { return wants_messages() ? inbox_.gap() : ByteSpan(); }
   void start_handshake(const TlsContext& tls);
   /// Starts a server's handshake once the client's first byte shows its kind. Returns whether it has.
   bool follow_client();
   void read();
-  void await_bytes();
   void digest(std::size_t placed, ByteView more);
   void dispatch(Message message);
   void shake_hands(std::string_view head);
@@ -110,6 +119,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Millis begun_at_{}, read_at_{}, written_at_{};  ///< On the loop's awake clock.
   bool greeting_ = true;                          ///< The handshake has been neither finished nor given up.
   bool trusted_ = false;
+  bool body_asked_ = false;
   bool digesting_ = false;
   bool awaiting_bytes_ = false;
   bool awaiting_room_ = false;

@@ -12,6 +12,7 @@
 #include "base/buffer.hpp"
 #include "base/config.hpp"
 #include "base/credential.hpp"
+#include "base/fair_queue.hpp"
 #include "base/result.hpp"
 #include "base/tls.hpp"
 #include "net/window.hpp"
@@ -41,6 +42,8 @@ class Peer {
   virtual std::uint64_t id() const = 0;
   /// The one that it proved.
   virtual CredentialId credential() const = 0;
+  /// The same for all connections with one credential from one host, and none for a node.
+  virtual Owner client() const = 0;
   /// It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
   /// Runs `work` among the connection's callbacks, unless it has closed by then. It must not throw.
@@ -63,6 +66,10 @@ struct ServerHooks {
   std::shared_ptr<Window> inflow = std::make_shared<Window>();
   /// A client has proved this credential. An exception turns it away.
   std::function<void(CredentialId)> admit;
+  /// Whether replies are waiting for memory. Those that a stopped client has left unsent then fail.
+  std::function<bool()> short_of_memory;
+  /// How many connections may be unproved at once. Zero is a quarter of the process's descriptors.
+  std::size_t most_strangers = 0;
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last

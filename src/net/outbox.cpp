@@ -34,6 +34,12 @@ void Outbox::push(Kind kind, std::uint64_t call, Outgoing message) {
   if (kind == Kind::notice) notice_bytes_ += bytes;
 }
 
+bool Outbox::offering() const {
+  if (empty()) return false;
+  const Entry& first = queue_.front();
+  return first.sendable < first.bytes && written_ >= sizeof(HeaderBytes) + first.message.head.size();
+}
+
 void Outbox::withdraw(std::uint64_t call) {
   const auto found =
       std::find_if(first_untouched(), queue_.end(), [&](const Entry& entry) { return entry.call == call; });
@@ -47,16 +53,20 @@ void Outbox::withdraw_all() {
 std::span<const ByteView> Outbox::gather(std::span<ByteView> pieces) const {
   std::size_t count = 0;
   std::size_t skip = written_;
+  std::size_t sendable = 0;
   const auto add = [&](ByteView piece) {
+    piece = piece.first(std::min(piece.size(), sendable));
+    sendable -= piece.size();
     const std::size_t skipped = std::min(skip, piece.size());
     skip -= skipped;
     if (skipped < piece.size() && count < pieces.size()) pieces[count++] = piece.subspan(skipped);
   };
   for (auto entry = queue_.begin(); entry != queue_.end() && count < pieces.size(); ++entry) {
+    sendable = entry->sendable;
     add(entry->header);
     add(bytes_of(entry->message.head));
-    if (entry->sendable < entry->bytes) break;
     for (const Buffer& part : entry->message.body) add(part);
+    if (entry->sendable < entry->bytes) break;
   }
   return pieces.first(count);
 }

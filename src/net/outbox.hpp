@@ -20,7 +20,13 @@ class Outbox {
   bool empty() const { return queue_.empty(); }
   /// Whether the next bytes are the body of a paced call, for which the server has not yet asked.
   bool held() const { return !empty() && written_ == queue_.front().sendable; }
-  /// Lets that body go.
+  /// Whether such a body is next, though a byte of it may have been let go and still be unwritten.
+  bool offering() const;
+  /// Lets one byte of that body go, unless it is the last.
+  void release_byte() {
+    queue_.front().sendable = std::min(queue_.front().sendable + 1, queue_.front().bytes - 1);
+  }
+  /// Lets all of it go.
   void release() { queue_.front().sendable = queue_.front().bytes; }
   /// The sizes of the queued messages, and of the notices among them.
   std::size_t bytes() const { return bytes_; }

@@ -21,7 +21,19 @@ class PacedReplies {
     return &waiting_.front().second;
   }
 
-  /// That turn has come. Returns the call and its reply.
+  /// Whether a turn has been asked for.
+  bool offered() const { return offered_; }
+  /// That turn is not wanted now.
+  void withdraw_offer() { offered_ = false; }
+  bool waiting() const { return !waiting_.empty(); }
+  /// Gives up those that have not been sent, and returns their calls.
+  std::vector<std::uint64_t> shed() {
+    std::vector<std::uint64_t> calls;
+    for (const auto& [call, reply] : std::exchange(waiting_, {})) calls.push_back(call);
+    return calls;
+  }
+
+  /// That turn has come, and a reply is waiting. Returns the call and its reply.
   std::pair<std::uint64_t, Outgoing> take(std::shared_ptr<Window::Turn> turn, Millis now) {
     offered_ = false;
     sent_.push_back({std::move(turn), now});

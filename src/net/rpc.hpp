@@ -26,6 +26,15 @@ Outgoing pack(const Message& message, std::vector<Buffer> body = {}) {
   return {Message::type, serial::encode(message), std::move(body), priority_of(message)};
 }
 
+/// Throws Invalid.
+template <class Message>
+Message parse(const Incoming& in) {
+  auto message = attempt([&] { return serial::decode<Message>(in.head); });
+  if (!message.ok())
+    fail(Errc::invalid, "malformed message of type {}: {}", in.type, message.failure().message);
+  return std::move(message.value());
+}
+
 template <class Request>
 std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
                    std::vector<Buffer> body = {}) {
@@ -57,6 +66,7 @@ template <class Request>
 struct Call {
   Buffer body;
   Callback<ReplyOf<Request>> reply;
+  Owner client = Owner::none;
 };
 
 /// Passes each message to the handler for its type. Register all handlers before listening.
@@ -64,7 +74,7 @@ class Router {
  public:
   template <class Request>
   void on_call(std::function<void(Request, Call<Request>)> handler) {
-    handlers_[Request::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>&, Incoming in,
+    handlers_[Request::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>& peer, Incoming in,
                                                               Respond respond) {
       Request request = parse<Request>(in);
       auto reply = [respond = std::move(respond),
@@ -76,7 +86,7 @@ class Router {
           respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
         }
       };
-      handler(std::move(request), {std::move(in.body), std::move(reply)});
+      handler(std::move(request), {std::move(in.body), std::move(reply), peer->client()});
     };
   }
 
@@ -96,14 +106,6 @@ class Router {
   }
 
  private:
-  template <class Message>
-  static Message parse(const Incoming& in) {
-    auto message = attempt([&] { return serial::decode<Message>(in.head); });
-    if (!message.ok())
-      fail(Errc::invalid, "malformed message of type {}: {}", in.type, message.failure().message);
-    return std::move(message.value());
-  }
-
   std::unordered_map<std::uint16_t, decltype(ServerHooks::on_message)> handlers_;
 };
 

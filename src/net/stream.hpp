@@ -40,6 +40,9 @@ class Stream {
   /// As the transport measures it, without the time that the other process takes.
   virtual RoundTrip round_trip() = 0;
 
+  /// How many bytes the other host has taken so far.
+  virtual std::uint64_t delivered() = 0;
+
   struct Ends {
     Address own;
     Address other;

@@ -109,18 +109,12 @@ class TcpStream final : public Stream {
   }
 
   RoundTrip round_trip() override {
-    // The C library's tcp_info ends before the kernel's least round trip.
-    struct {
-      tcp_info known;
-      std::array<std::uint32_t, 11> skipped;
-      std::uint32_t min_rtt;
-    } info{};
-    static_assert(sizeof(tcp_info) == 104);
-    socklen_t size = sizeof info;
-    ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const Facts info = facts();
     return {std::chrono::microseconds(std::min(info.min_rtt, info.known.tcpi_rtt)),
             std::chrono::microseconds(info.known.tcpi_rtt)};
   }
+
+  std::uint64_t delivered() override { return facts().bytes_acked; }
 
   Ends ends() override {
     error_code gone;
@@ -134,6 +128,23 @@ class TcpStream final : public Stream {
   void end_writing() override { ::shutdown(socket_.native_handle(), SHUT_WR); }
 
  private:
+  /// The C library's tcp_info ends before the kernel's does.
+  struct Facts {
+    tcp_info known;
+    std::array<std::uint64_t, 2> pacing;
+    std::uint64_t bytes_acked;
+    std::array<std::uint32_t, 5> skipped;
+    std::uint32_t min_rtt;
+  };
+  static_assert(sizeof(tcp_info) == 104);
+
+  Facts facts() {
+    Facts info{};
+    socklen_t size = sizeof info;
+    ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
+  }
+
   static Result<std::size_t> received(ssize_t moved) {
     if (moved == 0) return Status{Errc::unavailable, "the connection was closed"};
     return outcome(moved);

@@ -79,6 +79,7 @@ class TlsStream final : public Stream {
   // Up to a record of them may have been read already.
   void expect(std::size_t bytes) override { plain_->expect(bytes - std::min(bytes, sealed_record_bytes)); }
   RoundTrip round_trip() override { return plain_->round_trip(); }
+  std::uint64_t delivered() override { return plain_->delivered(); }
   Ends ends() override { return plain_->ends(); }
   Result<std::optional<std::byte>> peek() override { return plain_->peek(); }
 

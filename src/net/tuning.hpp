@@ -20,6 +20,14 @@ constexpr std::size_t queued_notice_bytes = 4 * MiB;
 /// A server takes no more calls from a client for which this many bytes are queued.
 constexpr std::size_t queued_reply_bytes = 32 * MiB;
 
+/// A client's further calls on a connection fail at once while this many, or this many bytes of their heads,
+/// are unanswered.
+constexpr std::size_t unanswered_calls = 1024;
+constexpr std::size_t unanswered_head_bytes = 64 * MiB;
+/// A client's connection is not read for the rest of a tick after this many notices.
+constexpr std::size_t notices_per_tick = 2000;
+constexpr std::size_t most_strangers = 16384;
+
 /// A smaller body takes no turn on the link, since waiting for one would cost more than it saves.
 constexpr std::size_t paced_body_bytes = 16 * KiB;
 /// A link's window grows until round trips take this much longer than on an empty link.
@@ -42,6 +50,14 @@ constexpr std::size_t orderly_waiters = 64;
 constexpr std::size_t most_setbacks = 3;
 /// A peer that does not use its turn for this long stops holding up the others.
 constexpr Millis turn_patience = 200ms;
+/// A transfer that has not moved this much in that time counts as stopped.
+constexpr std::size_t stride_bytes = 64 * KiB;
+/// Even a body that moves keeps its turn no longer than this.
+constexpr Millis longest_turn = 1s;
+/// After wasting a turn, a client's turns hold up no other client for this long.
+constexpr Millis lag_penalty = 2s;
+/// How long a stopped transfer may keep memory for which others are waiting.
+constexpr Millis memory_patience = 1s;
 /// A client that waits for a turn hears at least this often.
 constexpr Millis slowest_pulse = 1s;
 /// How much longer than a tick a pulse may take, for a client that has waited so long.

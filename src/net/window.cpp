@@ -12,10 +12,13 @@ void Window::Turn::moved(std::size_t bytes) {
   if (bytes > 0) window_->release(line_, bytes);
 }
 
-void Window::acquire(std::size_t bytes, Priority priority, Granted granted) {
+void Window::acquire(std::size_t bytes, Priority priority, Granted granted, bool lagging) {
   {
     const std::lock_guard lock(mutex_);
-    std::deque<Waiter>& waiting = (priority == Priority::background ? background_ : foreground_).waiting;
+    std::deque<Waiter>& waiting = (priority == Priority::background ? background_
+                                   : lagging                        ? laggards_
+                                                                    : foreground_)
+                                      .waiting;
     waiting.push_back({bytes, std::move(granted)});
     // A host's writers ask together, and if it falters they would hold every turn. So a long line is
     // shuffled, apart from its front.
@@ -39,29 +42,39 @@ std::size_t Window::size() const {
   return size_;
 }
 
+Window::Line* Window::next_foreground_line() {
+  // One large body may overshoot the window, so several small ones may together.
+  const auto fits = [&](const Line& line, std::size_t outstanding) {
+    return !line.waiting.empty() && outstanding + std::min(line.waiting.front().bytes, shape_.burst_bytes) <
+                                        size_ + shape_.burst_bytes;
+  };
+  if (fits(foreground_, foreground_.outstanding)) return &foreground_;
+  // Laggards get what the others leave, and at least one turn at a time.
+  const std::size_t ahead = laggards_.outstanding == 0 ? 0 : laggards_.outstanding + foreground_.outstanding;
+  return fits(laggards_, ahead) ? &laggards_ : nullptr;
+}
+
 Window::Line* Window::next_line() {
+  const bool idle = foreground_.outstanding + laggards_.outstanding == 0;
   if (background_.waiting.empty()) {
     background_credit_ = 0;
   } else if (background_.outstanding < size_) {
     const std::size_t bytes = background_.waiting.front().bytes;
     const bool quiet =
-        foreground_.waiting.empty() && foreground_.outstanding == 0 && Clock::now() >= quiet_at_;
+        foreground_.waiting.empty() && laggards_.waiting.empty() && idle && Clock::now() >= quiet_at_;
     if (background_credit_ >= bytes || quiet) {
       background_credit_ = 0;
       return &background_;
     }
   }
-  if (foreground_.waiting.empty()) return nullptr;
-  // One large body may overshoot the window, so several small ones may together.
-  const std::size_t bytes = foreground_.waiting.front().bytes;
-  if (foreground_.outstanding + std::min(bytes, shape_.burst_bytes) >= size_ + shape_.burst_bytes)
-    return nullptr;
-  background_credit_ += bytes / tuning::foreground_weight;
+  Line* line = next_foreground_line();
+  if (line == nullptr) return nullptr;
+  background_credit_ += line->waiting.front().bytes / tuning::foreground_weight;
   // The lull is earned by keeping the link busy, or a trickle of small writes would starve the background.
   const Instant now = Clock::now();
-  if (foreground_.outstanding == 0 && now >= quiet_at_) busy_since_ = now;
+  if (idle && now >= quiet_at_) busy_since_ = now;
   quiet_at_ = now + std::min<Clock::duration>(shape_.lull, (now - busy_since_) / tuning::busy_per_lull);
-  return &foreground_;
+  return line;
 }
 
 // One thread grants at a time, so a waiter that drops its turn at once does not recurse.
@@ -79,7 +92,7 @@ void Window::release(Line& released, std::size_t bytes) {
     }
     lock.lock();
   }
-  crowded_ |= !foreground_.waiting.empty() || !background_.waiting.empty();
+  crowded_ |= !foreground_.waiting.empty() || !laggards_.waiting.empty() || !background_.waiting.empty();
   granting_ = false;
 }
 

@@ -48,8 +48,9 @@ class Window : public std::enable_shared_from_this<Window> {
   explicit Window(Shape shape) : shape_(shape), size_(shape.least_bytes) {}
   explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes) : Window(Shape{least_bytes}) {}
 
-  /// Calls `granted` on this thread or another, with no lock held. It must not block.
-  void acquire(std::size_t bytes, Priority priority, Granted granted);
+  /// Calls `granted` on this thread or another, with no lock held. It must not block. The turns of
+  /// those who are `lagging` hold up nobody else.
+  void acquire(std::size_t bytes, Priority priority, Granted granted, bool lagging = false);
   /// How much longer than on an empty link a round trip took.
   void note_delay(std::chrono::microseconds delay, Instant now = Clock::now());
   /// Grants what the passing of time allows. Returns whether background work still waits.
@@ -73,9 +74,10 @@ class Window : public std::enable_shared_from_this<Window> {
 
   void release(Line& line, std::size_t bytes);
   Line* next_line();
+  Line* next_foreground_line();
 
   mutable std::mutex mutex_;
-  Line foreground_, background_;
+  Line foreground_, laggards_, background_;
   std::uint64_t arrivals_ = 0;
   std::size_t background_credit_ = 0;
   const Shape shape_;

@@ -12,13 +12,14 @@ namespace cairn::net {
 enum class Kind : std::uint8_t {
   handshake = 1,
   goodbye = 2,  ///< The head is a Status that says why the sender is closing.
-  pulse = 3,    ///< A server's sign of life.
+  pulse = 3,    ///< A sign of life.
   call = 4,
   reply = 5,
   failure = 6,  ///< Answers a call. The head is a Status.
   notice = 7,
-  go = 8,   ///< The server is ready for the body of a paced call.
-  got = 9,  ///< The client has all of a paced reply.
+  go = 8,      ///< The server is ready for the body of a paced call.
+  got = 9,     ///< The client has all of a paced reply.
+  nudge = 10,  ///< The server wants a sign of life: one byte of a body that is held back, or else a pulse.
 };
 
 constexpr bool may_be_paced(Kind kind) { return kind == Kind::call || kind == Kind::reply; }

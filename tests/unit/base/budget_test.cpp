@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <thread>
@@ -61,6 +62,30 @@ TEST(Budget, AShareOutlivesItsBudgetButAWaiterDoesNot) {
   }
   held.reset();
   EXPECT_FALSE(waiting);
+}
+
+TEST(Budget, OwnersTakeTurnsAndNoneHoldsAll) {
+  Budget budget(8);
+  std::deque<Budget::Share> shares;
+  std::string order;
+  const auto ask = [&](char owner, int times) {
+    for (int i = 0; i < times; ++i) {
+      budget.acquire(
+          2, [&, owner](Budget::Share share) { order += owner, shares.push_back(std::move(share)); },
+          Owner(owner));
+    }
+  };
+  ask('a', 9);
+  EXPECT_EQ(order, "aaa");
+  ask('b', 3);
+  EXPECT_EQ(order, "aaab");
+  while (!shares.empty()) {
+    const Budget::Share oldest = std::move(shares.front());
+    shares.pop_front();
+  }
+  EXPECT_EQ(std::ranges::count(order.substr(0, 8), 'b'), 3) << order;
+  EXPECT_EQ(order.size(), 12U);
+  EXPECT_FALSE(budget.contended());
 }
 
 TEST(Budget, ManyThreadsNeverHoldMoreThanAll) {

@@ -133,7 +133,7 @@ TEST_F(Pacing, AReaderHasTwoRepliesUnconfirmedAtMostAndHoldsUpNobody) {
   for (unsigned call = 1; call <= 3; ++call) kept.take().respond(bulk(call));
   const Respond last = kept.take().respond;
   for (unsigned call = 1; call <= 2; ++call) {
-    const Message reply = slow.read_past_pulses();
+    const Message reply = slow.read_answering_nudges();
     EXPECT_TRUE(reply.paced && reply.call == call && is_whole(reply.content));
   }
 
@@ -141,9 +141,9 @@ TEST_F(Pacing, AReaderHasTwoRepliesUnconfirmedAtMostAndHoldsUpNobody) {
   expect_bulk_reply_arrives();
   expect_bulk_reply_arrives();
   last(Outgoing{keep, "small"});
-  EXPECT_EQ(slow.read_past_pulses().content.head, "small");
+  EXPECT_EQ(slow.read_answering_nudges().content.head, "small");
   slow.write(encoded(Kind::got, 0, {}));
-  EXPECT_EQ(slow.read_past_pulses().call, 3U);
+  EXPECT_EQ(slow.read_answering_nudges().call, 3U);
 }
 
 TEST_F(Pacing, AReaderThatClosesFreesItsRepliesAndItsTurns) {

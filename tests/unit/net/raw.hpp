@@ -111,6 +111,13 @@ class RawPeer : public RawSocket {
     return message;
   }
 
+  /// The same for a reader that is there, though slow.
+  Message read_answering_nudges() {
+    Message message = read_past_pulses();
+    for (; message.kind == Kind::nudge; message = read_past_pulses()) write(encoded(Kind::pulse, 0, {}));
+    return message;
+  }
+
   Stream::Ends ends() const { return {address_by(::getsockname), address_by(::getpeername), true}; }
 
   void shake_hands(Role role, const Identity& as = own) {

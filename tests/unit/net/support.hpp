@@ -87,11 +87,11 @@ inline void expect_failure(const Result<Incoming>& result, Errc code, const std:
 /// The server answers a message of type `echo` with itself, and passes any other to the test.
 class NetworkTest : public ::testing::Test {
  protected:
-  explicit NetworkTest(Tls tls = Tls::on) : server(secret, 2, tls), client(secret, 2, tls) {}
+  explicit NetworkTest(Tls tls = Tls::on, std::size_t budget = MiB)
+      : budget_bytes(budget), server(secret, 2, tls), client(secret, 2, tls) {}
 
   static constexpr std::uint16_t echo = 1;
   static constexpr std::uint16_t keep = 2;
-  static constexpr std::size_t budget_bytes = 1 * MiB;
 
   struct Kept {
     std::shared_ptr<Peer> peer;
@@ -107,7 +107,8 @@ class NetworkTest : public ::testing::Test {
                 },
             .on_close = [this](std::uint64_t peer) { closed.put(peer); },
             .body_budget_bytes = budget_bytes,
-            .inflow = inflow};
+            .inflow = inflow,
+            .short_of_memory = [this] { return short_of_memory.load(); }};
   }
 
   std::shared_ptr<Channel> connect(const Address& to) {
@@ -117,7 +118,9 @@ class NetworkTest : public ::testing::Test {
 
   void expect_serving() { EXPECT_EQ(ask(*channel, {echo, "still there"}).value().head, "still there"); }
 
+  const std::size_t budget_bytes;
   const std::shared_ptr<Window> inflow = std::make_shared<Window>();
+  std::atomic<bool> short_of_memory = false;
   Mailbox<Kept> kept;
   Mailbox<std::uint64_t> closed;
   Mailbox<Incoming> notices;

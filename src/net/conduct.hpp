@@ -1,0 +1,87 @@
+// What a server notes about its clients, so that those who stall or flood delay only themselves.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "base/fair_queue.hpp"
+#include "net/tuning.hpp"
+
+namespace cairn::net {
+
+/// Tells a transfer that moves from one that has stopped or only trickles.
+class Headway {
+ public:
+  /// `total` is any count of bytes that only rises.
+  void start(Millis now, std::uint64_t total) { *this = {now, total}; }
+  /// How long ago it last made a stride.
+  Millis stalled(Millis now, std::uint64_t total) {
+    if (total - total_ >= tuning::stride_bytes) start(now, total);
+    return now - at_;
+  }
+
+  Headway() = default;
+
+ private:
+  Headway(Millis at, std::uint64_t total) : at_(at), total_(total) {}
+
+  Millis at_{};
+  std::uint64_t total_ = 0;
+};
+
+/// The turns that a server's clients have wasted. Safe on many threads.
+class Lapses {
+ public:
+  void note(Owner client);
+  /// It changes with each. Clients freeze together, so whoever has not been heard since may be frozen too.
+  std::uint64_t count() const { return count_; }
+  /// Whether the client has wasted one lately. Never true of a node.
+  bool lagging(Owner client) const;
+
+ private:
+  std::atomic<std::uint64_t> count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<Owner, Instant> lagging_until_;
+};
+
+/// Whether a client that waits for a turn is still there to use it.
+class Presence {
+ public:
+  void heard(const Lapses& lapses) {
+    seen_lapses_ = lapses.count();
+    awaited_ = false;
+  }
+  /// Whether to nudge it now.
+  bool doubt(const Lapses& lapses, Millis now);
+  /// For how long a nudge has gone unanswered.
+  Millis silence(Millis now) const { return awaited_ ? now - *nudged_at_ : 0ms; }
+  bool absent(Millis now) const { return silence(now) >= tuning::tick; }
+  bool awaited() const { return awaited_; }
+
+ private:
+  std::uint64_t seen_lapses_ = 0;
+  std::optional<Millis> nudged_at_;
+  bool awaited_ = false;
+};
+
+/// The connections that have proved nothing yet. When there are too many, the oldest makes way, so a flood
+/// of silent ones cannot use up the descriptors. Safe on many threads.
+class Strangers {
+ public:
+  /// Zero is a quarter of the descriptors that the process may have.
+  explicit Strangers(std::size_t most);
+
+  /// `expel` is called on any thread, unless `leave` comes first.
+  std::uint64_t enter(std::function<void()> expel);
+  void leave(std::uint64_t ticket);
+
+ private:
+  const std::size_t most_;
+  std::mutex mutex_;
+  std::uint64_t last_ticket_ = 0;
+  std::map<std::uint64_t, std::function<void()>> present_;
+};
+
+}  // namespace cairn::net
