@@ -15,11 +15,12 @@ Usage: site.sh ROLE --buffers H1,H2,... --archive HOST --folder PATH --secret FI
   --capacity SIZE      of each node [4GiB]
   --archive-rate N     bytes a second [no cap]
   --archive-folder DIR where the objects go [PATH/archive]
+  --tls WHEN           on or off. The object service has no TLS either way [on]
 TEXT
   exit 2
 }
 
-role=${1:-} number='' capacity=4GiB rate=0 buffers='' archive='' folder='' secret_file='' objects=''
+role=${1:-} number='' capacity=4GiB rate=0 buffers='' archive='' folder='' secret_file='' objects='' tls=on
 shift || usage
 if [[ $role == node ]]; then
   number=${1:-}
@@ -34,6 +35,7 @@ while (($# >= 2)); do
     --capacity) capacity=$2 ;;
     --archive-rate) rate=$2 ;;
     --archive-folder) objects=$2 ;;
+    --tls) tls=$2 ;;
     *) usage ;;
   esac
   shift 2
@@ -46,7 +48,8 @@ export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret
 umask 077
 mkdir -p "$folder"
 {
-  printf 'secret = "%s"\n[archive]\nurl = "s3://cairn"\nendpoint = "%s"\n' "$secret" "$endpoint"
+  printf 'secret = "%s"\ntls = "%s"\n' "$secret" "$tls"
+  printf '[archive]\nurl = "s3://cairn"\nendpoint = "%s"\ntls = "off"\n' "$endpoint"
   IFS=, read -ra hosts <<<"$buffers"
   for i in "${!hosts[@]}"; do
     printf '[[node]]\naddress = "%s:7420"\nfolder = "node-%d"\ncapacity = "%s"\n' "${hosts[i]}" "$i" "$capacity"
@@ -63,7 +66,7 @@ case $role in
       scratch=$(mktemp -d)
       trap 'rm -r "$scratch"' EXIT
       cairn init "$scratch" --hosts "$buffers" --folder "$folder" --capacity 1TB --archive s3://cairn \
-        --archive-endpoint "$endpoint" >/dev/null
+        --archive-endpoint "$endpoint" --archive-tls off >/dev/null
     ) &
     exec cairn-object-service --folder "$objects" --listen "$archive:7430" --rate "$rate"
     ;;

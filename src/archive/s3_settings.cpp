@@ -150,6 +150,12 @@ S3Settings resolve_settings(const ArchiveConfig& config, const Environment& envi
   } else {
     locate_at_endpoint(endpoint, bucket, settings);
   }
+  if (settings.scheme == "http" && !settings.loopback && config.tls != Tls::off) {
+    fail(Errc::invalid,
+         "the S3 endpoint {} is on another host and not encrypted; use https://, or on a trusted network set "
+         "tls = \"off\" under [archive] (for cairn init and cairn up, --archive-tls off)",
+         endpoint);
+  }
   if (settings.scheme == "https") {
     settings.ca_file = sources.setting(config.ca_file, {"AWS_CA_BUNDLE"}, "ca_bundle");
   }

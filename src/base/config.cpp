@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/config_table.hpp"
+#include "base/credential.hpp"
 #include "base/membership.hpp"
 #include "base/result.hpp"
 #include "base/units.hpp"
@@ -93,14 +94,17 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
   return nodes;
 }
 
-ArchiveConfig read_archive(const ConfigTable& table) {
-  table.allow_only({"url", "endpoint", "region", "access_key", "secret_key", "session_token", "ca_file"});
+ArchiveConfig read_archive(const ConfigTable& top) {
+  const ConfigTable table = top.table("archive");
+  table.allow_only(
+      {"url", "endpoint", "region", "access_key", "secret_key", "session_token", "ca_file", "tls"});
   ArchiveConfig archive{.url = table.text("url"),
                         .endpoint = table.text("endpoint", ""),
                         .region = table.text("region", ""),
                         .access_key = table.text("access_key", ""),
                         .secret_key = table.text("secret_key", ""),
-                        .session_token = table.text("session_token", "")};
+                        .session_token = table.text("session_token", ""),
+                        .tls = table.tls("tls", top.tls("tls", Tls::on))};
   if (archive.url.find("://") == std::string::npos) {
     archive.url = table.path("url");
   } else if (!archive.url.starts_with("s3://") || archive.url == "s3://") {
@@ -118,7 +122,7 @@ ArchiveConfig read_archive(const ConfigTable& table) {
 
 ClusterConfig read_cluster(const ConfigTable& top) {
   top.allow_only(
-      {"format", "secret", "node_memory", "lease", "replace_after", "scrub_rate", "archive", "node"});
+      {"format", "secret", "tls", "node_memory", "lease", "replace_after", "scrub_rate", "archive", "node"});
   ClusterConfig config;
   config.secret = top.text("secret");
   if (config.secret.size() < min_secret_bytes) {
@@ -129,9 +133,26 @@ ClusterConfig read_cluster(const ConfigTable& top) {
   config.replace_after = read_silence(top, "replace_after", config.replace_after);
   config.scrub_bytes_per_s = top.rate("scrub_rate", config.scrub_bytes_per_s);
   if (config.scrub_bytes_per_s == 0) top.reject("scrub_rate", "must be above zero");
-  config.archive = read_archive(top.table("archive"));
+  config.tls = top.tls("tls", config.tls);
+  config.archive = read_archive(top);
   config.nodes = read_nodes(top);
+  top.demand_private();
   return config;
+}
+
+/// For a file of which only the archive is used.
+ArchiveConfig read_archive_alone(const ConfigTable& top) {
+  ArchiveConfig archive = read_archive(top);
+  if (top.has("secret") || !archive.secret_key.empty()) top.demand_private();
+  return archive;
+}
+
+std::string tls_lines(Tls setting) {
+  return fmt::format(
+      "# \"on\" encrypts all traffic that leaves a host, and \"always\" the rest too. \"off\" is for a "
+      "network on\n"
+      "# which nobody can read or change others' packets.\ntls = \"{}\"\n\n",
+      name_of(setting));
 }
 
 /// The shortest spelling that loses nothing.
@@ -172,7 +193,13 @@ Address parse_address(std::string_view text, std::uint16_t default_port) {
 }
 
 ClientConfig ClusterConfig::for_clients() const {
-  ClientConfig config{.secret = secret};
+  ClientConfig config = for_nodes();
+  config.secret = issue_credential(secret, CredentialId::owner);
+  return config;
+}
+
+ClientConfig ClusterConfig::for_nodes() const {
+  ClientConfig config{.secret = secret, .tls = tls};
   for (const NodeConfig& node : nodes) config.nodes.push_back(node.retired ? Address{} : node.address);
   return config;
 }
@@ -180,12 +207,12 @@ ClientConfig ClusterConfig::for_clients() const {
 ClientConfig load_client_config(const std::filesystem::path& file) {
   const ConfigTable top = ConfigTable::load(file);
   if (top.has("archive") && !top.has("node") && !top.has("secret")) {
-    top.allow_only({"format", "archive"});
-    return {.archive = read_archive(top.table("archive"))};
+    top.allow_only({"format", "tls", "archive"});
+    return {.archive = read_archive_alone(top)};
   }
   if (top.has("archive")) return read_cluster(top).for_clients();
-  top.allow_only({"format", "secret", "nodes"});
-  ClientConfig config{.secret = top.text("secret")};
+  top.allow_only({"format", "secret", "tls", "nodes"});
+  ClientConfig config{.secret = top.text("secret"), .tls = top.tls("tls", Tls::on)};
   if (config.secret.empty()) top.reject("secret", "must not be empty");
   std::set<Address> seen;
   top.each_text("nodes", [&](const std::string& text) {
@@ -194,6 +221,7 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
     if (!seen.insert(config.nodes.back()).second) fail(Errc::invalid, "{} is listed twice", text);
   });
   check_node_count(top, "nodes", seen.size());
+  top.demand_private();
   return config;
 }
 
@@ -208,7 +236,7 @@ ArchiveConfig find_archive(const std::string& name) {
   if (name.find("://") != std::string::npos) return {.url = name};
   std::error_code unknown;
   if (!std::filesystem::is_regular_file(name, unknown)) return {.url = std::filesystem::absolute(name)};
-  return read_archive(ConfigTable::load(name).table("archive"));
+  return read_archive_alone(ConfigTable::load(name));
 }
 
 std::string to_toml(const std::vector<Address>& nodes) {
@@ -235,16 +263,17 @@ std::string to_toml(const NodeConfig& node) {
 
 std::string to_toml(const ClientConfig& config) {
   std::string text = fmt::format(
-      "# What a Cairn client needs. Whoever can read this file can read and write every run.\n"
-      "format = {}\nsecret = {}\n\n# Every node, in the order of cluster.toml.\n",
-      config_format, toml_string(config.secret));
+      "# What a Cairn client needs. Whoever can read this file has its credential.\n"
+      "format = {}\nsecret = {}\n\n{}# Every node, in the order of cluster.toml.\n",
+      config_format, toml_string(config.secret), tls_lines(config.tls));
   return text + to_toml(config.nodes) + "\n";
 }
 
 std::string to_toml(const ClusterConfig& config) {
   std::string text = fmt::format(
       "# A Cairn cluster. Every node needs the same copy. Relative paths start at this file's folder.\n"
-      "format = {}\nsecret = {}\n\n"
+      "format = {}\n# Whoever has this can pose as a node. Clients get credentials instead.\nsecret = "
+      "{}\n\n{}"
       "# The memory that each node may use for data.\nnode_memory = \"{}\"\n"
       "# How long a writer may be silent before its version is aborted.\nlease = \"{}\"\n"
       "# How long a node may be dead before others take its places.\nreplace_after = \"{}\"\n"
@@ -253,7 +282,7 @@ std::string to_toml(const ClusterConfig& config) {
       "region,\n"
       "# access_key, secret_key and ca_file that is left out comes from the AWS_* variables and ~/.aws.\n"
       "[archive]\n",
-      config_format, toml_string(config.secret), exact_size(config.node_memory_bytes),
+      config_format, toml_string(config.secret), tls_lines(config.tls), exact_size(config.node_memory_bytes),
       format_duration(config.lease), format_duration(config.replace_after),
       exact_size(config.scrub_bytes_per_s));
   const auto add = [&](std::string_view key, const std::string& value) {
@@ -266,6 +295,7 @@ std::string to_toml(const ClusterConfig& config) {
   add("secret_key", config.archive.secret_key);
   add("session_token", config.archive.session_token);
   add("ca_file", config.archive.ca_file);
+  if (config.archive.tls != config.tls) add("tls", std::string(name_of(config.archive.tls)));
   text +=
       "\n# A node's number is its position here, from 0, so leave the order to `cairn add` and `cairn "
       "retire`.\n"

@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/limits.hpp"
+#include "base/tls.hpp"
 
 namespace cairn {
 
@@ -33,12 +34,14 @@ struct ArchiveConfig {
   std::string secret_key;
   std::string ca_file;
   std::string session_token;
+  Tls tls = Tls::on;  ///< Unless it is off, an http:// endpoint must be on loopback.
 };
 
 struct ClientConfig {
   std::string secret;
   std::vector<Address> nodes;            ///< By node number. A retired node has an empty one.
   std::optional<ArchiveConfig> archive;  ///< Instead of all the rest, to read with no cluster.
+  Tls tls = Tls::on;
 };
 
 struct NodeConfig {
@@ -61,11 +64,16 @@ struct ClusterConfig {
   Millis lease = 10s;          ///< How long a writer may be silent.
   Millis replace_after = 30s;  ///< How long a node may be dead before others take its places.
   std::uint64_t scrub_bytes_per_s = 32 * MiB;
+  Tls tls = Tls::on;
 
+  /// With the owner's credential.
   ClientConfig for_clients() const;
+  /// With the cluster's secret.
+  ClientConfig for_nodes() const;
 };
 
-/// These throw Invalid, naming the file and the line. A cluster's file also serves as a client's.
+/// These throw Invalid, naming the file and the line. A cluster's file also serves as a client's. They
+/// throw Refused for a file with a secret that every user can read.
 ClientConfig load_client_config(const std::filesystem::path& file);
 ClusterConfig load_cluster_config(const std::filesystem::path& file);
 /// The archive that a user names: s3://BUCKET/PREFIX, a directory, or a configuration file that has one.

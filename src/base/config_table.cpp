@@ -146,6 +146,27 @@ Millis ConfigTable::duration(std::string_view key, std::optional<Millis> fallbac
   return quantity(key, fallback, parse_duration);
 }
 
+Tls ConfigTable::tls(std::string_view key, Tls fallback) const {
+  if (has(key) && place_->required(key).is_boolean()) return flag(key) ? Tls::on : Tls::off;
+  return quantity(key, std::optional(fallback), parse_tls);
+}
+
+void ConfigTable::demand_private() const {
+  namespace fs = std::filesystem;
+  std::error_code unknown;
+  const auto lets_others = [&](const fs::path& path, fs::perms right) {
+    return (fs::status(path, unknown).permissions() & right) != fs::perms::none;
+  };
+  fs::path path = fs::canonical(place_->file, unknown);
+  if (unknown || !lets_others(path, fs::perms::others_read)) return;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (!lets_others(path, fs::perms::others_exec)) return;
+  }
+  fail(Errc::refused, "{0} holds a secret, but every user can read it; run: chmod 600 {0}",
+       place_->file.string());
+}
+
 ConfigTable ConfigTable::table(std::string_view key) const {
   const toml::table* inner = place_->required(key).as_table();
   if (inner == nullptr) reject(key, fmt::format("must be a table, headed [{}]", key));

@@ -1,4 +1,4 @@
-// Strict reading of TOML files. Every error is Invalid, and names the file and the line.
+// Strict reading of TOML files. Every error in one is Invalid, and names the file and the line.
 #pragma once
 
 #include <filesystem>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/tls.hpp"
 
 namespace cairn {
 
@@ -37,6 +38,12 @@ class ConfigTable {
   std::uint64_t size(std::string_view key, std::optional<std::uint64_t> fallback = {}) const;
   std::uint64_t rate(std::string_view key, std::optional<std::uint64_t> fallback = {}) const;
   Millis duration(std::string_view key, std::optional<Millis> fallback = {}) const;
+
+  /// A word, true or false.
+  Tls tls(std::string_view key, Tls fallback) const;
+
+  /// For a file that holds a secret. Throws Refused if every user of the machine can read it.
+  void demand_private() const;
 
   ConfigTable table(std::string_view key) const;
   std::vector<ConfigTable> tables(std::string_view key) const;

@@ -88,6 +88,12 @@ void write_file_durably(const std::filesystem::path& file, std::string_view cont
   sync_folder(file.has_parent_path() ? file.parent_path() : ".");
 }
 
+void create_private_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (create_directories(folder, error)) permissions(folder, std::filesystem::perms::owner_all, error);
+  if (error) fail(Errc::io, "cannot create the folder '{}': {}", folder.string(), error.message());
+}
+
 void sync_folder(const std::filesystem::path& folder) {
   const Descriptor opened = open_file(folder, O_RDONLY | O_DIRECTORY);
   if (::fsync(opened.get()) != 0) fail_on("sync", folder);

@@ -44,6 +44,10 @@ std::string read_file(const std::filesystem::path& file);
 /// a temporary file beside it, named after it with a random part and ".tmp".
 void write_file_durably(const std::filesystem::path& file, std::string_view contents);
 
+/// Creates the folder for its owner alone, and any missing parents as usual. One that exists is left as it
+/// is.
+void create_private_folder(const std::filesystem::path& folder);
+
 /// Makes the creations, renames and deletions in a folder durable.
 void sync_folder(const std::filesystem::path& folder);
 

@@ -74,6 +74,7 @@ Command watch_command();
 Command recover_command();
 Command status_command();
 Command advise_command();
+Command credential_command();
 Command bench_command();
 
 }  // namespace cairn::cli

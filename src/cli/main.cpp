@@ -97,10 +97,10 @@ void parse_and_run(int argc, char** argv) {
   app.set_version_flag("--version", "cairn " CAIRN_VERSION);
   app.require_subcommand(0, 1);
   for (const auto describe :
-       {up_command,      down_command,   init_command,   node_command,    put_command,    outcome_command,
-        get_command,     newest_command, ls_command,     persist_command, evict_command,  stage_command,
-        abort_command,   mark_command,   prune_command,  retain_command,  verify_command, watch_command,
-        recover_command, status_command, advise_command, bench_command}) {
+       {up_command,      down_command,   init_command,   node_command,       put_command,    outcome_command,
+        get_command,     newest_command, ls_command,     persist_command,    evict_command,  stage_command,
+        abort_command,   mark_command,   prune_command,  retain_command,     verify_command, watch_command,
+        recover_command, status_command, advise_command, credential_command, bench_command}) {
     declare(app, describe());
   }
   app.footer(overview);

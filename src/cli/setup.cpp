@@ -17,6 +17,8 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
   own.insert(own.end(),
              {{"--archive-endpoint URL", "For s3://, the server [$AWS_ENDPOINT_URL, or Amazon's]"},
               {"--archive-region NAME", "For s3://, the region [$AWS_REGION]"},
+              {"--tls WHEN", "on: between hosts; always; or off, for a trusted network [on]"},
+              {"--archive-tls WHEN", "off allows an http:// endpoint on another host [as --tls]"},
               {"--lease TIME", "How long a writer may be silent [10s]"},
               {"--replace-after TIME", "How long a node may be dead before it is replaced [30s]"}});
   return own;
@@ -28,7 +30,10 @@ ClusterConfig new_cluster(const Arguments& arguments) {
   config.replace_after =
       arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);
 
+  config.tls = parse_tls(arguments.text("--tls").value_or("on"));
+
   ArchiveConfig& archive = config.archive;
+  archive.tls = arguments.has("--archive-tls") ? parse_tls(*arguments.text("--archive-tls")) : config.tls;
   archive.url = arguments.text("--archive").value_or("");
   archive.endpoint = arguments.text("--archive-endpoint").value_or("");
   archive.region = arguments.text("--archive-region").value_or("");
@@ -76,9 +81,11 @@ void write_configs(const std::filesystem::path& folder, const ClusterConfig& con
 }
 
 void make_folder(const std::filesystem::path& folder) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (error) fail(Errc::invalid, "cannot create the folder '{}': {}", folder.string(), error.message());
+  try {
+    create_private_folder(folder);
+  } catch (const IoError& error) {
+    raise({Errc::invalid, error.what()});
+  }
 }
 
 }  // namespace cairn::cli

@@ -20,7 +20,7 @@ void Retry::again(const Status& failure) {
 }
 
 Session::Session(const ClientConfig& config, unsigned threads)
-    : network(config.secret, threads),
+    : network(config.secret, threads, config.tls),
       links(network, config.nodes),
       archive(config.archive ? std::make_unique<BareArchive>(*config.archive) : nullptr),
       contact_(archive ? 0 : random_u64() % config.nodes.size()) {}

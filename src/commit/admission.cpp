@@ -62,9 +62,12 @@ void Admission::reconsider() {
 }
 
 void Admission::continue_version(Party& party, const Record& record) {
+  // The writer's credential was checked only for the run that it gave.
+  if (party.report.run != record.run)
+    return refuse(party, {Errc::invalid, "a writer of another version names the transaction of another run"});
   if (record.state != State::open) return state_.parties.tell(party, final_verdict(record));
   const Writing& writing = *party.report.writing;
-  if (party.report.run != record.run || party.report.job != record.job || writing.version != record.version) {
+  if (party.report.job != record.job || writing.version != record.version) {
     return refuse(party, failure(Errc::invalid, "a writer of another version names the transaction of {}",
                                  name_of(record)));
   }

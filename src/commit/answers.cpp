@@ -4,6 +4,7 @@
 
 #include "base/text.hpp"
 #include "commit/advice.hpp"
+#include "commit/permission.hpp"
 #include "commit/retention.hpp"
 #include "commit/validate.hpp"
 
@@ -16,6 +17,7 @@ struct Answerer {
   CoordinatorState& state;
   OpenVersions& versions;
   const Plans& plans;
+  const Grant caller;
   Ledger& ledger = state.ledger;
 
   /// The record as users see it: an open one says what it waits for.
@@ -113,7 +115,8 @@ struct Answerer {
     Answer page;
     const auto& runs = ledger.runs();
     for (auto run = runs.upper_bound(query.after); run != runs.end() && page.runs.size() < page_size; ++run) {
-      if (!run->second.attempts.empty()) page.runs.push_back(run->first);
+      if (!run->second.attempts.empty() && caller.allows(Access::read, run->first))
+        page.runs.push_back(run->first);
     }
     return page;
   }
@@ -218,18 +221,31 @@ struct Answerer {
     plans.drain.describe(answer.health);
     plans.repair.describe(answer.health);
     plans.sweep.describe(answer.health);
-    return answer;
+    return {.health = redact(std::move(answer.health), caller)};
+  }
+
+  Answer operator()(const query::Vouch& query) const { return vouch(ledger, query); }
+  Answer operator()(const query::SaveGrant& query) { return save_grant(ledger, query.grant), Answer{}; }
+  Answer operator()(const query::Revoke& query) { return revoke(ledger, query.id), Answer{}; }
+
+  Answer operator()(const query::Grants& query) const {
+    Answer page;
+    auto entry = ledger.grants().upper_bound(query.after);
+    for (; entry != ledger.grants().end() && page.grants.size() < page_size / 2; ++entry)
+      page.grants.push_back(entry->second);
+    return page;
   }
 };
 
 }  // namespace
 
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Query& query) {
+Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Ask& ask) {
   if (const std::string& halted = state.ledger.cluster().halted; !halted.empty()) {
     return {.status = {Errc::unavailable, halted}};
   }
   try {
-    return std::visit(Answerer{state, versions, plans}, query);
+    return std::visit(Answerer{state, versions, plans, permit(state.ledger, ask.caller, ask.query)},
+                      ask.query);
   } catch (const Error&) {
     return {.status = current_failure()};
   }

@@ -15,7 +15,8 @@ struct Plans {
   const SweepPlan& sweep;
 };
 
-/// Answers a query from the ledger, and carries it out if it is an order. The map is left to the caller.
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Query& query);
+/// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map
+/// is left to the caller.
+Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Ask& ask);
 
 }  // namespace cairn::commit

@@ -30,7 +30,7 @@ void ArchivedCatalog::check_answerable(const Query& query) {
 
 Answer ArchivedCatalog::answer(const Query& query) {
   Answer given =
-      commit::answer(state_, open_, {DrainPlan(state_), RepairPlan(state_), SweepPlan(state_)}, query);
+      commit::answer(state_, open_, {DrainPlan(state_), RepairPlan(state_), SweepPlan(state_)}, {query});
   if (given.status.code == Errc::not_found)
     given.status.message += " (in the archive, which has only what was persisted)";
   if (!given.status.ok()) raise(given.status);

@@ -129,7 +129,7 @@ void Coordinator::step() {
 
 void Coordinator::answer_all() {
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_}, ask.query);
+    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_}, ask);
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }

@@ -13,6 +13,7 @@ constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
 constexpr std::string_view fence_prefix = "fence/";
+constexpr std::string_view grant_prefix = "grant/";
 constexpr std::string_view cluster_key = "cluster";
 constexpr std::string_view groups_key = "groups";
 
@@ -46,6 +47,9 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
     } else if (key.starts_with(fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
+    } else if (key.starts_with(grant_prefix)) {
+      const auto grant = decode_stored<Grant>(value);
+      grants_[grant.id] = grant;
     } else if (key == cluster_key) {
       cluster_ = decode_stored<ClusterRecord>(value);
     } else if (key == groups_key) {
@@ -146,6 +150,12 @@ void Ledger::save(const std::string& run, const Rule& rule) {
   changes_.push_back({std::string(rule_prefix) + run, encode_stored(rule)});
   runs_[run].rule = rule;
   changed_runs_.insert(run);
+}
+
+void Ledger::save(const Grant& grant) {
+  changes_.push_back(
+      {fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(grant.id)), encode_stored(grant)});
+  grants_[grant.id] = grant;
 }
 
 void Ledger::save(const ClusterRecord& cluster) {

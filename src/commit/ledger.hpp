@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/catalog.hpp"
+#include "commit/grant.hpp"
 #include "commit/records.hpp"
 
 namespace cairn::commit {
@@ -40,6 +41,7 @@ class Ledger {
   const std::set<TxnId>& unpublished() const { return unpublished_; }
   /// Versions that are gone for good, whose bytes are still to be freed.
   const std::set<TxnId>& unswept() const { return unswept_; }
+  const std::map<CredentialId, Grant>& grants() const { return grants_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
 
@@ -47,6 +49,7 @@ class Ledger {
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
   void save(const std::string& run, const Rule& rule);
+  void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void fence(const std::string& run, const std::string& job);
@@ -70,6 +73,7 @@ class Ledger {
   std::set<std::string> changed_runs_;
   std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
   std::uint64_t bundles_ = 0;
+  std::map<CredentialId, Grant> grants_;
   ClusterRecord cluster_;
   std::vector<Group> groups_;
   std::uint64_t last_order_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/cluster_map.hpp"
+#include "commit/grant.hpp"
 
 namespace cairn::commit {
 namespace query {
@@ -87,12 +88,30 @@ struct SetRule {
   Rule rule;
 };
 
+/// Finds the credential's grant, and gives each transaction's run, or an empty name.
+struct Vouch {
+  CredentialId id{};
+  std::vector<TxnId> txns;
+};
+struct SaveGrant {
+  Grant grant;
+};
+struct Revoke {
+  CredentialId id{};
+};
+/// A page of them.
+struct Grants {
+  CredentialId after{};
+};
+
 }  // namespace query
 
-using Query = std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome,
-                           query::ByTxn, query::Versions, query::Runs, query::Unpersisted, query::Abort,
-                           query::Mark, query::Lose, query::Health, query::PlanPrune, query::Prune,
-                           query::GetRule, query::SetRule, query::Advise>;
+/// A new one is for administrators until permission.cpp says otherwise.
+using Query =
+    std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
+                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
+                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
+                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants>;
 
 struct Health {
   std::uint64_t open_versions = 0;
@@ -112,6 +131,7 @@ struct Answer {
   PruneReport prune;
   Rule rule;
   Advice advice;
+  std::vector<Grant> grants;
 };
 
 /// Client to any node, which passes it to the coordinator.
@@ -121,6 +141,7 @@ struct Ask {
   Query query;
   MapStamp map;
   bool forwarded = false;
+  CredentialId caller = CredentialId::node;  ///< The node that a client asks sets it.
 };
 
 }  // namespace cairn::commit

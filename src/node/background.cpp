@@ -12,7 +12,10 @@ std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, clie
                            // again.
                            if (segment.id.pack.txn != portion.root.segment.id.pack.txn)
                              fail(Errc::corrupt, "the segment table names another version's segment");
-                           if (portion.covers(segment.id.pack)) segments.push_back(segment);
+                           // A writer's entries could name any pack, and the drain would then overwrite it.
+                           const format::PackId& pack = segment.id.pack;
+                           if (pack.txn == portion.root.segment.id.pack.txn && portion.covers(pack))
+                             segments.push_back(segment);
                          });
   return segments;
 }

@@ -6,6 +6,7 @@
 
 #include "archive/log.hpp"
 #include "base/file.hpp"
+#include "node/gate.hpp"
 #include "node/office.hpp"
 #include "node/recovery.hpp"
 #include "node/repair.hpp"
@@ -18,7 +19,7 @@ namespace {
 using namespace protocol;
 
 Descriptor lock_folder(const std::filesystem::path& folder) {
-  std::filesystem::create_directories(folder);
+  create_private_folder(folder);
   Descriptor lock = open_file(folder / "lock", O_RDWR | O_CREAT);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
     fail(Errc::refused, "another node is using {}", folder.string());
@@ -38,6 +39,7 @@ class Node {
   ~Node() {
     node_.stopping.request_stop();
     server_.stop();
+    gate_.stop();
     office_.stop();
     relay_.stop();
     tasks_.stop();
@@ -52,14 +54,16 @@ class Node {
   }
 
   void start() {
-    server_.listen(node_.own().address, {[this](const auto& peer, net::Incoming in, net::Respond respond) {
-                                           router_.route(peer, std::move(in), std::move(respond));
-                                         },
-                                         [this](std::uint64_t peer) {
-                                           relay_.disconnected(peer);
-                                           office_.disconnected(peer);
-                                         },
-                                         node_.memory.incoming_shards, node_.links().inflow()});
+    server_.listen(node_.own().address, {.on_message = std::bind_front(&Gate::receive, &gate_),
+                                         .on_close =
+                                             [this](std::uint64_t peer) {
+                                               relay_.disconnected(peer);
+                                               office_.disconnected(peer);
+                                             },
+                                         .body_budget_bytes = node_.memory.incoming_shards,
+                                         .inflow = node_.links().inflow(),
+                                         .admit = std::bind_front(&Gate::admit, &gate_),
+                                         .short_of_memory = [this] { return shards_.short_of_memory(); }});
     keeper_.start();
     relay_.start();
     office_.start();
@@ -104,7 +108,9 @@ class Node {
 
   Resources node_;
   net::Router router_;
-  net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U)};
+  net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U),
+                       node_.config.tls};
+  Gate gate_{node_, router_};
   catalog::Keeper keeper_{
       node_.config, node_.book,
       node_.self,   node_.session.network,

@@ -28,6 +28,6 @@ Resources::Resources(const ClusterConfig& cluster, NodeId node)
       self(node),
       archive(archive::open(config.archive)),
       store(shard_folders(own()), own().capacity_bytes, config.scrub_bytes_per_s),
-      session(config.for_clients(), 2) {}
+      session(config.for_nodes(), 2) {}
 
 }  // namespace cairn::node

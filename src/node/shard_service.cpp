@@ -19,7 +19,8 @@ ShardService::ShardService(Resources& node, net::Router& router) : node_(node) {
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
     if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
-    read(request.id, request.offset, request.length, request.verify, request.priority, std::move(call.reply));
+    read(request.id, request.offset, request.length, request.verify, request.priority, std::move(call.reply),
+         call.client);
   });
 
   serve_now<ListHeld>(router, [this](ListHeld) {
@@ -32,18 +33,21 @@ ShardService::ShardService(Resources& node, net::Router& router) : node_(node) {
 }
 
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
-                        Priority priority, Callback<Buffer> done) {
+                        Priority priority, Callback<Buffer> done, Owner client) {
   if (length == 0 || length > limits::segment_bytes || priority > Priority::background) {
     return done(failure(Errc::invalid, "a read of {} bytes of a shard is not possible", length));
   }
   ++reading_;
   Budget& budget = priority == Priority::small_read ? small_reads_ : bulk_reads_;
-  budget.acquire(length, [=, this, done = std::move(done)](const Budget::Share& share) {
-    node_.store.read(id, offset, length, verify, priority, [this, share, done](Result<Buffer> bytes) {
-      bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
-      --reading_;
-    });
-  });
+  budget.acquire(
+      length,
+      [=, this, done = std::move(done)](const Budget::Share& share) {
+        node_.store.read(id, offset, length, verify, priority, [this, share, done](Result<Buffer> bytes) {
+          bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
+          --reading_;
+        });
+      },
+      client);
 }
 
 void ShardService::stop() {

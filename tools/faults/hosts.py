@@ -61,7 +61,7 @@ class HostedCluster(Cluster):
         self.run("init", self.dir, "--hosts", ",".join(map(address_of, range(self.nodes))),
                  "--folder", self.dir, "--capacity", node_capacity * self.nodes, "--archive", "s3://cairn",
                  "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}", "--archive-region", "us-east-1",
-                 "--replace-after", f"{replace_after_s}s")
+                 "--archive-tls", "off", "--replace-after", f"{replace_after_s}s")
         for node in range(self.nodes):
             self.start_node(node)
         self.wait_healthy()

@@ -38,7 +38,8 @@ void call_control(const std::string& endpoint, const archive::S3Request& request
                              .endpoint = endpoint,
                              .region = "us-east-1",
                              .access_key = credentials.access_key,
-                             .secret_key = credentials.secret_key});
+                             .secret_key = credentials.secret_key,
+                             .tls = Tls::off});
   archive::Effort effort({});
   const archive::HttpReply reply = control.send(request, effort);
   if (reply.status != 200) control.reject(request, reply);

@@ -14,14 +14,14 @@ constexpr Millis glance = 50ms;
 Fleet::Fleet(const Plan& plan, const std::string& config, const std::optional<Address>& listen)
     : plan_(plan), local_(plan, 0, config) {
   if (!listen) return;
-  listen_on(*listen, load_client_config(config).secret);
+  listen_on(*listen, load_client_config(config));
   if (remotes_ready(plan_.timeout)) return;
   const std::lock_guard lock(mutex_);
   fail(Errc::unavailable, "only {} of {} hosts are here after {}; run `cairn bench --join` on the others",
        remotes_.size() + 1, plan_.hosts, format_duration(plan_.timeout));
 }
 
-void Fleet::listen_on(const Address& address, const std::string& secret) {
+void Fleet::listen_on(const Address& address, const ClientConfig& config) {
   router_.on_call<Join>(
       [this](const Join& join, const auto& call) { call.reply(attempt([&] { return admit(join); })); });
   router_.on_call<ReadClock>([](ReadClock, const auto& call) { call.reply(stamp_now()); });
@@ -41,7 +41,7 @@ void Fleet::listen_on(const Address& address, const std::string& secret) {
     if (remotes_.contains(peer)) remotes_[peer].closed = true;
     changed_.notify_all();
   };
-  const std::uint16_t port = network_.emplace(secret, 1).listen(address, hooks);
+  const std::uint16_t port = network_.emplace(bench_secret(config), 1, config.tls).listen(address, hooks);
   fmt::print(stderr, "waiting for hosts at {}\n", to_string({address.host, port}));
 }
 

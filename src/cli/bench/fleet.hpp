@@ -38,7 +38,7 @@ class Fleet {
     bool closed = false;
   };
 
-  void listen_on(const Address& address, const std::string& secret);
+  void listen_on(const Address& address, const ClientConfig& config);
   void route(const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond);
   Welcome admit(const Join& join);
   Remote& caller();

@@ -16,9 +16,9 @@ constexpr Millis beat = 200ms;
 
 class Relay {
  public:
-  Relay(const Address& leader, const std::string& secret)
+  Relay(const Address& leader, const ClientConfig& config)
       : name_(to_string(leader)),
-        network_(secret, 1),
+        network_(bench_secret(config), 1, config.tls),
         channel_(network_.connect(leader, {{}, [this](const Status&) { ++breaks_; }})) {}
   ~Relay() { network_.stop(); }
 
@@ -106,7 +106,7 @@ class Relay {
 }  // namespace
 
 void join(const Address& leader, const std::string& config, Millis timeout) {
-  Relay relay(leader, load_client_config(config).secret);
+  Relay relay(leader, load_client_config(config));
   const Welcome welcome = relay.join(timeout);
   fmt::print(stderr, "joined run {} as host {} of {}\n", welcome.plan.run, welcome.host, welcome.plan.hosts);
   std::optional<Host> host;  // Outside the try, so that the leader hears the cause before the ranks die.

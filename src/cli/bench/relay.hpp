@@ -7,6 +7,9 @@
 
 namespace cairn::cli::bench {
 
+/// What the hosts of one benchmark, which all have the same credential, prove to each other.
+inline std::string bench_secret(const ClientConfig& config) { return "bench " + config.secret; }
+
 /// Rises whenever hosts with different programs would disagree on a plan, an order or a block's bytes.
 constexpr std::uint32_t relay_version = 1;
 

@@ -163,7 +163,7 @@ bool Process::paused() const { return running() && life_of(*recorded_group()) ==
 void Process::start(const std::string& program, std::vector<std::string> arguments,
                     std::vector<std::string> variables) {
   stop({*this}, 0ms);
-  fs::create_directories(log_file_.parent_path());
+  create_private_folder(log_file_.parent_path());
   const Descriptor log = open_file(log_file_, O_WRONLY | O_CREAT | O_APPEND);
   log_start_ = fs::file_size(log_file_);
   arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe").parent_path() / program);

@@ -51,6 +51,7 @@ void refuse_fixed_changes(const Folder& folder, const Settings& settings, const 
   const ClusterConfig& config = settings.config;
   keep("--lease", text(request.lease), text(config.lease));
   keep("--replace-after", text(request.replace_after), text(config.replace_after));
+  keep("--tls", request.tls, std::string(name_of(config.tls)));
   keep("--archive", request.fresh.archive.url, config.archive.url);
   keep("--archive-endpoint", request.fresh.archive.endpoint, config.archive.endpoint);
   keep("--archive-region", request.fresh.archive.region, config.archive.region);
@@ -90,7 +91,8 @@ Request::Request(const Arguments& arguments)
       archive_bytes_per_s(arguments.rate("--archive-rate")),
       archive_latency(arguments.duration("--archive-latency")),
       lease(arguments.duration("--lease")),
-      replace_after(arguments.duration("--replace-after")) {
+      replace_after(arguments.duration("--replace-after")),
+      tls(arguments.text("--tls").value_or("")) {
   node_capacity(capacity_bytes.value_or(default_capacity_bytes), nodes.value_or(limits::min_nodes));
   if (archive_bytes_per_s == 0U) fail(Errc::invalid, "--archive-rate must be above zero");
   if (!fresh.archive.url.empty() && (archive_bytes_per_s || archive_latency)) {
@@ -108,7 +110,8 @@ Settings new_settings(const Request& request) {
                              .endpoint = "http://" + to_string({loopback, claim_ports(1)}),
                              .region = "us-east-1",
                              .access_key = random_token(10),
-                             .secret_key = random_token(20)};
+                             .secret_key = random_token(20),
+                             .tls = request.fresh.archive.tls};
   const Throttle usual;
   settings.throttle = {request.archive_bytes_per_s.value_or(usual.bytes_per_s),
                        request.archive_latency.value_or(usual.latency)};

@@ -33,6 +33,7 @@ struct Request {
   std::optional<Millis> archive_latency;
   std::optional<Millis> lease;
   std::optional<Millis> replace_after;
+  std::string tls;
 };
 
 /// Chooses ports and secrets, and writes nothing.

@@ -54,6 +54,13 @@ TEST_F(Settings, OtherEndpointsHaveTheBucketInThePath) {
   EXPECT_TRUE(resolve().loopback);
 }
 
+TEST_F(Settings, PlainHttpToAnotherHostNeedsTlsOff) {
+  variables["AWS_ENDPOINT_URL"] = "http://store.test";
+  expect_invalid("not encrypted");
+  config.tls = Tls::off;
+  EXPECT_EQ(resolve().url(), "http://store.test/bucket");
+}
+
 TEST_F(Settings, TheConfigurationBeatsVariablesWhichBeatFiles) {
   write_aws_files();
   EXPECT_EQ(resolve().region, "eu-west-1");

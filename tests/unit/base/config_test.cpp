@@ -1,4 +1,6 @@
 #include "base/config.hpp"
+#include "base/credential.hpp"
+#include "base/file.hpp"
 
 #include <gmock/gmock.h>
 
@@ -40,7 +42,7 @@ capacity = "1GiB"
 
 class Config : public testing::Test {
  protected:
-  Config() { fs::create_directory(folder_); }
+  Config() { create_private_folder(folder_); }
   ~Config() override { fs::remove_all(folder_); }
 
   fs::path file_with(const std::string& text) const {
@@ -149,7 +151,7 @@ TEST_F(Config, WhatIsWrittenLoadsAgain) {
   EXPECT_EQ(to_toml(loaded), to_toml(config));
 
   const ClientConfig client = load_client_config(file_with(to_toml(config.for_clients())));
-  EXPECT_EQ(client.secret, config.secret);
+  EXPECT_EQ(client.secret, issue_credential(config.secret, CredentialId::owner));
   EXPECT_EQ(client.nodes, config.for_clients().nodes);
 }
 

@@ -1,0 +1,185 @@
+#include <fmt/chrono.h>
+
+#include "base/file.hpp"
+#include "base/text.hpp"
+#include "cli/json.hpp"
+#include "cli/output.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+#include "client/credential_protocol.hpp"
+#include "client/session.hpp"
+
+namespace cairn::cli {
+namespace {
+
+using commit::Access;
+using commit::Grant;
+
+struct Cluster {
+  explicit Cluster(const Arguments& arguments)
+      : config(load_client_config(arguments.config_file())), patience{arguments.timeout().value_or(60s)} {}
+
+  template <class Request>
+  net::ReplyOf<Request> call(const Request& request) {
+    for (client::Retry retry(patience);;) {
+      const NodeId node = session.contact();
+      auto reply =
+          session.links.start(node, client::Lane::small, request, {.silence = retry.silence()}).get();
+      if (reply.ok()) return reply.value();
+      session.leave_contact(node);
+      retry.again(reply.failure());
+    }
+  }
+
+  /// By name and age.
+  std::vector<Grant> grants() {
+    std::vector<Grant> all;
+    for (;;) {
+      const auto page =
+          session.ask(commit::query::Grants{all.empty() ? CredentialId::owner : all.back().id}, patience)
+              .grants;
+      if (page.empty()) break;
+      all.insert(all.end(), page.begin(), page.end());
+    }
+    std::ranges::sort(all, {}, [](const Grant& grant) { return std::tie(grant.name, grant.issued); });
+    return all;
+  }
+
+  const ClientConfig config;
+  const client::Patience patience;
+  client::Session session{config, 1};
+  const Progress progress{"asking the cluster"};
+};
+
+std::string required(const Arguments& arguments, const std::string& name) {
+  if (!arguments.has(name)) fail(Errc::invalid, "{} is required; see cairn credential --help", name);
+  return *arguments.text(name);
+}
+
+Access parse_access(const std::string& word) {
+  for (const Access access : {Access::read, Access::write, Access::administer}) {
+    if (word == name_of(access)) return access;
+  }
+  fail(Errc::invalid, "--access is read, write or administer, not {}", quote(word));
+}
+
+Grant new_grant(const Arguments& arguments) {
+  Grant grant{.id = CredentialId{random_u64() | 2},
+              .name = required(arguments, "NAME"),
+              .access = parse_access(required(arguments, "--access")),
+              .runs = arguments.all("--run"),
+              .prefixes = arguments.all("--prefix"),
+              .issued = commit::wall_time()};
+  if (grant.all_runs()) fail(Errc::invalid, "--prefix is empty; for every run, give --all-runs");
+  const bool limited = arguments.has("--run") || arguments.has("--prefix");
+  if (limited == arguments.has("--all-runs") && (limited || grant.access != Access::administer))
+    fail(Errc::invalid, "give --run or --prefix, or else --all-runs");
+  if (!limited) grant.prefixes = {""};
+  if (const auto life = arguments.duration("--expires", 1s))
+    grant.expires = grant.issued + std::chrono::ceil<commit::WallTime>(*life) + 1s;
+  check(grant);
+  return grant;
+}
+
+void issue(const Arguments& arguments) {
+  const Grant grant = new_grant(arguments);
+  const std::filesystem::path file = std::filesystem::absolute(required(arguments, "--output"));
+  if (exists(file)) fail(Errc::refused, "{} exists; choose another file", file.string());
+  if (access(file.parent_path().c_str(), W_OK) != 0)
+    fail(Errc::invalid, "{} is not a folder that you can write to", file.parent_path().string());
+  {
+    Cluster cluster(arguments);
+    ClientConfig issued = cluster.config;
+    issued.secret = cluster.call(protocol::IssueCredential{grant});
+    write_file_durably(file, to_toml(issued));
+  }
+  print_line("Wrote {}, which its holder gives as CAIRN_CONFIG.", printable(file.string()));
+}
+
+void revoke(const Arguments& arguments) {
+  const std::string name = required(arguments, "NAME");
+  if (name == Grant::unlimited(CredentialId::owner).name)
+    fail(Errc::refused, "the owner's credential ends only with the cluster's secret; see docs/security.md");
+  Cluster cluster(arguments);
+  std::vector<Grant> named = cluster.grants();
+  std::erase_if(named, [&](const Grant& grant) { return grant.name != name; });
+  if (named.empty()) fail(Errc::not_found, "there is no credential {}", quote(name));
+  const Grant& grant = *std::ranges::min_element(named, {}, &Grant::revoked);
+  cluster.session.ask(commit::query::Revoke{grant.id}, cluster.patience);
+  const auto told = cluster.session.links.ask_all(protocol::NoteRevoked{grant}, {2s, 1s});
+  for (NodeId node = 0; node < told.size(); ++node) {
+    if (told[node].code() == Errc::unavailable)
+      tell(
+          fmt::format("node {} does not answer; if it is running, it may take 30 s more to refuse it", node));
+  }
+}
+
+std::string time_of(commit::WallTime time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time.count())); }
+
+std::string state_of(const Grant& grant) {
+  if (grant.revoked) return "revoked";
+  return grant.expires && commit::wall_time() >= *grant.expires ? "expired" : "valid";
+}
+
+void list(const Arguments& arguments) {
+  const std::vector<Grant> grants = Cluster(arguments).grants();
+  if (arguments.has("--json")) {
+    JsonArray array;
+    for (const Grant& grant : grants) {
+      array.add({{"name", grant.name},
+                 {"state", state_of(grant)},
+                 {"access", name_of(grant.access)},
+                 {"runs", grant.runs},
+                 {"prefixes", grant.prefixes},
+                 {"issuer", grant.issuer},
+                 {"issued", time_of(grant.issued)},
+                 {"expires", grant.expires ? Json(time_of(*grant.expires)) : Json()}});
+    }
+    return array.finish();
+  }
+  constexpr std::string_view row = "{:<16}  {:<7}  {:<10}  {:<20}  {}";
+  print_line(row, "NAME", "STATE", "ACCESS", "EXPIRES", "RUNS");
+  for (const Grant& grant : grants) {
+    std::vector<std::string> scope = grant.runs;
+    for (const std::string& prefix : grant.prefixes) scope.push_back(prefix + "*");
+    print_line(row, printable(grant.name), state_of(grant), name_of(grant.access),
+               grant.expires ? time_of(*grant.expires) : "never",
+               printable(fmt::to_string(fmt::join(scope, ", "))));
+  }
+}
+
+void credential(const Arguments& arguments) {
+  const std::string action = *arguments.text("ACTION");
+  if (action == "issue") return issue(arguments);
+  for (const char* flag : {"--access", "--run", "--prefix", "--all-runs", "--expires", "--output"}) {
+    if (arguments.has(flag)) fail(Errc::invalid, "{} goes only with cairn credential issue", flag);
+  }
+  if (action == "revoke") return revoke(arguments);
+  if (action == "list") return list(arguments);
+  if (action != "authority")
+    fail(Errc::invalid, "the action is issue, revoke, list or authority, not {}", quote(action));
+  const std::string certificate = Cluster(arguments).call(protocol::GetAuthority{});
+  write_out(certificate);
+}
+
+}  // namespace
+
+Command credential_command() {
+  return {"credential",
+          "Issue, revoke or list credentials",
+          {{"ACTION", "issue, revoke, list, or authority to print the certificate that signs the nodes'"},
+           {"[NAME]", "The credential's name, such as its holder's"},
+           {"--access LEVEL", "read, write or administer; each includes those before it"},
+           {"--run NAME...", "A run that it is for"},
+           {"--prefix TEXT...", "It is for every run whose name starts so"},
+           {"--all-runs", "It is for every run"},
+           {"--expires TIME", "How long it lasts [until revoked]"},
+           {"--output FILE", "The client's configuration to write, readable only by you"},
+           json_parameter},
+          {"cairn credential issue ada --access write --prefix ada/ --output ada.toml",
+           "cairn credential issue plots --access read --run supernova --expires 30d --output plots.toml",
+           "cairn credential revoke ada"},
+          credential};
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,53 @@
+// What a credential may do. The catalog holds one of these for each that was issued.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <vector>
+
+#include "base/credential.hpp"
+
+namespace cairn::commit {
+
+/// Each includes those before it.
+enum class Access : std::uint8_t { read, write, administer };
+
+std::string_view name_of(Access access);
+
+/// Since 1970.
+using WallTime = std::chrono::seconds;
+WallTime wall_time();
+
+struct Grant {
+  /// That of the two credentials which are not issued.
+  static Grant unlimited(CredentialId id) { return {id, "owner", Access::administer, {}, {""}}; }
+
+  CredentialId id{};
+  std::string name;
+  Access access = Access::read;
+  std::vector<std::string> runs;
+  std::vector<std::string> prefixes;  ///< Of runs' names. An empty one covers every run.
+  WallTime issued{0};
+  std::optional<WallTime> expires;
+  std::string issuer;
+  bool revoked = false;
+
+  bool all_runs() const;
+  bool allows(Access wanted, std::string_view run) const;
+  /// These throw Refused, naming the credential.
+  void demand(Access wanted) const;
+  void demand(Access wanted, std::string_view run) const;
+  /// For a run that the caller named only by a transaction, and whose name it may not learn.
+  void demand_unnamed(Access wanted, std::string_view run) const;
+  void demand_valid(WallTime now) const;
+
+  bool operator==(const Grant&) const = default;
+};
+
+/// Throws Invalid unless it may be issued.
+void check(const Grant& grant);
+
+/// The failure for a credential that the catalog does not hold.
+[[noreturn]] void refuse_unknown_credential();
+
+}  // namespace cairn::commit

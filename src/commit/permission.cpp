@@ -1,0 +1,89 @@
+#include "commit/permission.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+template <class T, class... Listed>
+constexpr bool among = (std::is_same_v<T, Listed> || ...);
+
+template <class Question>
+void demand(const Ledger& ledger, const Grant& grant, const Question& question) {
+  using namespace query;
+  const auto by_txn = [&](Access access, TxnId txn) {
+    grant.demand(access);
+    if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
+  };
+  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise>) {
+    grant.demand(Access::read, question.run);
+  } else if constexpr (among<Question, Restart, Prune, SetRule>) {
+    grant.demand(Access::write, question.run);
+  } else if constexpr (among<Question, ByTxn>) {
+    by_txn(Access::read, question.txn);
+  } else if constexpr (among<Question, Abort, Mark>) {
+    by_txn(Access::write, question.txn);
+  } else if constexpr (among<Question, Lose, Vouch, SaveGrant>) {
+    if (grant.id != CredentialId::node) fail(Errc::refused, "only a node may ask that");
+  } else if constexpr (!among<Question, Runs, query::Health>) {  // The answers to these two are filtered.
+    grant.demand(Access::administer);
+  }
+}
+
+Grant grant_of(const Ledger& ledger, CredentialId caller) {
+  if (caller <= CredentialId::owner) return Grant::unlimited(caller);
+  const auto found = ledger.grants().find(caller);
+  if (found == ledger.grants().end()) refuse_unknown_credential();
+  found->second.demand_valid(WallTime::min());
+  return found->second;
+}
+
+}  // namespace
+
+Grant permit(const Ledger& ledger, CredentialId caller, const Query& query) {
+  Grant grant = grant_of(ledger, caller);
+  std::visit([&](const auto& question) { demand(ledger, grant, question); }, query);
+  return grant;
+}
+
+Health redact(Health health, const Grant& caller) {
+  if (caller.all_runs()) return health;
+  Health shown{.open_versions = health.open_versions,
+               .readable_versions = health.readable_versions,
+               .unpersisted_versions = health.unpersisted_versions,
+               .drain_backlog_bytes = health.drain_backlog_bytes,
+               .versions_awaiting_repair = health.versions_awaiting_repair};
+  if (!health.problems.empty())
+    shown.problems.emplace_back("the drain or repair has trouble, which a credential for all runs shows");
+  return shown;
+}
+
+Answer vouch(const Ledger& ledger, const query::Vouch& query) {
+  Answer answer;
+  if (const auto found = ledger.grants().find(query.id); found != ledger.grants().end())
+    answer.grants = {found->second};
+  for (const TxnId txn : query.txns) {
+    const Record* record = ledger.find(txn);
+    answer.runs.push_back(record != nullptr ? record->run : "");
+  }
+  return answer;
+}
+
+void save_grant(Ledger& ledger, const Grant& grant) {
+  check(grant);
+  for (const auto& [id, other] : ledger.grants()) {
+    if (other == grant) return;
+    if (id == grant.id || (other.name == grant.name && !other.revoked))
+      fail(Errc::refused, "there is a credential {}; revoke it, or choose another name", quote(other.name));
+  }
+  ledger.save(grant);
+}
+
+void revoke(Ledger& ledger, CredentialId id) {
+  const auto found = ledger.grants().find(id);
+  if (found == ledger.grants().end()) fail(Errc::not_found, "there is no such credential");
+  Grant grant = found->second;
+  if (!std::exchange(grant.revoked, true)) ledger.save(grant);
+}
+
+}  // namespace cairn::commit
