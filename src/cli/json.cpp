@@ -33,6 +33,9 @@ Json json_of(const VersionInfo& info) {
           {"ranks", info.ranks},
           {"job", info.job},
           {"attempt", info.attempt},
+          {"step", info.step ? Json(*info.step) : Json()},
+          {"time", info.time ? Json(*info.time) : Json()},
+          {"base", info.base ? Json(*info.base) : Json()},
           {"attributes", info.attributes},
           {"reason", info.reason}};
 }

@@ -14,7 +14,7 @@ def archived_bytes(cluster: Cluster) -> int:
 
 def wait_archived(cluster: Cluster, *versions: int, borrowed: int = 0) -> None:
     """Until the archive holds just those versions of run r, and that many bytes of pruned ones."""
-    wanted = borrowed + sum(info(cluster, "r", version)["stored_bytes"] for version in versions)
+    wanted: int = borrowed + sum(info(cluster, "r", version)["stored_bytes"] for version in versions)
     wait_for(f"the archive to shrink to {wanted} bytes",
              lambda: 0 <= archived_bytes(cluster) - wanted <= borrowed // 100)
 

@@ -21,8 +21,9 @@ class Violation(NamedTuple):
 
 def acknowledged_is_read_at_the_end(facts: Facts) -> Findings:
     read = {call.txn for call in facts.of("read") if call.ok and call.args.get("final")}
+    last = max(facts.calls, key=lambda call: call.start, default=None)
     for txn, call in facts.acknowledged.items():
-        if txn not in read:
+        if txn not in read and not facts.may_be_pruned(txn.run, txn.version, last or call):
             yield "the final read did not get this version", call
 
 
@@ -36,12 +37,13 @@ def saved_stays_saved(facts: Facts) -> Findings:
         for txn, state in states.items():
             if state == "persisted":
                 persisted.setdefault(txn, call)
-            elif txn in persisted and facts.before(persisted[txn], call):
+            elif state != "pruned" and txn in persisted and facts.before(persisted[txn], call):
                 yield f"version {txn.version} had been persisted, yet is {state}", call
         if call.op == "versions" and call.ok:
             for txn, known in committed[call.run].items():
                 asked = call.args.get("version", txn.version) == txn.version
-                if asked and states.get(txn) not in SAVED and facts.before(known, call):
+                if (asked and states.get(txn) not in SAVED and facts.before(known, call)
+                        and not facts.may_be_pruned(txn.run, txn.version, call)):
                     yield f"version {txn.version} had committed, yet is not listed so", call
 
 
@@ -56,7 +58,7 @@ def one_outcome(facts: Facts) -> Findings:
 
 def exact_bytes(facts: Facts) -> Findings:
     for call in facts.of("read", "cell"):
-        sent = facts.sent.get(call.txn, {})
+        sent = facts.contents.get(call.txn, {})
         if call.ok and call.op == "read" and call.result != sent:
             wrong = sorted(key for key in {*sent, *call.result} if sent.get(key) != call.result.get(key))
             yield f"these blocks are not what the transaction wrote: {wrong}", call
@@ -64,6 +66,38 @@ def exact_bytes(facts: Facts) -> Findings:
             block = sent.get(call.args["key"])
             if call.result != (block and [block[0], block[2]]):
                 yield f"the transaction wrote {block}", call
+
+
+def history_is_exact(facts: Facts) -> Findings:
+    for call in (call for call in facts.of("history") if call.ok):
+        for (txn, _), sample in zip(described(call), call.result):
+            row = facts.contents[txn].get(f"grid/{call.args['row']}")
+            if sample["cell"] != (row and row[3]):
+                yield f"version {txn.version} holds {row}", call
+        given, first = {sample["version"] for sample in call.result}, call.args["version"]
+        for version in set(range(first, min(first + 10, facts.newest_before(call)) + 1)) - given:
+            if version in facts.visible[call.run] and not facts.may_be_pruned(call.run, version, call):
+                yield f"version {version} is left out", call
+
+
+def prunes_keep_to_the_rule(facts: Facts) -> Findings:
+    pruned: dict[tuple[str, int], Call] = {}
+    for call in sorted(facts.calls, key=lambda call: call.end):
+        named = list(described(call))
+        gone = [txn.version for txn, state in named if state == "pruned"]
+        for version in call.result if call.op == "prune" and call.ok else gone:
+            pruned.setdefault((call.run, version), call)
+            if not facts.may_be_pruned(call.run, version, call):
+                yield f"version {version} had to be kept", call
+        for txn, state in named:
+            if state in SAVED and txn[:2] in pruned and facts.before(pruned[txn[:2]], call):
+                yield f"version {txn.version} was pruned, yet is {state}", call
+
+
+def advice_knows_what_fits(facts: Facts) -> Findings:
+    for call in facts.of("advise"):
+        if call.ok and call.result != (call.args["bytes"] == 1):
+            yield "one byte fits in any buffer, and an exabyte in none", call
 
 
 def nothing_unfinished_is_seen(facts: Facts) -> Findings:
@@ -83,8 +117,12 @@ def nothing_unfinished_is_seen(facts: Facts) -> Findings:
 
 def newest_never_goes_back(facts: Facts) -> Findings:
     for call in facts.of("newest", "restart"):
-        if call.ok and version_given(call) < facts.newest_before(call):
-            yield f"version {facts.newest_before(call)} had been seen before", call
+        least = facts.newest_before(call) if call.op == "newest" else facts.newest_fit_before(call)
+        if call.ok and version_given(call) < least:
+            yield f"version {least} had been seen before", call
+        mark = facts.marks.get((call.run, version_given(call), "unfit"))
+        if call.op == "restart" and mark and mark.ok and facts.before(mark, call):
+            yield "it had been marked unfit", call
 
 
 def visible_in_order(facts: Facts) -> Findings:
@@ -97,9 +135,11 @@ def visible_in_order(facts: Facts) -> Findings:
     ids = {run: sorted(seen) for run, seen in facts.visible.items()}
     for call in facts.of("next"):
         if call.result:
-            above = ids[call.run][bisect.bisect_right(ids[call.run], call.args["version"]):][:1]
-            if above != [call.result]:
-                yield f"the next committed version is {above}", call
+            above = ids[call.run][bisect.bisect_right(ids[call.run], call.args["version"]):]
+            due = next((version for version in above
+                        if version == call.result or not facts.may_be_pruned(call.run, version, call)), None)
+            if due != call.result:
+                yield f"the next committed version is {due}", call
         elif call.ok and facts.newest_before(call) > call.args["version"]:
             yield f"version {facts.newest_before(call)} had been seen before", call
 
@@ -111,7 +151,8 @@ def restart_agrees_and_fences(facts: Facts) -> Findings:
             other = first[call.run].setdefault(call.args["job"], call)
             if version_given(other) != version_given(call):
                 yield f"another rank got version {version_given(other)}", call
-    top = {(txn.run, txn.job): txn.version for txn in sorted(facts.committed)}
+    top = {(txn.run, txn.job): txn.version for txn in sorted(facts.committed)
+           if (txn.run, txn.version, "unfit") not in facts.marks}
     for run, jobs in first.items():
         for new in jobs.values():
             for job, old in jobs.items():
@@ -125,7 +166,8 @@ def only_persisted_is_evicted(facts: Facts) -> Findings:
         if call.op == "evict" and call.ok:
             evicted.setdefault((call.run, call.args["version"]), call)
         for txn, state in described(call):
-            if state != "persisted" and txn[:2] in evicted and facts.before(evicted[txn[:2]], call):
+            if (state not in ("persisted", "pruned") and txn[:2] in evicted
+                    and facts.before(evicted[txn[:2]], call)):
                 yield f"version {txn.version} was evicted, yet is {state}", call
 
 
@@ -141,12 +183,14 @@ def absence_is_true(facts: Facts) -> Findings:
             yield "data was lost", call
         elif call.error != "not_found":
             continue
+        elif "pruned" in call.message and facts.may_be_pruned(call.run, call.args["version"], call):
+            continue
         elif call.op in ("read", "cell"):
             yield "an opened version went missing", call
         elif call.op == "outcome":
             if call.txn in facts.committed and facts.before(facts.committed[call.txn], call):
                 yield "this attempt had committed", call
-        elif call.op == "versions":
+        elif call.op in ("versions", "prune", "history"):
             if facts.newest_before(call):
                 yield "this run had a committed version", call
         elif call.args.get("version") in facts.visible.get(call.run, {}):
@@ -159,9 +203,9 @@ def excused(facts: Facts, call: Call) -> bool:
         return call.txn in facts.doomed and call.error in ("aborted", "refused")
     if call.op == "next":  # The caller's own limit may be shorter than a failover.
         return call.error == "unavailable" and call.end - call.start >= call.args["limit_ms"] / 1000
-    allowed = {"evict": ("not_found", "refused"), "stage": ("not_found", "buffer_full"),
-               "open": ("not_found",), "outcome": ("not_found",), "versions": ("not_found",)}
-    return call.error in allowed.get(call.op, ())
+    if call.error == "not_found":  # absence_is_true judges these.
+        return call.op in "evict stage open outcome versions prune history read cell".split()
+    return (call.op, call.error) in (("evict", "refused"), ("stage", "buffer_full"))
 
 
 def one_failure_costs_only_time(facts: Facts) -> Findings:
@@ -174,12 +218,15 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P1", acknowledged_is_read_at_the_end),
     ("P1", saved_stays_saved),
     ("P1", one_outcome),
+    ("P1", prunes_keep_to_the_rule),
     ("P2", exact_bytes),
+    ("P2", history_is_exact),
     ("P2", nothing_unfinished_is_seen),
     ("P3", newest_never_goes_back),
     ("P3", visible_in_order),
     ("P3", restart_agrees_and_fences),
     ("P4", only_persisted_is_evicted),
+    ("P4", advice_knows_what_fits),
     ("P5", every_call_ends),
     ("P6", absence_is_true),
     ("P6", one_failure_costs_only_time),
@@ -200,7 +247,8 @@ def tally(calls: list[Call]) -> dict[str, int]:
     done = Counter(call.op for call in calls if call.ok)
     return {"faults": done["fault"], "acknowledged": len(facts.acknowledged), "aborted": len(facts.aborted),
             "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
-            "evictions": done["evict"],
+            "evictions": done["evict"], "on_a_base": len(facts.bases.keys() & facts.acknowledged.keys()),
+            "pruned": sum(len(call.result) for call in facts.of("prune") if call.ok),
             "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
 
 

@@ -43,6 +43,22 @@ std::string make_block(const std::string& identity, std::size_t size, bool field
   return {reinterpret_cast<const char*>(words.data()), size};
 }
 
+/// Rank R's box is rows 4R to 4R+3 of the array "grid". Each row is reported like a block, with its first
+/// cell.
+constexpr std::int64_t box_rows = 4;
+constexpr std::int64_t columns = 3000;
+constexpr std::size_t row_bytes = columns * sizeof(std::uint64_t);
+
+cairn::Box box_of(std::int64_t rank) { return {{rank * box_rows, 0}, {box_rows, columns}}; }
+std::string row_key(std::int64_t row) { return "grid/" + std::to_string(row); }
+
+void describe_rows(const cairn::Box& box, std::string_view cells, Json& rows) {
+  for (std::int64_t row = 0; row < box.count[0]; ++row) {
+    const std::string_view bytes = cells.substr(row * row_bytes, row_bytes);
+    (rows[row_key(box.start[0] + row)] = describe(bytes)).push_back(hash_of(bytes.substr(0, 8)));
+  }
+}
+
 const char* name_of(cairn::Errc code) {
   constexpr const char* names[] = {"ok",          "invalid",         "not_found", "aborted", "buffer_full",
                                    "unavailable", "outcome_unknown", "refused",   "corrupt", "lost",
@@ -73,6 +89,10 @@ class Client {
     if (op == "next") return describe(run.wait_next(version, cairn::Millis(request.at("limit_ms"))));
     if (op == "versions") return versions(run, version);
     if (op == "outcome") return describe(run.outcome(version, request.at("job"), request.at("attempt")));
+    if (op == "erase") return erase(id, request);
+    if (op == "history") return history(run, version, request.at("row"));
+    if (op == "prune") return run.prune(rule(request)).pruned;
+    if (op == "advise") return run.advise(request.at("bytes")).fits;
 
     if (op == "begin") {
       open_.insert_or_assign(id, run.begin(version, participant(request), write_options(request)));
@@ -80,6 +100,11 @@ class Client {
       commits_.insert_or_assign(id, open_.at(id).commit_async());
     } else if (op == "abort") {
       open_.at(id).abort();
+    } else if (op == "mark") {
+      run.mark(version,
+               request.at("mark") == "unfit" ? cairn::Marks{.unfit = true} : cairn::Marks{.pinned = true});
+    } else if (op == "retain") {
+      run.set_retention(request.at("on") ? std::optional(rule(request)) : std::nullopt);
     } else if (op == "evict") {
       run.evict(version);
     } else if (op == "stage") {
@@ -102,7 +127,21 @@ class Client {
     cairn::WriteOptions options;
     options.deadline = cairn::Millis(request.value("deadline_ms", options.deadline.count()));
     options.room_wait = cairn::Millis(request.value("room_wait_ms", options.room_wait.count()));
+    if (request.contains("base")) options.base = request.at("base");
     return options;
+  }
+
+  static cairn::Retention rule(const Json& request) {
+    return {request.at("keep_last"), request.at("keep_every")};
+  }
+
+  static Json history(const cairn::Run& run, cairn::VersionId first, std::int64_t row) {
+    Json samples = Json::array();
+    for (const cairn::Sample& sample : run.history("grid", {row, 0}, first, first + 10)) {
+      const std::string_view cell(reinterpret_cast<const char*>(sample.bytes), 8);
+      samples.emplace_back(describe(sample.version))["cell"] = sample.covered ? Json(hash_of(cell)) : Json();
+    }
+    return samples;
   }
 
   static Json versions(const cairn::Run& run, cairn::VersionId only) {
@@ -122,7 +161,23 @@ class Client {
       open_.at(id).put(key, block.data(), block.size(), {field ? cairn::Type::f64 : cairn::Type::bytes});
       sent[key] = describe(block);
     }
+    if (request.value("box", false)) {
+      const cairn::Box box = box_of(request.at("rank"));
+      const std::string cells = make_block(request.dump(), box_rows * row_bytes, true);
+      open_.at(id).put_box("grid", box, {cells.data(), cairn::Type::u64});
+      describe_rows(box, cells, sent);
+    }
     return sent;
+  }
+
+  /// Returns the keys, of blocks and of rows.
+  Json erase(const Id& id, const Json& request) {
+    const cairn::Box box = box_of(request.at("box"));
+    open_.at(id).erase(request.at("key").get<std::string>());
+    open_.at(id).erase_box("grid", box);
+    Json keys = Json::array({request.at("key")});
+    for (std::int64_t row = 0; row < box_rows; ++row) keys.push_back(row_key(box.start[0] + row));
+    return keys;
   }
 
   Json wait(const Id& id) {
@@ -148,6 +203,14 @@ class Client {
     held_->get_many(requests);
     Json got = Json::object();
     for (const auto& [key, block] : blocks) got[key] = describe(block);
+    held_->arrays("", [&](const cairn::ArrayInfo& array) {
+      std::string cells(array.bounds.count[0] * row_bytes, '?');
+      const auto gaps = held_->array(array.name).read(array.bounds, {cells.data(), array.type});
+      describe_rows(array.bounds, cells, got);
+      for (const cairn::Box& gap : gaps) {
+        for (std::int64_t row = 0; row < gap.count[0]; ++row) got.erase(row_key(gap.start[0] + row));
+      }
+    });
     return got;
   }
 

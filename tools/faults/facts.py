@@ -9,14 +9,14 @@ from typing import Any
 
 from .history import Call, Txn
 
-WRITES = ("begin", "put", "finish", "wait", "abort")
+WRITES = ("begin", "put", "erase", "finish", "wait", "abort")
 SAVED = ("committed", "persisted")
 
 
 def described(call: Call) -> Iterator[tuple[Txn, str]]:
     """The transactions that an answer names, with their states."""
-    if call.op in ("open", "restart", "outcome", "versions") and call.result:
-        for info in call.result if call.op == "versions" else [call.result]:
+    if call.op in ("open", "restart", "outcome", "versions", "history") and call.result:
+        for info in call.result if call.op in ("versions", "history") else [call.result]:
             yield Txn(call.run, info["version"], info["job"], info["attempt"]), info["state"]
 
 
@@ -32,6 +32,11 @@ class Facts:
         self.calls = calls
         self.skew_s = skew_s
         self.sent: dict[Txn, dict[str, Any]] = defaultdict(dict)
+        self.erased: dict[Txn, set[str]] = defaultdict(set)
+        self.bases = {call.txn: call.args["base"] for call in self.of("begin") if "base" in call.args}
+        self.marks = {(call.run, call.args["version"], call.args["mark"]): call for call in self.of("mark")}
+        # Every prune of a run has the same rule, so only the first matters.
+        self.first_prune = {call.run: call for call in reversed(list(self.of("prune", "retain")))}
         self.finishes: dict[Txn, dict[int, Call]] = defaultdict(dict)
         self.doomed = {call.txn for call in self.of("doom")}
         # Each of these keeps the call that said so first.
@@ -41,6 +46,10 @@ class Facts:
         self.visible: dict[str, dict[int, Call]] = defaultdict(dict)
         for call in sorted(calls, key=lambda call: call.end):
             self.learn(call)
+        self.contents = self.inherit()
+        self.possible: dict[str, list[Txn]] = defaultdict(list)  # Those that may have committed, in ID order.
+        for txn in sorted(self.finishes.keys() - self.aborted.keys()):
+            self.possible[txn.run].append(txn)
         self.ends = {run: [call.end for call in seen.values()] for run, seen in self.visible.items()}
         self.highest: dict[str, list[int]] = {
             run: list(itertools.accumulate(seen, max)) for run, seen in self.visible.items()}
@@ -48,6 +57,8 @@ class Facts:
     def learn(self, call: Call) -> None:
         if call.op == "put" and call.ok:
             self.sent[call.txn].update(call.result)
+        if call.op == "erase" and call.ok:
+            self.erased[call.txn].update(call.result)
         if call.op == "finish":
             self.finishes[call.txn][call.args["rank"]] = call
         if call.op == "wait" and call.ok:
@@ -58,7 +69,7 @@ class Facts:
         if call.op in ("newest", "next") and call.result:
             self.visible[call.run].setdefault(call.result, call)
         for txn, state in described(call):
-            if state in SAVED or call.op in ("open", "restart"):
+            if state in (*SAVED, "pruned") or call.op in ("open", "restart"):
                 self.learn_committed(txn, call)
             elif state == "aborted":
                 self.aborted.setdefault(txn, call)
@@ -66,6 +77,36 @@ class Facts:
     def learn_committed(self, txn: Txn, call: Call) -> None:
         self.committed.setdefault(txn, call)
         self.visible[txn.run].setdefault(txn.version, call)
+
+    def inherit(self) -> dict[Txn, dict[str, Any]]:
+        """What each committed transaction holds."""
+        by_id: dict[tuple[str, int], dict[str, Any]] = {}
+        contents = {}
+        for txn in sorted(self.committed):
+            base = by_id.get((txn.run, self.bases[txn]), {}) if txn in self.bases else {}
+            kept = {key: block for key, block in base.items() if key not in self.erased[txn]}
+            contents[txn] = by_id[txn.run, txn.version] = {**kept, **self.sent[txn]}
+        return contents
+
+    def may_be_marked(self, run: str, version: int, mark: str, by: Call) -> bool:
+        return (call := self.marks.get((run, version, mark))) is not None and not self.before(by, call)
+
+    def may_be_pruned(self, run: str, version: int, by: Call) -> bool:
+        """Whether the rule allowed that before the call ended. Only the newest version is ever pinned."""
+        prune, pin = self.first_prune.get(run), self.marks.get((run, version, "pinned"))
+        if not prune or self.before(by, prune) or version % prune.args["keep_every"] == 0 or pin and pin.ok:
+            return False
+        possible = self.possible[run]
+        later = possible[bisect.bisect_right(possible, version, key=lambda txn: txn.version):]
+        in_time = (txn for txn in later if self.earliest_commit(txn) < by.end)
+        return len(list(itertools.islice(in_time, prune.args["keep_last"]))) == int(prune.args["keep_last"])
+
+    def newest_fit_before(self, call: Call) -> int:
+        """As newest_before, passing over those that may have been marked unfit."""
+        version = self.newest_before(call)
+        while self.may_be_marked(call.run, version, "unfit", call):
+            version = max((lower for lower in self.visible[call.run] if lower < version), default=0)
+        return version
 
     def of(self, *ops: str) -> Iterator[Call]:
         return (call for call in self.calls if call.op in ops)

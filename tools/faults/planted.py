@@ -28,6 +28,9 @@ BUGS = {
               [("node/repair.cpp", "if (!std::ranges::binary_search(",
                 "if (false && !std::ranges::binary_search(")],
               "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
+    "prune": Bug("a sweep forgets what kept versions borrow",
+                 [("commit/sweep_plan.cpp", "if (data) task.kept", "if (false) task.kept")],
+                 "--faults 8 --kinds kill wipe", "absence_is_true"),
     "P2": Bug("opening an aborted ID gives the newest version",
               [("commit/answers.cpp", "if (latest.state == State::lost) raise(latest.ending);",
                 "if (latest.state == State::aborted && !run.readable.empty())"
@@ -40,7 +43,7 @@ BUGS = {
               "--faults 3 --kinds kill", "visible_in_order"),
     "P4": Bug("nodes may evict what is only committed, and room ignores it",
               [("commit/state.cpp", " || record->state == State::committed)", ")"),
-               ("commit/state.cpp", "record->state == State::persisted,", "record->readable(),"),
+               ("commit/state.cpp", "record->state == State::persisted ||", "record->readable() ||"),
                ("commit/room.cpp", "used = state.ledger.unpersisted_totals().footprint;", "used = 0;"),
                ("commit/room.cpp", "used += unevenness_beyond(state.roster, used);", "used += 0;")],
               "--faults 5 --kinds kill", "acknowledged_is_read_at_the_end"),

@@ -19,6 +19,9 @@ std::string notes_on(const VersionInfo& info) {
   std::string notes;
   if (info.unfit) notes += "  unfit";
   if (info.pinned) notes += "  pinned";
+  if (info.base) notes += fmt::format("  base={}", *info.base);
+  if (info.step) notes += fmt::format("  step={}", *info.step);
+  if (info.time) notes += fmt::format("  time={}", *info.time);
   for (const auto& [name, value] : info.attributes) notes += fmt::format("  {}={}", name, value);
   if (!info.reason.empty()) notes += "  " + info.reason;
   return printable(notes);

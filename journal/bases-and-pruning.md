@@ -1,0 +1,72 @@
+# Bases and pruning
+
+## The problem
+
+A version on a base shares bytes with earlier ones. Reading must not get dearer along the line, and deleting an old
+version must never take bytes from a later one, whatever crashes and whichever task runs late.
+
+## The index of an heir
+
+| Option | Read after 1,000 heirs | Cost of a commit | Freeing |
+|---|---|---|---|
+| A delta index, with a pointer to the base's | Up to 1,000 lookups | The change | Needs every base's index for ever |
+| Copy on write, sharing unchanged pages | One lookup | A leaf for each changed key, at worst the whole index | Index packs are shared too, and a page's liveness needs a walk |
+| **A whole index for each version** | One lookup | The whole index: 6 to 20 bytes a key | Only data packs are shared |
+
+Only the third was built. The first fails the requirement outright. The second saves little when changes are spread over
+the mesh, and the index is small beside the data: 17 KiB for 16,384 blocks (512 MiB). It would matter for a tiny change
+to a billion keys, where each commit rebuilds 7 to 25 GB of index, as a version without a base does.
+
+The ranges that build the index each scan their part of the base, and lay the writers' entries over it. Two things crossed
+range bounds. A replaced block's later extents have other keys than the new ones, so each put on a base also writes an
+erasure for them, and bounds are moved so that a block's extents stay together. Erasing a whole array spans many ranges,
+so such erasures have a kind of their own, which the planner collects first.
+
+The segments that inherited entries refer to become a table at the end of the index. Sending each range's list in its
+reply was the first plan. With keys unrelated to their writers, every range refers to nearly all of the lab's 5 million
+segments, far past a message's 16 MiB. The lists are stored as scratch indexes instead, and merged as streams.
+
+## Wrong guess: a flat index is enough
+
+`scale_bench bases`, whole read of the newest version:
+
+| Heirs | First build | Archive reads | With lineages kept | Archive reads |
+|---|---|---|---|---|
+| 1 | 247 ms | 0 | 335 ms | 0 |
+| 100 | 458 ms | 83 | 312 ms | 0 |
+| 1,000 | 1,815 ms | 596 | 254 ms | 0 |
+
+The index was flat, but a node keeps only 32 small persisted versions, and every heir is small. The coordinator now says
+which versions have a base or an heir, and nodes keep 4,096 of those. By the figures in [metadata scale](metadata-scale.md),
+that can add 0.6 s to a node's start.
+
+## What a commit must wait for
+
+An heir's own shards are not enough for P1. Its base may have committed on k+1 and lost one since; one more failure would then
+kill an heir that had seen none. So the heir waits until each unpersisted ancestor is known to have a spare shard.
+
+## Which packs a sweep may delete
+
+Reference counts in the catalog were ruled out, as it holds nothing for each pack. Reading the table of every kept version
+costs 9 million table reads to prune 9,000 of 10,000. But a pack passes only from base to heir, so the versions that need it
+form a connected part of the tree of bases. It is enough to ask the kept versions that border on the pruned one's patch of
+pruned versions: two, in a plain line. Pruned records stay in the catalog to hold that tree.
+
+The simulator broke this rule twice, minutes after it was written. Its oracle checks each deletion against every version that
+the catalog or the archive's log still has.
+
+| Rule | Failing seeds | The case |
+|---|---|---|
+| Ask the kept heirs; spare packs whose own version is kept | 23 of 300 | A ← K ← P, with only K kept. P's sweep saw that A was pruned, and never asked K |
+| Ask the kept base too | 4 of 1,000 | The kept base was itself pruned while the task waited. Its own packs are not in its table of borrowed ones, and a sibling needed them |
+| Spare a bordering version's own packs too | 0 of 1,500 | |
+
+A pack that nothing needs is never needed again, so a late or repeated sweep is safe. A version counts as kept until its
+prune is in the log, since a recovery would bring it back. The index goes last; a sweep that finds it gone knows that the data
+went before. An unpersisted heir's base is spared: if that heir were lost, its table would be too, and the packs would leak.
+
+## Late orders
+
+Any query may be repeated late. A late "prune by this rule" would take versions written since, so the client first asks for a
+plan and then names those versions. A late "set this rule" would undo its ending, so rules have revisions. Rules are not put
+in the archive's log: a recovery could bring back one that had been ended, and a forgotten rule costs only space.
