@@ -22,7 +22,7 @@ inline Entries::value_type box_entry(std::string_view array, const Region& regio
 /// Throws Invalid as a version would abort.
 struct ArrayIndex {
   ArrayIndex(Entries entries, std::size_t ranges) {
-    std::ranges::sort(entries);
+    if (!std::ranges::is_sorted(entries)) std::ranges::sort(entries);
     IndexBuilder builder(memory.sink());
     const EntrySink sink = std::bind_front(&IndexBuilder::add, &builder);
     std::vector<ArrayPart> parts;
@@ -35,7 +35,8 @@ struct ArrayIndex {
       std::ranges::move(trees.finish(), std::back_inserter(parts));
     }
     suspects = write_array_table(parts, array_txn, sink);
-    reader.emplace(join_index(builder.finish(), memory.sink()), memory.source());
+    root = join_index(builder.finish(), memory.sink());
+    reader.emplace(root, memory.source());
   }
 
   void check() const {
@@ -52,6 +53,7 @@ struct ArrayIndex {
 
   MemoryPages memory;
   std::vector<Suspects> suspects;
+  FrameRef root;
   std::optional<IndexReader> reader;
 };
 
