@@ -34,6 +34,7 @@ cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net CURL::libcurl nlohmann_json::nlohmann_json spdlog::spdlog)
 cairn_part(commit cairn_format)
 cairn_part(client cairn_commit cairn_net cairn_archive)
+cairn_part(files cairn_client PkgConfig::xxhash)
 cairn_part(node cairn_client cairn_store cairn_catalog)
 
 # Programs, tests and installation: one file each.

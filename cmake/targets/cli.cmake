@@ -2,7 +2,7 @@
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 list(FILTER cli_sources EXCLUDE REGEX "/src/cli/main\\.cpp$")
 add_library(cairn_cli STATIC ${cli_sources})
-target_link_libraries(cairn_cli PUBLIC cairn_node CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(cairn_cli PUBLIC cairn_node cairn_files CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 add_executable(cairn src/cli/main.cpp)
 target_link_libraries(cairn PRIVATE cairn_cli)

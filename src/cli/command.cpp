@@ -64,6 +64,19 @@ std::string Arguments::config_file() const {
   return file;
 }
 
+Shape shape_of(const Parameter& parameter) {
+  std::string usage = parameter.usage;
+  Shape shape{.named = usage.starts_with("--"),
+              .optional = usage.starts_with('['),
+              .repeated = usage.ends_with("...")};
+  if (shape.repeated) usage.resize(usage.size() - 3);
+  if (shape.optional) usage = usage.substr(1, usage.size() - 2);
+  const std::size_t space = usage.find(' ');
+  shape.name = usage.substr(0, space);
+  if (!shape.named || space != std::string::npos) shape.value = usage.substr(space + 1);
+  return shape;
+}
+
 int exit_code(Errc code) {
   switch (code) {
     case Errc::ok:

@@ -42,6 +42,17 @@ struct Parameter {
   std::string help;
 };
 
+/// A parameter's usage, taken apart.
+struct Shape {
+  std::string name;   ///< By which the command asks for it: "RUN", "--rank".
+  std::string value;  ///< What stands for its value: "RUN", "R". Empty for a flag that takes none.
+  bool named = false;
+  bool optional = false;
+  bool repeated = false;
+};
+
+Shape shape_of(const Parameter& parameter);
+
 struct Command {
   std::string name;
   std::string summary;
@@ -58,6 +69,8 @@ Command down_command();
 Command init_command();
 Command node_command();
 Command put_command();
+Command save_command();
+Command restore_command();
 Command outcome_command();
 Command get_command();
 Command newest_command();

@@ -1,5 +1,7 @@
 #include "cli/launcher.hpp"
 
+#include <sys/utsname.h>
+
 #include <cstdlib>
 
 #include "base/ids.hpp"
@@ -50,14 +52,33 @@ std::string pmi_token() {
   return id.empty() ? step : "pmi-" + id + (step.empty() ? "" : "-" + step);
 }
 
+// The innermost launcher comes first: under mpirun, Slurm's variables describe mpirun's daemons.
+bool under_open_mpi() { return !variable("OMPI_COMM_WORLD_RANK").empty(); }
+bool under_pmi() { return !variable("PMI_RANK").empty() && !variable("PMI_SIZE").empty(); }
+
 }  // namespace
 
+std::optional<Host> launched_host() {
+  utsname system{};
+  uname(&system);
+  const auto from = [&](const char* local_rank, const std::string& name) {
+    return variable(local_rank).empty()
+               ? std::nullopt
+               : std::optional(Host{name.empty() ? system.nodename : name, count_from(local_rank) == 0});
+  };
+  if (under_open_mpi()) return from("OMPI_COMM_WORLD_LOCAL_RANK", "");
+  if (under_pmi() && !variable("MPI_LOCALRANKID").empty()) return from("MPI_LOCALRANKID", "");
+  // srun sets the PMI variables too, if it is asked to.
+  const bool by_srun =
+      !slurm_token().empty() && (!under_pmi() || variable("PMI_RANK") == variable("SLURM_PROCID"));
+  return by_srun ? from("SLURM_LOCALID", variable("SLURMD_NODENAME")) : std::nullopt;
+}
+
 Participant launched_participant() {
-  // The innermost launcher comes first: under mpirun, Slurm's variables describe mpirun's daemons.
-  if (!variable("OMPI_COMM_WORLD_RANK").empty()) {
+  if (under_open_mpi()) {
     return {count_from("OMPI_COMM_WORLD_RANK"), count_from("OMPI_COMM_WORLD_SIZE"), open_mpi_token()};
   }
-  if (!variable("PMI_RANK").empty() && !variable("PMI_SIZE").empty()) {
+  if (under_pmi()) {
     return {count_from("PMI_RANK"), count_from("PMI_SIZE"), pmi_token()};
   }
   if (const std::string token = slurm_token(); !token.empty()) {

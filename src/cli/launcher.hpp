@@ -9,4 +9,12 @@ namespace cairn::cli {
 /// gives nothing to make one from. Outside a launch, in a batch script too, the result is one lone rank.
 Participant launched_participant();
 
+struct Host {
+  std::string name;
+  bool first = true;  ///< Whether this is the first of the launch's ranks there.
+};
+
+/// Where the same launcher put this process. Empty if it does not say.
+std::optional<Host> launched_host();
+
 }  // namespace cairn::cli

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/command.hpp"
+#include "cli/completion.hpp"
 #include "cli/output.hpp"
 
 namespace cairn::cli {
@@ -21,21 +22,34 @@ Every command takes --config and --timeout, before or after its name, and --help
 Exit codes: 2 bad input, 3 not found, 4 aborted, 5 buffer full, 6 unavailable or outcome
 unknown, 7 refused, 1 anything else.)";
 
+/// The parser, the help and the completion all come from this table.
+std::vector<Command> all_commands() {
+  std::vector<Command> commands;
+  for (const auto describe :
+       {up_command,      down_command,    init_command,    node_command,       put_command,
+        save_command,    restore_command, outcome_command, get_command,        newest_command,
+        ls_command,      persist_command, evict_command,   stage_command,      abort_command,
+        mark_command,    prune_command,   retain_command,  verify_command,     watch_command,
+        recover_command, status_command,  advise_command,  credential_command, bench_command}) {
+    Command& command = commands.emplace_back(describe());
+    command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
+    if (std::ranges::none_of(command.parameters,
+                             [](auto& own) { return own.usage.starts_with("--timeout "); })) {
+      command.parameters.push_back(
+          {"--timeout TIME", "How long to wait while the store does not answer [60s]"});
+    }
+  }
+  return commands;
+}
+
 /// Returns the name by which the command asks for the parameter, and the parser's option.
 std::pair<std::string, const CLI::Option*> declare(CLI::App& app, const Parameter& parameter) {
-  std::string usage = parameter.usage;
-  const bool repeated = usage.ends_with("...");
-  if (repeated) usage.resize(usage.size() - 3);
-  const bool named = usage.starts_with("--");
-  const bool optional = usage.starts_with('[');
-  const std::size_t space = usage.find(' ');
-  const std::string name = optional ? usage.substr(1, usage.size() - 2) : usage.substr(0, space);
-
-  if (named && space == std::string::npos) {
+  const auto [name, placeholder, named, optional, repeated] = shape_of(parameter);
+  if (placeholder.empty()) {
     return {name, app.add_flag(name)->description(parameter.help)->disable_flag_override()};
   }
   CLI::Option* option = app.add_option(name)->description(parameter.help)->take_last();
-  const std::string value = named ? usage.substr(space + 1) : " ";
+  const std::string value = named ? placeholder : " ";
   option->type_name(value)->option_text(value);
   if (!named) option->required(!optional)->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   if (!named && repeated) option->expected(1, -1)->allow_extra_args();
@@ -43,14 +57,8 @@ std::pair<std::string, const CLI::Option*> declare(CLI::App& app, const Paramete
   return {name, option};
 }
 
-void declare(CLI::App& app, Command command) {
+void declare(CLI::App& app, const Command& command) {
   CLI::App& parser = *app.add_subcommand(command.name, command.summary);
-  command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
-  if (std::ranges::none_of(command.parameters,
-                           [](auto& own) { return own.usage.starts_with("--timeout "); })) {
-    command.parameters.push_back(
-        {"--timeout TIME", "How long to wait while the store does not answer [60s]"});
-  }
   std::map<std::string, const CLI::Option*> options;
   for (const Parameter& parameter : command.parameters) options.insert(declare(parser, parameter));
 
@@ -92,17 +100,13 @@ void prepare_process() {
 }
 
 void parse_and_run(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "--complete")
+    return complete(all_commands(), std::vector<std::string>(argv + 2, argv + argc));
   CLI::App app("Cairn: a checkpoint store for parallel simulations.", "cairn");
   app.get_formatter()->label("SUBCOMMAND", "COMMAND");
   app.set_version_flag("--version", "cairn " CAIRN_VERSION);
   app.require_subcommand(0, 1);
-  for (const auto describe :
-       {up_command,      down_command,   init_command,   node_command,       put_command,    outcome_command,
-        get_command,     newest_command, ls_command,     persist_command,    evict_command,  stage_command,
-        abort_command,   mark_command,   prune_command,  retain_command,     verify_command, watch_command,
-        recover_command, status_command, advise_command, credential_command, bench_command}) {
-    declare(app, describe());
-  }
+  for (const Command& command : all_commands()) declare(app, command);
   app.footer(overview);
 
   std::vector<std::string> words = words_to_parse(argc, argv);

@@ -7,6 +7,15 @@
 #include "cli/waiting.hpp"
 
 namespace cairn::cli {
+namespace {
+
+/// Empty for newest and restart.
+std::optional<VersionId> id_in(const std::string& word, std::string_view what) {
+  if (word == "newest" || word == "restart") return std::nullopt;
+  return parse_unsigned(word, fmt::format("{}, unless it is newest or restart,", what));
+}
+
+}  // namespace
 
 Store connect(const Arguments& arguments, bool alone) {
   StoreOptions options;
@@ -25,11 +34,19 @@ std::string Target::label() const { return fmt::format("version {} of {}", versi
 
 Target find_target(const Arguments& arguments) {
   const std::string word = *arguments.text("VERSION");
-  std::optional<VersionId> id;
-  if (word != "newest" && word != "restart")
-    id = parse_unsigned(word, "VERSION, unless it is newest or restart,");
+  id_in(word, "VERSION");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  return {run, id ? *id : find_newest(run, word == "restart")};
+  return {run, existing_version(run, word, "VERSION")};
+}
+
+std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what) {
+  if (const auto id = id_in(word, what)) return id;
+  return word == "restart" ? run.newest_fit() : run.newest();
+}
+
+VersionId existing_version(const Run& run, const std::string& word, std::string_view what) {
+  const auto id = id_in(word, what);
+  return id ? *id : find_newest(run, word == "restart");
 }
 
 VersionId find_newest(const Run& run, bool fit) {

@@ -27,6 +27,11 @@ struct Target {
 
 /// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
 Target find_target(const Arguments& arguments);
+/// From an ID, newest or restart. `what` names the word in a message. Empty if the run surely has no such
+/// newest.
+std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what);
+/// The same, but it throws NotFound instead.
+VersionId existing_version(const Run& run, const std::string& word, std::string_view what);
 /// The run's newest version, or its newest fit one. Throws NotFound likewise.
 VersionId find_newest(const Run& run, bool fit);
 

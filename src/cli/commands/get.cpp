@@ -3,6 +3,7 @@
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
+#include "files/saved_tree.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -14,10 +15,11 @@ void get(const Arguments& arguments) {
   std::optional<Progress> progress(std::in_place, "reading " + target.label(), length);
   const Version version = target.run.open(target.version);
   if (isatty(STDOUT_FILENO) != 0) progress.reset();
-  version.stream(*arguments.text("KEY"), offset, length, [&](const void* data, std::size_t size) {
-    write_out({static_cast<const char*>(data), size});
-    if (progress) progress->add(size);
-  });
+  files::stream_file(version, *arguments.text("KEY"), offset, length,
+                     [&](const void* data, std::size_t size) {
+                       write_out({static_cast<const char*>(data), size});
+                       if (progress) progress->add(size);
+                     });
 }
 
 }  // namespace
@@ -27,7 +29,7 @@ Command get_command() {
           "Write a block's bytes to standard output",
           {run_parameter,
            version_parameter,
-           {"KEY", "The block's key"},
+           {"KEY", "The block's key, or a saved file's path"},
            {"--offset BYTES", "Where to start [0]"},
            {"--length BYTES", "How much to read [up to the block's end]"},
            archive_parameter},

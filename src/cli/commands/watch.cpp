@@ -1,3 +1,9 @@
+#include <poll.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/threads.hpp"
 #include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
@@ -7,25 +13,67 @@
 namespace cairn::cli {
 namespace {
 
+/// While it lives, ends the process as a write would once the reader of standard output has gone. Otherwise
+/// `cairn watch | head -1` would last until two more versions had come.
+std::jthread end_with_reader() {
+  return std::jthread([](const std::stop_token& stop) {
+    while (sleep_for(200ms, stop)) {
+      if (pollfd out{STDOUT_FILENO}; poll(&out, 1, 0) <= 0 || (out.revents & POLLERR) == 0) continue;
+      std::signal(SIGPIPE, SIG_DFL);
+      std::raise(SIGPIPE);
+    }
+  });
+}
+
+/// Asks until the store answers, or until `end`.
+template <class Ask>
+auto through_outages(Instant end, Ask ask) {
+  for (bool told = false;; std::this_thread::sleep_for(100ms)) {
+    try {
+      return ask();
+    } catch (const Unavailable& error) {
+      if (until(end) == 0ms) throw;
+      if (!std::exchange(told, true)) tell(fmt::format("still watching, despite: {}", error.what()));
+    }
+  }
+}
+
+/// Describes the next version after `last`, which becomes that one. Empty if none came by `end`.
+std::optional<Json> describe_next(const Run& run, std::optional<VersionId>& last, bool fully, Instant end) {
+  for (;;) {
+    const auto next = through_outages(end, [&] { return run.wait_next(last, until(end)); });
+    if (!next) return std::nullopt;
+    last = next;
+    if (!fully) return Json{{"version", *next}};
+    try {
+      Json about = json_of(through_outages(end, [&] { return run.open(*next).info(); }));
+      about.erase("buffered");
+      return about;
+    } catch (const NotFound&) {
+      continue;  // It has been pruned already.
+    }
+  }
+}
+
 void watch(const Arguments& arguments) {
   std::optional<VersionId> last = arguments.number("--after");
   if (last && arguments.has("--all")) fail(Errc::invalid, "give --after or --all, not both");
   const auto count = arguments.number("--count");
   const Millis limit = arguments.timeout().value_or(Millis::max());
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  if (!last && !arguments.has("--all")) last = run.newest();
 
   for (std::uint64_t printed = 0; printed != count; ++printed) {
-    last = with_progress("waiting for a version", [&] { return run.wait_next(last, limit); });
-    if (!last)
+    const auto line = with_progress("waiting for a version", [&] {
+      const Instant end = after(limit);
+      const TimeLimit hard_limit(arguments.timeout(), "the store does not answer");
+      const std::jthread reader = end_with_reader();
+      if (!last && printed == 0 && !arguments.has("--all"))
+        last = through_outages(end, [&] { return run.newest(); });
+      return describe_next(run, last, arguments.has("--json"), end);
+    });
+    if (!line)
       fail(Errc::unavailable, "run '{}' had no new version for {}", run.name(), format_duration(limit));
-    if (arguments.has("--json")) {
-      Json json = json_of(run.open(*last).info());
-      json.erase("buffered");
-      print_json(json);
-    } else {
-      print_line("{}", *last);
-    }
+    arguments.has("--json") ? print_json(*line) : print_line("{}", line->at("version").get<VersionId>());
     flush_out();
   }
 }
@@ -42,7 +90,8 @@ Command watch_command() {
            {"--json", "Print one JSON object a line"},
            archive_parameter,
            {"--timeout TIME", "Exit 6 after this long without a new version [no limit]"}},
-          {"cairn watch supernova --timeout 1h | while read -r id; do ./analyse \"$id\"; done"},
+          {"cairn watch supernova --timeout 1h | while read -r id; do ./analyse \"$id\"; done",
+           "cairn watch supernova --after 12 --count 1 --json"},
           watch};
 }
 

@@ -1,0 +1,147 @@
+#include "cli/writing.hpp"
+
+#include <charconv>
+#include <cmath>
+
+#include "base/ids.hpp"
+#include "base/limits.hpp"
+#include "cli/json.hpp"
+#include "cli/launcher.hpp"
+#include "cli/output.hpp"
+
+namespace cairn::cli {
+namespace {
+
+template <class Number>
+std::optional<Number> signed_number(const Arguments& arguments, const std::string& name, const char* form) {
+  const auto text = arguments.text(name);
+  if (!text) return std::nullopt;
+  Number value{};
+  const char* end = text->data() + text->size();
+  const auto [stop, error] = std::from_chars(text->data(), end, value);
+  if (error != std::errc() || stop != end || !std::isfinite(value))
+    fail(Errc::invalid, "{} must be {}, not '{}'", name, form, *text);
+  return value;
+}
+
+void fill_or_abort(Transaction& transaction, const Part& part, Progress& progress) {
+  try {
+    part.fill(transaction, progress);
+  } catch (const Error& error) {
+    // The first failure is the one to report, whether or not the store hears of it.
+    (void)attempt(
+        [&] { return transaction.abort(fmt::format("rank {}: {}", part.me.rank, error.what())), Done{}; });
+    throw;
+  }
+}
+
+}  // namespace
+
+std::vector<Parameter> with_rank_flags(std::vector<Parameter> own) {
+  own.insert(own.end(), {{"--rank R", "This rank, from 0 [the launcher's, or 0]"},
+                         {"--ranks N", "How many ranks take part [the launcher's, or 1]"},
+                         {"--job TOKEN", "The same for all ranks [the launcher's; random for one rank]"},
+                         {"--attempt A", "Raise it to try again in the same job [0]"},
+                         {"--deadline TIME", "Give up if any rank makes no progress for this long [60s]"},
+                         {"--take-over", "Claim the run even while another job is writing it"}});
+  return own;
+}
+
+std::vector<Parameter> with_write_flags(std::vector<Parameter> own) {
+  own = with_rank_flags(std::move(own));
+  own.insert(own.end(), {{"--when-full wait|refuse", "What to do when the buffer has no room [wait]"},
+                         {"--step N", "The simulation's step"},
+                         {"--time T", "The simulation's time"},
+                         {"--attr NAME=VALUE...", "An attribute of the version; may be repeated"},
+                         {"--json", "Print this rank's bytes and its wait for room"},
+                         {"--timeout TIME", "Bound the whole wait, for room and for other ranks too"}});
+  return own;
+}
+
+std::pair<std::string, std::string> split_pair(const std::string& word, std::string_view form) {
+  const std::size_t equals = word.find('=');
+  if (equals == 0 || equals == std::string::npos) fail(Errc::invalid, "'{}' is not {}", word, form);
+  return {word.substr(0, equals), word.substr(equals + 1)};
+}
+
+Participant participant_of(const Arguments& arguments) {
+  const auto ranks = arguments.small_number("--ranks");
+  // A lone rank's token is random even under a launcher, so that two puts in one step are two jobs.
+  Participant me = ranks == 1U ? Participant{} : launched_participant();
+  me.ranks = ranks.value_or(me.ranks);
+  me.rank = arguments.small_number("--rank").value_or(me.rank);
+  me.job = arguments.text("--job").value_or(me.ranks == 1 ? random_token(8) : me.job);
+  me.attempt = arguments.small_number("--attempt").value_or(0);
+  me.take_over = arguments.has("--take-over");
+  if (me.ranks == 0 || me.ranks > limits::ranks)
+    fail(Errc::invalid, "--ranks must be from 1 to {}", limits::ranks);
+  if (me.rank >= me.ranks) fail(Errc::invalid, "--rank {} must be below --ranks {}", me.rank, me.ranks);
+  if (me.job.empty())
+    fail(Errc::invalid, "give --job TOKEN: the same for all ranks, and new for each launch");
+  return me;
+}
+
+files::Member member_of(const Arguments& arguments) {
+  files::Member me{participant_of(arguments)};
+  const bool alone = me.participant.ranks == 1;
+  const std::string per = arguments.text("--per").value_or("job");
+  if (per == "host") {
+    const std::optional<Host> host = alone ? Host{} : launched_host();
+    if (!host)
+      fail(Errc::invalid,
+           "--per host needs a launcher that says which ranks share a host; "
+           "run one rank on each, with --per rank");
+    me = {me.participant, files::Per::host, host->name, host->first};
+  } else if (per == "rank") {
+    me.per = files::Per::rank;
+  } else if (per != "job") {
+    fail(Errc::invalid, "--per must be job, host or rank, not '{}'", per);
+  }
+  // These threads mostly wait for the file system, so even a rank with one core gains from a second.
+  me.threads =
+      alone || me.per == files::Per::host ? std::clamp(std::thread::hardware_concurrency(), 4U, 16U) : 2;
+  return me;
+}
+
+WriteOptions options_of(const Arguments& arguments) {
+  WriteOptions options;
+  options.deadline = arguments.duration("--deadline", 1ms).value_or(options.deadline);
+  options.room_wait = arguments.timeout().value_or(options.room_wait);
+  const std::string when_full = arguments.text("--when-full").value_or("wait");
+  if (when_full != "wait" && when_full != "refuse") {
+    fail(Errc::invalid, "--when-full must be wait or refuse, not '{}'", when_full);
+  }
+  options.when_full = when_full == "wait" ? WhenFull::wait : WhenFull::refuse;
+  for (const std::string& word : arguments.all("--attr")) {
+    const auto [place, added] = options.attributes.insert(split_pair(word, "NAME=VALUE"));
+    if (!added) fail(Errc::invalid, "attribute '{}' is given twice", place->first);
+  }
+  options.step = signed_number<std::int64_t>(arguments, "--step", "a whole number");
+  options.time = signed_number<double>(arguments, "--time", "a finite number");
+  return options;
+}
+
+void write_version(const Arguments& arguments, const Target& target, const Part& part) {
+  const std::string advice =
+      fmt::format("ask with: cairn outcome {} {} --job {} --attempt {}", shell_word(target.run.name()),
+                  target.version, shell_word(part.me.job), part.me.attempt);
+  WriteStats stats;
+  try {
+    const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice);
+    std::optional<Progress> progress(std::in_place, "writing " + target.label(), part.bytes);
+    Transaction transaction = target.run.begin(target.version, part.me, part.options);
+    fill_or_abort(transaction, part, *progress);
+    progress.emplace("waiting for the commit of " + target.label());
+    stats = transaction.commit();
+  } catch (const OutcomeUnknown& error) {
+    fail(error.code(), "{}\n{}", error.what(), advice);
+  }
+  if (!arguments.has("--json")) return;
+  print_json({{"version", target.version},
+              {"job", part.me.job},
+              {"bytes", stats.bytes},
+              {"stored_bytes", stats.stored_bytes},
+              {"room_wait_s", std::chrono::duration<double>(stats.room_wait).count()}});
+}
+
+}  // namespace cairn::cli

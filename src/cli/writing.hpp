@@ -1,0 +1,38 @@
+// The flags and steps that put, save and restore share.
+#pragma once
+
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+#include "files/sharing.hpp"
+
+namespace cairn::cli {
+
+inline const Parameter new_version_parameter{"VERSION", "The new ID, above the run's newest"};
+inline const Parameter per_parameter{
+    "--per job|host|rank", "Whether all ranks see one DIR, or each host or each rank has its own [job]"};
+
+/// `own`, and then the flags that participant_of reads.
+std::vector<Parameter> with_rank_flags(std::vector<Parameter> own);
+/// `own`, and then those and the flags that options_of and write_version read.
+std::vector<Parameter> with_write_flags(std::vector<Parameter> own);
+
+Participant participant_of(const Arguments& arguments);
+/// Also reads --per.
+files::Member member_of(const Arguments& arguments);
+/// All but the base.
+WriteOptions options_of(const Arguments& arguments);
+
+/// Splits at the first =. `form` is what the word should look like, for the message.
+std::pair<std::string, std::string> split_pair(const std::string& word, std::string_view form);
+
+struct Part {
+  Participant me;
+  WriteOptions options;
+  std::optional<std::uint64_t> bytes;  ///< For the progress line.
+  std::function<void(Transaction&, Progress&)> fill;
+};
+
+/// Begins the version, fills it and waits for the commit. If filling fails, all ranks are told why.
+void write_version(const Arguments& arguments, const Target& target, const Part& part);
+
+}  // namespace cairn::cli

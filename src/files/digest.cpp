@@ -1,0 +1,35 @@
+#include "files/digest.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <boost/algorithm/hex.hpp>
+
+namespace cairn::files {
+namespace {
+
+std::string canonical(XXH128_hash_t hash) {
+  XXH128_canonical_t bytes;
+  XXH128_canonicalFromHash(&bytes, hash);
+  return {std::begin(bytes.digest), std::end(bytes.digest)};
+}
+
+}  // namespace
+
+struct Digest::State {
+  XXH3_state_t hash;
+};
+
+Digest::Digest() : state_(std::make_unique<State>()) { XXH3_128bits_reset(&state_->hash); }
+
+Digest::~Digest() = default;
+
+void Digest::add(ByteView bytes) { XXH3_128bits_update(&state_->hash, bytes.data(), bytes.size()); }
+
+std::string Digest::value() const { return canonical(XXH3_128bits_digest(&state_->hash)); }
+
+std::string digest_of(ByteView bytes) { return canonical(XXH3_128bits(bytes.data(), bytes.size())); }
+
+std::string name_for(std::string_view text) { return boost::algorithm::hex_lower(digest_of(bytes_of(text))); }
+
+}  // namespace cairn::files

@@ -1,0 +1,147 @@
+#include "files/fill.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <set>
+
+#include "base/limits.hpp"
+#include "base/result.hpp"
+#include "files/properties.hpp"
+#include "files/workers.hpp"
+
+namespace cairn::files {
+namespace {
+
+// Files up to this size are fetched together, a batch at a time.
+constexpr std::uint64_t small_bytes = 1 * MiB;
+constexpr std::uint64_t batch_bytes = 4 * MiB;
+constexpr std::size_t batch_tasks = 512;
+// Each stream has its own reads in flight, so this bounds the memory.
+constexpr unsigned most_streams = 4;
+
+bool is_zero(ByteView bytes) {
+  return bytes.size() >= page_bytes && bytes[0] == std::byte{0} &&
+         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+/// A range of one file, being written. Long runs of zeros become holes.
+class Output {
+ public:
+  Output(Folder& tree, const Entry& entry, std::uint64_t offset)
+      : tree_(tree),
+        entry_(entry),
+        file_(tree.open(entry.path, O_WRONLY | O_CREAT, first_mode(entry))),
+        offset_(offset) {}
+
+  void write(ByteView bytes) {
+    const bool last = offset_ + bytes.size() == entry_.size;
+    try {
+      if (last || !is_zero(bytes)) write_at(file_, bytes, offset_);
+    } catch (const IoError& error) {
+      fail(Errc::io, "{}: {}", tree_.show(entry_.path), error.what());
+    }
+    offset_ += bytes.size();
+  }
+
+  void finish() {
+    // A network file system reports a failed write when a descriptor is closed.
+    tree_.check(close(dup(file_.get())), "write", entry_.path);
+    if (entry_.piece_bytes == 0) set_properties(tree_, entry_, file_);
+  }
+
+ private:
+  const Folder& tree_;
+  const Entry& entry_;
+  const Descriptor file_;
+  std::uint64_t offset_;
+};
+
+/// Those of the share, and those above anything in it.
+void make_folders(const Wanted& wanted, const std::vector<Task>& share, Folder& tree,
+                  const OnBytes& on_bytes) {
+  std::set<std::string_view> paths;
+  for (const Task& task : share) {
+    const Entry& entry = wanted.entries[task.entry];
+    std::string_view path = entry.kind == Kind::folder ? entry.path : parent_of(entry.path);
+    while (!path.empty() && paths.insert(path).second) path = parent_of(path);
+  }
+  for (const std::string_view path : paths) {
+    tree.make_folder(path, first_mode(*find(wanted.entries, path)));
+    on_bytes(0);
+  }
+}
+
+void make_link(Folder& tree, const Entry& entry) {
+  const Place place = tree.locate(entry.path);
+  tree.check(symlinkat(entry.target.c_str(), place.folder, place.name.c_str()), "create", entry.path);
+  set_properties(tree, entry);
+}
+
+void write_batch(const Version& version, const Wanted& wanted, const std::vector<Task>& batch, Folder& tree,
+                 const OnBytes& on_bytes) {
+  const Buffer memory = Buffer::allocate(batch_bytes);
+  std::vector<ReadRequest> requests;
+  std::size_t used = 0;
+  for (const Task& task : batch) {
+    const Entry& source = *wanted.sources[task.entry];
+    requests.push_back({source.key_of(0), 0, memory.data() + used, source.size});
+    used += source.size;
+  }
+  version.get_many(requests);
+  for (std::size_t i = 0; i < batch.size(); ++i) {
+    Output output(tree, wanted.entries[batch[i].entry], 0);
+    output.write({static_cast<const std::byte*>(requests[i].into), requests[i].size});
+    output.finish();
+    on_bytes(requests[i].size);
+  }
+}
+
+void write_large(const Version& version, const Wanted& wanted, const Task& task, Folder& tree,
+                 const OnBytes& on_bytes) {
+  const Entry& entry = wanted.entries[task.entry];
+  Output output(tree, entry, entry.offset_of(task.piece));
+  stream_file(version, *wanted.sources[task.entry], entry.offset_of(task.piece), entry.size_of(task.piece),
+              [&](const void* data, std::size_t size) {
+                output.write({static_cast<const std::byte*>(data), size});
+                on_bytes(size);
+              });
+  output.finish();
+}
+
+}  // namespace
+
+void fill(const Version& version, const Wanted& wanted, const std::vector<Task>& share, Folder tree,
+          unsigned threads, const OnBytes& on_bytes) {
+  make_folders(wanted, share, tree, on_bytes);
+  std::vector<std::vector<Task>> batches;
+  std::vector<Task> large;
+  std::uint64_t batched = 0;
+  for (const Task& task : share) {
+    const Entry& entry = wanted.entries[task.entry];
+    if (entry.kind == Kind::symbolic_link) {
+      make_link(tree, entry);
+      on_bytes(0);
+    }
+    if (entry.kind != Kind::file) continue;
+    if (entry.size > small_bytes || wanted.sources[task.entry]->pieces() > 1) {
+      large.push_back(task);
+      continue;
+    }
+    if (batches.empty() || batched + entry.size > batch_bytes || batches.back().size() == batch_tasks) {
+      batches.emplace_back();
+      batched = 0;
+    }
+    batches.back().push_back(task);
+    batched += entry.size;
+  }
+  Workers(tree, threads).for_each(batches.size(), 1, [&](std::size_t i, Folder& own) {
+    write_batch(version, wanted, batches[i], own, on_bytes);
+  });
+  Workers(tree, std::min(threads, most_streams)).for_each(large.size(), 1, [&](std::size_t i, Folder& own) {
+    write_large(version, wanted, large[i], own, on_bytes);
+  });
+}
+
+}  // namespace cairn::files

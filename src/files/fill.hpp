@@ -1,0 +1,14 @@
+#pragma once
+
+#include "files/folder.hpp"
+#include "files/shares.hpp"
+#include "files/wanted.hpp"
+
+namespace cairn::files {
+
+/// Creates one share's folders and symbolic links in `tree`, and writes its files. Other ranks may be doing
+/// the same with theirs. A file in pieces is left without its properties.
+void fill(const Version& version, const Wanted& wanted, const std::vector<Task>& share, Folder tree,
+          unsigned threads, const OnBytes& on_bytes);
+
+}  // namespace cairn::files

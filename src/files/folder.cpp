@@ -1,0 +1,115 @@
+#include "files/folder.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/result.hpp"
+#include "base/text.hpp"
+#include "files/tree.hpp"
+
+namespace cairn::files {
+namespace {
+
+constexpr int passing = O_PATH | O_DIRECTORY | O_CLOEXEC;
+
+}  // namespace
+
+Folder::Folder(const std::string& path) : shown_(path) {
+  Descriptor top(::open(path.c_str(), passing));
+  if (!top) fail(Errc::invalid, "cannot open the folder {}: {}", quote(path), std::strerror(errno));
+  top_ = std::make_shared<const Descriptor>(std::move(top));
+  while (shown_.size() > 1 && shown_.ends_with('/')) shown_.pop_back();
+}
+
+int Folder::enter(std::string_view path) {
+  if (path.empty()) return top_->get();
+  const std::size_t known = entered_path_.size();
+  if (!path.starts_with(entered_path_) || (path.size() > known && path[known] != '/')) entered_path_.clear();
+  while (entered_path_.size() < path.size()) {
+    const bool from_top = entered_path_.empty();
+    const std::size_t start = from_top ? 0 : entered_path_.size() + 1;
+    const std::string_view next = path.substr(0, path.find('/', start));
+    const std::string name(next.substr(start));
+    Descriptor opened(openat((from_top ? *top_ : entered_).get(), name.c_str(), passing | O_NOFOLLOW));
+    check(opened.get(), "enter", next);
+    entered_ = std::move(opened);
+    entered_path_.append(next.substr(entered_path_.size()));
+  }
+  return entered_.get();
+}
+
+Folder Folder::below(std::string_view path) {
+  return {std::make_shared<const Descriptor>(open(path, passing)), join(shown_, path)};
+}
+
+Place Folder::locate(std::string_view path) { return {enter(parent_of(path)), name_in_parent(path)}; }
+
+Descriptor Folder::open(std::string_view path, int flags, unsigned mode) {
+  const Place place = locate(path);
+  Descriptor opened(
+      openat(place.folder, place.name.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, mode));
+  check(opened.get(), (flags & O_CREAT) != 0 ? "create" : "open", path);
+  return opened;
+}
+
+std::optional<struct stat> Folder::status(std::string_view path) {
+  const Place place = locate(path);
+  struct stat about{};
+  const int result = fstatat(place.folder, place.name.c_str(), &about, AT_SYMLINK_NOFOLLOW);
+  if (result < 0 && errno == ENOENT) return std::nullopt;
+  check(result, "examine", path);
+  return about;
+}
+
+std::vector<std::string> Folder::names_in(std::string_view path) {
+  const Descriptor folder = open(path, O_RDONLY | O_DIRECTORY);
+  std::vector<std::string> names;
+  alignas(dirent64) char records[32768];
+  while (const ssize_t filled = getdents64(folder.get(), records, sizeof records)) {
+    check(filled, "list", path);
+    for (ssize_t at = 0; at < filled;) {
+      const auto* record = reinterpret_cast<const dirent64*>(records + at);
+      if (const std::string_view name = record->d_name; name != "." && name != "..") names.emplace_back(name);
+      at += record->d_reclen;
+    }
+  }
+  return names;
+}
+
+bool Folder::make_folder(std::string_view path, unsigned mode) {
+  const Place place = locate(path);
+  const int result = mkdirat(place.folder, place.name.c_str(), mode);
+  if (result < 0 && errno == EEXIST) return false;
+  check(result, "create", path);
+  return true;
+}
+
+void Folder::remove(std::string_view top) {
+  // A folder is met twice: to be emptied, and to be removed.
+  for (std::vector<std::pair<std::string, bool>> rest{{std::string(top), false}}; !rest.empty();) {
+    const auto [path, emptied] = std::move(rest.back());
+    rest.pop_back();
+    try {
+      const Place place = locate(path);
+      if (unlinkat(place.folder, place.name.c_str(), emptied ? AT_REMOVEDIR : 0) == 0 || emptied) continue;
+      rest.emplace_back(path, true);
+      for (const std::string& name : names_in(path)) rest.emplace_back(join(path, name), false);
+    } catch (const IoError&) {
+      continue;
+    }
+  }
+  entered_path_.clear();
+}
+
+std::string Folder::show(std::string_view path) const { return quote(join(shown_, path)); }
+
+void Folder::check(long result, std::string_view action, std::string_view path) const {
+  if (result >= 0) return;
+  const int error = errno;
+  fail(Errc::io, "cannot {} {}: {}", action, show(path), std::strerror(error));
+}
+
+}  // namespace cairn::files

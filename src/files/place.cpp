@@ -1,0 +1,74 @@
+#include "files/place.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <ranges>
+#include <set>
+
+#include "base/result.hpp"
+#include "files/properties.hpp"
+
+namespace cairn::files {
+namespace {
+
+void complete(const Entry& entry, Folder& tree, Folder& originals) {
+  if (entry.kind == Kind::file && entry.piece_bytes > 0) set_properties(tree, entry);
+  if (entry.kind != Kind::hard_link) return;
+  const Place from = originals.locate(entry.target);
+  const Place to = tree.locate(entry.path);
+  tree.check(linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0), "create", entry.path);
+}
+
+struct Move {
+  const Entry* entry;
+  /// Flags for unlinkat, if what is in the way is of a kind that a rename does not replace.
+  std::optional<int> clear;
+};
+
+}  // namespace
+
+void place(const std::vector<Entry>& entries, Folder tree, Folder target,
+           const std::function<void()>& pulse) {
+  Folder originals = tree;
+  // The folders that the target has already. Any other moves as a whole.
+  std::set<std::string_view> merged{""};
+  make_writable(target, entries.front());
+  std::vector<Move> moves;
+  for (const Entry& entry : entries | std::views::drop(1)) {
+    pulse();
+    complete(entry, tree, originals);
+    if (!merged.contains(parent_of(entry.path))) continue;
+    const auto there = target.status(entry.path);
+    const bool folder_there = there && S_ISDIR(there->st_mode);
+    if (folder_there && entry.kind == Kind::folder) {
+      merged.insert(entry.path);
+      make_writable(target, entry);
+    } else if (folder_there) {
+      if (!target.names_in(entry.path).empty())
+        fail(Errc::invalid,
+             "{} is a folder with files in it, where the version has a file or link; remove it",
+             target.show(entry.path));
+      moves.push_back({&entry, AT_REMOVEDIR});
+    } else {
+      moves.push_back({&entry, there && entry.kind == Kind::folder ? std::optional(0) : std::nullopt});
+    }
+  }
+
+  for (const auto& [entry, clear] : moves) {
+    pulse();
+    const Place from = tree.locate(entry->path);
+    const Place to = target.locate(entry->path);
+    if (clear) target.check(unlinkat(to.folder, to.name.c_str(), *clear), "replace", entry->path);
+    target.check(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "replace",
+                 entry->path);
+  }
+
+  // Children first, as a folder's mode may shut us out.
+  for (const Entry& entry : entries | std::views::drop(1) | std::views::reverse) {
+    pulse();
+    if (entry.kind == Kind::folder) set_properties(target, entry);
+  }
+}
+
+}  // namespace cairn::files

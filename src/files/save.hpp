@@ -1,0 +1,49 @@
+// One rank's part in saving a tree of files as a version.
+#pragma once
+
+#include "files/saved_tree.hpp"
+#include "files/scan.hpp"
+#include "files/shares.hpp"
+#include "files/sharing.hpp"
+#include "files/workers.hpp"
+
+namespace cairn::files {
+
+class Save {
+ public:
+  /// Scans the folder and picks this rank's share. Throws Invalid if the folder cannot be saved.
+  Save(const std::string& folder, const std::vector<std::string>& exclude, const Member& me,
+       const std::optional<Version>& base);
+
+  /// For WriteOptions::agreed, so that ranks that divided different trees abort the version.
+  Attributes agreed() const;
+  /// The size of this rank's share, changed or not.
+  std::uint64_t bytes() const { return bytes_in(entries_, tasks_); }
+
+  /// Puts what the base lacks, and erases what the folder lacks. Call it once. Throws Aborted if the folder
+  /// has changed since the scan, and the caller must then abort, as after any failure.
+  void write(Transaction& transaction, VersionId version, const OnBytes& on_bytes);
+
+ private:
+  std::string_view path_on_disk(const Entry& entry) const;
+  void cut_as_in_base();
+  void erase_vanished(Transaction& transaction) const;
+  /// The digest of the base's block for this task, if that block could stay.
+  const std::string* digest_in_base(const Task& task) const;
+  void check_unchanged(Folder& folder, const Task& task, const struct stat& now) const;
+  void read(Folder& folder, const Task& task, ByteSpan into) const;
+  void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers);
+  void put_large(Transaction& transaction, const Task& task, const OnBytes& on_bytes);
+  List take_list(VersionId version);
+
+  Folder folder_;
+  const Member me_;
+  std::string top_;  ///< Where the folder is in the version's tree.
+  SavedTree base_;
+  std::string fingerprint_;
+  std::vector<Entry> entries_;
+  std::vector<Stamp> stamps_;  ///< One for each entry.
+  std::vector<Task> tasks_;
+};
+
+}  // namespace cairn::files

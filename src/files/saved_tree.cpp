@@ -1,0 +1,138 @@
+#include "files/saved_tree.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <unordered_map>
+
+#include "base/limits.hpp"
+#include "base/serial.hpp"
+#include "base/text.hpp"
+
+namespace cairn::files {
+namespace {
+
+using Sizes = std::unordered_map<std::string, std::uint64_t>;
+
+std::vector<List> read_lists(const Version& version, const Sizes& blocks) {
+  std::deque<std::string> encoded;
+  std::vector<ReadRequest> requests;
+  for (std::uint32_t rank = 0; blocks.contains(list_key(rank)); ++rank) {
+    std::string& bytes = encoded.emplace_back(blocks.at(list_key(rank)), '\0');
+    requests.push_back({list_key(rank), 0, bytes.data(), bytes.size()});
+  }
+  version.get_many(requests);
+  std::vector<List> lists;
+  lists.reserve(encoded.size());
+  for (const std::string& bytes : encoded) lists.push_back(serial::decode<List>(bytes));
+  return lists;
+}
+
+/// Sorts the entries and keeps one for each path, with the digests of all. A block that was put comes first.
+void merge_by_path(std::vector<Entry>& entries) {
+  const auto order = [](const Entry& entry) {
+    return std::pair(std::string_view(entry.path), !entry.was_put());
+  };
+  if (!std::ranges::is_sorted(entries, {}, order)) std::ranges::sort(entries, {}, order);
+  std::size_t kept = 0;
+  for (Entry& entry : entries) {
+    if (kept > 0 && entries[kept - 1].path == entry.path) {
+      entries[kept - 1].digests.merge(entry.digests);
+    } else {
+      std::swap(entries[kept++], entry);
+    }
+  }
+  entries.resize(kept);
+}
+
+/// Takes a file's blocks out of `blocks`. Returns false if one is not there as the entry describes it.
+bool claim_blocks(const Entry& entry, Sizes& blocks) {
+  for (std::uint64_t piece = 0; piece < entry.pieces(); ++piece) {
+    const auto block = blocks.find(entry.key_of(piece));
+    if (block == blocks.end() || block->second != entry.size_of(piece)) return false;
+    blocks.erase(block);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool holds_tree(const Version& version) { return version.stat(list_key(0)).has_value(); }
+
+SavedTree load_tree(const Version& version) {
+  Sizes blocks;
+  blocks.reserve(version.info().blocks);
+  version.list("", [&](const BlockInfo& block) { blocks.emplace(block.key, block.size); });
+  std::vector<List> lists = read_lists(version, blocks);
+  SavedTree tree{.per_rank = !lists.empty() && lists[0].per_rank,
+                 .ranks = static_cast<std::uint32_t>(lists.size())};
+  const bool own = !lists.empty() && lists[0].version == version.id();
+  if (own && tree.ranks != version.info().ranks)
+    fail(Errc::corrupt, "version {} lacks the list of rank {}'s files", version.id(), tree.ranks);
+
+  std::vector<Entry> listed;
+  for (List& list : lists) std::ranges::move(list.entries, std::back_inserter(listed));
+  merge_by_path(listed);
+  std::erase_if(listed, [&](Entry& entry) {
+    if (entry.kind > Kind::hard_link)
+      fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
+    if (!own) entry.digests.clear();
+    if (claim_blocks(entry, blocks)) return false;
+    if (own) fail(Errc::corrupt, "version {} lacks bytes of {}", version.id(), quote(entry.path));
+    return true;
+  });
+
+  for (const auto& [key, size] : blocks) {
+    if (lists.empty() || !is_reserved(key)) tree.entries.push_back({.path = key, .size = size});
+  }
+  std::ranges::move(listed, std::back_inserter(tree.entries));
+  merge_by_path(tree.entries);
+  return tree;
+}
+
+const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry) {
+  const Entry* file = entry.kind == Kind::hard_link ? find(entries, entry.target) : &entry;
+  return file != nullptr && file->kind == Kind::file ? file : nullptr;
+}
+
+void stream_file(const Version& version, const Entry& file, std::uint64_t offset,
+                 std::optional<std::uint64_t> size, const Sink& sink) {
+  if (offset > file.size || size > file.size - offset) {
+    fail(Errc::invalid, "{} bytes from offset {} pass the end of {}, which has {} bytes", size.value_or(0),
+         offset, quote(file.path), file.size);
+  }
+  for (const std::uint64_t end = size ? offset + *size : file.size; offset < end;) {
+    const std::uint64_t piece = file.piece_bytes == 0 ? 0 : offset / file.piece_bytes;
+    const std::uint64_t skip = offset - file.offset_of(piece);
+    const std::uint64_t length = std::min(end - offset, file.size_of(piece) - skip);
+    version.stream(file.key_of(piece), skip, length, sink);
+    offset += length;
+  }
+}
+
+void list_files(const Version& version, std::string_view prefix,
+                const std::function<void(const BlockInfo&)>& visit) {
+  if (!holds_tree(version)) return version.list(prefix, visit);
+  const SavedTree tree = load_tree(version);
+  for (const Entry& entry : tree.entries) {
+    const Entry* file = entry.path.starts_with(prefix) ? file_behind(tree.entries, entry) : nullptr;
+    if (file != nullptr)
+      visit(entry.was_put() ? *version.stat(entry.path) : BlockInfo{entry.path, file->size});
+  }
+}
+
+void stream_file(const Version& version, const std::string& path, std::uint64_t offset,
+                 std::optional<std::uint64_t> size, const Sink& sink) {
+  const bool is_key = !is_reserved(path) && path.size() <= limits::key_bytes && version.stat(path);
+  if (is_key || !holds_tree(version)) return version.stream(path, offset, size, sink);
+  const SavedTree tree = load_tree(version);
+  const Entry* entry = find(tree.entries, path);
+  if (entry == nullptr) return version.stream(path, offset, size, sink);
+  const Entry* file = file_behind(tree.entries, *entry);
+  if (file == nullptr) {
+    fail(Errc::not_found, "{} is a {} in version {}, so it has no bytes; cairn restore brings it back",
+         quote(path), entry->kind == Kind::folder ? "folder" : "link", version.id());
+  }
+  stream_file(version, *file, offset, size, sink);
+}
+
+}  // namespace cairn::files

@@ -1,0 +1,125 @@
+#include "files/scan.hpp"
+
+#include <fnmatch.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/serial.hpp"
+#include "files/digest.hpp"
+#include "files/workers.hpp"
+
+namespace cairn::files {
+namespace {
+
+Time time_of(const timespec& time) { return {time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)}; }
+
+bool is_excluded(const std::vector<std::string>& patterns, const std::string& path, const std::string& name) {
+  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 || fnmatch(pattern.c_str(), path.c_str(), 0) == 0;
+  });
+}
+
+std::string read_link(Folder& folder, const std::string& path) {
+  const Place place = folder.locate(path);
+  char text[PATH_MAX];
+  const ssize_t size = readlinkat(place.folder, place.name.c_str(), text, sizeof text);
+  folder.check(size, "read the link", path);
+  return {text, static_cast<std::size_t>(size)};
+}
+
+/// Fills in all but the path.
+void examine(Folder& folder, Found& found) {
+  Entry& entry = found.entry;
+  const auto about = folder.status(entry.path);
+  if (!about) fail_changed(folder, entry.path);
+  const mode_t mode = about->st_mode;
+  if (entry.path.starts_with(staging_prefix)) {
+    fail(Errc::invalid,
+         "{} shows that a restore into this folder did not finish; restore again, or remove it",
+         folder.show(entry.path));
+  }
+  if (S_ISREG(mode)) {
+    entry.size = about->st_size;
+  } else if (S_ISDIR(mode)) {
+    entry.kind = Kind::folder;
+  } else if (S_ISLNK(mode)) {
+    entry.kind = Kind::symbolic_link;
+    entry.target = read_link(folder, entry.path);
+  } else {
+    const char* other = S_ISSOCK(mode) ? "socket" : "device";
+    fail(Errc::invalid, "{} is a {}, which cannot be saved; leave it out with --exclude",
+         folder.show(entry.path), S_ISFIFO(mode) ? "named pipe" : other);
+  }
+  entry.properties = {mode & ALLPERMS, time_of(about->st_mtim), time_of(about->st_atim), about->st_uid,
+                      about->st_gid};
+  found.stamp = stamp_of(*about);
+  if (!S_ISDIR(mode) && about->st_nlink > 1) found.linked_on = about->st_dev;
+}
+
+/// The first name of a file stands for it, and the others become links to that.
+void find_hard_links(std::vector<Found>& all) {
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> first_names;
+  for (Found& found : all) {
+    if (!found.linked_on) continue;
+    const auto [first, added] =
+        first_names.try_emplace({*found.linked_on, found.stamp.inode}, found.entry.path);
+    if (!added) found.entry = {.path = found.entry.path, .kind = Kind::hard_link, .target = first->second};
+  }
+}
+
+}  // namespace
+
+Stamp stamp_of(const struct stat& about) {
+  // Hosts may differ on the size of a folder.
+  const std::uint64_t size = S_ISDIR(about.st_mode) ? 0 : about.st_size;
+  return {about.st_ino, size, time_of(about.st_mtim), time_of(about.st_ctim)};
+}
+
+std::vector<Found> scan(Folder folder, const std::vector<std::string>& exclude, unsigned threads) {
+  Workers workers(folder, threads);
+  std::vector<Found> all(1);
+  examine(folder, all[0]);
+  // A level at a time. A folder is stamped before it is listed, so no change in between goes unseen.
+  for (std::vector<std::size_t> level{0}; !level.empty();) {
+    std::vector<std::vector<std::string>> names(level.size());
+    workers.for_each(level.size(), 1,
+                     [&](std::size_t i, Folder& own) { names[i] = own.names_in(all[level[i]].entry.path); });
+    const std::size_t first = all.size();
+    for (std::size_t i = 0; i < level.size(); ++i) {
+      for (const std::string& name : names[i]) {
+        std::string path = join(all[level[i]].entry.path, name);
+        if (!is_excluded(exclude, path, name)) all.push_back({{std::move(path)}});
+      }
+    }
+    workers.for_each(all.size() - first, 64,
+                     [&](std::size_t i, Folder& own) { examine(own, all[first + i]); });
+    level.clear();
+    for (std::size_t i = first; i < all.size(); ++i) {
+      if (all[i].entry.kind == Kind::folder) level.push_back(i);
+    }
+  }
+  std::ranges::sort(all, {}, [](const Found& found) -> const std::string& { return found.entry.path; });
+  find_hard_links(all);
+  return all;
+}
+
+std::string fingerprint(const std::vector<Found>& all) {
+  Digest digest;
+  std::string record;
+  for (const Found& found : all) {
+    record.clear();
+    serial::put(record, found.entry.path);
+    serial::put(record, found.entry.kind);
+    serial::put(record, found.stamp);
+    digest.add(bytes_of(record));
+  }
+  return digest.value();
+}
+
+void fail_changed(const Folder& folder, std::string_view path) {
+  fail(Errc::aborted, "{} changed while it was being saved; save when nothing writes to it, or --exclude it",
+       folder.show(path));
+}
+
+}  // namespace cairn::files

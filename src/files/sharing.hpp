@@ -1,0 +1,27 @@
+// How the ranks of a save or a restore relate to its folder.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include <functional>
+
+namespace cairn::files {
+
+/// Which ranks see one and the same folder.
+enum class Per : std::uint8_t { job, host, rank };
+
+struct Member {
+  Participant participant;
+  Per per = Per::job;
+  std::string host;
+  bool first_on_host = true;
+  unsigned threads = 1;  ///< For calls on the file system.
+
+  /// Of a host's ranks, the first does all the work on that host's own folder.
+  bool idle() const { return per == Per::host && !first_on_host; }
+};
+
+/// Told of bytes as they are dealt with, perhaps on several threads.
+using OnBytes = std::function<void(std::uint64_t bytes)>;
+
+}  // namespace cairn::files

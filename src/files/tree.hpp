@@ -1,0 +1,74 @@
+// A tree of files, and the blocks that hold it in a version. docs/formats/files.md describes them.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include <string_view>
+
+namespace cairn::files {
+
+enum class Kind : std::uint8_t { folder, file, symbolic_link, hard_link };
+
+struct Time {
+  std::int64_t seconds = 0;
+  std::uint32_t nanoseconds = 0;
+  bool operator==(const Time&) const = default;
+};
+
+struct Properties {
+  std::uint32_t mode = 0;
+  Time modified;
+  Time accessed;
+  /// Never restored. They decide whether a set-ID bit may be.
+  std::uint32_t owner = 0;
+  std::uint32_t group = 0;
+};
+
+struct Entry {
+  std::string path;  ///< From the tree's top, which is "".
+  Kind kind = Kind::file;
+  std::optional<Properties>
+      properties;  ///< None for a hard link, a block that was put, or a folder above one.
+  std::uint64_t size = 0;
+  std::string target;             ///< A symbolic link's text, or the first path of a hard link's file.
+  std::uint64_t piece_bytes = 0;  ///< 0 if the file is one piece.
+  std::map<std::uint64_t, std::string> digests;  ///< By piece.
+
+  bool was_put() const { return kind == Kind::file && !properties; }
+  /// How many blocks hold its bytes. Only a file has any.
+  std::uint64_t pieces() const;
+  std::uint64_t offset_of(std::uint64_t piece) const { return piece * piece_bytes; }
+  std::uint64_t size_of(std::uint64_t piece) const;
+  /// The path itself, unless the file is in pieces or the path cannot be a key.
+  std::string key_of(std::uint64_t piece) const;
+};
+
+/// What one rank saved. A file in pieces is in the list of each rank that saved one of them.
+struct List {
+  VersionId version = 0;  ///< Tells a version's own lists from those that it inherited.
+  bool per_rank = false;  ///< The tree's top holds a folder for each rank that had one of its own.
+  std::vector<Entry> entries;
+};
+
+constexpr std::string_view list_prefix = ".cairn/list/";
+constexpr std::string_view piece_prefix = ".cairn/piece/";
+/// How the folder's name starts in which a restore works.
+constexpr std::string_view staging_prefix = ".cairn-incomplete-";
+
+std::string list_key(std::uint32_t rank);
+/// Whether the key is a list's or a piece's, rather than a path.
+bool is_reserved(std::string_view key);
+
+/// Where a rank's own folder is in the tree.
+std::string folder_of_rank(std::uint32_t rank);
+/// The rank in whose folder the path is, if it is in one.
+std::optional<std::uint32_t> rank_of_path(std::string_view path);
+
+std::string_view parent_of(std::string_view path);
+std::string name_in_parent(std::string_view path);
+std::string join(std::string_view folder, std::string_view name);
+
+/// Searches entries that are in the byte order of their paths. Null if there is none.
+const Entry* find(const std::vector<Entry>& entries, std::string_view path);
+
+}  // namespace cairn::files

@@ -1,0 +1,107 @@
+#include "files/wanted.hpp"
+
+#include <algorithm>
+#include <climits>
+#include <ranges>
+#include <set>
+
+#include "base/result.hpp"
+#include "base/text.hpp"
+
+namespace cairn::files {
+namespace {
+
+using Sources = std::map<std::string_view, const Entry*>;
+
+[[noreturn]] void refuse(std::string_view key, std::string_view why) {
+  fail(Errc::invalid,
+       "the key {} cannot be a file in the target: {}; nothing was written, and cairn get can read it",
+       quote(key), why);
+}
+
+void check_path(std::string_view path, const Entry& source) {
+  if (path.empty() && source.kind == Kind::folder) return;
+  if (path.starts_with('/')) refuse(source.path, "it starts with a slash");
+  if (path.starts_with(staging_prefix)) refuse(source.path, "that name marks an unfinished restore");
+  if (path.find('\0') != std::string_view::npos) refuse(source.path, "it has a zero byte");
+  for (std::size_t start = 0, end = 0; start <= path.size(); start = end + 1) {
+    end = std::min(path.find('/', start), path.size());
+    const std::string_view name = path.substr(start, end - start);
+    if (name.empty() || name == "." || name == "..") refuse(source.path, "a name in it is empty, . or ..");
+    if (name.size() > NAME_MAX) refuse(source.path, "a name in it has over 255 bytes");
+  }
+}
+
+/// The saved ranks whose folders go to this rank: its own if the count is the same, and else in turn.
+std::set<std::uint32_t> own_folders(const SavedTree& tree, const Participant& me) {
+  std::set<std::uint32_t> own;
+  for (std::uint32_t rank = 0, turn = 0; rank < tree.ranks; ++rank) {
+    if (find(tree.entries, folder_of_rank(rank)) == nullptr) continue;
+    if ((tree.ranks == me.ranks ? rank : turn++ % me.ranks) == me.rank) own.insert(rank);
+  }
+  return own;
+}
+
+std::string_view without_top(std::string_view path) {
+  const std::size_t slash = path.find('/');
+  return slash == std::string_view::npos ? "" : path.substr(slash + 1);
+}
+
+void add(Sources& sources, std::string_view path, const Entry& entry) {
+  check_path(path, entry);
+  const Entry* other = sources.emplace_hint(sources.end(), path, &entry)->second;
+  if (other != &entry && (other->kind != Kind::folder || entry.kind != Kind::folder)) {
+    fail(Errc::invalid, "{} and {} would be one file; restore with as many ranks as saved, or without --per",
+         quote(other->path), quote(entry.path));
+  }
+}
+
+void add_parents(Sources& sources) {
+  sources.try_emplace("", nullptr);
+  std::string_view known;
+  // A parent sorts before its children, so this meets the ones that it adds.
+  for (auto at = std::prev(sources.end()); at != sources.begin(); --at) {
+    const std::string_view parent = parent_of(at->first);
+    if (std::exchange(known, parent) == parent) continue;
+    const Entry* above = sources.try_emplace(parent, nullptr).first->second;
+    if (above != nullptr && above->kind != Kind::folder)
+      refuse(above->path, "other keys need it to be a folder");
+  }
+}
+
+}  // namespace
+
+Wanted select(const SavedTree& tree, const Member& me) {
+  const bool own_only = tree.per_rank && me.per != Per::job;
+  const auto own = own_only ? own_folders(tree, me.participant) : std::set<std::uint32_t>();
+  if (me.idle() && !own.empty()) {
+    fail(Errc::invalid,
+         "the hosts have other ranks than when they saved; restore with one rank on each host");
+  }
+  if (me.idle()) return {};
+
+  Sources sources;
+  for (const Entry& entry : tree.entries) {
+    const auto rank = own_only ? rank_of_path(entry.path) : std::nullopt;
+    if (rank && !own.contains(*rank)) continue;
+    const Entry* linked = entry.kind == Kind::hard_link ? find(tree.entries, entry.target) : &entry;
+    // A link goes with its file, if that was erased.
+    if (linked != nullptr) add(sources, rank ? without_top(entry.path) : entry.path, entry);
+  }
+  add_parents(sources);
+
+  Wanted wanted;
+  wanted.entries.reserve(sources.size());
+  for (const auto& [path, source] : sources) {
+    wanted.sources.push_back(source);
+    Entry& entry = wanted.entries.emplace_back(Entry{std::string(path), Kind::folder});
+    if (source == nullptr) continue;
+    entry = {std::move(entry.path), source->kind, source->properties, source->size, source->target};
+    if (entry.kind != Kind::hard_link) continue;
+    if (path != source->path) entry.target = std::string(without_top(entry.target));
+    if (!sources.contains(entry.target)) refuse(source->path, "it links to a file that is not restored");
+  }
+  return wanted;
+}
+
+}  // namespace cairn::files
