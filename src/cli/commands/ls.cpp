@@ -4,6 +4,7 @@
 #include "cli/region_text.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
+#include "files/saved_tree.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -67,13 +68,15 @@ void list_contents(const Arguments& arguments) {
   if (const auto array = arguments.text("--boxes"))
     return list_boxes(version.array(*array), arguments.has("--json"));
   if (arguments.has("--arrays")) return list_arrays(version, prefix, arguments.has("--json"));
+  const auto list = [&](const std::function<void(const BlockInfo&)>& visit) {
+    arguments.has("--blocks") ? version.list(prefix, visit) : files::list_files(version, prefix, visit);
+  };
   if (arguments.has("--json")) {
     JsonArray array;
-    version.list(prefix, [&](const BlockInfo& block) { array.add(json_of(block)); });
+    list([&](const BlockInfo& block) { array.add(json_of(block)); });
     return array.finish();
   }
-  version.list(prefix,
-               [](const BlockInfo& block) { print_line("{:>12}  {}", block.size, printable(block.key)); });
+  list([](const BlockInfo& block) { print_line("{:>12}  {}", block.size, printable(block.key)); });
   list_arrays(version, prefix, false);
 }
 
@@ -95,6 +98,7 @@ Command ls_command() {
           {{"[RUN]", run_parameter.help},
            {"[VERSION]", version_parameter.help},
            {"--prefix TEXT", "Only the keys and arrays that start with this"},
+           {"--blocks", "For a saved tree, the blocks that hold it instead of its files"},
            {"--arrays", "Only the arrays, which --json otherwise leaves out"},
            {"--boxes ARRAY", "The boxes of that array, as they were put"},
            json_parameter,
