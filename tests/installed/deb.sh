@@ -15,8 +15,8 @@ if dpkg-deb --field cairn_*.deb Depends Recommends | grep etcd || grep -E 'invok
 fi
 
 echo "== systemd has no complaint about the unit"
-sed "s|^ExecStart=|&$PWD/root|" root/lib/systemd/system/cairn.service >cairn.service
-systemd-analyze verify --man=no --recursive-errors=no ./cairn.service
+sed "s|^ExecStart=|&$PWD/root|" root/lib/systemd/system/cairn-node.service >cairn-node.service
+systemd-analyze verify --man=no --recursive-errors=no ./cairn-node.service
 
 echo "== It runs the main job, with its own etcd"
 env -i PATH=/nonexistent root/usr/bin/cairn up cluster --nodes 4 --capacity 256MiB
