@@ -84,7 +84,7 @@ FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
 
 bool FrameReads::stages(const format::FrameRef& frames) const {
   if (setup_.staging == Staging::if_most)
-    return frames.length > small_read_bytes && frames.length >= frames.segment.length / 2;
+    return frames.length > small_read_bytes && frames.length >= frames.segment.length / 4 * 3;
   return setup_.staging == Staging::always || frames.length > small_read_bytes;
 }
 

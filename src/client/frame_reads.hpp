@@ -11,7 +11,7 @@ namespace cairn::client {
 /// Used once: any number of adds, then fill or pour.
 class FrameReads {
  public:
-  /// When an evicted segment is fetched whole: always, for more than a small read, or for half of it or more.
+  /// When an evicted segment is fetched whole: always, for more than a small read, or for 3/4 of it.
   enum class Staging : std::uint8_t { always, if_large, if_most };
   struct Setup {
     SegmentReader& reader;

@@ -8,7 +8,7 @@ template <class Pointer, class Byte>
 Cells<Pointer> within(const Box& box, const Box& held, Byte* data, Type type, Order order) {
   const format::Region inner = format::region_of(box);
   const format::Region outer = format::region_of(held);
-  if (inner.dimensions != outer.dimensions || (!inner.empty() && hull(inner, outer) != outer))
+  if (inner.dimensions != outer.dimensions || (!inner.empty() && !outer.holds(inner)))
     fail(Errc::invalid, "the box {} is not within {}, which the memory holds", describe(inner),
          describe(outer));
   Point strides = strides_of(held.count, type, order);

@@ -78,7 +78,6 @@ Order order_of(const format::Region& region, const Strides& strides) {
 CellMap::CellMap(const format::Region& box, Order order, std::size_t cell_bytes, const format::Region& part,
                  std::byte* memory, const Strides& strides)
     : cell_bytes_(cell_bytes), memory_(memory), end_(cell_bytes) {
-  axes_.reserve(box.dimensions + 1);
   std::uint64_t step = cell_bytes;
   for (std::size_t place = 0; place < box.dimensions; ++place) {
     const std::size_t dimension = order == Order::fortran ? place : box.dimensions - 1 - place;
@@ -86,6 +85,7 @@ CellMap::CellMap(const format::Region& box, Order order, std::size_t cell_bytes,
                     static_cast<std::uint64_t>(part.low[dimension] - box.low[dimension]),
                     static_cast<std::uint64_t>(part.high[dimension] - box.low[dimension]), step,
                     strides[dimension]};
+    begin_ += axis.from * step;
     end_ += (axis.to - 1) * step;
     step *= axis.count;
     if (axis.count == 1) continue;
@@ -123,8 +123,8 @@ bool CellMap::seek(std::uint64_t offset, Index& index) const {
   bool before = false;
   for (std::size_t i = 0; i < axes_.size(); ++i) {
     const Axis& axis = axes_[i];
-    const std::uint64_t at = offset / axis.step;
-    offset %= axis.step;
+    const std::uint64_t at = offset < axis.step ? 0 : offset / axis.step;
+    offset -= at * axis.step;
     before = before || at < axis.from;
     if (!before && at >= axis.to) return advance(index, i);
     index[i] = before ? axis.from : at;
@@ -140,7 +140,7 @@ std::uint64_t CellMap::offset_of(const Index& index) const {
 
 std::uint64_t CellMap::next(std::uint64_t offset) const {
   Index index{};
-  return seek(offset, index) ? offset_of(index) : end_;
+  return offset < end_ && seek(offset, index) ? offset_of(index) : end_;
 }
 
 // Calls `copy` with a place in the stored bytes, the place in memory, and counts of rows and of their cells.

@@ -1,6 +1,8 @@
 // Copies between a box as it is stored, dense and in C or Fortran order, and cells in a caller's memory.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/buffer.hpp"
 #include "format/array/region.hpp"
 
@@ -21,7 +23,7 @@ class CellMap {
           std::byte* memory, const Strides& strides);
 
   /// The offset of the part's first cell, and that after its last.
-  std::uint64_t begin() const { return next(0); }
+  std::uint64_t begin() const { return begin_; }
   std::uint64_t end() const { return end_; }
   /// The offset of the part's first cell at or after `offset`, or end() if there is none.
   std::uint64_t next(std::uint64_t offset) const;
@@ -51,9 +53,10 @@ class CellMap {
   template <class Copy>
   void for_each_sheet(std::uint64_t offset, std::size_t size, const Copy& copy) const;
 
-  std::vector<Axis> axes_;  ///< Slowest first. There are at least two.
+  boost::container::small_vector<Axis, 3> axes_;  ///< Slowest first. There are at least two.
   std::size_t cell_bytes_;
   std::byte* memory_;
+  std::uint64_t begin_ = 0;
   std::uint64_t end_ = 0;
 };
 

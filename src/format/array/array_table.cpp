@@ -26,7 +26,7 @@ BoxLink join(std::vector<BoxLink> links, Nodes& nodes) {
       // A node in a range has a key that starts with a dimension count, so it cannot be taken for this one.
       BoxLink& link = above.emplace_back(children[0].bounds, 0, true, "n" + std::to_string(nodes.size()));
       for (const BoxLink& child : children) {
-        link.bounds = hull(link.bounds, child.bounds);
+        link.bounds.extend(child.bounds);
         link.height = std::max<int>(link.height, child.height + 1);
       }
       nodes[link.first] = encode_links(children);

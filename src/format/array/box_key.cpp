@@ -24,7 +24,11 @@ Region take_code(serial::Reader& in) {
     malformed();
   std::array<std::uint64_t, limits::dimensions> distances{};
   std::size_t turn = 0;
-  for (const char byte : in.take(width * region.dimensions)) {
+  const std::string_view bits = in.take(width * region.dimensions);
+  // Nothing may be longer than it need be, or one box could have two keys.
+  if (negative >> region.dimensions != 0 || (width > 0 && bits.find_first_not_of('\0') >= region.dimensions))
+    malformed();
+  for (const char byte : bits) {
     for (int bit = 7; bit >= 0; --bit) {
       distances[turn] = distances[turn] << 1 | (byte >> bit & 1);
       if (++turn == region.dimensions) turn = 0;
@@ -35,16 +39,21 @@ Region take_code(serial::Reader& in) {
     const auto distance = static_cast<std::int64_t>(distances[axis]);
     const std::int64_t low = (negative >> axis & 1) != 0 ? ~distance : distance;
     region.low[axis] = low;
+    const std::string_view count = in.rest();
     region.high[axis] = low + static_cast<std::int64_t>(in.varint(coordinate_limit - 1 - low));
+    if (count[count.size() - in.rest().size() - 1] == '\0') malformed();
   }
-  if (region.empty()) malformed();
   return region;
 }
 
 }  // namespace
 
 std::string array_prefix(std::string_view array) {
-  return std::string(1, array_kind).append(array).append(1, '\0');
+  constexpr std::size_t usual_code_bytes = 24;
+  std::string prefix;
+  prefix.reserve(array.size() + usual_code_bytes);
+  prefix.append(1, array_kind).append(array).append(1, '\0');
+  return prefix;
 }
 
 // The start's signs, then the bits of its distances from zero in Morton order, then the counts.
@@ -114,8 +123,12 @@ Layout box_layout(const Region& region, Type type, Order order) {
 
 Order order_in(const Layout& layout, const Region& region) {
   const Order order = layout.shape.size() > region.dimensions ? Order::fortran : Order::c;
-  if (layout.type > Type::f64 || layout.shape != box_layout(region, layout.type, order).shape)
-    fail(Errc::corrupt, "the index entry of the box {} has another shape", describe(region));
+  const bool fortran = order == Order::fortran;
+  bool fits =
+      layout.shape.size() == region.dimensions + (fortran ? 1 : 0) && (!fortran || layout.shape.back() == 1);
+  for (std::size_t place = 0; fits && place < region.dimensions; ++place)
+    fits = std::cmp_equal(layout.shape[place], region.count(fortran ? region.dimensions - 1 - place : place));
+  if (!fits) fail(Errc::corrupt, "the index entry of the box {} has another shape", describe(region));
   return order;
 }
 

@@ -1,6 +1,7 @@
 #include "format/array/box_tree.hpp"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/serial.hpp"
 #include "base/text.hpp"
@@ -11,6 +12,7 @@ namespace {
 
 // A search that needs this many of a node's leaves is probably reading much of the array.
 constexpr std::size_t many_leaves = 8;
+constexpr std::size_t usual_leaf_boxes = 32;
 
 BoxLink get_link(serial::Reader& in, std::size_t dimensions) {
   BoxLink link{{dimensions}};
@@ -41,22 +43,67 @@ ArrayHead parse_head(std::string_view name, std::string_view value) {
   return head;
 }
 
-bool holds(const Region& outer, const Region& inner) {
-  return outer.dimensions == inner.dimensions && hull(outer, inner) == outer;
-}
-
 std::size_t memory_of(const BoxNode& node) {
-  std::size_t bytes = sizeof node + node.links.capacity() * sizeof(BoxLink);
-  for (const StoredBox& box : node.boxes) bytes += sizeof box + box.value.size();
+  std::size_t bytes =
+      sizeof node + node.links.capacity() * sizeof(BoxLink) + node.boxes.capacity() * sizeof(StoredBox);
+  for (const StoredBox& box : node.boxes) bytes += box.value.size();
   return bytes;
 }
 
-void select(const Region& bounds, std::span<const Region> regions, std::span<const std::size_t> candidates,
-            std::vector<std::size_t>& meeting) {
-  meeting.clear();
-  for (const std::size_t candidate : candidates) {
-    if (bounds.meets(regions[candidate])) meeting.push_back(candidate);
+const Region& bounds_of(const BoxLink& link) { return link.bounds; }
+const Region& bounds_of(const StoredBox& box) { return box.region; }
+
+/// Tells which of many regions meet each of a node's items.
+class Sieve {
+ public:
+  explicit Sieve(std::span<const Region> regions) : regions_(regions) {}
+
+  /// Visits, in order, each item that some candidates meet, with those.
+  template <class Item, class Visit>
+  void sift(std::span<const Item> items, std::span<const std::size_t> candidates, const Visit& visit) {
+    // Neighbouring items are near each other, so with many candidates it pays to rule out several at once.
+    constexpr std::size_t few = 4;
+    const std::size_t step = candidates.size() > few ? (items.size() + few - 1) / few : 1;
+    if (depth_ == lists_.size()) lists_.emplace_back();
+    std::vector<std::size_t>& meeting = lists_[depth_++];
+    for (std::size_t first = 0; first < items.size(); first += step) {
+      const auto some = items.subspan(first, std::min(step, items.size() - first));
+      select(some.size() == 1 ? bounds_of(some.front()) : hull_of(some), candidates, meeting);
+      if (meeting.empty()) continue;
+      some.size() == 1 ? visit(some.front(), meeting) : sift(some, meeting, visit);
+    }
+    --depth_;
   }
+
+ private:
+  template <class Item>
+  const Region& hull_of(std::span<const Item> items) {
+    hull_ = bounds_of(items.front());
+    for (const Item& item : items) hull_.extend(bounds_of(item));
+    return hull_;
+  }
+
+  void select(const Region& bounds, std::span<const std::size_t> candidates,
+              std::vector<std::size_t>& meeting) const {
+    meeting.clear();
+    for (const std::size_t candidate : candidates) {
+      if (bounds.meets(regions_[candidate])) meeting.push_back(candidate);
+    }
+  }
+
+  std::span<const Region> regions_;
+  std::deque<std::vector<std::size_t>> lists_;  ///< One for each call that is under way.
+  std::size_t depth_ = 0;
+  Region hull_;
+};
+
+void descend(const BoxTree& tree, const BoxNode& node, std::span<const std::size_t> meeting, Sieve& sieve,
+             const BoxTree::Visit& visit) {
+  sieve.sift(std::span(node.boxes), meeting, visit);
+  std::size_t children = 0;
+  sieve.sift(std::span(node.links), meeting, [&](const BoxLink& child, std::span<const std::size_t> some) {
+    descend(tree, *tree.load(child, ++children == many_leaves), some, sieve, visit);
+  });
 }
 
 }  // namespace
@@ -116,16 +163,17 @@ BoxNode BoxTree::read(const BoxLink& link, bool more) const {
     if (!value) damaged();
     node.links = parse_links(*value);
     for (const BoxLink& child : node.links) {
-      if (child.height >= link.height || !holds(link.bounds, child.bounds)) damaged();
+      if (child.height >= link.height || !link.bounds.holds(child.bounds)) damaged();
     }
     return node;
   }
+  node.boxes.reserve(usual_leaf_boxes);
   const std::string last = prefix + link.last;
   const auto entries = index_.scan(prefix + link.first, more ? prefix_end(prefix) : last + '\0');
   do {
     const auto key =
         entries->next() && entries->key() <= last ? parse_array_key(entries->key()) : std::nullopt;
-    if (!key || !holds(link.bounds, key->region)) damaged();
+    if (!key || !link.bounds.holds(key->region)) damaged();
     if (key->role == Role::box) node.boxes.push_back({key->region, std::string(entries->value())});
   } while (entries->key() != last);
   return node;
@@ -147,23 +195,8 @@ void BoxTree::search(const BoxLink& root, std::span<const Region> regions, const
   for (std::size_t i = 0; i < regions.size(); ++i) {
     if (!regions[i].empty() && regions[i].meets(root.bounds)) meeting.push_back(i);
   }
-  if (!meeting.empty()) descend(root, regions, meeting, false, visit);
-}
-
-void BoxTree::descend(const BoxLink& link, std::span<const Region> regions,
-                      std::span<const std::size_t> meeting, bool more, const Visit& visit) const {
-  const auto node = load(link, more);
-  std::vector<std::size_t> selected;
-  for (const StoredBox& box : node->boxes) {
-    select(box.region, regions, meeting, selected);
-    if (!selected.empty()) visit(box, selected);
-  }
-  std::size_t in_a_row = 0;
-  for (const BoxLink& child : node->links) {
-    select(child.bounds, regions, meeting, selected);
-    in_a_row = selected.empty() ? 0 : in_a_row + 1;
-    if (in_a_row > 0) descend(child, regions, selected, in_a_row == many_leaves, visit);
-  }
+  Sieve sieve(regions);
+  if (!meeting.empty()) descend(*this, *load(root), meeting, sieve, visit);
 }
 
 }  // namespace cairn::format

@@ -68,8 +68,6 @@ class BoxTree {
 
  private:
   BoxNode read(const BoxLink& link, bool more) const;
-  void descend(const BoxLink& link, std::span<const Region> regions, std::span<const std::size_t> meeting,
-               bool more, const Visit& visit) const;
 
   const IndexReader& index_;
   const std::string array_;

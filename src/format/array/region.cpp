@@ -63,6 +63,20 @@ bool Region::empty() const {
   return false;
 }
 
+bool Region::holds(const Region& inner) const {
+  for (std::size_t axis = 0; axis < dimensions; ++axis) {
+    if (inner.low[axis] < low[axis] || inner.high[axis] > high[axis]) return false;
+  }
+  return dimensions == inner.dimensions;
+}
+
+void Region::extend(const Region& other) {
+  for (std::size_t axis = 0; axis < dimensions; ++axis) {
+    low[axis] = std::min(low[axis], other.low[axis]);
+    high[axis] = std::max(high[axis], other.high[axis]);
+  }
+}
+
 Region region_of(const Box& box) {
   Region region{box.start.size()};
   if (box.count.size() != region.dimensions)
@@ -116,15 +130,6 @@ Region intersection(const Region& one, const Region& other) {
     both.high[axis] = std::min(one.high[axis], other.high[axis]);
   }
   return both;
-}
-
-Region hull(const Region& one, const Region& other) {
-  Region either{one.dimensions};
-  for (std::size_t axis = 0; axis < one.dimensions; ++axis) {
-    either.low[axis] = std::min(one.low[axis], other.low[axis]);
-    either.high[axis] = std::max(one.high[axis], other.high[axis]);
-  }
-  return either;
 }
 
 std::vector<Region> uncovered(const Region& whole, std::vector<Region> parts) {

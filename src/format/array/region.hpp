@@ -33,6 +33,9 @@ struct Region {
       apart |= (other.high[axis] - 1 - low[axis]) | (high[axis] - 1 - other.low[axis]);
     return apart >= 0;
   }
+  bool holds(const Region& inner) const;
+  /// Grows just enough to hold the other too.
+  void extend(const Region& other);
   bool operator==(const Region&) const = default;
 };
 
@@ -46,8 +49,6 @@ std::string describe(const Region& region);
 std::optional<std::uint64_t> bytes_in(const Region& region, std::size_t cell_bytes);
 /// They must meet.
 Region intersection(const Region& one, const Region& other);
-/// The least region that holds both.
-Region hull(const Region& one, const Region& other);
 
 /// Visits each cell's Corner, in C order.
 template <class Visit>

@@ -117,13 +117,13 @@ void TreeBuilder::close(std::size_t height, std::size_t items) {
   BoxLink link{.height = static_cast<std::uint8_t>(height)};
   if (height == 0) {
     link.bounds = node->boxes.front().region;
-    for (const StoredBox& box : node->boxes) link.bounds = hull(link.bounds, box.region);
+    for (const StoredBox& box : node->boxes) link.bounds.extend(box.region);
     link.first = box_code(node->boxes.front().region);
     link.last = box_code(node->boxes.back().region);
     extents_in_leaf_ = 0;
   } else {
     link.bounds = node->links.front().bounds;
-    for (const BoxLink& child : node->links) link.bounds = hull(link.bounds, child.bounds);
+    for (const BoxLink& child : node->links) link.bounds.extend(child.bounds);
     const std::string key = node_key(last_box_key_, nodes_after_box_++);
     link.first = key.substr(array_prefix(array).size());
     sink_(key, encode_links(node->links));

@@ -96,7 +96,7 @@ void expect_model(const Version& version, const Model& model, const Region& whol
   std::uint64_t bytes = 0;
   for (const auto& [box, edition] : model) {
     expected.insert(describe(box));
-    bounds = hull(bounds, box);
+    bounds.extend(box);
     bytes += *bytes_in(box, 8);
   }
   EXPECT_EQ(listed, expected);

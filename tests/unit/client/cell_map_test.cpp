@@ -69,6 +69,7 @@ TEST(CellMap, CopiesExactlyThePartHoweverTheBoxIsCut) {
     std::vector<std::byte> gathered(stored.size());
     for (const auto& [offset, place] : places) scattered[place] = gathered[offset] = stored[offset];
 
+    ASSERT_EQ(map.begin(), places.begin()->first);
     ASSERT_EQ(map.end(), places.rbegin()->first + 1);
     const bool dense = std::ranges::all_of(places, [&](const auto& pair) {
       return pair.first - map.begin() == static_cast<std::uint64_t>(pair.second - memory.start);

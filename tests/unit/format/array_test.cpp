@@ -1,7 +1,6 @@
 // The geometry, keys and trees of arrays, against naive models.
 #include <gmock/gmock.h>
 
-#include <numeric>
 #include <set>
 
 #include "unit/format/array_index.hpp"
@@ -95,8 +94,9 @@ TEST(BoxTree, FindsExactlyTheBoxesThatMeetARegion) {
     boxes.resize(boxes.size() - boxes.size() / 4);
     const ArrayIndex index(entries_of(boxes), roll(dice, 1, round % 3 == 0 ? 150 : 3));
     index.check();
-    EXPECT_EQ(find_array(*index.reader, "field")->root.bounds,
-              std::accumulate(boxes.begin(), boxes.end(), boxes.front(), hull));
+    Region bounds = boxes.front();
+    for (const Region& box : boxes) bounds.extend(box);
+    EXPECT_EQ(find_array(*index.reader, "field")->root.bounds, bounds);
     for (int query = 0; query < 10; ++query) {
       const Region region = random_part(dice, whole);
       std::vector<Region> expected = boxes;
