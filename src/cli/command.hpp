@@ -73,6 +73,8 @@ Command save_command();
 Command restore_command();
 Command outcome_command();
 Command get_command();
+Command read_command();
+Command history_command();
 Command newest_command();
 Command ls_command();
 Command persist_command();

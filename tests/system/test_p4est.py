@@ -75,6 +75,18 @@ def test_the_solver_does_not_depend_on_the_rank_count(shared: Cluster) -> None:
     assert one and one == three == seven
 
 
+def test_the_arrays_hold_each_cell_at_its_level(shared: Cluster) -> None:
+    mpirun(shared, 3, "p4est_advection", "levels", "--steps", 20, "--every", 20, "--level", 7)
+    saved = blocks(shared, "levels", 20)
+    mesh = b"".join(data for key, data in sorted(saved.items()) if key.endswith("/mesh"))
+    expected = {(f"level/{level}/density", f"{x >> 30 - level},{y >> 30 - level}"): density
+                for (x, y, level), (_, density) in zip(struct.iter_unpack("<3i", mesh), cells(saved))}
+    found = {(array["array"], line.split()[0]): float(line.split()[1])
+             for array in shared.json("ls", "levels", 20, "--arrays")
+             for line in shared.run("read", "levels", 20, array["array"]).text.splitlines()}
+    assert found == expected and len(found) > 1024
+
+
 def test_objects_outlive_mpi_and_each_launch_has_one_token(shared: Cluster) -> None:
     tokens = []
     for run in ("launch-a", "launch-b"):

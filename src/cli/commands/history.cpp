@@ -1,0 +1,71 @@
+#include "base/text.hpp"
+#include "cli/output.hpp"
+#include "cli/region_text.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+/// Integers stay exact. JSON has no word for a number that is not finite, so that is given as text.
+Json value_of(const Sample& sample) {
+  if (!sample.covered) return nullptr;
+  const std::string text = format_value(sample.type, sample.bytes);
+  return std::isfinite(sample.value) ? Json::parse(text) : Json(text);
+}
+
+template <class Number>
+std::string text_or_dash(const std::optional<Number>& number) {
+  return number ? fmt::format("{}", *number) : "-";
+}
+
+void history(const Arguments& arguments) {
+  const std::string array = *arguments.text("ARRAY");
+  const Point cell = parse_cell(*arguments.text("CELL"));
+  const VersionId first = arguments.number("--first").value_or(0);
+  const VersionId last = arguments.number("--last").value_or(UINT64_MAX);
+  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  const auto samples =
+      with_progress("reading versions", [&] { return run.history(array, cell, first, last); });
+  if (std::ranges::none_of(samples, &Sample::covered)) {
+    fail(Errc::not_found, "none of {} versions of run {} has the cell {} of an array {}", samples.size(),
+         quote(run.name()), quote(*arguments.text("CELL")), quote(array));
+  }
+  if (arguments.has("--json")) {
+    JsonArray list;
+    for (const Sample& sample : samples) {
+      const VersionInfo& version = sample.version;
+      list.add({{"version", version.version},
+                {"step", version.step ? Json(*version.step) : Json()},
+                {"time", version.time ? Json(*version.time) : Json()},
+                {"value", value_of(sample)}});
+    }
+    return list.finish();
+  }
+  constexpr std::string_view row = "{:>10}  {:>10}  {:>12}  {}";
+  print_line(row, "VERSION", "STEP", "TIME", "VALUE");
+  for (const Sample& sample : samples) {
+    print_line(row, sample.version.version, text_or_dash(sample.version.step),
+               text_or_dash(sample.version.time),
+               sample.covered ? format_value(sample.type, sample.bytes) : "-");
+  }
+}
+
+}  // namespace
+
+Command history_command() {
+  return {"history",
+          "Print one cell of an array in each version",
+          {run_parameter,
+           {"ARRAY", "The array's name"},
+           {"CELL", "Its coordinates, with commas between them"},
+           {"--first ID", "The lowest version [the oldest]"},
+           {"--last ID", "The highest version [the newest]"},
+           json_parameter,
+           archive_parameter},
+          {"cairn history supernova level/2/density 17,40,3",
+           "cairn history supernova pressure 5,5 --first 100 --json"},
+          history};
+}
+
+}  // namespace cairn::cli

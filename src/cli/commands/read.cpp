@@ -1,0 +1,129 @@
+#include <fmt/ranges.h>
+
+#include "base/text.hpp"
+#include "cli/output.hpp"
+#include "cli/region_text.hpp"
+#include "cli/target.hpp"
+#include "cli/waiting.hpp"
+#include "format/array/cell_type.hpp"
+#include "format/array/region.hpp"
+
+namespace cairn::cli {
+namespace {
+
+using format::Region;
+
+constexpr std::uint64_t piece_bytes = 64 * MiB;
+
+/// Visits pieces that fit in memory, in C order.
+void for_each_piece(const Region& region, Type type, const std::function<void(const Region&)>& visit) {
+  if (bytes_in(region, size_of(type)).value_or(UINT64_MAX) <= piece_bytes) return visit(region);
+  std::size_t axis = 0;
+  while (region.count(axis) == 1) ++axis;
+  Region lower = region;
+  Region upper = region;
+  lower.high[axis] = upper.low[axis] = region.low[axis] + region.count(axis) / 2;
+  for_each_piece(lower, type, visit);
+  for_each_piece(upper, type, visit);
+}
+
+std::uint64_t position_in(const Region& piece, const Region::Corner& cell) {
+  std::uint64_t position = 0;
+  for (std::size_t axis = 0; axis < piece.dimensions; ++axis)
+    position = position * piece.count(axis) + (cell[axis] - piece.low[axis]);
+  return position;
+}
+
+std::string npy_header(Type type, const Point& shape) {
+  const char kind = format::with_cell_type(type, []<class T>(T) {
+    return std::is_floating_point_v<T> ? 'f' : std::is_signed_v<T> ? 'i' : 'u';
+  });
+  constexpr std::size_t length =
+      246;  // With the 10 bytes before it, a multiple of 64, and enough for any shape.
+  const std::string fields = fmt::format("{{'descr':'<{}{}','fortran_order':False,'shape':({},)}}", kind,
+                                         size_of(type), fmt::join(shape, ","));
+  return fmt::format("\x93NUMPY\x01{0}{1}{0}{2:<{3}}\n", '\0', static_cast<char>(length), fields, length - 1);
+}
+
+/// Prints the cells outside the gaps, and returns how many.
+std::uint64_t print_cells(const Region& piece, Type type, const std::byte* cells,
+                          const std::vector<Box>& gaps) {
+  std::vector<bool> absent(*bytes_in(piece, 1));
+  for (const Box& gap : gaps)
+    for_each_cell(format::region_of(gap), [&](const auto& cell) { absent[position_in(piece, cell)] = true; });
+  std::uint64_t printed = 0;
+  for_each_cell(piece, [&](const Region::Corner& cell) {
+    const std::uint64_t position = position_in(piece, cell);
+    if (absent[position]) return;
+    print_line("{} {}", fmt::join(std::span(cell).first(piece.dimensions), ","),
+               format_value(type, cells + position * size_of(type)));
+    ++printed;
+  });
+  return printed;
+}
+
+void read(const Arguments& arguments) {
+  const std::string form = arguments.text("--format").value_or("text");
+  if (form != "text" && form != "raw" && form != "npy")
+    fail(Errc::invalid, "--format is {}; it must be text, raw or npy", quote(form));
+  const Target target = find_target(arguments);
+  const Array array = with_progress("opening " + target.label(), [&] {
+    return target.run.open(target.version).array(*arguments.text("ARRAY"));
+  });
+  const auto& [name, type, bounds, order] = array.info();
+  const Box wanted = arguments.has("REGION") ? parse_region(*arguments.text("REGION"), bounds) : bounds;
+  const Region region = format::region_of(wanted);
+  std::vector<std::byte> fill(arguments.has("--fill") ? size_of(type) : 0);
+  if (!fill.empty()) parse_value(*arguments.text("--fill"), type, fill.data());
+  const auto size = bytes_in(region, size_of(type));
+  if (!size)
+    fail(Errc::invalid, "the region {} has too many cells; name a smaller one", format_region(wanted));
+  const auto fail_uncovered = [&](const Box& gap, std::string_view advice) {
+    fail(Errc::not_found, "no box of {} in {} covers {}{}", quote(array.info().name), target.label(),
+         format_region(gap), advice);
+  };
+
+  std::string header = form == "npy" ? npy_header(type, wanted.count) : "";
+  std::vector<std::byte> cells;
+  std::uint64_t printed = 0;
+  for_each_piece(region, type, [&](const Region& piece) {
+    cells.resize(*bytes_in(piece, size_of(type)));
+    for (std::size_t at = 0; !fill.empty() && at < cells.size(); at += fill.size())
+      std::ranges::copy(fill, &cells[at]);
+    std::vector<Box> gaps = with_progress("reading " + target.label(),
+                                          [&] { return array.read(box_of(piece), {cells.data(), type}); });
+    if (!fill.empty()) gaps.clear();
+    if (form == "text") {
+      printed += print_cells(piece, type, cells.data(), gaps);
+      return;
+    }
+    if (!gaps.empty()) fail_uncovered(gaps.front(), "; --fill gives such cells a value");
+    write_out(std::exchange(header, {}));
+    write_out({reinterpret_cast<const char*>(cells.data()), cells.size()});
+  });
+  if (const std::uint64_t all = *size / size_of(type); form == "text" && printed < all) {
+    if (printed == 0) fail_uncovered(wanted, "");
+    tell(fmt::format("no box covers {} of the {} cells", all - printed, all));
+  }
+}
+
+}  // namespace
+
+Command read_command() {
+  return {
+      "read",
+      "Write a cell or a region of an array to standard output",
+      {run_parameter,
+       version_parameter,
+       {"ARRAY", "The array's name"},
+       {"[REGION]",
+        "For each dimension a coordinate, or FROM:TO without TO, or : for all [the array's bounds]"},
+       {"--format FORM", "text: a line for each covered cell; raw: bytes in C order; npy: for NumPy [text]"},
+       {"--fill VALUE", "The value of cells that no box covers"},
+       archive_parameter},
+      {"cairn read supernova newest level/2/density 17,40,3",
+       "cairn read supernova 7 level/2/density :,:,64 --format npy --fill nan > slice.npy"},
+      read};
+}
+
+}  // namespace cairn::cli
