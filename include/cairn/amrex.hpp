@@ -1,0 +1,318 @@
+// For AMReX programs: saves and restores a MultiFab, or one for each level, with the box layout. It is all in
+// this header, so the library itself never links AMReX. Any FabArray of plain numbers in host memory will do.
+//
+// A MultiFab called NAME becomes:
+//   the block NAME/layout   its BoxArray, component count and ghost width
+//   the array NAME          its valid cells by AMReX's indices, with the component as a last coordinate
+//   the array NAME/rims     a row for each box: its ghost cells, and its own values of the nodes that it
+//   shares
+// Level L of a hierarchy is the MultiFab NAME/level/L.
+#pragma once
+
+#include <AMReX_MultiFab.H>
+#include <cairn/cairn.hpp>
+#ifdef AMREX_USE_MPI
+#include <cairn/mpi.hpp>
+#endif
+
+#include <algorithm>
+
+namespace cairn::amr {
+
+enum class GhostCells : std::uint8_t { save, skip };
+
+/// What was saved of a MultiFab besides its values.
+struct SavedLayout {
+  amrex::BoxArray boxes;
+  int components = 0;
+  amrex::IntVect ghosts;
+  GhostCells ghost_cells = GhostCells::save;
+};
+
+namespace detail {
+
+constexpr int layout_format = 1;
+constexpr std::size_t dimensions = AMREX_SPACEDIM;
+constexpr int most_levels = 64;
+
+inline std::string level_name(const std::string& name, int level) {
+  return name + "/level/" + std::to_string(level);
+}
+
+/// The format, dimensions, components and GhostCells, then vectors: the ghost width, the index type, and each
+/// box's ends.
+inline std::vector<std::int32_t> encode(const SavedLayout& layout) {
+  std::vector<std::int32_t> words{layout_format, dimensions, layout.components,
+                                  static_cast<int>(layout.ghost_cells)};
+  const auto add = [&](const amrex::IntVect& vector) {
+    words.insert(words.end(), vector.begin(), vector.end());
+  };
+  add(layout.ghosts);
+  add(layout.boxes.ixType().toIntVect());
+  for (int i = 0; i < layout.boxes.size(); ++i) {
+    const amrex::Box box = layout.boxes[i];
+    add(box.smallEnd());
+    add(box.bigEnd());
+  }
+  return words;
+}
+
+inline Box with_components(const amrex::Box& box, int components) {
+  Box cells;
+  for (std::size_t axis = 0; axis < dimensions; ++axis) {
+    cells.start.push_back(box.smallEnd(axis));
+    cells.count.push_back(box.length(axis));
+  }
+  cells.start.push_back(0);
+  cells.count.push_back(components);
+  return cells;
+}
+
+template <class Fab>
+auto cells_in(Fab& fab, const amrex::Box& part) {
+  using Value = typename Fab::value_type;
+  static_assert(type_of<Value>() != Type::bytes, "the elements must be plain numbers");
+  return cells_within(with_components(part, fab.nComp()), with_components(fab.box(), fab.nComp()),
+                      fab.dataPtr(), type_of<Value>(), Order::fortran);
+}
+
+/// A box without its upper faces of nodes. Nodal boxes overlap, but their cores do not.
+inline amrex::Box core_of(const amrex::Box& box) {
+  return {box.smallEnd(), box.bigEnd() - box.type(), box.ixType()};
+}
+
+/// The nodes outside its core that a box puts: those in no other's core, and in no box before it.
+inline amrex::BoxList own_faces(const amrex::BoxArray& boxes, int index) {
+  amrex::BoxList faces = amrex::boxDiff(boxes[index], core_of(boxes[index]));
+  if (faces.isEmpty()) return faces;
+  for (const auto& meeting : boxes.intersections(boxes[index])) {
+    const int other = meeting.first;
+    amrex::BoxList rest(boxes.ixType());
+    for (const amrex::Box& face : faces)
+      rest.join(amrex::boxDiff(face, other < index ? boxes[other] : core_of(boxes[other])));
+    faces = std::move(rest);
+  }
+  return faces;
+}
+
+/// What is saved of a box: its core, and the rim around that.
+inline amrex::Box saved_part(const SavedLayout& layout, int index) {
+  const amrex::Box box = layout.boxes[index];
+  return layout.ghost_cells == GhostCells::save ? amrex::grow(box, layout.ghosts) : box;
+}
+
+inline Box rim_row(const SavedLayout& layout, int index) {
+  const amrex::Long cells = saved_part(layout, index).numPts() - core_of(layout.boxes[index]).numPts();
+  return {{index, 0}, {1, cells * layout.components}};
+}
+
+/// Visits the rim's (i, j, k, component) in Fortran order.
+template <class Visit>
+void for_each_in_rim(const SavedLayout& layout, int index, const Visit& visit) {
+  const amrex::Box whole = saved_part(layout, index);
+  const amrex::Box core = core_of(layout.boxes[index]);
+  const amrex::Dim3 low = amrex::lbound(whole);
+  const amrex::Dim3 high = amrex::ubound(whole);
+  for (int component = 0; component < layout.components; ++component) {
+    for (int k = low.z; k <= high.z; ++k) {
+      for (int j = low.y; j <= high.y; ++j) {
+        const bool crosses = core.contains(core.smallEnd(0), j, k);
+        for (int i = low.x; i <= (crosses ? core.smallEnd(0) - 1 : high.x); ++i) visit(i, j, k, component);
+        for (int i = core.bigEnd(0) + 1; crosses && i <= high.x; ++i) visit(i, j, k, component);
+      }
+    }
+  }
+}
+
+template <class Fab>
+void check_usable(const std::string& name, const amrex::FabArray<Fab>& field) {
+  if (!field.isDefined()) throw Invalid("the MultiFab for " + name + " is not defined");
+  if (!field.arena()->isHostAccessible())
+    throw Invalid("the MultiFab for " + name + " is in device memory; use a copy in The_Pinned_Arena");
+  amrex::Gpu::streamSynchronize();
+}
+
+/// Whether this is the one rank that puts what all ranks know.
+inline bool speaks_for_all(const amrex::FabArrayBase& field) {
+  return field.empty() ? amrex::ParallelDescriptor::IOProcessor()
+                       : field.DistributionMap()[0] == amrex::ParallelDescriptor::MyProc();
+}
+
+/// Reads them, unless there are none, and throws NotFound if some cell is missing.
+inline void read_all(const Version& version, const std::string& array,
+                     const std::vector<RegionRequest>& requests) {
+  if (requests.empty()) return;
+  for (const std::vector<Box>& gaps : version.array(array).read_many(requests)) {
+    if (gaps.empty()) continue;
+    std::string cell;
+    for (const std::int64_t at : gaps.front().start) cell += (cell.empty() ? "" : ",") + std::to_string(at);
+    throw NotFound("no saved box of " + array + " has the cell " + cell);
+  }
+}
+
+template <class Field>
+const auto& field_of(const Field& field) {
+  if constexpr (std::is_base_of_v<amrex::FabArrayBase, Field>) {
+    return field;
+  } else {
+    if (!field) throw Invalid("a level's MultiFab is a null pointer");
+    return *field;
+  }
+}
+
+}  // namespace detail
+
+/// This process as one of AMReX's ranks. Collective.
+inline Participant participant() {
+#ifdef AMREX_USE_MPI
+  return mpi::participant(amrex::ParallelDescriptor::Communicator());
+#else
+  return {};
+#endif
+}
+
+/// Puts this rank's boxes. Every rank calls it, but none waits for another. On a base, it replaces the
+/// MultiFab of that name whatever its layout was.
+template <class Fab>
+void save(Transaction& transaction, const std::string& name, const amrex::FabArray<Fab>& field,
+          GhostCells ghost_cells = GhostCells::save) {
+  using namespace detail;
+  using Value = typename Fab::value_type;
+  check_usable(name, field);
+  const SavedLayout layout{field.boxArray(), field.nComp(), field.nGrowVect(), ghost_cells};
+  const std::string rims = name + "/rims";
+  if (speaks_for_all(field)) {
+    transaction.erase_array(name);
+    transaction.erase_array(rims);
+    transaction.put(name + "/layout", encode(layout));
+  }
+  std::vector<Value> rim;
+  for (const int index : field.IndexArray()) {
+    const Fab& fab = field[index];
+    amrex::BoxList parts = own_faces(layout.boxes, index);
+    parts.push_back(core_of(layout.boxes[index]));
+    for (const amrex::Box& part : parts)
+      transaction.put_box(name, with_components(part, layout.components), cells_in(fab, part));
+    const auto values = fab.const_array();
+    rim.clear();
+    for_each_in_rim(layout, index, [&](int i, int j, int k, int n) { rim.push_back(values(i, j, k, n)); });
+    transaction.put_box(rims, rim_row(layout, index), {rim.data(), type_of<Value>(), {}});
+  }
+}
+
+/// The same for a hierarchy, coarsest first: a vector of MultiFabs, or of any pointers to them.
+template <class Field, class Allocator>
+void save(Transaction& transaction, const std::string& name, const std::vector<Field, Allocator>& levels,
+          GhostCells ghost_cells = GhostCells::save) {
+  using namespace detail;
+  if (levels.empty() || levels.size() > most_levels)
+    throw Invalid("the hierarchy " + name + " must have 1 to 64 levels");
+  int level = 0;
+  for (const Field& field : levels)
+    save(transaction, level_name(name, level++), field_of(field), ghost_cells);
+  // A base may have had finer levels.
+  for (; level < most_levels && speaks_for_all(field_of(levels.front())); ++level) {
+    transaction.erase(level_name(name, level) + "/layout");
+    transaction.erase_array(level_name(name, level));
+    transaction.erase_array(level_name(name, level) + "/rims");
+  }
+}
+
+/// Throws NotFound if the version has no such MultiFab, and Invalid if it had other dimensions.
+inline SavedLayout layout_of(const Version& version, const std::string& name) {
+  using namespace detail;
+  const std::vector<std::byte> bytes = version.get(name + "/layout");
+  std::vector<std::int32_t> words(bytes.size() / sizeof(std::int32_t));
+  std::copy_n(bytes.data(), words.size() * sizeof(std::int32_t), reinterpret_cast<std::byte*>(words.data()));
+  const auto demand = [&](bool sound) {
+    if (!sound)
+      throw Invalid("the block " + name + "/layout is not the layout of a MultiFab in " +
+                    std::to_string(dimensions) + " dimensions");
+  };
+  constexpr std::size_t head = 4;
+  demand(words.size() > head && words[0] == layout_format && words[1] == dimensions &&
+         (words.size() - head) % (2 * dimensions) == 0);
+  const auto vector = [&](std::size_t number) { return amrex::IntVect(&words[head + number * dimensions]); };
+  demand(words[2] > 0 && (words[3] == 0 || words[3] == 1) && vector(0).allGE(0) && vector(1).allGE(0) &&
+         vector(1).allLE(1));
+  amrex::BoxList boxes{amrex::IndexType(vector(1))};
+  for (std::size_t number = 2; head + number * dimensions < words.size(); number += 2) {
+    demand(vector(number).allLE(vector(number + 1)));
+    boxes.push_back(amrex::Box(vector(number), vector(number + 1), boxes.ixType()));
+  }
+  return {amrex::BoxArray(std::move(boxes)), words[2], vector(0), static_cast<GhostCells>(words[3])};
+}
+
+/// Fills this rank's boxes, on any number of ranks, none of which waits for another. A MultiFab that is not
+/// defined gets the saved layout. With the saved BoxArray, every saved value comes back, ghost cells
+/// included. With any other, the valid cells do, and NotFound is thrown unless all of them were saved.
+template <class Fab>
+void restore(const Version& version, const std::string& name, amrex::FabArray<Fab>& field) {
+  using namespace detail;
+  using Value = typename Fab::value_type;
+  const SavedLayout layout = layout_of(version, name);
+  if (!field.isDefined())
+    field.define(layout.boxes, amrex::DistributionMapping(layout.boxes), layout.components, layout.ghosts);
+  check_usable(name, field);
+  if (field.nComp() != layout.components || field.ixType() != layout.boxes.ixType())
+    throw Invalid("the MultiFab " + name + " was saved with other components or another index type");
+
+  const bool same_boxes = field.boxArray() == layout.boxes;
+  std::vector<RegionRequest> requests;
+  for (const int index : field.IndexArray()) {
+    const amrex::Box part = same_boxes ? core_of(field.box(index)) : field.box(index);
+    requests.push_back({with_components(part, layout.components), cells_in(field[index], part)});
+  }
+  read_all(version, name, requests);
+  if (!same_boxes) return;
+
+  // Rims pass through memory of their own, so only some at a time.
+  constexpr std::size_t batch_values = std::size_t{4} << 20;
+  for (auto next = field.IndexArray().begin(); next != field.IndexArray().end();) {
+    std::vector<std::vector<Value>> rims;
+    requests.clear();
+    for (std::size_t values = 0; next != field.IndexArray().end() && values < batch_values; ++next) {
+      const Box row = rim_row(layout, *next);
+      if (row.count[1] == 0) continue;
+      requests.push_back({row, {rims.emplace_back(row.count[1]).data(), type_of<Value>(), {}}});
+      values += rims.back().size();
+    }
+    read_all(version, name + "/rims", requests);
+    for (const RegionRequest& request : requests) {
+      const auto index = static_cast<int>(request.region.start[0]);
+      const auto values = field.array(index);
+      const auto* saved = static_cast<const Value*>(request.into.data);
+      for_each_in_rim(layout, index, [&](int i, int j, int k, int n) {
+        if (values.contains(i, j, k)) values(i, j, k, n) = *saved;
+        ++saved;
+      });
+    }
+  }
+}
+
+/// The layout of each level. Throws NotFound if the version has no such hierarchy.
+inline std::vector<SavedLayout> layouts_of(const Version& version, const std::string& name) {
+  std::vector<SavedLayout> levels;
+  for (int level = 0; level == 0 || version.stat(detail::level_name(name, level) + "/layout"); ++level)
+    levels.push_back(layout_of(version, detail::level_name(name, level)));
+  return levels;
+}
+
+/// Restores each saved level, and returns how many there are. The vector grows if it is too short.
+template <class Field, class Allocator>
+int restore(const Version& version, const std::string& name, std::vector<Field, Allocator>& levels) {
+  int level = 0;
+  for (; level == 0 || version.stat(detail::level_name(name, level) + "/layout"); ++level) {
+    if (levels.size() == static_cast<std::size_t>(level)) levels.emplace_back();
+    if constexpr (std::is_base_of_v<amrex::FabArrayBase, Field>) {
+      restore(version, detail::level_name(name, level), levels[level]);
+    } else {
+      if (!levels[level])
+        throw Invalid("the hierarchy " + name + " has more levels than there are MultiFabs for it");
+      restore(version, detail::level_name(name, level), *levels[level]);
+    }
+  }
+  return level;
+}
+
+}  // namespace cairn::amr

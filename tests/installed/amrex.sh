@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# The AMReX adapter, in one, two and three dimensions.
+set -euo pipefail
+
+amrex=$("$SOURCE/scripts/install-amrex.sh")
+if [[ -z $amrex ]]; then
+  echo "Skipped: there is no AMReX. Set CAIRN_AMREX to its prefix, or install micromamba."
+  exit 0
+fi
+
+# The package's CMake files need a newer CMake than Debian's.
+read -ra flags < <(pkg-config --cflags --libs cairn gtest)
+check() {
+  "${CXX:-g++}" -std=c++17 -Wall -Wextra -Werror -fopenmp -DAMREX_SPACEDIM="$1" -isystem "$amrex/include" \
+    "$SOURCE/tests/installed/amrex_test.cpp" "$amrex/lib/libamrex_$1d.so" -Wl,-rpath,"$amrex/lib" "${flags[@]}" -o "test-$1d"
+  OMP_NUM_THREADS=1 "./test-$1d"
+}
+checks=()
+for dimensions in 1 2 3; do
+  check $dimensions &
+  checks+=($!)
+done
+for one in "${checks[@]}"; do wait "$one"; done
