@@ -70,7 +70,7 @@ class Lab {
  public:
   Lab(std::uint32_t writers, std::uint32_t nodes) : nodes_(nodes), to_relay_(nodes), from_writers_(nodes) {
     Ledger ledger({});
-    found(ledger, {}, nodes);
+    found(ledger, {}, Membership(nodes));
     store(ledger.take_changes());
     for (NodeId node = 0; node < nodes; ++node) relays_.emplace_back(node, mix(node + 1), lease);
     take_office();
@@ -92,8 +92,7 @@ class Lab {
   void take_office() {
     coordinator_.reset();
     const Meter meter(coordinator_tally_);
-    coordinator_.emplace(Settings{nodes_, 0, ++term_, 1, std::nullopt, false, lease, 600s, term_},
-                         Ledger(catalog_));
+    coordinator_.emplace(Settings{0, ++term_, 1, std::nullopt, false, lease, 600s, term_}, Ledger(catalog_));
     for (Relay& relay : relays_) relay.follow(term_);
     to_coordinator_.clear();
   }

@@ -16,7 +16,7 @@ const commit::Record& Owners::of(TxnId txn) {
 
 Census::Census(Context& context) : context_(context) {
   for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {2s})) {
-    all_answered_ &= node.ok();
+    all_answered_ &= node.ok() || node.code() == Errc::not_found;
     if (!node.ok()) continue;
     for (const protocol::Held& held : node.value()) {
       protocol::Held& sum = sums_[held.txn];

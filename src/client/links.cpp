@@ -1,18 +1,17 @@
 #include "client/links.hpp"
 
+#include <algorithm>
+
 namespace cairn::client {
 
-Links::Links(net::Network& network, std::vector<Address> nodes)
-    : network_(network), addresses_(std::move(nodes)), suspected_until_(addresses_.size()) {}
+Links::Links(net::Network& network, const std::vector<Address>& nodes)
+    : network_(network), book_(membership_of(nodes)) {}
 
 std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
-  if (node >= size()) {
-    fail(Errc::invalid, "the cluster has a node {}, but the configuration lists only {} nodes", node, size());
-  }
   const std::lock_guard lock(mutex_);
   auto& link = channels_[{node, lane}];
   if (!link)
-    link = network_.connect(addresses_[node], {.on_broken = [this, node](const Status&) { suspect(node); }});
+    link = network_.connect(address(node), {.on_broken = [this, node](const Status&) { suspect(node); }});
   return link;
 }
 
@@ -56,9 +55,10 @@ void Links::adopt(commit::ClusterMap news) {
   if (news.stamp <= map_->stamp) return;
   commit::ClusterMap map = *map_;
   if (!map.update(std::move(news))) return;
-  for (NodeId node = 0; node < size(); ++node) {
-    if (map.up(node) && !map_->up(node) && !map_->nodes.empty()) suspected_until_[node] = {};
-  }
+  if (map.stamp.groups != map_->stamp.groups) book_.learn(map.members, map.edition());
+  std::erase_if(suspected_until_, [&](const auto& entry) {
+    return map.up(entry.first) && !map_->up(entry.first) && !map_->nodes.empty();
+  });
   map_ = std::make_shared<commit::ClusterMap>(std::move(map));
 }
 
@@ -69,14 +69,21 @@ void Links::suspect(NodeId node, Millis time) {
 
 bool Links::usable(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  return node < size() && (map_->nodes.empty() || map_->up(node)) && Clock::now() >= suspected_until_[node];
+  const auto suspected = suspected_until_.find(node);
+  if (suspected != suspected_until_.end() && Clock::now() < suspected->second) return false;
+  return map_->nodes.empty() ? node < size() && !book_.at(node).retired() : map_->up(node);
 }
 
 NodeId Links::next_usable(NodeId node) const {
-  for (std::uint32_t step = 1; step < size(); ++step) {
-    if (usable((node + step) % size())) return (node + step) % size();
-  }
-  return (node + 1) % size();
+  std::vector<NodeId> nodes = present_nodes(*book_.read());
+  std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, node));
+  const auto next = std::ranges::find_if(nodes, [&](NodeId other) { return other != node && usable(other); });
+  return next == nodes.end() ? nodes.front() : *next;
+}
+
+NodeId Links::any_node() const {
+  const std::vector<NodeId> nodes = present_nodes(*book_.read());
+  return nodes.empty() ? 0 : nodes[random_u64() % nodes.size()];
 }
 
 }  // namespace cairn::client

@@ -24,12 +24,15 @@ struct Wait {
 /// Safe on many threads. The network must stop before this is destroyed.
 class Links {
  public:
-  Links(net::Network& network, std::vector<Address> nodes);
+  Links(net::Network& network, const std::vector<Address>& nodes);
 
   net::Network& network() const { return network_; }
-  std::uint32_t size() const { return addresses_.size(); }
-  const Address& address(NodeId node) const { return addresses_[node]; }
-  /// Throws Invalid for a node that the configuration lacks.
+  /// One more than the highest node number. It only grows.
+  std::uint32_t size() const { return book_.read()->size(); }
+  /// The configuration's nodes, and those that maps have shown since.
+  AddressBook& book() { return book_; }
+  /// These throw Unavailable for a node that is not yet known here.
+  Address address(NodeId node) const { return book_.at(node).address; }
   std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
 
   /// Fails with Unavailable once the node has been silent for `wait.silence`.
@@ -72,15 +75,15 @@ class Links {
   /// A node's server shares it, so that checkpoints pass its drain and repair.
   const std::shared_ptr<net::Window>& inflow() const { return inflow_; }
 
-  /// Sends the request to every node at once, and returns the results by node.
+  /// Sends the request to every node at once, and returns the results by node. A retired one gives NotFound.
   template <class Request>
   std::vector<Result<net::ReplyOf<Request>>> ask_all(const Request& request, Wait wait) {
-    std::vector<std::future<Result<net::ReplyOf<Request>>>> calls;
-    calls.reserve(size());
-    for (NodeId node = 0; node < size(); ++node) calls.push_back(start(node, Lane::small, request, wait));
-    std::vector<Result<net::ReplyOf<Request>>> results;
-    results.reserve(size());
-    for (auto& call : calls) results.push_back(await(call));
+    const auto members = book_.read();
+    std::map<NodeId, std::future<Result<net::ReplyOf<Request>>>> calls;
+    for (const NodeId node : present_nodes(*members)) calls[node] = start(node, Lane::small, request, wait);
+    std::vector<Result<net::ReplyOf<Request>>> results(members->size(),
+                                                       Status{Errc::not_found, "it has retired"});
+    for (auto& [node, call] : calls) results[node] = await(call);
     return results;
   }
 
@@ -92,8 +95,10 @@ class Links {
   void suspect(NodeId node, Millis time = 2s);
   /// Not down by the map, and not suspected. Only a hint: the others are tried when these are not enough.
   bool usable(NodeId node) const;
-  /// The first usable node after `node`, or simply the next one.
+  /// The first usable node after `node`, or simply the next that has not retired.
   NodeId next_usable(NodeId node) const;
+  /// A random one that has not retired.
+  NodeId any_node() const;
 
  private:
   /// Keeps the turn until the function is called, or for a short while if the other node is slow.
@@ -103,14 +108,14 @@ class Links {
              const std::weak_ptr<Done>& pending, Millis silence);
 
   net::Network& network_;
-  const std::vector<Address> addresses_;
+  AddressBook book_;
   const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
       net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
   std::atomic_flag polling_;
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
-  std::vector<Instant> suspected_until_;
+  std::map<NodeId, Instant> suspected_until_;
 };
 
 }  // namespace cairn::client

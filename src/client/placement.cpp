@@ -13,25 +13,22 @@ constexpr double fill_margin_percent = 1.5;
 
 double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
   double sum = 0;
-  for (const commit::Slot& slot : group) sum += map.nodes.at(slot.front()).fill;
-  return sum / static_cast<double>(group.size());
+  for (const commit::Slot& slot : group) sum += slot.empty() ? 100 : map.nodes.at(slot.front()).fill;
+  return group.empty() ? 100 : sum / static_cast<double>(group.size());
 }
 
 }  // namespace
 
-std::vector<std::uint32_t> Placer::open_slots(const commit::ClusterMap& map) {
+std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map) {
   for (std::size_t tried = 0; tried < map.groups.size(); ++tried, ++spread_) {
     const commit::Group& group = map.groups[spread_ % map.groups.size()];
     for (const bool heed_suspicion : {true, false}) {
-      std::vector<std::uint32_t> slots;
-      for (std::uint32_t slot = 0; slot < group.size(); ++slot) {
-        const NodeId node = group[slot].front();
-        if (heed_suspicion ? links_.usable(node) : map.up(node)) slots.push_back(slot);
-      }
-      if (slots.size() >= fewest_slots) return slots;
+      commit::StripeChoice choice(map, group,
+                                  [&](NodeId node) { return !heed_suspicion || links_.usable(node); });
+      if (choice.width() > 0) return choice;
     }
   }
-  return {};
+  return std::nullopt;
 }
 
 void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t random) {
@@ -42,23 +39,21 @@ void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t
 }
 
 std::uint32_t Placer::data_shards() {
-  const std::size_t slots = open_slots(*links_.map()).size();
-  return slots == 0 ? 0 : slots - limits::parity_shards;
+  const auto choice = open_slots(*links_.map());
+  return choice ? choice->width() - limits::parity_shards : 0;
 }
 
 std::optional<format::Placement> Placer::place(const format::SegmentId& id, std::uint32_t length) {
   const auto map = links_.map();
   const std::uint64_t random = mix(format::hash_of(id));
   if (id.offset > 0 || id.pack.number > 0) consider_another_group(*map, random);
-  const std::vector<std::uint32_t> slots = open_slots(*map);
-  if (slots.empty()) return std::nullopt;
+  const auto choice = open_slots(*map);
+  if (!choice) return std::nullopt;
 
-  const std::size_t width = std::clamp<std::size_t>(length / smallest_shard_bytes + limits::parity_shards,
-                                                    fewest_slots, slots.size());
-  format::Placement placement{static_cast<std::uint16_t>(spread_ % map->groups.size())};
-  for (std::size_t i = 0; i < width; ++i)
-    placement.slots |= 1U << slots[(random % slots.size() + i) % slots.size()];
-  return placement;
+  const std::uint32_t width =
+      std::clamp(length / smallest_shard_bytes + limits::parity_shards, fewest_slots, choice->width());
+  return format::Placement{static_cast<std::uint16_t>(spread_ % map->groups.size()),
+                           choice->draw(width, random)};
 }
 
 }  // namespace cairn::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/links.hpp"
+#include "commit/stripes.hpp"
 
 namespace cairn::client {
 
@@ -16,7 +17,7 @@ class Placer {
   std::optional<format::Placement> place(const format::SegmentId& id, std::uint32_t length);
 
  private:
-  std::vector<std::uint32_t> open_slots(const commit::ClusterMap& map);
+  std::optional<commit::StripeChoice> open_slots(const commit::ClusterMap& map);
   void consider_another_group(const commit::ClusterMap& map, std::uint64_t random);
 
   Links& links_;

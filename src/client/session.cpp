@@ -23,7 +23,7 @@ Session::Session(const ClientConfig& config, unsigned threads)
     : network(config.secret, threads, config.tls),
       links(network, config.nodes),
       archive(config.archive ? std::make_unique<BareArchive>(*config.archive) : nullptr),
-      contact_(archive ? 0 : random_u64() % config.nodes.size()) {}
+      contact_(links.any_node()) {}
 
 void Session::require_cluster(std::string_view deed) const {
   if (archive) commit::refuse_without_cluster(deed);

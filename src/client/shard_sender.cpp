@@ -61,8 +61,8 @@ void ShardSender::put(const FlightPtr& flight, std::uint32_t index) {
   Shard& shard = flight->shards[index];
   const auto map = links_.map();
   const auto holders = map->holders(flight->segment, index);
-  if (holders.empty() || holders.front() >= links_.size()) {
-    shard.failure = {Errc::invalid, "the cluster's nodes differ from those in the configuration"};
+  if (holders.empty()) {
+    shard.failure = {Errc::unavailable, "the node that had its slot has retired"};
     return;
   }
   shard.node = holders.front();

@@ -138,8 +138,8 @@ void evict(Context& context, const commit::Record& record) {
     const auto results =
         links.ask_all(protocol::Evict{record.txn}, {context.options.timeout, retry.silence()});
     NodeId node = 0;
-    while (node < links.size() && (results[node].ok() || !links.map()->up(node))) ++node;
-    if (node == links.size()) return;
+    while (node < results.size() && (results[node].ok() || !links.map()->up(node))) ++node;
+    if (node == results.size()) return;
     retry.again(results[node].failure());
     context.ask(commit::query::ByTxn{record.txn});
   }

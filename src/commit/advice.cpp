@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "commit/room.hpp"
+#include "commit/stripes.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -25,9 +26,8 @@ std::uint64_t whole(double bytes) { return static_cast<std::uint64_t>(std::min(b
 double parity_factor(const ClusterMap& map) {
   std::optional<std::size_t> narrowest;
   for (const Group& group : map.groups) {
-    const std::size_t up =
-        std::ranges::count_if(group, [&](const Slot& slot) { return map.up(slot.front()); });
-    if (up > limits::parity_shards) narrowest = std::min(up, narrowest.value_or(up));
+    const std::size_t width = StripeChoice(map, group, [](NodeId) { return true; }).width();
+    if (width > 0) narrowest = std::min(width, narrowest.value_or(width));
   }
   const std::size_t width = narrowest.value_or(limits::parity_shards + 1);
   return ratio(width, width - limits::parity_shards);

@@ -215,12 +215,16 @@ struct Answerer {
     return {.advice = advise(state, versions, plans.drain.pace(), query.run, query.bytes)};
   }
 
+  Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }
+  Answer operator()(const query::Retire& query) { return dismiss(state, versions, query.nodes), Answer{}; }
+
   Answer operator()(const query::Health&) const {
     Answer answer{.health = {.open_versions = versions.all().size()}};
     for (const auto& [name, run] : ledger.runs()) answer.health.readable_versions += run.readable.size();
     plans.drain.describe(answer.health);
     plans.repair.describe(answer.health);
     plans.sweep.describe(answer.health);
+    plans.turnover.describe(answer.health);
     return {.health = redact(std::move(answer.health), caller)};
   }
 

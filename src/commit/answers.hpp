@@ -5,6 +5,7 @@
 #include "commit/queries.hpp"
 #include "commit/repair_plan.hpp"
 #include "commit/sweep_plan.hpp"
+#include "commit/turnover.hpp"
 
 namespace cairn::commit {
 
@@ -13,6 +14,7 @@ struct Plans {
   const DrainPlan& drain;
   const RepairPlan& repair;
   const SweepPlan& sweep;
+  const Turnover& turnover;
 };
 
 /// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map

@@ -7,7 +7,7 @@ namespace {
 
 Ledger fold(const Remains& remains) {
   Ledger ledger({});
-  found(ledger, remains, limits::min_nodes);
+  found(ledger, remains, Membership(limits::min_nodes));
   (void)ledger.take_changes();
   return ledger;
 }
@@ -19,8 +19,7 @@ bool is_one_of(const Query& query) {
 
 }  // namespace
 
-ArchivedCatalog::ArchivedCatalog(const Remains& remains)
-    : state_({.nodes = limits::min_nodes}, fold(remains)) {}
+ArchivedCatalog::ArchivedCatalog(const Remains& remains) : state_({}, fold(remains)) {}
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
@@ -29,8 +28,10 @@ void ArchivedCatalog::check_answerable(const Query& query) {
 }
 
 Answer ArchivedCatalog::answer(const Query& query) {
-  Answer given =
-      commit::answer(state_, open_, {DrainPlan(state_), RepairPlan(state_), SweepPlan(state_)}, {query});
+  RepairPlan repair(state_);
+  Answer given = commit::answer(
+      state_, open_, {DrainPlan(state_), repair, SweepPlan(state_), Turnover(state_, open_, repair)},
+      {query});
   if (given.status.code == Errc::not_found)
     given.status.message += " (in the archive, which has only what was persisted)";
   if (!given.status.ok()) raise(given.status);

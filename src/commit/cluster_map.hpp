@@ -1,9 +1,10 @@
-// Which nodes are up, and which hold each placement group's slots.
+// Which nodes there are, which are up, and which hold each placement group's slots.
 #pragma once
 
 #include <functional>
 #include <span>
 
+#include "base/domains.hpp"
 #include "commit/records.hpp"
 
 namespace cairn::commit {
@@ -11,7 +12,7 @@ namespace cairn::commit {
 struct MapStamp {
   Term term = 0;
   std::uint64_t serial = 0;
-  std::uint64_t groups = 0;  ///< A digest of the map's groups.
+  std::uint64_t groups = 0;  ///< A digest of the map's groups and members.
 
   auto operator<=>(const MapStamp&) const = default;
 };
@@ -28,24 +29,24 @@ struct ClusterMap {
   NodeId coordinator = 0;
   std::vector<NodeView> nodes;
   std::vector<Group> groups;
+  Membership members;
+  Domains domains;
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
-  /// Empty if the segment was placed by a cluster of another size.
+  bool takes_shards(NodeId node) const {
+    return up(node) && (node >= members.size() || members[node].active());
+  }
+  AddressBook::Edition edition() const { return {stamp.term, stamp.serial}; }
+  /// Empty if they have retired, or the segment was placed by a cluster of another size.
   std::span<const NodeId> holders(const format::SegmentRef& segment, std::uint32_t shard) const;
 
   void set_groups(std::vector<Group> changed);
-  /// What to send to whoever has the map `known`. The groups are most of a map and seldom change, so they are
-  /// left out if it has them.
+  void set_members(Membership changed);
+  /// What to send to whoever has the map `known`. The groups and members are most of a map and seldom
+  /// change, so they are left out if it has them.
   ClusterMap news_for(const MapStamp& known) const;
   /// Takes in news, unless it is older or lacks groups that this map lacks too. Returns whether it did.
   bool update(ClusterMap news);
 };
-
-/// One group of all nodes, or for a larger cluster one group for each node, with every node in equally many.
-std::vector<Group> first_groups(std::uint32_t nodes);
-
-/// Gives the slots of long-dead nodes to stand-ins, and gives a node that is up its own slots back.
-std::vector<Group> regroup(std::vector<Group> groups, const std::vector<NodeView>& nodes,
-                           const std::function<bool(NodeId)>& long_dead);
 
 }  // namespace cairn::commit

@@ -89,7 +89,8 @@ bool Coordinator::may_serve() const {
   if (settings.cold_start && !halted && !drain_.tried_archive() && state_.now < timing::cold_archive_check) {
     return false;
   }
-  for (NodeId node = 0; node < settings.nodes && state_.now < timing::node_silence; ++node) {
+  for (NodeId node = 0; node < state_.roster.size() && state_.now < timing::node_silence; ++node) {
+    if (state_.ledger.members()[node].retired()) continue;
     if (!state_.roster.connected(node) && (node != settings.predecessor || node == settings.self))
       return false;
   }
@@ -113,6 +114,7 @@ void Coordinator::step() {
   }
   if (serving_ && state_.ledger.cluster().halted.empty()) {
     admission_.reconsider();
+    turnover_.advance();
     repair_.observe();
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
@@ -129,7 +131,7 @@ void Coordinator::step() {
 
 void Coordinator::answer_all() {
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_}, ask);
+    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, turnover_}, ask);
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }

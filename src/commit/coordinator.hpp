@@ -4,14 +4,14 @@
 
 #include "commit/admission.hpp"
 #include "commit/drain_plan.hpp"
-#include "commit/repair_plan.hpp"
 #include "commit/sweep_plan.hpp"
+#include "commit/turnover.hpp"
 
 namespace cairn::commit {
 
 class Coordinator {
  public:
-  /// The ledger must be founded.
+  /// The ledger must be founded, and its members must include this node.
   Coordinator(const Settings& settings, Ledger ledger);
 
   void receive(Batch batch);
@@ -36,6 +36,7 @@ class Coordinator {
   Admission admission_;
   DrainPlan drain_;
   RepairPlan repair_;
+  Turnover turnover_{state_, versions_, repair_};
   SweepPlan sweep_{state_};
   Outbox outbox_;
 

@@ -129,7 +129,8 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     } else if (next && safe_to_commit(state.roster, version)) {
       version.trouble = check_bases(state.ledger, repair, version.record);
       if (!version.trouble.ok()) continue;
-      const bool whole = least_spare(state.roster, version) == limits::parity_shards;
+      const bool whole = least_spare(state.roster, version) == limits::parity_shards &&
+                         !state.roster.any_leaving(version.holdings);
       if (!whole || version.damages != state.roster.damages()) degraded.push_back(txn);
       versions.commit(txn);
     }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "commit/cluster_map.hpp"
+#include "commit/groups.hpp"
 
 namespace cairn::commit {
 
@@ -20,7 +20,7 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   std::ranges::move(parsed.records, std::back_inserter(archived));
 }
 
-void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
+void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   std::map<TxnId, Record> latest;
   std::map<std::pair<std::string, VersionId>, TxnId> by_id;
   const auto take = [&](const Record& record) {
@@ -66,7 +66,8 @@ void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes) {
     }
     ledger.save(record);
   }
-  ledger.save(remains.groups.empty() ? first_groups(nodes) : remains.groups);
+  ledger.save(members);
+  ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
   ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
                             std::string(remains.superseded ? superseded_message : "")});
 }

@@ -11,7 +11,7 @@ struct Remains {
   Incarnation last_incarnation = 0;  ///< The last in the log before this one.
   std::uint64_t log_position = 0;
   bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.
-  std::vector<Group> groups;  ///< The last catalog's, if it had several and as many nodes.
+  std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   bool entered = false;       ///< The log has the new catalog's own entry.
 
   /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
@@ -22,6 +22,6 @@ struct Remains {
 
 /// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be
 /// repeated after a crash.
-void found(Ledger& ledger, const Remains& remains, std::uint32_t nodes);
+void found(Ledger& ledger, const Remains& remains, const Membership& members);
 
 }  // namespace cairn::commit

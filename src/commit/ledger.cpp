@@ -16,6 +16,7 @@ constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view grant_prefix = "grant/";
 constexpr std::string_view cluster_key = "cluster";
 constexpr std::string_view groups_key = "groups";
+constexpr std::string_view members_key = "members";
 
 using Fence = std::pair<std::string, std::string>;
 
@@ -54,6 +55,8 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       cluster_ = decode_stored<ClusterRecord>(value);
     } else if (key == groups_key) {
       groups_ = decode_stored<std::vector<Group>>(value);
+    } else if (key == members_key) {
+      members_ = decode_stored<Membership>(value);
     } else {
       fail(Errc::refused, "the catalog holds {}, which this release does not know; upgrade Cairn",
            quote(key));
@@ -166,6 +169,11 @@ void Ledger::save(const ClusterRecord& cluster) {
 void Ledger::save(const std::vector<Group>& groups) {
   changes_.push_back({std::string(groups_key), encode_stored(groups)});
   groups_ = groups;
+}
+
+void Ledger::save(const Membership& members) {
+  changes_.push_back({std::string(members_key), encode_stored(members)});
+  members_ = members;
 }
 
 void Ledger::fence(const std::string& run, const std::string& job) {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/membership.hpp"
 #include "catalog/catalog.hpp"
 #include "commit/grant.hpp"
 #include "commit/records.hpp"
@@ -44,6 +45,7 @@ class Ledger {
   const std::map<CredentialId, Grant>& grants() const { return grants_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
+  const Membership& members() const { return members_; }
 
   std::uint64_t next_order() { return ++last_order_; }
   void save(const Record& record);
@@ -52,6 +54,7 @@ class Ledger {
   void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
+  void save(const Membership& members);
   void fence(const std::string& run, const std::string& job);
   /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
   /// new coordinator loads a few large values far faster than many small ones.
@@ -76,6 +79,7 @@ class Ledger {
   std::map<CredentialId, Grant> grants_;
   ClusterRecord cluster_;
   std::vector<Group> groups_;
+  Membership members_;
   std::uint64_t last_order_ = 0;
   std::vector<catalog::Change> changes_;
 };

@@ -164,7 +164,10 @@ struct NodeFacts {
   std::uint64_t damage = 0;  ///< Changes when shards are found bad.
   bool disk_failed = false;
   std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict.
-  std::uint64_t sent_bytes = 0;  ///< To the archive, uploads under way included.
+  std::string host;              ///< With the rack, as its own configuration has it.
+  std::string rack;
+  std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's voters. Empty while they are changing.
+  std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
 };
 
 /// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new

@@ -104,6 +104,16 @@ struct Grants {
   CredentialId after{};
 };
 
+/// Adds a node under the next number, which the administrator's configuration must agree with.
+struct Enlist {
+  NodeId number = 0;
+  NodeRecord node;
+};
+/// Has the nodes begin to leave. The map shows when they have retired.
+struct Retire {
+  std::vector<NodeId> nodes;
+};
+
 }  // namespace query
 
 /// A new one is for administrators until permission.cpp says otherwise.
@@ -111,7 +121,7 @@ using Query =
     std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
-                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants>;
+                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire>;
 
 struct Health {
   std::uint64_t open_versions = 0;
@@ -120,6 +130,7 @@ struct Health {
   std::uint64_t drain_backlog_bytes = 0;
   std::uint64_t versions_awaiting_repair = 0;
   std::vector<std::string> problems;
+  std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
 };
 
 struct Answer {

@@ -89,7 +89,7 @@ struct Rule {
 };
 
 /// One place in a placement group. The first node holds its shards now. The others did before, and still
-/// serve those that repair has not yet moved.
+/// serve those that repair has not yet moved. It is empty once they have all retired.
 using Slot = std::vector<NodeId>;
 using Group = std::vector<Slot>;
 

@@ -13,23 +13,10 @@ constexpr std::size_t most_running = 4;
 }  // namespace
 
 void RepairPlan::observe() {
-  regroup_nodes();
   if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
   for (const auto& [order, txn] : state_.ledger.unpersisted()) due_[txn] = {state_.now, due_[txn].trouble};
-}
-
-void RepairPlan::regroup_nodes() {
-  if (state_.ledger.groups().size() == 1 || state_.now - regrouped_ < 1s) return;
-  regrouped_ = state_.now;
-  const Roster& roster = state_.roster;
-  const std::vector<Group> groups = regroup(state_.ledger.groups(), roster.map().nodes, [&](NodeId node) {
-    return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
-  });
-  if (groups == state_.ledger.groups()) return;
-  state_.ledger.save(groups);
-  state_.roster.set_groups(groups);
 }
 
 void RepairPlan::advance() {
@@ -57,7 +44,7 @@ void RepairPlan::advance() {
     int least = done ? limits::parity_shards : 0;
     for (const Holding& holding : spread.holdings())
       least = std::min(least, spare_shards(state_.roster, holding));
-    if (least == limits::parity_shards) {
+    if (least == limits::parity_shards && !state_.roster.any_leaving(spread.holdings())) {
       due_.erase(txn);
     } else {
       due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0};

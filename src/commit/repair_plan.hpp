@@ -1,4 +1,4 @@
-// Brings unpersisted versions back to full parity, and gives the places of long-dead nodes to others.
+// Brings unpersisted versions back to full parity, on the active nodes that now hold their slots.
 #pragma once
 
 #include "commit/state.hpp"
@@ -15,6 +15,10 @@ class RepairPlan {
   void add(TxnId txn) { due_[txn] = {.spare = true}; }
   /// Whether the unpersisted version is known to survive one more failure.
   bool has_spare(TxnId txn) const { return !due_.contains(txn) || due_.at(txn).spare; }
+  /// A version that is not known to be whole on active nodes.
+  std::optional<TxnId> first_due() const {
+    return due_.empty() ? std::nullopt : std::optional(due_.begin()->first);
+  }
   void advance();
   void describe(Health& health) const;
 
@@ -25,13 +29,10 @@ class RepairPlan {
     bool spare = false;
   };
 
-  void regroup_nodes();
-
   CoordinatorState& state_;
   std::uint64_t upheavals_ = 0;
   std::map<TxnId, Due> due_;  ///< Versions not known to have every shard.
   std::map<TxnId, Spread> running_;
-  Millis regrouped_{0};
 };
 
 }  // namespace cairn::commit

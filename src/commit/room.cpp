@@ -32,9 +32,10 @@ void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share
   for (const auto& [number, rank] : version.ranks.present()) versions.tell_room(version, number);
 }
 
-// The share of `used` that lies on nodes that are down is counted against the live ones already.
+// The share of `used` that lies on nodes that are down or leaving is counted against the live ones already.
 std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
-  const std::uint64_t elsewhere = used / roster.size() * (roster.size() - roster.up_nodes().size());
+  const std::size_t present = present_nodes(roster.map().members).size();
+  const std::uint64_t elsewhere = used / present * (present - roster.taking_nodes().size());
   const std::uint64_t unevenness = roster.unevenness();
   return unevenness - std::min(unevenness, elsewhere);
 }

@@ -7,9 +7,9 @@
 
 namespace cairn::commit {
 
-Roster::Roster(std::uint32_t nodes, Term term, NodeId self, std::vector<Group> groups)
-    : nodes_(nodes), map_{{term}, self, std::vector<NodeView>(nodes)} {
-  map_.set_groups(std::move(groups));
+Roster::Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups)
+    : nodes_(members.size()), map_{.stamp = {term}, .coordinator = self, .groups = std::move(groups)} {
+  map_.set_members(members);
 }
 
 Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
@@ -71,7 +71,7 @@ std::vector<NodeId> Roster::expire(Millis now, Millis flowing) {
 }
 
 void Roster::refresh(NodeId id) {
-  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed;
+  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed && !map_.members[id].retired();
   if (std::exchange(map_.nodes[id].up, up) == up) return;
   ++map_.stamp.serial;
   ++upheavals_;
@@ -85,28 +85,39 @@ std::vector<NodeId> Roster::up_nodes() const {
   return up;
 }
 
+std::vector<NodeId> Roster::taking_nodes() const {
+  std::vector<NodeId> nodes = up_nodes();
+  std::erase_if(nodes, [this](NodeId id) { return !map_.takes_shards(id); });
+  return nodes;
+}
+
+void Roster::set_members(const Membership& members) {
+  nodes_.resize(members.size());
+  map_.set_members(members);
+  for (NodeId id = 0; id < nodes_.size(); ++id) refresh(id);
+  ++upheavals_;
+}
+
 void Roster::set_groups(std::vector<Group> groups) {
   map_.set_groups(std::move(groups));
   ++upheavals_;
 }
 
-std::uint64_t Roster::live_capacity() const {
-  std::uint64_t sum = 0;
-  for (NodeId id = 0; id < nodes_.size(); ++id) sum += map_.up(id) ? nodes_[id].facts.capacity_bytes : 0;
-  return sum;
-}
-
-std::uint64_t Roster::full_capacity() const {
-  // A node that is down is taken to be as large as the largest.
+std::uint64_t Roster::capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const {
   std::uint64_t largest = 0;
   for (const Node& node : nodes_) largest = std::max(largest, node.facts.capacity_bytes);
-  return live_capacity() + largest * (nodes_.size() - up_nodes().size());
+  std::uint64_t sum = 0;
+  for (const NodeId id : nodes) sum += map_.up(id) ? nodes_[id].facts.capacity_bytes : largest;
+  const Striping striping = best_striping(domains.sizes(nodes));
+  if (striping.open >= striping.width) return sum;
+  return static_cast<std::uint64_t>(static_cast<double>(sum) * striping.usable_nodes() /
+                                    static_cast<double>(nodes.size()));
 }
 
 std::uint64_t Roster::unevenness() const {
   double fullest = 0;
   double pinned = 0;
-  for (const NodeId id : up_nodes()) {
+  for (const NodeId id : taking_nodes()) {
     const NodeFacts& facts = nodes_[id].facts;
     const auto used = static_cast<double>(std::min(facts.pinned_bytes, facts.capacity_bytes));
     fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
@@ -121,7 +132,8 @@ std::uint32_t Roster::live_shards(const Holding& holding) const {
   const Group& group = map_.groups[holding.placement.group];
   std::bitset<256> slots;
   for (const Holder& holder : holding.holders) {
-    if (holder.slot < group.size() && group[holder.slot].front() == holder.node && map_.up(holder.node) &&
+    if (holder.slot < group.size() && !group[holder.slot].empty() &&
+        group[holder.slot].front() == holder.node && map_.up(holder.node) &&
         nodes_[holder.node].mark.boot == holder.boot) {
       slots.set(holder.slot);
     }

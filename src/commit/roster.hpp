@@ -1,6 +1,8 @@
 // The coordinator's view of the nodes: who is in touch, and what each is about to be told.
 #pragma once
 
+#include <algorithm>
+
 #include "commit/messages.hpp"
 #include "commit/outbox.hpp"
 
@@ -8,7 +10,7 @@ namespace cairn::commit {
 
 class Roster {
  public:
-  Roster(std::uint32_t nodes, Term term, NodeId self, std::vector<Group> groups);
+  Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups);
 
   enum class Arrival : std::uint8_t { ignore, next, new_session };
   /// Says whether the batch is to be used, and takes in its facts if so.
@@ -23,17 +25,31 @@ class Roster {
   bool connected(NodeId node) const { return nodes_[node].connected; }
   Millis last_up(NodeId node) const { return nodes_[node].last_up; }
   const ClusterMap& map() const { return map_; }
+  const NodeFacts& facts(NodeId node) const { return nodes_[node].facts; }
   std::vector<NodeId> up_nodes() const;
+  /// Those that are up and not leaving.
+  std::vector<NodeId> taking_nodes() const;
+  void set_members(const Membership& members);
   void set_groups(std::vector<Group> groups);
 
-  /// The sum over nodes that are up, and over all that have ever reported.
-  std::uint64_t live_capacity() const;
-  std::uint64_t full_capacity() const;
+  /// The room that stripes over these domains can fill on those nodes. One that is down is taken to be as
+  /// large as the largest.
+  std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;
+  std::uint64_t live_capacity() const { return capacity_of(taking_nodes(), map_.domains); }
+  std::uint64_t full_capacity() const { return capacity_of(active_nodes(map_.members), map_.domains); }
   /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much.
   std::uint64_t unevenness() const;
 
   /// How many of a segment's shards are on live nodes that have not restarted and still have the slot.
   std::uint32_t live_shards(const Holding& holding) const;
+  /// Whether a node that has a shard of these segments is leaving.
+  bool any_leaving(const auto& holdings) const {
+    const auto leaving = [this](const Holder& holder) {
+      return map_.up(holder.node) && !map_.takes_shards(holder.node);
+    };
+    return std::ranges::any_of(
+        holdings, [&](const Holding& holding) { return std::ranges::any_of(holding.holders, leaving); });
+  }
   /// Rises whenever shards may have gone missing, or a place for them has come back.
   std::uint64_t upheavals() const { return upheavals_; }
   /// Rises whenever a node says that it has found shards bad, which no receipt shows.

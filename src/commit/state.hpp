@@ -10,7 +10,6 @@
 namespace cairn::commit {
 
 struct Settings {
-  std::uint32_t nodes = 0;
   NodeId self = 0;
   Term term = 0;
   Incarnation incarnation = 0;
@@ -26,7 +25,7 @@ struct CoordinatorState {
   CoordinatorState(const Settings& given, Ledger records)
       : settings(given),
         ledger(std::move(records)),
-        roster(given.nodes, given.term, given.self, ledger.groups()),
+        roster(ledger.members(), given.term, given.self, ledger.groups()),
         tasks(roster),
         parties(roster, given.lease),
         random(given.seed) {}

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.hpp"
-#include "format/checksum.hpp"
 #include "node/peer_protocol.hpp"
+#include "node/sealed.hpp"
 
 namespace cairn::node {
 namespace {
@@ -18,29 +18,6 @@ constexpr std::size_t most_small_versions = 32;
 // One version may borrow from all of these, so evicting them would send its reads to the archive.
 constexpr std::size_t most_in_lineages = 4096;
 
-// A value's bytes, and their checksum.
-using Sealed = std::pair<std::string, std::uint32_t>;
-
-std::string seal(const auto& value) {
-  const std::string bytes = serial::encode(value);
-  return commit::encode_stored(Sealed(bytes, format::checksum(bytes_of(bytes))));
-}
-
-template <class Value>
-Value read_sealed(const fs::path& file) {
-  const std::string stored = read_file(file);
-  // Every format keeps the seal. It is checked first, so that damage is not taken for a newer one.
-  serial::Reader in(stored);
-  const std::uint64_t format = in.varint();
-  const auto [bytes, checksum] = serial::decode<Sealed>(in.rest());
-  if (format == 0 || bytes.empty() || checksum != format::checksum(bytes_of(bytes)))
-    fail(Errc::corrupt, "it fails its checksum");
-  if (format > commit::record_format)
-    fail(Errc::refused, "{} has format {}, which this release cannot read; upgrade Cairn", file.string(),
-         format);
-  return serial::decode<Value>(bytes);
-}
-
 commit::Testimony read_testimony(const fs::path& file) {
   auto testimony = read_sealed<commit::Testimony>(file);
   commit::check(testimony.record);
@@ -49,8 +26,8 @@ commit::Testimony read_testimony(const fs::path& file) {
 
 }  // namespace
 
-Housekeeper::Housekeeper(Resources& node, net::Router& router)
-    : node_(node), folder_(node.own().folder / "committed"), map_file_(node.own().folder / "map") {
+Housekeeper::Housekeeper(Resources& node, const catalog::Keeper& keeper, net::Router& router)
+    : node_(node), keeper_(keeper), folder_(node.own().folder / "committed") {
   fs::create_directories(folder_);
   for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
     auto testimony = attempt([&] { return read_testimony(file); });
@@ -67,13 +44,6 @@ Housekeeper::Housekeeper(Resources& node, net::Router& router)
     all.reserve(testimonies_.size());
     for (const auto& [txn, testimony] : testimonies_) all.push_back(testimony);
     return all;
-  });
-  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file_); });
-  if (map.code() == Errc::refused) raise(map.failure());
-  if (map.ok()) kept_map_ = std::move(map.value());
-  serve_now<protocol::GetKeptMap>(router, [this](protocol::GetKeptMap) {
-    const std::lock_guard lock(mutex_);
-    return kept_map_;
   });
 }
 
@@ -98,13 +68,6 @@ void Housekeeper::note(commit::Testimony testimony) {
     still.unlock();
     write_file_durably(file_of(txn), contents);
   });
-}
-
-void Housekeeper::note(const commit::ClusterMap& map) {
-  const std::lock_guard lock(mutex_);
-  if (map.groups.size() <= 1 || map.stamp.groups == kept_map_.stamp.groups) return;
-  kept_map_ = map;
-  chore([this, contents = seal(map)] { write_file_durably(map_file_, contents); });
 }
 
 void Housekeeper::settle(const commit::Fate& fate) {
@@ -157,6 +120,9 @@ commit::NodeFacts Housekeeper::facts() const {
           usage.damage,
           !usage.disk_failure.empty(),
           {unsettled.begin(), unsettled.end()},
+          record_of(node_.own()).host,
+          node_.own().rack,
+          keeper_.status().seats,
           node_.archive->counters.bytes_sent};
 }
 

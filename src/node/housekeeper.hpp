@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "catalog/keeper.hpp"
 #include "commit/messages.hpp"
 #include "node/resources.hpp"
 
@@ -12,11 +13,9 @@ namespace cairn::node {
 /// Safe on many threads. No method but the constructor and stop waits for the disk.
 class Housekeeper {
  public:
-  Housekeeper(Resources& node, net::Router& router);
+  Housekeeper(Resources& node, const catalog::Keeper& keeper, net::Router& router);
 
   void note(commit::Testimony testimony);
-  /// Keeps the map if its groups have changed, so that a new catalog knows which nodes stood in for others.
-  void note(const commit::ClusterMap& map);
   void settle(const commit::Fate& fate);
   commit::NodeFacts facts() const;
   void stop() { chores_.stop(); }
@@ -27,10 +26,9 @@ class Housekeeper {
   void evict_small_versions();
 
   Resources& node_;
+  const catalog::Keeper& keeper_;
   const std::filesystem::path folder_;
-  const std::filesystem::path map_file_;
   mutable std::mutex mutex_;
-  commit::ClusterMap kept_map_;
   std::map<TxnId, commit::Testimony> testimonies_;
   std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;

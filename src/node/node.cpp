@@ -47,6 +47,7 @@ class Node {
     shared_reads_.stop();
     stager_.stop();
     housekeeper_.stop();
+    registry_.stop();
     orders_.stop();
     recoveries_.stop();
     node_.session.network.stop();
@@ -68,6 +69,15 @@ class Node {
     relay_.start();
     office_.start();
     spdlog::info("node {} listens on {}", node_.self, to_string(node_.own().address));
+  }
+
+  /// Sees to its own part in changes of the membership until the stop, and then hands over.
+  void run(const std::stop_token& stop) {
+    while (sleep_for(100ms, stop)) {
+      if (!relay_.contact().in_touch) registry_.inquire();
+      if (registry_.tenure() != Tenure::active) office_.hand_over();
+    }
+    office_.step_down();
   }
 
  private:
@@ -111,6 +121,7 @@ class Node {
   net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U),
                        node_.config.tls};
   Gate gate_{node_, router_};
+  Registry registry_{node_, router_};
   catalog::Keeper keeper_{
       node_.config, node_.book,
       node_.self,   node_.session.network,
@@ -122,9 +133,10 @@ class Node {
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, router_};
   TaskRunner tasks_{node_, indexer_};
-  Housekeeper housekeeper_{node_, router_};
-  RelayHost relay_{node_, shelf_, tasks_, housekeeper_, router_, [this] { return office_.problem(); }};
-  Office office_{node_, keeper_, relay_, router_};
+  Housekeeper housekeeper_{node_, keeper_, router_};
+  RelayHost relay_{
+      node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
+  Office office_{node_, keeper_, relay_, registry_, router_};
   Pool orders_{4};
   Pool recoveries_{1};
 };
@@ -135,7 +147,7 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
   const Descriptor lock = lock_folder(config.nodes.at(self).folder);
   Node node(config, self);
   node.start();
-  sleep_for(Millis::max(), stop);
+  node.run(stop);
 }
 
 }  // namespace cairn::node

@@ -18,16 +18,34 @@ constexpr std::uint32_t witnesses = 5;
 // Nodes stand in turn, so that one usually has the office before the next tries.
 constexpr Millis turn = 50ms;
 constexpr std::uint32_t turns = 10;
+constexpr Millis handover_wait = 1s;
+
+// For a catalog of the first release, which left the membership to the configuration.
+Membership members_for(const std::vector<commit::Group>& groups, const ClusterConfig& config) {
+  const std::size_t nodes = groups.size() > 1 ? groups.size() : groups.front().size();
+  if (nodes != config.nodes.size()) {
+    fail(Errc::invalid, "the catalog is that of a cluster of {} nodes, not {}; restore the configuration",
+         nodes, config.nodes.size());
+  }
+  return membership_of(config.nodes);
+}
 
 }  // namespace
 
-Office::Office(Resources& node, catalog::Keeper& keeper, RelayHost& relay, net::Router& router)
-    : node_(node), keeper_(keeper), relay_(relay) {
+Office::Office(Resources& node, catalog::Keeper& keeper, RelayHost& relay, Registry& registry,
+               net::Router& router)
+    : node_(node), keeper_(keeper), relay_(relay), registry_(registry) {
   router.on_notice<commit::Batch>([this](commit::Batch batch, const std::shared_ptr<net::Peer>& peer) {
     if (const auto held = term()) held->receive(std::move(batch), peer);
   });
   router.on_call<commit::Ask>([this](commit::Ask question, net::Call<commit::Ask> call) {
     ask(std::move(question), std::move(call.reply));
+  });
+  router.on_call<TakeOver>([this](TakeOver offer, const net::Call<TakeOver>& call) {
+    if (!eligible() || !keeper_.status().problem.empty())
+      return call.reply(failure(Errc::unavailable, "node {} cannot coordinate", node_.self));
+    offered_ = offer.term;
+    call.reply(Done{});
   });
   serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
     const RelayHost::Contact contact = relay_.contact();
@@ -47,6 +65,7 @@ void Office::disconnected(std::uint64_t peer) {
 }
 
 std::string Office::problem() const {
+  if (!registry_.tenure()) return "it has not been added to the cluster; see `cairn add`";
   std::string problem = keeper_.status().problem;
   if (!problem.empty()) return problem;
   const std::lock_guard lock(mutex_);
@@ -63,13 +82,34 @@ void Office::ask(commit::Ask question, Callback<commit::Answer> reply) {
                      std::move(reply));
 }
 
+void Office::hand_over() {
+  const Announce held = relay_.contact().coordinator;
+  if (held.coordinator != node_.self || !term()) return;
+  client::Links& links = node_.links();
+  const Instant end = after(handover_wait);
+  const auto map = links.map();
+  for (NodeId step = 1; step < map->nodes.size() && Clock::now() < end; ++step) {
+    const NodeId node = (node_.self + step) % map->nodes.size();
+    if (!map->takes_shards(node) ||
+        !links.start(node, Lane::small, TakeOver{held.term}, probe_wait).get().ok())
+      continue;
+    spdlog::info("handing the coordinator's role to node {}", node);
+    // It goes on serving until the other's claim deposes it.
+    while (Clock::now() < end && relay_.contact().coordinator.term == held.term)
+      std::this_thread::sleep_for(2ms);
+    return;
+  }
+}
+
 void Office::run(const std::stop_token& stop) {
   std::unique_ptr<catalog::Catalog> catalog = keeper_.open();
   while (sleep_for(turn / 2, stop)) {
-    if (relay_.contact().silence < coordinator_silence) continue;
+    const Term offered = offered_.exchange(0);
+    if (offered == 0 && relay_.contact().silence < coordinator_silence) continue;
     std::string trouble;
     try {
-      if (const auto vacant = find_vacancy(*catalog, stop))
+      const auto vacant = offered == 0 ? find_vacancy(*catalog, stop) : catalog->office(stop);
+      if (vacant && eligible() && (offered == 0 || vacant->term == offered))
         hold(*std::exchange(catalog, keeper_.open()), *vacant, stop);
     } catch (...) {
       trouble = current_failure().message;
@@ -95,8 +135,9 @@ std::optional<catalog::Office> Office::find_vacancy(catalog::Catalog& catalog, c
   };
   const Announce known = relay_.contact().coordinator;
   probe(known.coordinator);
-  for (std::uint32_t i = 1, first = random_u64(); i <= std::min(witnesses, links.size()); ++i) {
-    if (const NodeId node = (std::uint64_t{first} + i) % links.size(); !probes.contains(node)) probe(node);
+  const std::vector<NodeId> present = present_nodes(*links.book().read());
+  for (std::size_t i = 0, first = random_u64() % present.size(); i < witnesses; ++i) {
+    if (const NodeId node = present[(first + i) % present.size()]; !probes.contains(node)) probe(node);
   }
 
   auto seen = attempt([&] {
@@ -122,8 +163,9 @@ std::optional<catalog::Office> Office::find_vacancy(catalog::Catalog& catalog, c
   if (taken) return std::nullopt;
 
   const catalog::Office vacant = seen.value();
+  const auto rank = [&](NodeId node) { return std::ranges::lower_bound(present, node) - present.begin(); };
   const std::uint32_t place =
-      (node_.self + links.size() - (holder.value_or(links.size() - 1) + 1) % links.size()) % links.size();
+      (rank(node_.self) + present.size() - (holder ? rank(*holder + 1) : 0)) % present.size();
   sleep_for(turn * std::min(place, turns), stop);
   const RelayHost::Contact now = relay_.contact();
   if (now.silence < coordinator_silence || now.coordinator.term > vacant.term) return std::nullopt;
@@ -140,17 +182,14 @@ void Office::hold(catalog::Catalog& catalog, const catalog::Office& vacant, cons
   spdlog::info("coordinator in term {:x}, with {} records", office.term, records.size());
   commit::Ledger ledger(records);
   const bool founded = ledger.cluster().founded;
-  if (!founded) found_catalog(node_, catalog, office.incarnation, ledger, stop);
+  if (!founded) found_catalog(node_, registry_, catalog, office.incarnation, ledger, stop);
 
-  const std::uint32_t nodes = node_.links().size();
-  const std::vector<commit::Group> expected = commit::first_groups(nodes);
-  if (ledger.groups().size() != expected.size() ||
-      ledger.groups().front().size() != expected.front().size()) {
-    fail(Errc::invalid,
-         "the catalog is that of a cluster that does not have {} nodes; restore the configuration", nodes);
-  }
-  const commit::Settings settings{nodes,
-                                  node_.self,
+  if (ledger.members().empty()) ledger.save(members_for(ledger.groups(), node_.config));
+  const Membership members = ledger.members();
+  registry_.learn(members, {office.term, 0});
+  if (node_.self >= members.size() || members[node_.self].retired())
+    fail(Errc::refused, "node {} is not a member of the cluster", node_.self);
+  const commit::Settings settings{node_.self,
                                   office.term,
                                   office.incarnation,
                                   vacant.node,
@@ -164,7 +203,7 @@ void Office::hold(catalog::Catalog& catalog, const catalog::Office& vacant, cons
     term_ = held;
   }
   relay_.follow({office.term, node_.self});
-  for (NodeId node = 0; node < nodes; ++node) {
+  for (const NodeId node : present_nodes(members)) {
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{office.term, node_.self}));
   }
   held->serve(catalog, stop);

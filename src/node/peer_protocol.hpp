@@ -94,10 +94,4 @@ struct GetTestimonies {
   using Reply = std::vector<commit::Testimony>;
 };
 
-/// The last map whose groups were news to the node. It has no groups unless the cluster has several.
-struct GetKeptMap {
-  static constexpr std::uint16_t type = 107;
-  using Reply = commit::ClusterMap;
-};
-
 }  // namespace cairn::protocol

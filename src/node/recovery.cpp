@@ -44,19 +44,9 @@ void replace_catalog(Resources& node, catalog::Keeper& keeper) {
   }
 }
 
-// The newest groups that any node kept for a cluster of this size. They say which nodes stood in for others.
-std::vector<commit::Group> last_groups(client::Links& links) {
-  commit::ClusterMap newest;
-  for (auto& reply : links.ask_all(protocol::GetKeptMap{}, {10s, 2s})) {
-    if (reply.ok() && reply.value().groups.size() == links.size() && reply.value().stamp > newest.stamp)
-      newest = std::move(reply.value());
-  }
-  return newest.groups;
-}
-
 }  // namespace
 
-void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incarnation,
+void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,
                    commit::Ledger& ledger, const std::stop_token& stop) {
   if (ledger.cluster().founding == 0) {
     ledger.save(commit::ClusterRecord{random_u64() | 1});
@@ -75,15 +65,18 @@ void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incar
   while (!remains.entered && !remains.superseded)
     take(archive::append_log(*node.archive, remains.log_position, own, patience));
 
+  // The members come first, since they say whom to ask.
+  const Registry::Legacy legacy = registry.gather();
   for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
     if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));
   }
-  remains.groups = last_groups(node.links());
-  commit::found(ledger, remains, node.links().size());
+  remains.groups = legacy.groups;
+  commit::found(ledger, remains, legacy.members);
   flush(catalog, ledger.take_changes(), stop);
 }
 
 RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
+  if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
   RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, keeper, relay)};
   if (report.rebuilt_catalog) replace_catalog(node, keeper);
 

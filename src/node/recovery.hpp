@@ -9,7 +9,7 @@ namespace cairn::node {
 
 /// Enters this incarnation in the archive's log, which stops any earlier cluster, and fills the new catalog
 /// from the log and the nodes' testimonies.
-void found_catalog(Resources& node, catalog::Catalog& catalog, Incarnation incarnation,
+void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,
                    commit::Ledger& ledger, const std::stop_token& stop);
 
 /// Makes a new catalog if the old one is beyond help, then marks the versions that cannot be read as lost.

@@ -18,11 +18,12 @@ void RelayHost::feed(const Event& event) {
 }
 
 RelayHost::RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper,
-                     net::Router& router, std::function<std::string()> problem)
+                     Registry& registry, net::Router& router, std::function<std::string()> problem)
     : node_(node),
       shelf_(shelf),
       tasks_(tasks),
       housekeeper_(housekeeper),
+      registry_(registry),
       problem_(std::move(problem)),
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
@@ -89,7 +90,7 @@ void RelayHost::run(const std::stop_token& stop) {
     }
     if (std::exchange(shared, relay_.map().stamp) != relay_.map().stamp) {
       node_.links().adopt(relay_.map());
-      housekeeper_.note(relay_.map());
+      registry_.note(relay_.map());
     }
     carry_out(relay_.take(std::move(facts)), problem);
   }

@@ -3,6 +3,7 @@
 
 #include "commit/relay.hpp"
 #include "node/housekeeper.hpp"
+#include "node/registry.hpp"
 #include "node/task_runner.hpp"
 
 namespace cairn::node {
@@ -18,7 +19,7 @@ class RelayHost {
   };
 
   /// `problem` says why there is no coordinator, for writers that ask.
-  RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper,
+  RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper, Registry& registry,
             net::Router& router, std::function<std::string()> problem);
 
   void start() {
@@ -43,6 +44,7 @@ class RelayHost {
   KeyShelf& shelf_;
   TaskRunner& tasks_;
   Housekeeper& housekeeper_;
+  Registry& registry_;
   const std::function<std::string()> problem_;
 
   mutable std::mutex mutex_;

@@ -108,7 +108,7 @@ void Office::found() {
       remains.testimonies.push_back(testimony);
   }
   world_.oracle.founding(incarnation, remains.testimonies);
-  commit::found(ledger, remains, world_.plan.nodes);
+  commit::found(ledger, remains, Membership(world_.plan.nodes));
   flush(ledger.take_changes(), [this] { serve(false); });
 }
 
@@ -117,9 +117,9 @@ void Office::serve(bool cold_start) {
   const Plan& plan = world_.plan;
   const Term term = held_->head.term;
   const commit::Settings settings{
-      plan.nodes,           node_.id,           term,       held_->vacant.incarnation,
-      held_->vacant.node,   cold_start,         plan.lease, plan.replace_after,
-      world_.random.next(), plan.bundle_records};
+      node_.id,           term,       held_->vacant.incarnation, held_->vacant.node,
+      cold_start,         plan.lease, plan.replace_after,        world_.random.next(),
+      plan.bundle_records};
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
   for (const auto& node : world_.nodes) {
     world_.schedule.send(node_.process, node->process,

@@ -70,6 +70,8 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
     take_owner(book, change.key.substr(4), decode_stored<commit::RunRecord>(value).owner);
   } else if (change.key.starts_with("fence/")) {
     book.fenced.insert(decode_stored<std::pair<std::string, std::string>>(value));
+  } else if (change.key == "members") {
+    return;
   } else if (change.key == "groups") {
     book.groups = decode_stored<std::vector<commit::Group>>(value);
     if (book.founded) ++world_.counts["regroupings"];

@@ -63,16 +63,20 @@ std::vector<std::string> Store::runs() const {
   }
 }
 
-ClusterStatus Store::status() const {
-  context_->session.require_cluster("a status");
-  client::Links& links = context_->session.links;
+namespace {
+
+ClusterStatus survey(client::Context& context) {
+  client::Links& links = context.session.links;
+  NodeId next = 0;
   ClusterStatus status;
   bool any_in_touch = false;
   bool full_strength = true;
   for (auto& reply : links.ask_all(protocol::GetStatus{}, {2s, 1s})) {
+    const NodeId number = next++;
     if (reply.code() == Errc::refused) raise(reply.failure());
+    if (reply.code() == Errc::not_found) continue;
     NodeStatus node = reply.ok() ? reply.value().status : NodeStatus{.problem = reply.failure().message};
-    node.node = status.nodes.size();
+    node.node = number;
     node.address = to_string(links.address(node.node));
     node.reachable = reply.ok();
     if (!node.serving)
@@ -83,8 +87,20 @@ ClusterStatus Store::status() const {
   }
   if (!any_in_touch) return status;
   if (!full_strength) status.problems.emplace_back("the catalog is not at full strength");
-  add_health(*context_, status);
+  add_health(context, status);
   return status;
+}
+
+}  // namespace
+
+ClusterStatus Store::status() const {
+  context_->session.require_cluster("a status");
+  // The coordinator's answer may show that the nodes are not those that were asked.
+  for (AddressBook& book = context_->session.links.book();;) {
+    const std::vector<NodeId> asked = present_nodes(*book.read());
+    ClusterStatus status = survey(*context_);
+    if (asked == present_nodes(*book.read())) return status;
+  }
 }
 
 RecoverReport Store::recover() const {
@@ -93,6 +109,7 @@ RecoverReport Store::recover() const {
   client::Links& links = context_->session.links;
   client::Retry retry(context_->patience());
   for (NodeId node = 0;; node = (node + 1) % links.size()) {
+    if (links.book().at(node).retired()) continue;
     auto reply = await(links.start(node, client::Lane::small, protocol::Recover{}, {.silence = 2s}));
     if (reply.ok()) return reply.value();
     retry.again(reply.failure());

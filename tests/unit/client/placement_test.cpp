@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "commit/groups.hpp"
+
 namespace cairn::client {
 namespace {
 
@@ -12,7 +14,7 @@ struct Nodes {
   explicit Nodes(std::uint32_t count)
       : links(network, std::vector<Address>(count)),
         map{.nodes = std::vector<commit::NodeView>(count, {.up = true}),
-            .groups = commit::first_groups(count)} {
+            .groups = commit::first_groups(Membership(count))} {
     publish();
   }
 

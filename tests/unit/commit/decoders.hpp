@@ -30,7 +30,7 @@ inline bool probe_manifest(std::string_view bytes) {
   const auto payload = decoded(bytes, parse_log_payload, encode_stored<LogPayload>);
   if (!payload) return false;
   Ledger ledger({});
-  found(ledger, {payload->records}, Rig::nodes);
+  found(ledger, {payload->records}, Membership(Rig::nodes));
   Rig rig;
   for (const catalog::Change& change : ledger.take_changes()) rig.catalog[change.key] = *change.value;
   rig.fail_over();

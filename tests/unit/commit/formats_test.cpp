@@ -30,7 +30,7 @@ TEST(GoldenBytes, Manifest) {
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why"})), "010705010603776879");
-  EXPECT_EQ(hex(encode_stored(first_groups(4))), "0101040100010101020103");
+  EXPECT_EQ(hex(encode_stored(first_groups(Membership(4)))), "0101040100010101020103");
 }
 
 TEST(GoldenBytes, IndexEntries) {

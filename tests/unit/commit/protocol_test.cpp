@@ -189,7 +189,7 @@ TEST(Founding, OldTestimonyCountsUntilALaterIncarnationHasServed) {
   old.state = State::committed;
   Remains remains{.testimonies = {{1, old}}, .last_incarnation = 2};
   Ledger cut_short({});
-  found(cut_short, remains, 4);
+  found(cut_short, remains, Membership(4));
   EXPECT_NE(cut_short.find(old.txn), nullptr);
 
   Record newer = old;
@@ -197,26 +197,9 @@ TEST(Founding, OldTestimonyCountsUntilALaterIncarnationHasServed) {
   --newer.version;
   remains.testimonies.push_back({2, newer});
   Ledger served({});
-  found(served, remains, 4);
+  found(served, remains, Membership(4));
   EXPECT_EQ(served.find(old.txn), nullptr);
   EXPECT_NE(served.find(newer.txn), nullptr);
-}
-
-TEST(Groups, AStandInTakesOneSlotOfAGroupAndGivesItBack) {
-  std::vector<NodeView> nodes(20, {true});
-  nodes[3].up = false;
-  const std::vector<Group> without = regroup(first_groups(20), nodes, [](NodeId node) { return node == 3; });
-  nodes[3].up = true;
-  const std::vector<Group> back = regroup(without, nodes, [](NodeId) { return false; });
-  for (std::size_t g = 0; g < without.size(); ++g) {
-    std::set<NodeId> holders;
-    for (std::size_t s = 0; s < without[g].size(); ++s) {
-      holders.insert(without[g][s].front());
-      EXPECT_EQ(back[g][s].front(), first_groups(20)[g][s].front());
-    }
-    EXPECT_EQ(holders.size(), 16);
-    EXPECT_FALSE(holders.contains(3));
-  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "commit/coordinator.hpp"
 #include "commit/founding.hpp"
+#include "commit/groups.hpp"
 #include "commit/relay.hpp"
 
 namespace cairn::commit {
@@ -15,7 +16,7 @@ class Rig {
 
   Rig() {
     Ledger ledger({});
-    found(ledger, {}, nodes);
+    found(ledger, {}, Membership(nodes));
     store(ledger.take_changes());
     for (NodeId node = 0; node < nodes; ++node) relays.emplace_back(node, boot_of(node), lease);
     fail_over();
@@ -35,7 +36,7 @@ class Rig {
   /// A new coordinator takes office, and has heard nothing yet.
   void fail_over() {
     ++term;
-    coordinator.emplace(Settings{nodes, 0, term, 1, 0, false, lease, 600s, term}, Ledger(catalog));
+    coordinator.emplace(Settings{0, term, 1, 0, false, lease, 600s, term}, Ledger(catalog));
     for (Relay& relay : relays) relay.follow(term);
   }
 

@@ -55,7 +55,7 @@ TEST_F(Traffic, ProgressArrivesWithinRankZerosDeadline) {
 
 TEST(MapNews, CarriesGroupsOnlyToThoseWhoLackThem) {
   ClusterMap map{{1}, 0, std::vector<NodeView>(20)};
-  map.set_groups(first_groups(20));
+  map.set_groups(first_groups(Membership(20)));
   ClusterMap copy;
   ASSERT_TRUE(copy.update(map.news_for(copy.stamp)));
 
@@ -66,7 +66,7 @@ TEST(MapNews, CarriesGroupsOnlyToThoseWhoLackThem) {
   EXPECT_TRUE(copy.up(3));
   EXPECT_EQ(copy.groups, map.groups);
 
-  map.set_groups(regroup(map.groups, map.nodes, [](NodeId node) { return node != 3; }));
+  map.set_groups(first_groups(Membership(19)));
   ASSERT_NE(copy.groups, map.groups);
   // The news that had the groups was lost.
   EXPECT_FALSE(copy.update(map.news_for(map.stamp)));

@@ -1,0 +1,189 @@
+#include "commit/groups.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t remembered_holders = 4;
+
+bool lists(const Slot& slot, NodeId node) { return std::ranges::count(slot, node) > 0; }
+
+// Spaces out the nodes of each domain, so that any run of neighbours has as many domains as it can.
+std::vector<NodeId> interleave(std::vector<NodeId> nodes, const Domains& domains) {
+  std::map<std::uint32_t, double> sizes;
+  std::map<std::uint32_t, double> seen;
+  std::map<NodeId, std::pair<double, std::uint32_t>> places;
+  for (const NodeId node : nodes) ++sizes[domains.of(node)];
+  for (const NodeId node : nodes) {
+    const std::uint32_t domain = domains.of(node);
+    places[node] = {(seen[domain]++ + 0.5) / sizes[domain], domain};
+  }
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return places[node]; });
+  return nodes;
+}
+
+class Regrouping {
+ public:
+  Regrouping(const ClusterMap& map, bool moved)
+      : map_(map), moved_(moved), groups_(map.groups), load_(map.members.size()) {
+    for (Group& group : groups_) {
+      for (Slot& slot : group) {
+        std::erase_if(slot, [&](NodeId node) { return map.members[node].retired(); });
+        if (!slot.empty()) ++load_[slot.front()];
+      }
+    }
+    const std::vector<NodeId> active = active_nodes(map.members);
+    if (active.size() > widest_stripe) groups_.resize(std::max(groups_.size(), active.size()));
+    for (const NodeId node : active) {
+      if (!map.up(node)) continue;
+      // A successor is kept for its predecessor's slots, since it could not take them beside one of its own.
+      const auto predecessor = map.members[node].replaces;
+      if (predecessor && load_[*predecessor] > 0) {
+        successors_[*predecessor] = node;
+      } else {
+        candidates_.push_back(node);
+      }
+    }
+  }
+
+  void relieve(const std::function<bool(NodeId)>& long_dead) {
+    for (Group& group : groups_) {
+      for (Slot& slot : group) {
+        if (slot.empty() || (map_.members[slot.front()].active() && !long_dead(slot.front()))) continue;
+        const auto successor = successors_.find(slot.front());
+        const auto rank = [&](NodeId node) { return std::pair(!lists(slot, node), load_[node]); };
+        const auto fit = [&](NodeId node) { return may_take(group, slot, node); };
+        if (successor != successors_.end() && fit(successor->second)) {
+          give(slot, successor->second);
+        } else if (const auto node = best(fit, rank)) {
+          give(slot, *node);
+        }
+      }
+    }
+  }
+
+  // No unpersisted segment uses a slot that is empty or new, so any domain may have it.
+  void widen(std::size_t number) {
+    Group& group = groups_[number];
+    const auto fit = [&](NodeId node) {
+      return std::ranges::none_of(
+          group, [&](const Slot& slot) { return lists(slot, node) && (slot.front() == node || !moved_); });
+    };
+    const auto rank = [&](NodeId node) {
+      const auto fellows = std::ranges::count_if(
+          group, [&](const Slot& slot) { return !slot.empty() && same_domain(slot.front(), node); });
+      return std::tuple(fellows, load_[node], mix(number << 32 | node));
+    };
+    for (std::size_t place = 0; place < widest_stripe; ++place) {
+      if (place < group.size() && !group[place].empty()) continue;
+      const auto node = best(fit, rank);
+      if (!node) return;
+      for (Slot& slot : group) std::erase(slot, *node);
+      give(place < group.size() ? group[place] : group.emplace_back(), *node);
+    }
+  }
+
+  void give_back(Group& group) {
+    for (Slot& slot : group) {
+      const auto fit = [&](NodeId node) {
+        return map_.takes_shards(node) && eases(slot, node) && may_take(group, slot, node);
+      };
+      if (const auto node = std::ranges::find_if(slot, fit); node != slot.end()) give(slot, *node);
+    }
+  }
+
+  // Moves one slot at most, so that an open version's receipts still count for enough shards.
+  void balance(Group& group) {
+    const auto idlest = best([](NodeId) { return true; }, [&](NodeId node) { return load_[node]; });
+    std::vector<Slot*> slots;
+    for (Slot& slot : group) {
+      if (idlest && !slot.empty() && eases(slot, *idlest)) slots.push_back(&slot);
+    }
+    std::ranges::sort(slots, std::greater(),
+                      [&](const Slot* slot) { return std::pair(load_[slot->front()], slot); });
+    for (Slot* slot : slots) {
+      const auto fit = [&](NodeId node) { return eases(*slot, node) && may_take(group, *slot, node); };
+      if (const auto node = best(fit, [&](NodeId node) { return load_[node]; })) return give(*slot, *node);
+    }
+  }
+
+  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead) {
+    relieve(long_dead);
+    for (Group& group : groups_) give_back(group);
+    for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
+    for (std::size_t group = 0; moved_ && group < map_.groups.size(); ++group) {
+      if (groups_[group] == map_.groups[group]) balance(groups_[group]);
+    }
+    return std::move(groups_);
+  }
+
+ private:
+  bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
+  bool eases(const Slot& slot, NodeId node) const { return load_[slot.front()] > load_[node] + 1; }
+
+  // Past holders count too, since they may still have shards.
+  bool may_take(const Group& group, const Slot& slot, NodeId node) const {
+    const auto clashes = [&](NodeId other) {
+      return other == node || (same_domain(other, node) && !same_domain(slot.front(), node));
+    };
+    return std::ranges::none_of(
+        group, [&](const Slot& other) { return &other != &slot && std::ranges::any_of(other, clashes); });
+  }
+
+  template <class Fit, class Rank>
+  std::optional<NodeId> best(const Fit& fit, const Rank& rank) const {
+    std::optional<NodeId> found;
+    for (const NodeId node : candidates_) {
+      if (fit(node) && (!found || rank(node) < rank(*found))) found = node;
+    }
+    return found;
+  }
+
+  void give(Slot& slot, NodeId node) {
+    if (!slot.empty()) --load_[slot.front()];
+    ++load_[node];
+    std::erase(slot, node);
+    slot.insert(slot.begin(), node);
+    if (slot.size() > remembered_holders) slot.pop_back();
+  }
+
+  const ClusterMap& map_;
+  const bool moved_;
+  std::vector<Group> groups_;
+  std::vector<std::uint32_t> load_;  ///< How many slots each node holds.
+  std::vector<NodeId> candidates_;
+  std::map<NodeId, NodeId> successors_;
+};
+
+}  // namespace
+
+std::vector<Group> first_groups(const Membership& members) {
+  std::vector<NodeId> nodes = active_nodes(members);
+  std::vector<std::size_t> offsets(nodes.size());
+  std::iota(offsets.begin(), offsets.end(), 0);
+  const bool several = nodes.size() > widest_stripe;
+  if (several) {
+    const Domains domains = domains_of(members);
+    if (domains.sizes(nodes).size() < nodes.size()) {
+      nodes = interleave(nodes, domains);
+    } else {
+      // Scattered offsets make a node share groups with many others, which spreads its repair.
+      std::ranges::sort(offsets, {}, [](std::size_t offset) { return mix(offset); });
+    }
+    offsets.resize(widest_stripe);
+  }
+  std::vector<Group> groups(several ? nodes.size() : 1);
+  for (std::size_t first = 0; first < groups.size(); ++first) {
+    for (const std::size_t offset : offsets)
+      groups[first].push_back({nodes[(first + offset) % nodes.size()]});
+  }
+  return groups;
+}
+
+std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved) {
+  return Regrouping(map, moved).run(long_dead);
+}
+
+}  // namespace cairn::commit

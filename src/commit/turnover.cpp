@@ -1,0 +1,217 @@
+#include "commit/turnover.hpp"
+
+#include <algorithm>
+
+#include "base/units.hpp"
+#include "catalog/roster.hpp"
+#include "commit/groups.hpp"
+#include "commit/room.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr Millis round_period = 250ms;
+
+void save(CoordinatorState& state, const Membership& members) {
+  if (members == state.ledger.members()) return;
+  state.ledger.save(members);
+  state.roster.set_members(members);
+}
+
+const NodeRecord& known_node(const Membership& members, NodeId node) {
+  if (node >= members.size()) fail(Errc::not_found, "there is no node {}; `cairn status` lists them", node);
+  return members[node];
+}
+
+bool share_a_port(const NodeRecord& a, const NodeRecord& b) {
+  const auto ports = [](const NodeRecord& node) {
+    return std::array{node.address.port, node.catalog_peer_port, node.catalog_client_port};
+  };
+  return a.address.host == b.address.host && std::ranges::any_of(ports(a), [&](std::uint16_t port) {
+           return std::ranges::count(ports(b), port) > 0;
+         });
+}
+
+// A successor that has never come up does not count, since the node that it replaces will then stay.
+std::size_t lasting_nodes(const Membership& members) {
+  return std::ranges::count_if(members, [&](const NodeRecord& node) {
+    return node.active() && !(node.replaces && members[*node.replaces].active());
+  });
+}
+
+// Losing a node that is down already costs no room, so only the count can speak against it.
+void check_leaving(const CoordinatorState& state, OpenVersions& versions, const Membership& after) {
+  if (lasting_nodes(after) < limits::min_nodes) {
+    fail(Errc::refused, "a cluster needs {} nodes, and only {} would be left; add one first",
+         limits::min_nodes, lasting_nodes(after));
+  }
+  const std::vector<NodeId> now = state.roster.taking_nodes();
+  std::vector<NodeId> left = now;
+  std::erase_if(left, [&](NodeId node) { return !after[node].active(); });
+  if (left == now) return;
+  if (left.size() < limits::min_nodes) {
+    fail(Errc::refused,
+         "only {} of the other nodes are up, and a cluster needs {}; bring the rest back first", left.size(),
+         limits::min_nodes);
+  }
+  std::uint64_t held = state.ledger.unpersisted_totals().footprint;
+  for (const auto& [txn, version] : versions.all()) held += version.ranks.room();
+  const std::uint64_t room = writable(state.roster.capacity_of(left, domains_of(after)));
+  if (held > room) {
+    fail(Errc::refused,
+         "the other nodes take {}, but {} is not yet persisted; add a node, or wait for the drain",
+         format_size(room), format_size(held));
+  }
+}
+
+}  // namespace
+
+void enlist(CoordinatorState& state, const query::Enlist& order) {
+  Membership members = state.ledger.members();
+  const NodeRecord& node = order.node;
+  if (order.number < members.size() && members[order.number].address == node.address &&
+      members[order.number].replaces == node.replaces && members[order.number].active()) {
+    return;
+  }
+  for (const NodeId other : present_nodes(members)) {
+    if (share_a_port(members[other], node)) {
+      fail(Errc::refused, "node {} has the address {}; to give it new hardware, just start it there", other,
+           to_string(members[other].address));
+    }
+    if (node.replaces && members[other].replaces == node.replaces)
+      fail(Errc::refused, "node {} is to replace node {} already; retire it first", other, *node.replaces);
+  }
+  if (order.number != members.size()) {
+    fail(Errc::refused,
+         "the cluster has had {} nodes, but this configuration lists {}; use the cluster.toml to which the "
+         "last one was added",
+         members.size(), order.number);
+  }
+  if (node.replaces && !known_node(members, *node.replaces).active())
+    fail(Errc::refused, "node {} is retiring or has retired; use `cairn add`", *node.replaces);
+  if (members.size() >= limits::nodes)
+    fail(Errc::refused, "a cluster can have {} nodes, the retired ones included", limits::nodes);
+  members.emplace_back(node).tenure = Tenure::active;
+  save(state, members);
+}
+
+void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<NodeId>& nodes) {
+  Membership members = state.ledger.members();
+  for (const NodeId node : nodes) {
+    if (known_node(members, node).active()) members[node].tenure = Tenure::leaving;
+  }
+  if (members == state.ledger.members()) return;
+  check_leaving(state, versions, members);
+  save(state, members);
+}
+
+void Turnover::advance() {
+  if (state_.now < next_round_) return;
+  next_round_ = state_.now + round_period;
+  note_places();
+  begin_replacements();
+  const std::vector<NodeId> active = active_nodes(state_.ledger.members());
+  if (!active_ || !std::ranges::includes(active, *active_)) await_open_versions();
+  active_ = active;
+  std::erase_if(awaited_, [this](TxnId txn) { return !versions_.all().contains(txn); });
+  // What repair knows must not be older than the last change.
+  repair_.observe();
+  retire_those_done();
+  regroup_nodes();
+}
+
+void Turnover::await_open_versions() {
+  for (const auto& [txn, version] : versions_.all()) awaited_.insert(txn);
+}
+
+void Turnover::note_places() {
+  std::optional<Membership> members;
+  for (const NodeId node : state_.roster.up_nodes()) {
+    const NodeFacts& facts = state_.roster.facts(node);
+    const NodeRecord& record = state_.ledger.members()[node];
+    if (facts.host.empty() || (facts.host == record.host && facts.rack == record.rack)) continue;
+    if (!members) members = state_.ledger.members();
+    (*members)[node].host = facts.host;
+    (*members)[node].rack = facts.rack;
+  }
+  if (members) save(state_, *members);
+}
+
+void Turnover::begin_replacements() {
+  replacing_.clear();
+  for (const NodeId node : active_nodes(state_.ledger.members())) {
+    const auto predecessor = state_.ledger.members()[node].replaces;
+    if (!predecessor || !state_.ledger.members()[*predecessor].active()) continue;
+    const auto begun = attempt([&] {
+      if (!state_.roster.map().up(node)) fail(Errc::unavailable, "it has yet to be started");
+      return dismiss(state_, versions_, {*predecessor}), Done{};
+    });
+    if (!begun.ok()) {
+      replacing_[node] =
+          fmt::format("node {} is to replace node {}, but {}", node, *predecessor, begun.failure().message);
+    }
+  }
+}
+
+std::string Turnover::obstacle() const {
+  if (!awaited_.empty()) return name_of(state_.ledger.at(*awaited_.begin())) + " to commit";
+  if (const auto txn = repair_.first_due())
+    return name_of(state_.ledger.at(*txn)) + " to be persisted, or whole on other nodes";
+  return {};
+}
+
+std::string Turnover::obstacle(NodeId leaving) const {
+  if (leaving == state_.settings.self) return "another node to become the coordinator";
+  const std::vector<NodeId>& seats = state_.roster.facts(state_.settings.self).catalog_seats;
+  const std::size_t wanted =
+      std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::full_members);
+  if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
+    return "the catalog to reach its strength on other nodes";
+  return obstacle();
+}
+
+void Turnover::retire_those_done() {
+  for (const NodeId node : present_nodes(state_.ledger.members())) {
+    if (state_.ledger.members()[node].active() || !obstacle(node).empty()) continue;
+    Membership members = state_.ledger.members();
+    members[node].tenure = Tenure::retired;
+    save(state_, members);
+  }
+}
+
+void Turnover::regroup_nodes() {
+  const Roster& roster = state_.roster;
+  const auto long_dead = [&](NodeId node) {
+    return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
+  };
+  const bool moved = obstacle().empty();
+  const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved);
+  if (seen == at_rest_) return;
+  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved);
+  if (groups == state_.ledger.groups()) {
+    at_rest_ = seen;
+    return;
+  }
+  state_.ledger.save(groups);
+  state_.roster.set_groups(groups);
+  await_open_versions();
+}
+
+void Turnover::describe(Health& health) const {
+  const Membership& members = state_.ledger.members();
+  for (const NodeId node : present_nodes(members)) {
+    const auto predecessor = members[node].replaces;
+    if (!members[node].active()) {
+      const std::string awaited = obstacle(node);
+      health.changes.push_back(
+          fmt::format("node {} is retiring{}{}", node, awaited.empty() ? "" : ", and waits for ", awaited));
+    } else if (predecessor && members[*predecessor].active()) {
+      const auto known = replacing_.find(node);
+      health.changes.push_back(known != replacing_.end()
+                                   ? known->second
+                                   : fmt::format("node {} is to replace node {}", node, *predecessor));
+    }
+  }
+}
+
+}  // namespace cairn::commit

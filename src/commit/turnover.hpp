@@ -1,0 +1,46 @@
+// Nodes joining, leaving and standing in for each other. A node retires only when no open version can have
+// used it, every unpersisted version is whole without it, and the catalog has settled on other members.
+#pragma once
+
+#include "commit/open_versions.hpp"
+#include "commit/repair_plan.hpp"
+
+namespace cairn::commit {
+
+/// An administrator's orders. They throw Refused or NotFound and change nothing, or do nothing if repeated.
+void enlist(CoordinatorState& state, const query::Enlist& order);
+void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<NodeId>& nodes);
+
+class Turnover {
+ public:
+  Turnover(CoordinatorState& state, OpenVersions& versions, RepairPlan& repair)
+      : state_(state), versions_(versions), repair_(repair) {}
+
+  /// Call it before commits are decided.
+  void advance();
+  void describe(Health& health) const;
+
+ private:
+  void note_places();
+  void begin_replacements();
+  void retire_those_done();
+  void regroup_nodes();
+  /// From now on, waits for the versions that are open, whose writers may have an older map.
+  void await_open_versions();
+  /// Why earlier holders may still be needed, or the leaving node itself. Empty if they are not.
+  std::string obstacle() const;
+  std::string obstacle(NodeId leaving) const;
+
+  CoordinatorState& state_;
+  OpenVersions& versions_;
+  RepairPlan& repair_;
+  std::optional<std::vector<NodeId>> active_;
+  std::set<TxnId> awaited_;
+  std::map<NodeId, std::string> replacing_;  ///< What each replacement that has not begun waits for.
+  Millis next_round_{0};
+  /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, and whether all had
+  /// moved.
+  std::tuple<std::uint64_t, std::size_t, bool> at_rest_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,84 @@
+#include "node/registry.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "node/sealed.hpp"
+
+namespace cairn::node {
+
+using protocol::GetKeptMap;
+
+Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(node.own().folder / "map") {
+  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(file_); });
+  if (map.code() == Errc::refused) raise(map.failure());
+  if (map.ok()) {
+    kept_ = std::move(map.value());
+    learn(kept_.members, kept_.edition());
+  }
+  serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
+    const std::lock_guard lock(mutex_);
+    return kept_.stamp > request.known ? kept_ : commit::ClusterMap{};
+  });
+}
+
+void Registry::learn(const Membership& members, AddressBook::Edition edition) {
+  node_.links().book().learn(members, edition);
+  node_.book.learn(members, edition);
+}
+
+void Registry::note(const commit::ClusterMap& map) {
+  const std::lock_guard lock(mutex_);
+  if (map.stamp <= kept_.stamp ||
+      (map.stamp.term == kept_.stamp.term && map.stamp.groups == kept_.stamp.groups))
+    return;
+  const auto retired = [this](const commit::ClusterMap& in) {
+    return node_.self < in.members.size() && in.members[node_.self].retired();
+  };
+  if (retired(map) && !retired(kept_))
+    spdlog::info("node {} has retired, and may be switched off", node_.self);
+  kept_ = map;
+  node_.links().book().learn(map.members, map.edition());
+  // The keeper learns last, so that after a power cut the node still knows every member that it has seated.
+  chores_.run([this, map] {
+    const auto written = attempt([&] { return write_file_durably(file_, seal(map)), Done{}; });
+    if (!written.ok()) spdlog::warn("the cluster's map cannot be kept: {}", written.failure().message);
+    node_.book.learn(map.members, map.edition());
+  });
+}
+
+commit::MapStamp Registry::kept_stamp() const {
+  const std::lock_guard lock(mutex_);
+  return kept_.stamp;
+}
+
+void Registry::inquire() {
+  client::Links& links = node_.links();
+  links.call(links.any_node(), client::Lane::small, GetKeptMap{kept_stamp()}, {2s},
+             [this](Result<commit::ClusterMap> map) {
+               if (map.ok()) note(map.value());
+             });
+}
+
+std::optional<Tenure> Registry::tenure() const {
+  const std::lock_guard lock(mutex_);
+  if (!kept_.members.empty() && node_.self >= kept_.members.size()) return std::nullopt;
+  return node_.links().book().at(node_.self).tenure;
+}
+
+Registry::Legacy Registry::gather() {
+  client::Links& links = node_.links();
+  // A later map may name nodes that have a later one still.
+  for (std::uint32_t asked = 0; std::exchange(asked, links.size()) != links.size();) {
+    for (auto& reply : links.ask_all(GetKeptMap{kept_stamp()}, {10s, 2s})) {
+      if (reply.ok()) note(reply.value());
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  node_.book.learn(kept_.members, kept_.edition());
+  Legacy legacy{*node_.book.read()};
+  // A map of the first release has no members, and fits only a cluster of its size.
+  if (!kept_.members.empty() || kept_.groups.size() == legacy.members.size()) legacy.groups = kept_.groups;
+  return legacy;
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,61 @@
+// Keeps the latest members and groups on the node's disk, and passes them between nodes that have no
+// coordinator. So a node with an old configuration finds the catalog, and a new catalog finds the shards.
+#pragma once
+
+#include "commit/cluster_map.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::protocol {
+
+/// The map that the node has kept, or an empty one unless it is later than `known`.
+struct GetKeptMap {
+  static constexpr std::uint16_t type = 107;
+  using Reply = commit::ClusterMap;
+  commit::MapStamp known;
+};
+
+/// The coordinator asks a node to claim the next term at once.
+struct TakeOver {
+  static constexpr std::uint16_t type = 150;
+  using Reply = Done;
+  Term term = 0;
+};
+
+}  // namespace cairn::protocol
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class Registry {
+ public:
+  /// What a new catalog starts with.
+  struct Legacy {
+    Membership members;
+    std::vector<commit::Group> groups;  ///< Empty if no node has kept any.
+  };
+
+  Registry(Resources& node, net::Router& router);
+
+  /// These do not wait.
+  void note(const commit::ClusterMap& map);
+  void learn(const Membership& members, AddressBook::Edition edition);
+  /// Asks some node for a later map.
+  void inquire();
+  /// This node's. Empty if the latest map lacks it.
+  std::optional<Tenure> tenure() const;
+
+  /// Asks every node.
+  Legacy gather();
+  void stop() { chores_.stop(); }
+
+ private:
+  commit::MapStamp kept_stamp() const;
+
+  Resources& node_;
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  commit::ClusterMap kept_;
+  Pool chores_{1};
+};
+
+}  // namespace cairn::node

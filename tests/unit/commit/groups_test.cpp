@@ -1,0 +1,165 @@
+#include "commit/groups.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "commit/stripes.hpp"
+
+namespace cairn::commit {
+namespace {
+
+/// Racks of these sizes, with a host for each node.
+Membership racks(const std::vector<std::uint32_t>& sizes) {
+  Membership members;
+  for (std::size_t rack = 0; rack < sizes.size(); ++rack) {
+    for (std::uint32_t i = 0; i < sizes[rack]; ++i)
+      members.push_back({.host = std::to_string(members.size()), .rack = std::to_string(rack)});
+  }
+  return members;
+}
+
+struct Cluster {
+  explicit Cluster(const Membership& members) {
+    map.set_groups(first_groups(members));
+    change(members);
+  }
+
+  /// With every node up that is not dead, regroups until nothing moves.
+  void change(const Membership& members, const std::set<NodeId>& dead = {}, bool moved = true) {
+    map.set_members(members);
+    for (NodeId node = 0; node < members.size(); ++node)
+      map.nodes[node].up = !dead.contains(node) && !members[node].retired();
+    for (int round = 0;; ++round) {
+      ASSERT_LT(round, 40);
+      auto groups = regroup(map, [&](NodeId node) { return dead.contains(node); }, moved);
+      if (groups == map.groups) break;
+      map.set_groups(std::move(groups));
+    }
+    for (const Group& group : map.groups) {
+      std::set<NodeId> seen;
+      for (const Slot& slot : group) {
+        for (const NodeId node : slot) EXPECT_TRUE(seen.insert(node).second && !members[node].retired());
+      }
+    }
+  }
+
+  std::vector<int> loads() const {
+    std::vector<int> counts(map.members.size());
+    for (const Group& group : map.groups) {
+      for (const Slot& slot : group) {
+        if (!slot.empty()) ++counts[slot.front()];
+      }
+    }
+    return counts;
+  }
+
+  StripeChoice choice(std::size_t group) const {
+    return {map, map.groups[group], [](NodeId) { return true; }};
+  }
+
+  std::vector<NodeId> holders(std::size_t group, std::uint16_t slots) const {
+    std::vector<NodeId> nodes;
+    for (unsigned rest = slots; rest != 0; rest &= rest - 1)
+      nodes.push_back(map.groups[group][std::countr_zero(rest)].front());
+    return nodes;
+  }
+
+  ClusterMap map;
+};
+
+TEST(Domains, RacksCountWhenThereAreFourOfComparableSize) {
+  EXPECT_EQ(domains_of(racks({2, 2, 2, 2})).kind, DomainKind::rack);
+  EXPECT_EQ(domains_of(racks({2, 2, 2, 1})).kind, DomainKind::rack);
+  EXPECT_EQ(domains_of(racks({2, 2, 2})).kind, DomainKind::host);
+  EXPECT_EQ(domains_of(racks({8, 8, 8, 1})).kind, DomainKind::host);
+  EXPECT_EQ(domains_of(Membership(6)).kind, DomainKind::node);
+}
+
+TEST(Stripes, TheWidthIsThatWhichStoresMost) {
+  const auto width = [](const std::vector<std::uint32_t>& sizes) { return best_striping(sizes).width; };
+  EXPECT_EQ(width({2, 1, 1, 1, 1, 1}), 6U);
+  EXPECT_EQ(width({8, 8, 8, 8, 8, 8, 8, 8, 1}), 8U);
+  EXPECT_EQ(width({2, 2, 2, 1}), 4U);
+  EXPECT_EQ(width(std::vector<std::uint32_t>(40, 1)), 16U);
+}
+
+TEST(Stripes, NoTwoShardsShareARackAndTheNodesFillEvenly) {
+  for (const auto& sizes :
+       {std::vector<std::uint32_t>{2, 2, 2, 2}, {3, 3, 3, 3, 2, 1}, {8, 8, 8, 8, 8, 8, 8, 8}}) {
+    const Cluster cluster(racks(sizes));
+    std::vector<double> shards(cluster.map.members.size());
+    double total = 0;
+    for (std::uint32_t draw = 0; draw < 32'000; ++draw) {
+      const std::size_t group = draw % cluster.map.groups.size();
+      const StripeChoice choice = cluster.choice(group);
+      ASSERT_EQ(choice.width(), best_striping(sizes).width);
+      const std::uint32_t width = draw % 3 == 0 ? 3 : choice.width();
+      const std::vector<NodeId> nodes = cluster.holders(group, choice.draw(width, mix(draw)));
+      ASSERT_EQ(cluster.map.domains.sizes(nodes), std::vector<std::uint32_t>(width, 1));
+      for (const NodeId node : nodes) ++shards[node];
+      total += width;
+    }
+    for (const double count : shards) EXPECT_NEAR(count * static_cast<double>(shards.size()) / total, 1, 0.1);
+  }
+}
+
+TEST(Groups, ADeadNodeGetsItsOwnSlotsBack) {
+  const Membership members(20);
+  Cluster cluster(members);
+  cluster.change(members, {3}, false);
+  EXPECT_EQ(cluster.loads()[3], 0);
+  cluster.change(members, {}, false);
+  for (std::size_t group = 0; group < 20; ++group)
+    EXPECT_EQ(cluster.holders(group, 0xffff), Cluster(members).holders(group, 0xffff));
+}
+
+TEST(Groups, AStandInNeverJoinsAnotherShardInItsRack) {
+  const Membership members = racks({4, 4, 4, 4, 4, 4});
+  const Cluster before(members);
+  Cluster after(members);
+  after.change(members, {0, 5}, false);
+  EXPECT_LT(after.loads()[0], 16);
+  for (std::uint32_t draw = 0; draw < 2400; ++draw) {
+    const std::uint16_t slots = before.choice(draw % 24).draw(6, mix(draw));
+    ASSERT_EQ(after.map.domains.sizes(after.holders(draw % 24, slots)).size(), 6U);
+  }
+}
+
+TEST(Groups, ASuccessorTakesTheSlotsOfItsPredecessor) {
+  Membership members(6);
+  Cluster cluster(members);
+  members.push_back({.replaces = 2});
+  cluster.change(members);
+  EXPECT_EQ(cluster.loads()[6], 0);
+  members[2].tenure = Tenure::leaving;
+  cluster.change(members, {}, false);
+  EXPECT_EQ(cluster.map.groups[0], (Group{{0}, {1}, {6, 2}, {3}, {4}, {5}}));
+}
+
+TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
+  Membership members(4);
+  Cluster cluster(members);
+  const auto check = [&] {
+    cluster.change(members);
+    const std::vector<NodeId> active = active_nodes(members);
+    std::vector<int> loads;
+    for (const NodeId node : active) loads.push_back(cluster.loads()[node]);
+    EXPECT_LE(std::ranges::max(loads) - std::ranges::min(loads), 2) << active.size();
+    for (std::size_t group = 0; group < cluster.map.groups.size(); ++group)
+      ASSERT_EQ(cluster.choice(group).width(), std::min<std::size_t>(active.size(), 16)) << active.size();
+  };
+  while (members.size() < 40) {
+    members.resize(members.size() + 1 + members.size() % 3);
+    check();
+  }
+  for (NodeId node = 0; node + 4 < members.size(); ++node) {
+    members[node].tenure = Tenure::leaving;
+    cluster.change(members, {}, false);
+    members[node].tenure = Tenure::retired;
+    check();
+  }
+}
+
+}  // namespace
+}  // namespace cairn::commit
