@@ -13,7 +13,7 @@ COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 .NOTPARALLEL:
 
 build: configure
-	$(COMPILE) --target cairn cairn-object-service cairn_shared
+	$(COMPILE) --target cairn cairn-object-service cairn_shared cairn_fortran
 
 all: configure
 	$(COMPILE)

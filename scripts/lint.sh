@@ -13,7 +13,7 @@ check() {
   git ls-files -z -- "${patterns[@]}" | xargs -0 "$@" || failed+=("$1")
 }
 
-check '*.cpp *.hpp' clang-format-19 --dry-run --Werror
+check '*.cpp *.hpp *.c *.h' clang-format-19 --dry-run --Werror
 check '*.py' /usr/bin/flake8 --max-line-length 110
 MYPYPATH=tools check '*.py' /usr/bin/mypy --strict
 check '*.sh .ci/run' shellcheck

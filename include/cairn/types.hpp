@@ -112,6 +112,10 @@ struct ReadRequest {
   std::uint64_t offset = 0;
   void* into = nullptr;
   std::size_t size = 0;
+  /// The read throws Invalid if the block has another type. Bytes go with any, and integers with those of
+  /// their width.
+  Type type = Type::bytes;
+  bool whole = false;  ///< The read throws Invalid unless it ends where the block ends.
 };
 
 struct Marks {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "client/expectation.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::client {
@@ -63,6 +64,7 @@ void VersionReader::check_range(std::string_view key, std::uint64_t block_size, 
 void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
                          FrameReads& reads) const {
   auto* const into = static_cast<std::byte*>(request.into);
+  check_expectation(request, entry.layout.type, entry.size);
   check_range(request.key, entry.size, request.offset, request.size);
   const std::uint64_t end = request.offset + request.size;
   std::uint64_t at = request.offset;

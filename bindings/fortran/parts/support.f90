@@ -1,0 +1,142 @@
+! Errors, strings and numbers on their way between Fortran and C.
+module cairn_support
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64
+  use cairn_c_functions
+  use cairn_constants
+  implicit none
+  private
+  public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, read_id, ask, tell
+  public :: pointers_in, numbers_in
+
+contains
+
+  !> Ends every public subroutine.
+  subroutine finish(code, stat, errmsg)
+    integer, intent(in) :: code
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    character(:), allocatable :: message
+
+    if (present(stat)) stat = code
+    if (code == cairn_ok) return
+    message = text_at(c_error())
+    if (present(errmsg)) errmsg = message
+    if (.not. present(stat)) error stop 'cairn: '//message
+  end subroutine
+
+  integer function failure(code, message)
+    integer, intent(in) :: code
+    character(*), intent(in) :: message
+    failure = c_fail(code, c_text(message))
+  end function
+
+  !> Without trailing blanks. An absent text is empty.
+  function c_text(text)
+    character(*), intent(in), optional :: text
+    character(:), allocatable :: c_text
+
+    if (present(text)) then
+      allocate (character(len_trim(text) + 1) :: c_text)
+      call copy_text(text, c_text)
+    else
+      c_text = c_null_char
+    end if
+  end function
+
+  !> The same, into a string that is long enough.
+  subroutine copy_text(text, into)
+    character(*), intent(in) :: text
+    character(*), intent(out) :: into
+    integer :: length
+
+    length = len_trim(text)
+    into(:length) = text(:length)
+    into(length + 1:length + 1) = c_null_char
+  end subroutine
+
+  function text_at(address) result(text)
+    type(c_ptr), intent(in) :: address
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    integer :: i
+
+    call c_f_pointer(address, letters, [c_strlen(address)])
+    allocate (character(size(letters)) :: text)
+    do i = 1, size(letters)
+      text(i:i) = letters(i)
+    end do
+  end function
+
+  !> The value of an integer of any kind. Anything else sets `code`.
+  integer(int64) function integer_from(argument, name, code) result(number)
+    class(*), intent(in) :: argument
+    character(*), intent(in) :: name
+    integer, intent(inout) :: code
+
+    select type (argument)
+    type is (integer(int32)); number = argument
+    type is (integer(int64)); number = argument
+    type is (integer(int16)); number = argument
+    type is (integer(int8)); number = argument
+    class default
+      number = 0
+      code = failure(cairn_invalid, name//' must be an integer')
+    end select
+  end function
+
+  !> The same for one that C takes as unsigned. If it is absent, `default` or else 0.
+  integer(int64) function natural_from(argument, name, code, default) result(number)
+    class(*), intent(in), optional :: argument
+    character(*), intent(in) :: name
+    integer, intent(inout) :: code
+    integer, intent(in), optional :: default
+
+    number = 0
+    if (present(default)) number = default
+    if (.not. present(argument)) return
+    number = integer_from(argument, name, code)
+    if (number < 0) code = failure(cairn_invalid, name//' must not be negative')
+  end function
+
+  subroutine read_id(argument, id, code)
+    class(*), intent(in) :: argument
+    integer(int64), intent(out) :: id
+    integer, intent(out) :: code
+    code = cairn_ok
+    id = natural_from(argument, 'a version''s ID', code)
+  end subroutine
+
+  !> Stands in for an optional `found`. C sees a null pointer where the caller did not ask.
+  subroutine ask(found, answer)
+    logical, intent(out), optional :: found
+    logical(c_bool), allocatable, intent(out) :: answer
+    if (present(found)) answer = .false._c_bool
+  end subroutine
+
+  subroutine tell(found, answer)
+    logical, intent(out), optional :: found
+    logical(c_bool), allocatable, intent(in) :: answer
+    if (present(found)) found = answer
+  end subroutine
+
+  function pointers_in(list) result(items)
+    type(c_list), intent(in) :: list
+    type(c_ptr) :: items(list%count)
+    type(c_ptr), pointer :: theirs(:)
+
+    if (list%count == 0) return
+    call c_f_pointer(list%items, theirs, [list%count])
+    items = theirs
+  end function
+
+  function numbers_in(list) result(items)
+    type(c_list), intent(in) :: list
+    integer(int64) :: items(list%count)
+    integer(int64), pointer :: theirs(:)
+
+    if (list%count == 0) return
+    call c_f_pointer(list%items, theirs, [list%count])
+    items = theirs
+  end function
+
+end module

@@ -1,0 +1,43 @@
+// Saves a version every 10 steps. Run it again, and it goes on from the last one.
+#include <cairn/cairn.h>
+
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+static void check(cairn_code code) {
+  if (code == CAIRN_OK) return;
+  fprintf(stderr, "%s\n", cairn_error());
+  exit(1);
+}
+
+int main(void) {
+  cairn_store* store;
+  cairn_run* run;
+  check(cairn_connect(NULL, &store));  // $CAIRN_CONFIG names the cluster.
+  check(cairn_open_run(store, "minimal-c", &run));
+
+  static double heat[64 * 64];
+  for (int i = 0; i < 64 * 64; ++i) heat[i] = 1000;
+  uint64_t step = 0;
+  cairn_version* saved;
+  check(cairn_restart(run, NULL, &saved));
+  if (saved) {  // NULL only if there surely is none.
+    check(cairn_get(saved, "heat", 0, heat, sizeof heat));
+    step = cairn_describe_version(saved)->version;
+    cairn_close_version(saved);
+  }
+
+  for (const uint64_t end = step + 30; step < end;) {
+    for (int i = 0; i < 64 * 64; ++i) heat[i] *= 0.99;
+    if (++step % 10 != 0) continue;
+    cairn_transaction* transaction;
+    check(cairn_begin(run, step, NULL, NULL, &transaction));
+    check(cairn_put(transaction, "heat", heat, sizeof heat, &(cairn_layout){CAIRN_F64, 2, {64, 64}}));
+    check(cairn_commit(transaction));
+    cairn_close_transaction(transaction);
+    printf("saved step %" PRIu64 " at %.3f K\n", step, heat[0]);
+  }
+  cairn_close_run(run);
+  cairn_close_store(store);
+}

@@ -1,0 +1,55 @@
+#include <array>
+#include <mutex>
+#include <random>
+#include <set>
+
+#include "client/c/handles.hpp"
+
+namespace cairn::c {
+namespace {
+
+using Token = std::array<char, 40>;
+
+Token random_token() {
+  std::random_device source;
+  Token token{};
+  fmt::format("mpi-{:08x}{:08x}{:08x}", source(), source(), source()).copy(token.data(), token.size() - 1);
+  return token;
+}
+
+/// The first token that this process was offered.
+Token keep_first(const Token& offered) {
+  static const Token first = offered;
+  return first;
+}
+
+const char* keep_for_good(const Token& token) {
+  // Never destroyed, as a program may write its last version from an exit handler.
+  static auto* const tokens = new std::set<Token>;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  return tokens->insert(token).first->data();
+}
+
+}  // namespace
+
+Participant participant_from(const cairn_participant* me) {
+  const auto ours = read_sized(me, "cairn_participant");
+  return {ours.rank, std::max(ours.ranks, 1U), or_empty(ours.job), ours.attempt, ours.take_over != 0};
+}
+
+}  // namespace cairn::c
+
+using namespace cairn::c;
+
+cairn_code cairn_agree_on_job(uint32_t rank, cairn_broadcast* broadcast, void* user, const char** job) {
+  return guarded([&] {
+    auto& result = cleared(job);
+    Token token{};
+    if (rank == 0) token = keep_first(random_token());
+    if (given(broadcast, "the broadcast")(token.data(), static_cast<int>(token.size() - 1), user) != 0)
+      cairn::fail(cairn::Errc::io, "the broadcast of the job token failed");
+    keep_first(token);
+    result = keep_for_good(token);
+  });
+}

@@ -1,0 +1,123 @@
+#include "client/c/handles.hpp"
+#include "client/c/section.hpp"
+
+using namespace cairn;
+using namespace cairn::c;
+
+namespace {
+
+WriteOptions options_from(const cairn_write_options* options) {
+  const auto theirs = read_sized(options, "cairn_write_options");
+  WriteOptions ours;
+  set_duration(ours.deadline, theirs.deadline_ms, "deadline_ms");
+  set_duration(ours.room_wait, theirs.room_wait_ms, "room_wait_ms");
+  if (theirs.refuse_when_full != 0) ours.when_full = WhenFull::refuse;
+  for (const auto& [name, value] : given(theirs.attributes, theirs.attribute_count, "the list of attributes"))
+    ours.attributes[std::string(text(name, "an attribute's name"))] = text(value, "an attribute's value");
+  ours.step = optional_from(theirs.step);
+  ours.time = optional_from(theirs.time);
+  ours.base = optional_from(theirs.base);
+  return ours;
+}
+
+Layout layout_from(const cairn_layout* layout) {
+  if (layout == nullptr) return {};
+  check_dimensions(layout->dimensions);
+  return {type_from(layout->type), {layout->shape, layout->shape + layout->dimensions}};
+}
+
+const Commit& start_commit(cairn_transaction* handle) {
+  Transaction& transaction = of(handle);
+  if (!handle->commit) handle->commit = transaction.commit_async();
+  return *handle->commit;
+}
+
+}  // namespace
+
+cairn_code cairn_begin(const cairn_run* run, uint64_t version, const cairn_participant* me,
+                       const cairn_write_options* options, cairn_transaction** transaction) {
+  return guarded([&] {
+    auto& result = cleared(transaction);
+    result = new cairn_transaction{of(run).begin(version, participant_from(me), options_from(options))};
+  });
+}
+
+void cairn_close_transaction(cairn_transaction* transaction) { delete transaction; }
+
+cairn_code cairn_put(cairn_transaction* transaction, const char* key, const void* data, size_t size,
+                     const cairn_layout* layout) {
+  return guarded([&] { of(transaction).put(text(key, "the key"), data, size, layout_from(layout)); });
+}
+
+cairn_code cairn_put_borrowed(cairn_transaction* transaction, const char* key, const void* data, size_t size,
+                              const cairn_layout* layout) {
+  return guarded(
+      [&] { of(transaction).put_borrowed(text(key, "the key"), data, size, layout_from(layout)); });
+}
+
+cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, const cairn_section* section,
+                             bool borrow) {
+  return guarded([&] {
+    const std::string_view name = text(key, "the key");
+    Section elements(given(section, "the section"), name);
+    Layout layout{type_from(section->type)};
+    if (section->dimensions <= CAIRN_DIMENSIONS)
+      layout.shape.assign(section->shape, section->shape + section->dimensions);
+    if (!elements.dense()) {
+      of(transaction)
+          .put_stream(name, [&](void* into, size_t room) { return elements.gather(into, room); }, layout);
+    } else if (borrow) {
+      of(transaction).put_borrowed(name, section->data, elements.size(), layout);
+    } else {
+      of(transaction).put(name, section->data, elements.size(), layout);
+    }
+  });
+}
+
+cairn_code cairn_put_stream(cairn_transaction* transaction, const char* key, cairn_source* source, void* user,
+                            const cairn_layout* layout) {
+  return guarded([&] {
+    given(source, "the source");
+    const auto pull = [&](void* into, size_t capacity) {
+      size_t filled = 0;
+      go_on_if_zero(source(into, capacity, &filled, user));
+      return filled;
+    };
+    of(transaction).put_stream(text(key, "the key"), pull, layout_from(layout));
+  });
+}
+
+cairn_code cairn_erase(cairn_transaction* transaction, const char* key) {
+  return guarded([&] { of(transaction).erase(text(key, "the key")); });
+}
+
+cairn_code cairn_commit_async(cairn_transaction* transaction) {
+  return guarded([&] { start_commit(transaction); });
+}
+
+cairn_code cairn_commit_ready(const cairn_transaction* transaction, int64_t limit_ms, bool* ready) {
+  return guarded([&] {
+    auto& result = given(ready, "the place for the answer");
+    const auto& commit = opened(transaction, "transaction").commit;
+    if (!commit) fail(Errc::invalid, "no commit has been started: call cairn_commit_async first");
+    result = commit->ready(limit_from(limit_ms));
+  });
+}
+
+cairn_code cairn_commit(cairn_transaction* transaction) {
+  return guarded([&] { start_commit(transaction).wait(); });
+}
+
+cairn_code cairn_abort(cairn_transaction* transaction, const char* reason) {
+  return guarded(
+      [&] { *or_empty(reason) != '\0' ? of(transaction).abort(reason) : of(transaction).abort(); });
+}
+
+cairn_code cairn_stats(const cairn_transaction* transaction, cairn_write_stats* stats) {
+  return guarded([&] {
+    const WriteStats ours = opened(transaction, "transaction").transaction.stats();
+    const std::chrono::nanoseconds finished = ours.finished.time_since_epoch();
+    write_sized({0, ours.bytes, ours.stored_bytes, ours.room_wait.count(), finished.count()}, stats,
+                "cairn_write_stats");
+  });
+}

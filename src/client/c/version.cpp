@@ -1,0 +1,84 @@
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "client/c/handles.hpp"
+
+using namespace cairn;
+using namespace cairn::c;
+
+namespace {
+
+cairn_layout view(const Layout& layout) {
+  cairn_layout theirs{static_cast<cairn_type>(layout.type), static_cast<uint32_t>(layout.shape.size())};
+  check_dimensions(theirs.dimensions);
+  std::ranges::copy(layout.shape, theirs.shape);
+  return theirs;
+}
+
+}  // namespace
+
+cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me, cairn_version** version) {
+  return guarded([&] {
+    auto& result = cleared(version);
+    if (auto saved = of(run).restart(participant_from(me))) result = new cairn_version(std::move(*saved));
+  });
+}
+
+cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version** version) {
+  return guarded([&] {
+    auto& result = cleared(version);
+    result = new cairn_version(of(run).open(id));
+  });
+}
+
+void cairn_close_version(cairn_version* version) { delete version; }
+
+const cairn_version_info* cairn_describe_version(const cairn_version* version) {
+  return version != nullptr ? version->info : nullptr;
+}
+
+cairn_code cairn_stat(const cairn_version* version, const char* key, uint64_t* size, cairn_layout* layout,
+                      bool* found) {
+  return guarded([&] {
+    const auto block = of(version).stat(text(key, "the key"));
+    if (!tell(found, block.has_value()))
+      fail(Errc::not_found, "version {} has no key {}", of(version).id(), quote(key));
+    if (block && size != nullptr) *size = block->size;
+    if (block && layout != nullptr) *layout = view(block->layout);
+  });
+}
+
+cairn_code cairn_list_blocks(const cairn_version* version, const char* prefix, cairn_block_visitor* visit,
+                             void* user) {
+  return guarded([&] {
+    given(visit, "the visitor");
+    of(version).list(or_empty(prefix), [&](const BlockInfo& block) {
+      const cairn_layout layout = view(block.layout);
+      go_on_if_zero(visit(block.key.c_str(), block.size, &layout, user));
+    });
+  });
+}
+
+cairn_code cairn_get(const cairn_version* version, const char* key, uint64_t offset, void* into,
+                     size_t size) {
+  return guarded([&] { of(version).get(text(key, "the key"), offset, into, size); });
+}
+
+cairn_code cairn_get_many(const cairn_version* version, const cairn_read_request* requests, size_t count) {
+  return guarded([&] {
+    std::vector<ReadRequest> ours;
+    ours.reserve(count);
+    for (const cairn_read_request& request : given(requests, count, "the list of requests"))
+      ours.push_back({std::string(text(request.key, "a key")), request.offset, request.into, request.size});
+    of(version).get_many(ours);
+  });
+}
+
+cairn_code cairn_stream(const cairn_version* version, const char* key, uint64_t offset, const uint64_t* size,
+                        cairn_sink* sink, void* user) {
+  return guarded([&] {
+    given(sink, "the sink");
+    of(version).stream(text(key, "the key"), offset, optional_from(size),
+                       [&](const void* data, size_t bytes) { go_on_if_zero(sink(data, bytes, user)); });
+  });
+}

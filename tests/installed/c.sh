@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# The C interface, as a user with only a C compiler finds it.
+set -euo pipefail
+cp "$SOURCE"/tests/installed/c/* "$SOURCE/examples/minimal.c" .
+# shellcheck source=/dev/null
+source "$SOURCE/tests/installed/mpi.bash"
+
+echo "== The library exports exactly the promised functions, and does not link MPI"
+diff <(grep -v ^typedef abi.c | grep -oP 'cairn_\w+(?=\()' | sort) \
+  <(nm -D --defined-only "$PREFIX/lib/libcairn.so" | grep -oP ' \Kcairn_\w+' | sort)
+if ldd "$PREFIX/lib/libcairn.so" | grep -i mpi; then exit 1; fi
+
+echo "== The header still has the promised layouts, numbers and signatures"
+read -ra flags < <(pkg-config --cflags --libs cairn)
+gcc -std=c11 -Werror -fsyntax-only abi.c "${flags[@]}"
+
+echo "== CMake finds it"
+cat >CMakeLists.txt <<'END'
+cmake_minimum_required(VERSION 3.16)
+project(user C)
+find_package(cairn REQUIRED)
+add_executable(minimal minimal.c)
+target_link_libraries(minimal cairn::cairn)
+END
+cmake -B build -DCMAKE_C_COMPILER=gcc
+cmake --build build
+build/minimal
+build/minimal | grep 'saved step 60 at 547.157 K'
+
+flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread)
+for test in blocks arrays versions errors large; do
+  echo "== $test"
+  gcc $test.c "${flags[@]}" -o $test
+  ./$test
+done
+
+echo "== MPI"
+mpicc ranks.c "${flags[@]}" -o ranks
+launch 3 ./ranks

@@ -1,0 +1,29 @@
+// Under mpirun: each rank puts one block, and finds its neighbour's.
+#include <cairn/mpi.h>
+
+#include "check.h"
+
+int main(void) {
+  cairn_participant me = {0}, alone = {0};
+  FAILS(cairn_mpi_participant(MPI_COMM_WORLD, &me), CAIRN_INVALID, "MPI_Init");
+  MPI_Init(NULL, NULL);
+  FAILS(cairn_mpi_participant(MPI_COMM_NULL, &me), CAIRN_INVALID, "MPI_COMM_NULL");
+  OK(cairn_mpi_participant(MPI_COMM_WORLD, &me));
+  OK(cairn_mpi_participant(MPI_COMM_SELF, &alone));
+  CHECK(me.ranks == 3 && alone.ranks == 1 && same(me.job, alone.job));
+  MPI_Finalize();
+
+  const char* keys[] = {"zero", "one", "two"};
+  cairn_run* run = open_run("c-ranks");
+  cairn_transaction* transaction;
+  OK(cairn_begin(run, 1, &me, NULL, &transaction));
+  OK(cairn_put(transaction, keys[me.rank], &me.rank, sizeof me.rank, NULL));
+  commit(transaction);
+
+  uint32_t next = 0;
+  cairn_version* version = open_version(run, 1);
+  OK(cairn_get(version, keys[(me.rank + 1) % 3], 0, &next, sizeof next));
+  CHECK(next == (me.rank + 1) % 3);
+  cairn_close_version(version);
+  cairn_close_run(run);
+}

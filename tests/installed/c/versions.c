@@ -1,0 +1,151 @@
+// The life of versions: ranks, commits, marks, tiers and pruning.
+#include "check.h"
+
+static void two_ranks(const cairn_run* run) {
+  const cairn_attribute attributes[] = {{"solver", "ppm"}, {"code", "v2"}};
+  const cairn_write_options options = {sizeof options, .step = &(int64_t){-7}, .time = &(double){0.5},
+                                       .attribute_count = 2, .attributes = attributes};
+  cairn_participant me = {sizeof me, 0, 2, "job-1"};
+  cairn_version* version;
+  OK(cairn_restart(run, &me, &version));
+  CHECK(version == NULL);
+
+  cairn_run* other = open_run("c-versions");
+  cairn_transaction *first, *second;
+  OK(cairn_begin(run, 1, &me, &options, &first));
+  me.rank = 1;
+  OK(cairn_begin(other, 1, &me, NULL, &second));
+  char text[] = "before";
+  bool ready = true;
+  OK(cairn_put(first, "text", text, sizeof text, NULL));
+  FAILS(cairn_commit_ready(first, 0, &ready), CAIRN_INVALID, "cairn_commit_async");
+  OK(cairn_commit_async(first));
+  text[0] = 'X';
+  OK(cairn_commit_ready(first, 20, &ready));
+  CHECK(!ready);
+  commit(second);
+  OK(cairn_commit_ready(first, CAIRN_FOREVER, &ready));
+  CHECK(ready);
+  FAILS(cairn_abort(first, NULL), CAIRN_REFUSED, "already committed");
+  commit(first);
+  FAILS(cairn_begin(other, 2, NULL, NULL, &second), CAIRN_REFUSED, "job-1");
+  cairn_close_run(other);
+
+  const cairn_participant heir = {sizeof heir, .take_over = true};
+  OK(cairn_restart(run, &heir, &version));
+  const cairn_version_info* info = cairn_describe_version(version);
+  CHECK(info->version == 1 && info->ranks == 2 && info->blocks == 1 && info->bytes == 7);
+  CHECK(*info->step == -7 && *info->time == 0.5 && !info->base && same(info->job, "job-1"));
+  CHECK(info->attribute_count == 2 && same(info->attributes[1].name, "solver"));
+  CHECK(same(info->attributes[1].value, "ppm"));
+  OK(cairn_get(version, "text", 0, text, sizeof text));
+  CHECK(same(text, "before"));
+  cairn_close_version(version);
+}
+
+static void aborts(const cairn_run* run) {
+  cairn_transaction* transaction = begin(run, 2);
+  OK(cairn_abort(transaction, "a bad step"));
+  FAILS(cairn_commit(transaction), CAIRN_ABORTED, "a bad step");
+  cairn_close_transaction(transaction);
+
+  cairn_participant me = {sizeof me, .attempt = 1};
+  OK(cairn_begin(run, 2, &me, NULL, &transaction));
+  OK(cairn_abort_version(run, 2, "by the operator"));
+  FAILS(cairn_commit(transaction), CAIRN_ABORTED, "by the operator");
+  cairn_close_transaction(transaction);
+  const cairn_version_info* info;
+  OK(cairn_outcome(run, 2, NULL, &me.attempt, &info));
+  CHECK(info->state == CAIRN_STATE_ABORTED && info->attempt == 1 && strstr(info->reason, "operator"));
+  cairn_free(info);
+
+  me.attempt = 2;
+  OK(cairn_begin(run, 2, &me, NULL, &transaction));
+  commit(transaction);
+}
+
+static void marks_and_tiers(const cairn_run* run) {
+  uint64_t id = 0;
+  bool found = true;
+  OK(cairn_mark_unfit(run, 2, true));
+  OK(cairn_mark_pinned(run, 1, true));
+  CHECK(cairn_newest(run, &id, NULL) == CAIRN_OK && id == 2);
+  CHECK(cairn_newest_fit(run, &id, NULL) == CAIRN_OK && id == 1);
+  CHECK(cairn_wait_next(run, &id, CAIRN_FOREVER, &id, NULL) == CAIRN_OK && id == 2);
+  CHECK(cairn_wait_next(run, &id, 10, &id, &found) == CAIRN_OK && !found);
+
+  OK(cairn_persist(run, 1, CAIRN_FOREVER, NULL));
+  OK(cairn_evict(run, 1));
+  const cairn_version_list* list;
+  OK(cairn_list_versions(run, &list));
+  const cairn_version_info* first = list->versions[0];
+  CHECK(list->count == 2 && first->state == CAIRN_STATE_PERSISTED && first->pinned && !first->buffered);
+  CHECK(!first->unfit && list->versions[1]->unfit);
+  cairn_free(list);
+  OK(cairn_stage(run, 1));
+  OK(cairn_list_versions(run, &list));
+  CHECK(list->versions[0]->buffered);
+  cairn_free(list);
+
+  cairn_verify_report report = {sizeof report};
+  OK(cairn_verify(run, 1, &report));
+  CHECK(report.segments > 0 && report.bad_archive_segments == 0 && report.unreadable_segments == 0);
+}
+
+static void pruning(const cairn_run* run) {
+  commit(begin(run, 3));
+  OK(cairn_persist(run, 2, CAIRN_FOREVER, NULL));
+  OK(cairn_persist(run, 3, CAIRN_FOREVER, NULL));
+  cairn_retention rule = {sizeof rule, .keep_last = 1};
+  const cairn_prune_report* report;
+  OK(cairn_prune(run, &rule, true, &report));
+  CHECK(report->pruned_count == 1 && report->pruned[0] == 2 && report->spared_count == 1);
+  CHECK(report->spared[0] == 1 && strstr(report->spared_reasons[0], "pinned"));
+  cairn_free(report);
+  cairn_close_version(open_version(run, 2));
+  OK(cairn_prune(run, &rule, false, NULL));
+  cairn_version* version;
+  FAILS(cairn_open_version(run, 2, &version), CAIRN_NOT_FOUND, "2");
+  FAILS(cairn_prune(run, NULL, false, NULL), CAIRN_INVALID, "keep");
+
+  OK(cairn_set_retention(run, &(cairn_retention){sizeof rule, 5, 100}));
+  OK(cairn_get_retention(run, &rule, NULL));
+  CHECK(rule.keep_last == 5 && rule.keep_every == 100);
+  OK(cairn_set_retention(run, NULL));
+  FAILS(cairn_get_retention(run, &rule, NULL), CAIRN_NOT_FOUND, "no retention");
+
+  cairn_advice advice = {sizeof advice};
+  CHECK(cairn_advise(run, 1000, &advice) == CAIRN_OK && advice.fits);
+  CHECK(cairn_advise(run, UINT64_C(1) << 50, &advice) == CAIRN_OK && !advice.fits && advice.wait_ms == -1);
+}
+
+static void cluster(void) {
+  cairn_store* store;
+  OK(cairn_connect(NULL, &store));
+  const cairn_name_list* runs;
+  OK(cairn_list_runs(store, &runs));
+  size_t ours = 0;
+  for (size_t i = 0; i < runs->count; ++i) ours += same(runs->names[i], "c-versions");
+  CHECK(ours == 1);
+  cairn_free(runs);
+
+  const cairn_cluster_status* status;
+  OK(cairn_status(store, &status));
+  CHECK(status->node_count == 4 && status->nodes[3]->node == 3 && strchr(status->nodes[3]->address, ':'));
+  cairn_free(status);
+  const cairn_recover_report* report;
+  OK(cairn_recover(store, &report));
+  CHECK(!report->rebuilt_catalog && report->lost_count == 0);
+  cairn_free(report);
+  cairn_close_store(store);
+}
+
+int main(void) {
+  cairn_run* run = open_run("c-versions");
+  two_ranks(run);
+  aborts(run);
+  marks_and_tiers(run);
+  pruning(run);
+  cluster();
+  cairn_close_run(run);
+}

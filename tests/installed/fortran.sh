@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# The compiled Fortran modules, as a user with gfortran finds them.
+set -euo pipefail
+cp "$SOURCE"/tests/installed/{fortran/*,c/check.h,c/for_fortran.c} "$SOURCE"/examples/*.f90 .
+# shellcheck source=/dev/null
+source "$SOURCE/tests/installed/mpi.bash"
+export FFLAGS='-std=f2018 -O2 -Wall -Wextra -Wno-compare-reals -Werror'
+
+echo "== CMake finds them"
+cat >CMakeLists.txt <<'END'
+cmake_minimum_required(VERSION 3.16)
+project(user Fortran)
+find_package(cairn REQUIRED)
+find_package(MPI REQUIRED)
+add_executable(minimal minimal.f90)
+target_link_libraries(minimal cairn::fortran)
+add_executable(heat heat.f90)
+target_link_libraries(heat cairn::fortran MPI::MPI_Fortran)
+END
+cmake -B build -DCMAKE_Fortran_COMPILER=gfortran
+cmake --build build
+build/minimal
+build/minimal | grep 'saved step 60 at 547.157 K'
+
+echo "== Without stat, a failure stops the program and says why"
+if CAIRN_CONFIG=missing.toml build/minimal 2>stopped; then exit 1; fi
+grep 'cairn: .*missing.toml' stopped
+
+echo "== A job that restarts on other ranks ends where an unbroken one does"
+launch 2 build/heat heat-whole 200 >whole
+launch 4 build/heat heat-broken 100
+launch 3 build/heat heat-broken 200 >broken
+grep 'restarted from step 100 on 3 ranks' broken
+diff <(tail -n 2 whole) <(tail -n 2 broken)
+
+read -ra flags < <(echo "$FFLAGS $(pkg-config --cflags --libs cairn-fortran)")
+read -ra c_flags < <(pkg-config --cflags --libs cairn)
+gcc for_fortran.c "${c_flags[@]}" -o for_fortran
+gfortran -c checks.f90 "${flags[@]}"
+for test in blocks.F90 arrays.f90 versions.f90 languages.f90 large.f90; do
+  echo "== $test"
+  gfortran $test checks.o "${flags[@]}" -ftree-vectorize -o program
+  ./program
+done
+
+echo "== Integer communicators"
+mpifort ranks.f90 checks.o "${flags[@]}" -o ranks
+launch 3 ./ranks

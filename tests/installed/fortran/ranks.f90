@@ -1,0 +1,26 @@
+! Under mpirun, with the integer communicators of `use mpi`.
+program ranks
+  use mpi
+  use cairn_mpi
+  use checks
+  implicit none
+  type(cairn_participant) :: me, alone
+  type(cairn_array) :: array
+  integer :: error, all_ranks(3)
+
+  call cairn_mpi_participant(MPI_COMM_WORLD, me, stat, message)
+  call failed(cairn_invalid, 'MPI_Init')
+  call MPI_Init(error)
+  call cairn_mpi_participant(MPI_COMM_WORLD, me)
+  call cairn_mpi_participant(MPI_COMM_SELF, alone)
+  call check(me%ranks == 3 .and. alone%ranks == 1 .and. me%job == alone%job, 'one token for the launch')
+  call MPI_Finalize(error)
+
+  call start('fortran-ranks')
+  call cairn_begin(run, 1, tx, me)
+  call cairn_put_box(tx, 'rank', [me%rank], [me%rank])
+  call commit_and_open()
+  call cairn_open_array(version, 'rank', array)
+  call cairn_read(array, all_ranks, [0])
+  call check(all(all_ranks == [0, 1, 2]), 'every rank''s cell')
+end program
