@@ -69,6 +69,17 @@ NodeConfig new_node(const Address& address, const std::filesystem::path& folder,
           folder, capacity_bytes};
 }
 
+void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node) {
+  const auto own = [number](std::string_view flag, const std::filesystem::path& path) {
+    if (!path.is_absolute())
+      fail(Errc::invalid, "{} is a path on a node's host, so it must start with /", flag);
+    return path / fmt::format("node-{}", number);
+  };
+  if (const auto folder = arguments.text("--folder")) node.folder = own("--folder", *folder);
+  if (arguments.has("--folder") || arguments.has("--disk")) node.disks.clear();
+  for (const std::string& disk : arguments.all("--disk")) node.disks.push_back(own("--disk", disk));
+}
+
 bool prepare_archive(const ArchiveConfig& archive, Millis patience) {
   if (!is_url(archive.url)) make_folder(archive.url);
   const Progress progress("preparing the archive");

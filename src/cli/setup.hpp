@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/config.hpp"
+#include "base/ids.hpp"
 #include "cli/command.hpp"
 
 namespace cairn::cli {
@@ -19,6 +20,8 @@ ClusterConfig new_cluster(const Arguments& arguments);
 std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes);
 NodeConfig new_node(const Address& address, const std::filesystem::path& folder,
                     std::uint64_t capacity_bytes);
+/// Sets what --folder and --disk say, if they are given. A new folder alone leaves it no other disks.
+void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node);
 
 /// Starts the archive's log, unless it has one. Returns whether no cluster has yet served from it.
 bool prepare_archive(const ArchiveConfig& archive, Millis patience);

@@ -123,9 +123,9 @@ class Cluster:
         self.started[name] = process
         self.pid_file(name).write_text(f"{process.pid}\n")
 
-    def start_node(self, node: int, *wrapper: object) -> None:
+    def start_node(self, node: int, *wrapper: object, config: Path | None = None) -> None:
         """Starts just this node. `cairn up` and `cairn down` will not know of it."""
-        argv = [BIN / "cairn", "node", "--node", str(node), "--config", self.dir / "cluster.toml"]
+        argv = [BIN / "cairn", "node", "--node", str(node), "--config", config or self.dir / "cluster.toml"]
         self.start_process(f"node-{node}", [*self.on_host(node), *wrapper, *argv])
 
     def set_archive(self, *settings: str) -> Any:
@@ -175,6 +175,13 @@ class Cluster:
         wait_for("killed processes to end", lambda: not any(map(group_alive, groups)))
         for node in nodes:
             self.pid_file(node).unlink(missing_ok=True)
+
+    def stop(self, node: int) -> None:
+        """Asks the node to stop, as a service manager would, and waits until it is gone."""
+        group = self.group(node)
+        os.kill(group, signal.SIGTERM)
+        wait_for("a clean stop", lambda: not group_alive(group))
+        self.pid_file(node).unlink()
 
     @contextlib.contextmanager
     def paused(self, *nodes: int | str) -> Iterator[None]:

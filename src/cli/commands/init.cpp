@@ -8,30 +8,35 @@
 namespace cairn::cli {
 namespace {
 
-std::vector<std::string> hosts_of(const Arguments& arguments) {
-  std::vector<std::string> hosts;
-  for (const std::string& list : arguments.all("--hosts")) {
+std::vector<std::string> names_in(const Arguments& arguments, const std::string& flag) {
+  std::vector<std::string> names;
+  for (const std::string& list : arguments.all(flag)) {
     std::vector<std::string> words;
     boost::split(words, list, boost::is_any_of(", \t\r\n"));
-    std::ranges::copy_if(words, std::back_inserter(hosts),
+    std::ranges::copy_if(words, std::back_inserter(names),
                          [](const std::string& word) { return !word.empty(); });
   }
-  return hosts;
+  return names;
 }
 
 std::vector<NodeConfig> nodes_of(const Arguments& arguments) {
-  const std::vector<std::string> hosts = hosts_of(arguments);
+  const std::vector<std::string> hosts = names_in(arguments, "--hosts");
+  const std::vector<std::string> racks = names_in(arguments, "--racks");
+  if (arguments.has("--racks") && racks.size() != hosts.size())
+    fail(Errc::invalid, "--racks needs one name for each of the {} hosts, not {}", hosts.size(),
+         racks.size());
   const std::uint64_t capacity = node_capacity(*arguments.size("--capacity"), hosts.size());
   const std::uint64_t port = arguments.number("--port").value_or(7420);
   if (port == 0 || port > 65535) fail(Errc::invalid, "--port must be from 1 to 65535");
-  const std::filesystem::path folder = *arguments.text("--folder");
-  if (!folder.is_absolute()) fail(Errc::invalid, "--folder is a path on every host, so it must start with /");
 
   std::vector<NodeConfig> nodes;
   std::set<Address> taken;
   for (const std::string& host : hosts) {
     const Address address = parse_address(host, port);
-    nodes.push_back(new_node(address, folder / fmt::format("node-{}", nodes.size()), capacity));
+    const NodeId number = nodes.size();
+    NodeConfig& node = nodes.emplace_back(new_node(address, {}, capacity));
+    set_folders(arguments, number, node);
+    if (!racks.empty()) node.rack = racks[number];
     for (std::uint32_t i = 0; i < ports_per_node; ++i) {
       if (taken.insert({address.host, static_cast<std::uint16_t>(address.port + i)}).second) continue;
       fail(Errc::invalid, "two nodes on {} would share a port; write them as HOST:PORT, {} ports apart",
@@ -75,6 +80,8 @@ Command init_command() {
                {"--hosts LIST...", "At least 4 of HOST or HOST:PORT, between commas, spaces or lines"},
                {"--port PORT", "A node listens on this port and the next two [7420]"},
                {"--folder PATH", "On each host's fast disk; node I stores in PATH/node-I"},
+               {"--disk PATH...", "Its shards go to PATH/node-I instead; once for each disk"},
+               {"--racks LIST...", "Each host's rack, in the same order"},
                {"--capacity SIZE", "The whole buffer's disk bytes, parity included"},
                {"--archive URL", "s3://BUCKET/PREFIX, or a directory that all nodes share"},
                {"--timeout TIME", "How long to wait while the archive does not answer [20s]"}}),

@@ -3,8 +3,9 @@
 #include <cairn/cairn.hpp>
 #include <thread>
 
+#include "base/membership.hpp"
 #include "base/units.hpp"
-#include "cli/local/settings.hpp"
+#include "cli/local/resize.hpp"
 #include "cli/output.hpp"
 #include "cli/setup.hpp"
 #include "cli/waiting.hpp"
@@ -31,7 +32,8 @@ class Starter {
  public:
   Starter(const Folder& folder, const Settings& settings, Instant deadline)
       : folder_(folder), settings_(settings), deadline_(deadline), service_(folder.object_service()) {
-    for (NodeId node = 0; node < settings.config.nodes.size(); ++node) nodes_.push_back(folder.node(node));
+    for (const NodeId node : present_nodes(membership_of(settings.config.nodes)))
+      nodes_.emplace(node, folder.node(node));
   }
 
   void start_object_service() {
@@ -56,11 +58,10 @@ class Starter {
 
   void start_all() {
     start_object_service();
-    for (NodeId node = 0; node < nodes_.size(); ++node) {
-      nodes_[node].check_alive();
-      if (nodes_[node].started_here() || nodes_[node].running()) continue;
-      nodes_[node].start("cairn",
-                         {"node", "--config", folder_.cluster_file(), "--node", std::to_string(node)});
+    for (auto& [node, process] : nodes_) {
+      process.check_alive();
+      if (process.started_here() || process.running()) continue;
+      process.start("cairn", {"node", "--config", folder_.cluster_file(), "--node", std::to_string(node)});
     }
   }
 
@@ -69,7 +70,7 @@ class Starter {
   const Settings& settings_;
   Instant deadline_;
   Process service_;
-  std::vector<Process> nodes_;
+  std::map<NodeId, Process> nodes_;
 };
 
 /// The configuration is written last, so that a folder which has one also has an archive with a log.
@@ -140,7 +141,12 @@ void up(const Arguments& arguments) {
   const Folder folder(*arguments.text("DIR"));
   const Instant deadline = after(timeout);
   if (!exists(folder.cluster_file())) create_cluster(folder, request, deadline);
-  const ClusterStatus status = start_and_wait(folder, update_settings(folder, request), deadline);
+  ClusterStatus status = start_and_wait(folder, update_settings(folder, request), deadline);
+  if (all_serve(status) && change_nodes(folder, request.nodes, deadline)) {
+    status = start_and_wait(folder, update_settings(folder, request), deadline);
+  } else if (request.nodes.value_or(status.nodes.size()) != status.nodes.size()) {
+    tell("nodes are added or retired only while all are serving");
+  }
 
   if (all_serve(status)) {
     for (const std::string& problem : status.problems) tell(problem);
@@ -162,13 +168,14 @@ void up(const Arguments& arguments) {
 Command up_command() {
   return {"up",
           "Start a cluster on this machine, or whatever part of it is not running",
-          with_setup_parameters({{"DIR", "Holds its configuration, data and logs"},
-                                 {"--nodes N", "How many buffer nodes, at least 4 [6]"},
-                                 {"--capacity SIZE", "The whole buffer's disk bytes, parity included [4GiB]"},
-                                 {"--archive-rate RATE", "The local object service's bandwidth [100MB/s]"},
-                                 {"--archive-latency TIME", "Its delay for each request [0ms]"},
-                                 {"--archive URL", "Use this directory or s3://BUCKET/PREFIX instead"},
-                                 {"--timeout TIME", "How long the nodes may take to serve [2m]"}}),
+          with_setup_parameters(
+              {{"DIR", "Holds its configuration, data and logs"},
+               {"--nodes N", "How many buffer nodes, at least 4; a running cluster grows or shrinks [6]"},
+               {"--capacity SIZE", "The whole buffer's disk bytes, parity included [4GiB]"},
+               {"--archive-rate RATE", "The local object service's bandwidth [100MB/s]"},
+               {"--archive-latency TIME", "Its delay for each request [0ms]"},
+               {"--archive URL", "Use this directory or s3://BUCKET/PREFIX instead"},
+               {"--timeout TIME", "How long the nodes may take to serve [2m]"}}),
           {"cairn up /tmp/cluster", "cairn up /tmp/small --nodes 4 --capacity 256MiB --archive-rate 10MB/s"},
           up};
 }

@@ -1,6 +1,7 @@
 #include "cli/local/settings.hpp"
 
 #include "base/config_table.hpp"
+#include "base/membership.hpp"
 #include "base/units.hpp"
 #include "cli/local/ports.hpp"
 #include "cli/setup.hpp"
@@ -63,20 +64,25 @@ void refuse_fixed_changes(const Folder& folder, const Settings& settings, const 
   }
 }
 
+// A cluster that has data changes its nodes later, once it serves, and they keep their size.
 void resize(const Folder& folder, ClusterConfig& config, const Request& request) {
+  const std::vector<NodeId> nodes = present_nodes(membership_of(config.nodes));
   std::uint64_t current_bytes = 0;
-  for (const NodeConfig& node : config.nodes) current_bytes += node.capacity_bytes;
-  const std::uint64_t count = request.nodes.value_or(config.nodes.size());
+  for (const NodeId node : nodes) current_bytes += config.nodes[node].capacity_bytes;
+  const std::uint64_t count = request.nodes.value_or(nodes.size());
   const std::uint64_t total_bytes = request.capacity_bytes.value_or(current_bytes);
-  const std::uint64_t each = node_capacity(total_bytes, count);
-  if (count == config.nodes.size() && each == current_bytes / count) return;
+  const std::uint64_t each = current_bytes / nodes.size();
+  const bool same_size = total_bytes / count == each;
+  if (count == nodes.size() && same_size) return;
   if (folder.holds_node_data()) {
-    fail(
-        Errc::refused,
-        "the cluster in {} has {} nodes and {} in all; --nodes and --capacity can change only when no node's "
-        "folder is left",
-        folder.path().string(), config.nodes.size(), format_size(current_bytes));
+    if (same_size || !request.capacity_bytes) return;
+    fail(Errc::refused,
+         "each node of the cluster in {} has {}, which can change only when no node's folder is left; leave "
+         "--capacity out",
+         folder.path().string(), format_size(each));
   }
+  node_capacity(total_bytes, count);
+  std::erase_if(config.nodes, std::mem_fn(&NodeConfig::retired));
   stop(folder.recorded_nodes(), 0ms);
   set_nodes(config, count, total_bytes);
   write_configs(folder.path(), config);

@@ -1,0 +1,124 @@
+#include "cli/members.hpp"
+
+#include <fmt/format.h>
+
+#include "base/config_table.hpp"
+#include "base/units.hpp"
+#include "cli/config_edit.hpp"
+#include "cli/output.hpp"
+#include "cli/setup.hpp"
+
+namespace cairn::cli {
+namespace {
+
+namespace fs = std::filesystem;
+namespace query = commit::query;
+
+// A path that ends in the model's number gets the new node's.
+fs::path renumbered(const fs::path& path, NodeId model, NodeId node) {
+  return path.filename() == fmt::format("node-{}", model) ? path.parent_path() / fmt::format("node-{}", node)
+                                                          : path;
+}
+
+NodeConfig described_node(const Arguments& arguments, const ClusterConfig& config,
+                          std::optional<NodeId> replaces) {
+  if (replaces >= config.nodes.size())
+    fail(Errc::not_found, "there is no node {} in {}", *replaces, arguments.config_file());
+  const NodeId model = replaces.value_or(active_nodes(membership_of(config.nodes)).back());
+  const NodeConfig& like = config.nodes[model];
+  const NodeId number = config.nodes.size();
+  NodeConfig node = new_node(parse_address(*arguments.text("ADDRESS"), like.address.port),
+                             renumbered(like.folder, model, number),
+                             arguments.size("--capacity").value_or(like.capacity_bytes));
+  for (const fs::path& disk : like.disks) node.disks.push_back(renumbered(disk, model, number));
+  set_folders(arguments, number, node);
+  node.host = arguments.text("--host").value_or("");
+  node.rack = arguments.text("--rack").value_or(replaces ? like.rack : "");
+  if (node.rack.empty() && !like.rack.empty() && config.nodes.back().address != node.address)
+    fail(Errc::invalid, "the other nodes name their racks, so give this one's with --rack");
+  return node;
+}
+
+}  // namespace
+
+Members::Members(fs::path file, std::optional<Millis> timeout)
+    : file_(std::move(file)), session_(load_client_config(file_), 1), patience_{timeout.value_or(60s)} {
+  session_.require_cluster("changing the nodes");
+}
+
+Membership Members::current() {
+  changes();
+  return session_.links.map()->members;
+}
+
+std::vector<std::string> Members::changes() {
+  return session_.ask(query::Health{}, patience_).health.changes;
+}
+
+std::vector<NodeId> Members::catch_up() {
+  return ConfigTable::load(file_).has("node") ? mark_retired(file_, current()) : std::vector<NodeId>();
+}
+
+NodeId Members::add(const NodeConfig& node, std::optional<NodeId> replaces) {
+  catch_up();
+  const std::vector<NodeConfig> listed = load_cluster_config(file_).nodes;
+  const auto enlist = [&](const NodeConfig& config, NodeId number) {
+    query::Enlist order{number, record_of(config)};
+    order.node.replaces = replaces;
+    session_.ask(order, patience_);
+  };
+  const auto known = std::ranges::find_if(
+      listed, [&](const NodeConfig& other) { return other.address == node.address && !other.retired; });
+  const NodeId number = known - listed.begin();
+  if (known == listed.end()) {
+    append_node(file_, node, [&] { enlist(node, number); });
+  } else {
+    enlist(*known, number);
+  }
+  return number;
+}
+
+void Members::retire(const std::vector<NodeId>& nodes, Instant deadline) {
+  for (Commentary commentary;; std::this_thread::sleep_for(100ms)) {
+    // Repeated, since a recovery may have forgotten it.
+    session_.ask(query::Retire{nodes}, patience_);
+    const std::vector<std::string> reasons = changes();
+    const auto map = session_.links.map();
+    if (std::ranges::all_of(nodes, [&](NodeId node) { return map->members.at(node).retired(); })) break;
+    if (Clock::now() >= deadline) {
+      fail(Errc::unavailable, "it is not yet safe to switch off: {}. Run this again to go on waiting",
+           fmt::join(reasons, "; "));
+    }
+    commentary.note(reasons);
+  }
+  catch_up();
+}
+
+void Commentary::note(const std::vector<std::string>& reasons) {
+  if (Clock::now() < next_ || reasons == told_) return;
+  next_ = after(5s);
+  told_ = reasons;
+  for (const std::string& reason : reasons) tell(reason);
+}
+
+std::vector<Parameter> with_node_parameters(std::vector<Parameter> own) {
+  own.insert(own.end(), {{"ADDRESS", "The new node's HOST or HOST:PORT"},
+                         {"--folder PATH", "Node I stores in PATH/node-I"},
+                         {"--disk PATH...", "Its shards go to PATH/node-I instead; once for each disk"},
+                         {"--capacity SIZE", "This node's disk bytes, parity included"},
+                         {"--host NAME", "Its machine, if the address does not show that"},
+                         {"--rack NAME", "Its rack"}});
+  return own;
+}
+
+NodeId add_described_node(const Arguments& arguments, std::optional<NodeId> replaces) {
+  const std::string file = arguments.config_file();
+  const NodeConfig node = described_node(arguments, load_cluster_config(file), replaces);
+  const NodeId number = Members(file, arguments.timeout()).add(node, replaces);
+  print_line("Node {} is {}, in the cluster and in {}.", number, to_string(node.address), printable(file));
+  print_line("Copy that file to {}, and start the node there: cairn node --config cluster.toml --node {}",
+             node.address.host, number);
+  return number;
+}
+
+}  // namespace cairn::cli
