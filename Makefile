@@ -1,15 +1,17 @@
 # Short names for the usual jobs. CMake does the work. Each target first installs the packages that are missing.
 #   PRESET=asan or tsan   builds and tests with a sanitizer, in build-asan or build-tsan
 #   JOBS=N                uses N cores
+#   PYTHON=PROGRAM        is the interpreter that `make wheel` builds for
 PRESET ?= release
 BUILD ?= $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+PYTHON ?= /usr/bin/python3
 
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 
-.PHONY: build all demo test lint install bundle deb clean packages configure
+.PHONY: build all demo test lint install bundle deb wheel clean packages configure
 .NOTPARALLEL:
 
 build: configure
@@ -36,6 +38,11 @@ bundle: build
 
 deb: build
 	scripts/deb.sh
+
+wheel: configure
+	cmake -B "$(BUILD)" --log-level=WARNING -DCAIRN_PYTHON="$$("$(PYTHON)" -c 'import sys; print(sys.executable)')"
+	$(COMPILE) --target cairn_python
+	"$(PYTHON)" -B bindings/python/backend/cairn_portable.py "$(BUILD)"
 
 clean:
 	rm -rf build build-asan build-tsan

@@ -14,9 +14,11 @@ InterruptScope::InterruptScope(std::function<bool()> wanted)
 
 InterruptScope::~InterruptScope() { innermost = outer_; }
 
+bool interruptible() { return innermost != nullptr && innermost->wanted_; }
+
 void check_interrupt() {
+  if (!interruptible()) return;
   InterruptScope* const scope = innermost;
-  if (scope == nullptr || !scope->wanted_) return;
   if (!scope->due_) scope->due_ = after(InterruptScope::period);
   if (!scope->interrupted_ && Clock::now() >= *scope->due_) {
     scope->interrupted_ = scope->wanted_();

@@ -22,6 +22,7 @@ class InterruptScope {
 
  private:
   friend void check_interrupt();
+  friend bool interruptible();
 
   const std::function<bool()> wanted_;
   InterruptScope* const outer_;
@@ -29,6 +30,7 @@ class InterruptScope {
   bool interrupted_ = false;
 };
 
+bool interruptible();
 /// Throws Unavailable if this thread's scope wants that. Call it with no lock held.
 void check_interrupt();
 
@@ -38,7 +40,7 @@ template <class Ready>
 bool wait_interruptibly(Millis limit, const Ready& ready) {
   if (limit > 0ms) check_interrupt();
   for (const Instant end = after(limit);; check_interrupt()) {
-    const Instant pause = std::min(end, after(InterruptScope::period));
+    const Instant pause = interruptible() ? std::min(end, after(InterruptScope::period)) : end;
     if (ready(pause)) return true;
     if (pause == end) return false;
   }

@@ -1,0 +1,53 @@
+"""Writes the wheel for the interpreter that runs this."""
+
+import base64
+import hashlib
+import re
+import sys
+import sysconfig
+import tomllib
+import zipfile
+from pathlib import Path
+
+PACKAGE = Path(__file__).resolve().parents[1] / "cairn"
+ROOT = PACKAGE.parents[2]
+VERSION = re.findall(r"project\(cairn VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[0]
+NAME = f"cairn-{VERSION}"
+DIST_INFO = f"{NAME}.dist-info"
+
+
+def metadata() -> bytes:
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    fields = ["Metadata-Version: 2.1", f"Name: {project['name']}", f"Version: {VERSION}",
+              f"Summary: {project['description']}", f"Requires-Python: {project['requires-python']}",
+              *(f"Requires-Dist: {dependency}" for dependency in project["dependencies"]),
+              "Classifier: Typing :: Typed", "Description-Content-Type: text/markdown"]
+    return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/python.md").read_bytes()
+
+
+def record_line(name: str, content: bytes) -> str:
+    digest = base64.urlsafe_b64encode(hashlib.sha256(content).digest()).rstrip(b"=").decode()
+    return f"{name},sha256={digest},{len(content)}\n"
+
+
+def write_wheel(folder: Path, platform: str, module: Path, extras: dict[str, Path]) -> Path:
+    """`extras` are more files, by their names in the wheel."""
+    python = f"cp{sys.version_info.major}{sys.version_info.minor}"
+    tag = f"{python}-{python}{sys.abiflags}-{platform}"
+    sources = {f"cairn/{file.name}": file for file in sorted(PACKAGE.iterdir())
+               if file.suffix in (".py", ".pyi", ".typed")}
+    sources[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = module
+    files = {name: file.read_bytes() for name, file in (sources | extras).items()}
+    files[f"{DIST_INFO}/METADATA"] = metadata()
+    files[f"{DIST_INFO}/WHEEL"] = (
+        f"Wheel-Version: 1.0\nGenerator: cairn\nRoot-Is-Purelib: false\nTag: {tag}\n".encode())
+    record = f"{DIST_INFO}/RECORD"
+    files[record] = "".join([*map(record_line, files, files.values()), f"{record},,\n"]).encode()
+
+    path = folder / f"{NAME}-{tag}.whl"
+    with zipfile.ZipFile(path, "w") as wheel:
+        for name, content in files.items():
+            entry = zipfile.ZipInfo(name)
+            entry.external_attr = 0o100644 << 16
+            wheel.writestr(entry, content, zipfile.ZIP_DEFLATED)
+    return path

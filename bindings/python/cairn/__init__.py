@@ -1,0 +1,33 @@
+"""The client of the Cairn checkpoint store.
+
+    run = cairn.connect().run("supernova")
+    with run.begin(213, step=213) as tx:
+        tx.put("density", density)
+    plane = run.open(213)["density"][:, :, 17]
+"""
+
+from . import mpi
+from ._array import Array, Region
+from ._block import Block
+from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Lost, NotFound, OutcomeUnknown,
+                      Refused, Unavailable)
+from ._native import VERSION as __version__
+from ._run import Run
+from ._store import Store, connect, open_archive
+from ._transaction import Commit, Transaction
+from ._values import (Advice, ArrayInfo, Box, ClusterStatus, NodeStatus, Participant, PruneReport,
+                      RecoverReport, Retention, Sample, VerifyReport, VersionInfo, WriteStats)
+from ._version import Version
+
+__all__ = [
+    "Aborted", "Advice", "Array", "ArrayInfo", "Block", "Box", "BufferFull", "ClusterStatus", "Commit",
+    "Corrupt", "Error", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OutcomeUnknown",
+    "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention", "Run", "Sample", "Store",
+    "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo", "WriteStats", "__version__",
+    "connect", "mpi", "open_archive",
+]
+
+# Tracebacks and help() then show the public names.
+for _name in __all__:
+    if isinstance(_public := globals()[_name], type):
+        _public.__module__ = __name__

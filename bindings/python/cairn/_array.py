@@ -1,0 +1,137 @@
+"""An array in a global index space."""
+
+from collections.abc import Iterable, Sequence
+from itertools import product
+from operator import index as as_int
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from . import _native
+from ._errors import Invalid
+from ._slicing import Index, Piece, ascending, dense_strides, per_axis, pieces, shape_of
+from ._values import Box, Values, array_info, check_out
+
+
+class Region(NamedTuple):
+    values: Values
+    uncovered: list[Box]
+    """The parts that no box covers. Their cells are left alone in an `out`, and otherwise are NaN or 0."""
+
+
+def _choose(part: int | slice, first: int, end: int) -> int | range:
+    if isinstance(part, int):
+        return part
+    step = 1 if part.step is None else as_int(part.step)
+    start, stop = (first, end) if step > 0 else (end - 1, first - 1)
+    return range(start if part.start is None else part.start, stop if part.stop is None else part.stop, step)
+
+
+class Array:
+    """Indexed by integers, slices and an ellipsis, which hold coordinates: -1 is the cell before 0.
+
+    A slice's open ends are the array's bounds. The result is a masked array, whose mask is the cells that no
+    box covers.
+    """
+
+    def __init__(self, native: _native.Array):
+        self._native = native
+        info = array_info(*native.info())
+        self.name = info.name
+        self.dtype = info.dtype
+        self.bounds = info.bounds
+        self.order = info.order
+        self.shape = info.bounds.count
+        self.ndim = len(self.shape)
+        self._blank = np.nan if self.dtype.kind == "f" else 0
+
+    def boxes(self, region: Box | None = None) -> list[Box]:
+        """The boxes as they were put: all, or those that meet `region`."""
+        return [Box(*box) for box in self._native.boxes(region)]
+
+    def cell(self, at: Iterable[int]) -> int | float | None:
+        """None if no box covers the cell."""
+        value = np.empty((1,) * self.ndim, self.dtype)
+        uncovered, = self._native.read_into(((at, value),))
+        return None if uncovered else value.item()
+
+    def read(self, region: Box | None = None, out: Values | None = None) -> Region:
+        """A region, by default the bounds. `out` must have its type and shape, and may have any strides."""
+        return self.read_many([self.bounds if region is None else region], [out])[0]
+
+    def read_many(self, regions: Iterable[Box], out: Iterable[Values | None] | None = None) -> list[Region]:
+        """Does all reads at once, fetching each frame one time."""
+        regions = list(regions)
+        outs: Sequence[Values | None] = [None] * len(regions) if out is None else list(out)
+        if not all(isinstance(region, Box) for region in regions):
+            raise TypeError("a region must be a cairn.Box; index the array to read by slices")
+        if len(outs) != len(regions):
+            raise Invalid(f"there are {len(regions)} regions, but out has {len(outs)} arrays")
+        targets = [np.empty(region.count, self.dtype, self.order) if given is None
+                   else check_out(given, region.count, self.dtype) for region, given in zip(regions, outs)]
+        gaps = self._native.read_into(zip((region.start for region in regions), targets))
+        results = [Region(values, [Box(*box) for box in boxes]) for values, boxes in zip(targets, gaps)]
+        for region, given, (values, uncovered) in zip(regions, outs, results):
+            for box in uncovered if given is None else ():
+                values[box.slices(region.start)] = self._blank
+        return results
+
+    def __getitem__(self, index: Index) -> Any:
+        """A masked array. If every axis has an integer, a number or numpy.ma.masked."""
+        chosen = list(map(_choose, per_axis(index, self.ndim), self.bounds.start, self.bounds.stop))
+        values = np.empty(shape_of(chosen), self.dtype, self.order)
+        mask = np.zeros(values.shape, bool, self.order)
+        axes, target = ascending(chosen, values)
+        if self._fill(axes, target, ascending(chosen, mask)[1]):
+            np.copyto(values, self._blank, where=mask)
+            masked: Values = np.ma.MaskedArray(values, mask)  # type: ignore[no-untyped-call]
+        else:
+            masked = np.ma.MaskedArray(values)  # type: ignore[no-untyped-call]
+        return masked if masked.ndim else masked[()]
+
+    def _fill(self, axes: list[range], out: Values, mask: Values) -> bool:
+        """Returns whether any cell is uncovered."""
+        if all(axis.step == 1 for axis in axes):
+            start = [axis.start for axis in axes]
+            uncovered, = self._native.read_into(((start, out),))
+            for box in uncovered:
+                mask[Box(*box).slices(start)] = True
+            return bool(uncovered)
+        # Steps are planned with the slowest axis first, as if the array were one box.
+        flip = slice(None, None, 1 if self.order == "C" else -1)
+        axes = axes[flip]
+        out, mask = (out, mask) if self.order == "C" else (out.T, mask.T)
+        extents = [max(count, axis.stop - axis.start) for count, axis in zip(self.shape[flip], axes)]
+        for piece, _ in pieces(axes, dense_strides(extents, self.dtype.itemsize), out):
+            self._fill_piece(piece, flip, out[piece.where], mask[piece.where])
+        return bool(mask.any())
+
+    def _fill_piece(self, piece: Piece, flip: slice, out: Values, mask: Values) -> None:
+        """Reads the region around each span, and picks the cells from those."""
+        outer, inner = piece.axes[:piece.outer], piece.axes[piece.outer:]
+        around = [1] * len(outer) + [axis[-1] - axis[0] + 1 for axis in inner]
+        values = np.empty((piece.spans, *around), self.dtype)
+        gaps = np.zeros(values.shape, bool)
+        starts = list(product(*outer, *(axis[:1] for axis in inner)))
+        order = range(self.ndim)[flip]
+        found = self._native.read_into((at[flip], span.transpose(order)) for at, span in zip(starts, values))
+        for at, span, uncovered in zip(starts, gaps, found):
+            for box in uncovered:
+                span[Box(*box).slices(at[flip])[flip]] = True
+        picks = (slice(None),) * (1 + len(outer)) + tuple(slice(None, None, axis.step) for axis in inner)
+        out[...] = values[picks].reshape(out.shape)
+        mask[...] = gaps[picks].reshape(out.shape)
+
+    def __array__(self, dtype: DTypeLike = None, copy: bool | None = None) -> Values:
+        if copy is False:
+            raise Invalid("an array is not in memory, so it cannot be viewed without a copy")
+        values, uncovered = self.read()
+        if uncovered:
+            raise Invalid(f"no box of {self.name!r} covers {uncovered[0]}; use [...] for a masked array")
+        return np.asarray(values, dtype)
+
+    __iter__ = None  # Indexing never runs out, so iteration by it would never end.
+
+    def __repr__(self) -> str:
+        return f"<cairn.Array {self.name!r}: {self.dtype} in {self.bounds}>"

@@ -1,0 +1,88 @@
+"""A block as an array that reads only what is sliced."""
+
+from math import prod
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from . import _native
+from ._errors import Invalid
+from ._slicing import Index, Piece, ascending, dense_strides, per_axis, pieces, shape_of
+from ._values import DTYPES, Values, check_out
+
+
+def _choose(part: int | slice, length: int) -> int | range:
+    if isinstance(part, int) and not -length <= part < length:
+        raise IndexError(f"index {part} is outside an axis of {length}")
+    return range(length)[part]
+
+
+class Block:
+    """Indexed as in NumPy, by integers, slices and an ellipsis. Plain bytes are one dimension of uint8."""
+
+    __slots__ = ("_version", "key", "nbytes", "dtype", "shape")
+
+    def __init__(self, version: _native.Version, key: str, nbytes: int, kind: int, shape: tuple[int, ...]):
+        self._version = version
+        self.key = key
+        self.nbytes = nbytes
+        self.dtype: np.dtype[Any] = DTYPES[kind]
+        self.shape = shape or (nbytes // self.dtype.itemsize,)
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return prod(self.shape)
+
+    def read(self, index: Index = ..., out: Values | None = None) -> Values:
+        """The same as indexing. `out` must have the result's type and shape, and may have any strides."""
+        chosen = None if index is ... else self._chosen(index)
+        shape = self.shape if chosen is None else shape_of(chosen)
+        out = np.empty(shape, self.dtype) if out is None else check_out(out, shape, self.dtype)
+        if chosen is None and out.flags.c_contiguous:
+            self._version.read_into(((self.key, 0, out),))
+        else:
+            self._fill(*ascending(chosen or self._chosen(index), np.asarray(out)))
+        return out
+
+    def _chosen(self, index: Index) -> list[int | range]:
+        return list(map(_choose, per_axis(index, self.ndim), self.shape))
+
+    def _fill(self, axes: list[range], out: Values) -> None:
+        strides = dense_strides(self.shape, self.dtype.itemsize)
+        for piece, in_place in pieces(axes, strides, out):
+            self._fill_piece(piece, in_place, strides, out[piece.where])
+
+    def _fill_piece(self, piece: Piece, in_place: bool, strides: list[int], out: Values) -> None:
+        first = sum(axis[0] * stride for axis, stride in zip(piece.axes, strides))
+        if in_place and not out.flags.c_contiguous:
+            return self._version.read_strided(self.key, first, out)
+        steps = [axis.step * stride if len(axis) > 1 else 0 for axis, stride in zip(piece.axes, strides)]
+        offsets = np.array([first], np.int64)
+        for count, step in zip(out.shape[:piece.outer], steps):
+            offsets = np.add.outer(offsets, np.arange(count) * step)
+        spans = out if in_place else np.empty(piece.spans * piece.span_bytes, np.uint8)
+        self._version.read_spans(self.key, offsets, spans)
+        if not in_place:
+            spacing = dense_strides(out.shape[:piece.outer], piece.span_bytes) + steps[piece.outer:]
+            out[...] = np.ndarray(out.shape, self.dtype, spans, strides=spacing)
+
+    def __getitem__(self, index: Index) -> Any:
+        """An array, or a number if every axis has an integer."""
+        values = self.read(index)
+        return values if values.ndim else values[()]
+
+    def __array__(self, dtype: DTypeLike = None, copy: bool | None = None) -> Values:
+        if copy is False:
+            raise Invalid("a block is not in memory, so it cannot be viewed without a copy")
+        return np.asarray(self.read(), dtype)
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __repr__(self) -> str:
+        return f"<cairn.Block {self.key!r}: {self.dtype} of shape {self.shape}>"

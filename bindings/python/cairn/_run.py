@@ -1,0 +1,141 @@
+"""One simulation's series of versions."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Literal, Self
+
+import numpy as np
+
+from . import _native, mpi
+from ._errors import NotFound
+from ._family import Family
+from ._transaction import Transaction
+from ._values import (DTYPES, Advice, Name, Participant, PruneReport, Retention, Sample, VerifyReport,
+                      VersionInfo, version_info)
+from ._version import Version
+
+
+def _participant(me: Participant | mpi.Communicator) -> Participant:
+    return me if isinstance(me, Participant) else mpi.participant(me)
+
+
+class Run:
+    """After begin or restart, the job counts as a live writer of the run until this is closed or dropped."""
+
+    def __init__(self, native: _native.Run, family: Family):
+        self._native = family.adopt(native)
+        self._family = family
+        self.name = native.name()
+
+    def begin(self, version: int, me: Participant | mpi.Communicator = Participant(), *,
+              step: int | None = None, time: float | None = None, base: int | None = None,
+              attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
+              deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
+              room_wait: float | None = 3600) -> Transaction:
+        """Opens this rank's part of a version. With a communicator as `me`, the call is collective.
+
+        The version has the blocks and boxes of `base` unless it puts or erases them. Rank 0's step, time and
+        attributes are kept. Ranks that give different values for a name in `agreed` abort the version.
+        `deadline` is how long any rank may go without progress, and `room_wait` how long the version may wait
+        for room in all. Raises Refused if the ID is not above the newest, or another job has the run.
+        """
+        native = self._native.begin(version, _participant(me), deadline, when_full, room_wait,
+                                    dict(attributes or {}), step, time, base, dict(agreed or {}))
+        return Transaction(native, self._family, f"version {version} of run {self.name!r}")
+
+    def restart(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:
+        """Claims the run and opens its newest fit version, the same for all ranks. None if there is none."""
+        native = self._native.restart(_participant(me))
+        return None if native is None else Version(native, self._family, self.name)
+
+    def newest(self) -> int | None:
+        """None only if there surely is no committed version."""
+        return self._native.newest()
+
+    def newest_fit(self) -> int | None:
+        return self._native.newest_fit()
+
+    def open(self, version: int | None = None) -> Version:
+        """A committed version, by default the newest. Raises NotFound if there is none such."""
+        if version is None and (version := self.newest()) is None:
+            raise NotFound(f"run {self.name!r} has no committed version")
+        return Version(self._native.open(version), self._family, self.name)
+
+    def wait_next(self, after: int | None = None, timeout: float | None = None) -> int | None:
+        """The lowest committed version above `after`, or None if the timeout passed first."""
+        return self._native.wait_next(after, timeout)
+
+    def follow(self, after: int | None = None, timeout: float | None = None) -> Iterator[Version]:
+        """Opens each version above `after` as it commits. Ends when `timeout` passes with no new one."""
+        while (after := self.wait_next(after, timeout)) is not None:
+            try:
+                version = self.open(after)
+            except NotFound:
+                continue  # It has just been pruned.
+            yield version
+
+    def versions(self) -> list[VersionInfo]:
+        """Every ID's latest attempt, in ID order. Raises NotFound if the run was never written."""
+        return [version_info(fields) for fields in self._native.versions()]
+
+    def history(self, array: Name, at: Iterable[int], first: int = 0,
+                last: int | None = None) -> list[Sample]:
+        """One cell in each committed version from `first` to `last`, in ID order."""
+        return [Sample(version_info(fields), None if raw is None else np.frombuffer(raw, DTYPES[kind]).item())
+                for fields, kind, raw in self._native.history(array, at, first, last)]
+
+    def advise(self, nbytes: int) -> Advice:
+        """Whether a version of this many bytes, from all ranks together, would now have to wait for room."""
+        return Advice(**self._native.advise(nbytes))
+
+    def outcome(self, version: int, job: Name = "", attempt: int | None = None) -> VersionInfo:
+        """How a job's attempt ended: by default, this Store's latest. Raises NotFound if it never began."""
+        return version_info(self._native.outcome(version, job, attempt))
+
+    def abort(self, version: int, reason: str = "aborted on request") -> None:
+        """Aborts an open version. Raises Refused if it has committed."""
+        self._native.abort(version, reason)
+
+    def mark(self, version: int, *, unfit: bool | None = None, pinned: bool | None = None) -> None:
+        """Sets or clears the marks that are given. Restart skips the unfit, and prune spares the pinned."""
+        self._native.mark(version, unfit, pinned)
+
+    def prune(self, *, keep_last: int = 0, keep_every: int = 0, dry_run: bool = False) -> PruneReport:
+        """Deletes the versions that this Retention does not keep. Raises Invalid if it keeps nothing."""
+        return PruneReport(**self._native.prune(Retention(keep_last, keep_every), dry_run))
+
+    def set_retention(self, rule: Retention | None) -> None:
+        """Has the cluster prune the run by this rule from now on. None ends that."""
+        self._native.set_retention(rule)
+
+    def retention(self) -> Retention | None:
+        fields = self._native.retention()
+        return None if fields is None else Retention(**fields)
+
+    def persist(self, version: int, timeout: float | None = None) -> bool:
+        """Whether the version is in the archive, after waiting up to `timeout` for that."""
+        return self._native.persist(version, timeout)
+
+    def evict(self, version: int) -> None:
+        """Drops a version from the buffer. Raises Refused unless it is persisted."""
+        self._native.evict(version)
+
+    def stage(self, version: int) -> None:
+        """Brings an evicted version back. Raises BufferFull if unpersisted data leaves it no room."""
+        self._native.stage(version)
+
+    def verify(self, version: int) -> VerifyReport:
+        """Checks every checksum of the version in both tiers. Damage in the buffer is then repaired."""
+        return VerifyReport(**self._native.verify(version))
+
+    def close(self) -> None:
+        """Lets another job have the run. What was opened through it stays usable."""
+        self._native.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<cairn.Run {self.name!r}>"

@@ -1,0 +1,67 @@
+"""Connecting."""
+
+import os
+from typing import Self
+
+from . import _native
+from ._errors import Invalid
+from ._family import Family
+from ._run import Run
+from ._values import ClusterStatus, Name, NodeStatus, RecoverReport
+
+DEFAULT_MEMORY_BYTES = 64 << 20
+
+
+class Store:
+    """A client of one cluster or archive. Threads may share it and all that it opens. A fork may not."""
+
+    def __init__(self, native: _native.Store):
+        self._family = Family()
+        self._native = self._family.adopt(native)
+
+    def run(self, name: Name) -> Run:
+        """A run comes to exist when it is first written."""
+        return Run(self._native.run(name), self._family)
+
+    def runs(self) -> list[str]:
+        return self._native.runs()
+
+    def status(self) -> ClusterStatus:
+        """Asks every node once. Those that do not answer within a second or two are unreachable."""
+        fields = self._native.status()
+        return ClusterStatus(nodes=[NodeStatus(**node) for node in fields.pop("nodes")], **fields)
+
+    def recover(self) -> RecoverReport:
+        """Accepts a loss beyond what the buffer survives, and continues from what is left and the archive."""
+        return RecoverReport(**self._native.recover())
+
+    def close(self) -> None:
+        """Waits for asynchronous commits, aborts other open transactions, and closes all that it opened."""
+        self._family.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def connect(config: str | os.PathLike[str] | None = None, *, timeout: float | None = 60,
+            memory_bytes: int = DEFAULT_MEMORY_BYTES, compress: bool = True, threads: int = 1) -> Store:
+    """Reads `config`, a client.toml, or else $CAIRN_CONFIG. Connections are made when first needed.
+
+    `timeout` is how long a call keeps trying while the store does not answer. `memory_bytes` bounds the data
+    on its way in or out. `threads` share the compression and decompression of a large block.
+    """
+    return Store(_native.connect(os.fsencode(config or ""), "", timeout, memory_bytes, compress, threads))
+
+
+def open_archive(archive: str | os.PathLike[str], *, timeout: float | None = 60,
+                 memory_bytes: int = DEFAULT_MEMORY_BYTES, threads: int = 1) -> Store:
+    """Reads the persisted versions with no cluster. Whatever would write raises Refused.
+
+    `archive` is s3://BUCKET/PREFIX, a directory, or a configuration file that has an [archive].
+    """
+    if not archive:
+        raise Invalid("the archive's name is empty")
+    return Store(_native.connect("", os.fsencode(archive), timeout, memory_bytes, True, threads))

@@ -1,0 +1,168 @@
+"""Writing a version."""
+
+import threading
+import warnings
+from collections.abc import Iterable
+from functools import partial
+from typing import BinaryIO, Self, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from . import _native
+from ._errors import Error, Invalid
+from ._family import Family
+from ._values import Box, Name, Values, WriteStats
+
+Buffer: TypeAlias = bytes | bytearray | memoryview | Values
+_BUFFERS = (np.ndarray, bytes, bytearray, memoryview)
+_FILE_CHUNK_BYTES = 1 << 20
+
+
+def _reason(error: BaseException) -> bytes:
+    return f"the application raised {type(error).__name__}: {error}".encode(errors="backslashreplace")
+
+
+class Commit:
+    """A commit in progress. It goes on if this is dropped, and the interpreter's exit waits for it."""
+
+    def __init__(self, native: _native.Transaction, family: Family, name: str):
+        self._family = family
+        self._name = name
+        self._outcome: WriteStats | Error | None = None
+        self._seen = False
+        self._ended = threading.Event()
+        # Python joins such a thread at exit, in multiprocessing's workers too, where atexit does not run.
+        thread = threading.Thread(target=self._watch, args=(native,), name="cairn-commit", daemon=False)
+        thread.start()
+        family.commits.add(thread)
+
+    def _watch(self, native: _native.Transaction) -> None:
+        try:
+            self._outcome = WriteStats(**native.wait())
+        except Error as error:
+            self._outcome = error.with_traceback(None)
+        finally:
+            self._ended.set()
+
+    def ready(self, timeout: float | None = 0) -> bool:
+        """Whether wait would now return or raise at once, after waiting up to `timeout` for that."""
+        if self._family.forked:
+            raise Invalid("this commit was started before a fork; wait for it in the parent process")
+        return self._ended.wait(None if timeout is None else min(timeout, threading.TIMEOUT_MAX))
+
+    def wait(self) -> WriteStats:
+        """Returns when the version is committed, or raises Aborted, BufferFull or OutcomeUnknown."""
+        self.ready(None)
+        self._seen = True
+        assert self._outcome is not None
+        if isinstance(self._outcome, Error):
+            raise self._outcome
+        return self._outcome
+
+    def __del__(self) -> None:
+        if isinstance(self._outcome, Error) and not self._seen and not self._family.forked:
+            warnings.warn(f"nobody waited for the commit of {self._name}, which failed: {self._outcome}",
+                          RuntimeWarning)
+
+
+class Transaction:
+    """One rank's part of an open version. Dropping it before a commit aborts the version.
+
+    As a context manager it commits on a clean exit and aborts on an exception. If the block itself called
+    commit, commit_async or abort, leaving it does nothing more.
+    """
+
+    def __init__(self, native: _native.Transaction, family: Family, name: str):
+        self._native = family.adopt(native)
+        self._family = family
+        self._name = name
+        self._settled = False
+        self._commit: Commit | None = None
+
+    def put(self, key: Name, values: ArrayLike | Buffer, *, copy: bool = True) -> None:
+        """Puts a block with its type and shape. The values may have any strides, and may change on return.
+
+        With copy=False, values that are contiguous in C order are read where they are. They must then stay
+        unchanged until the commit has ended or abort has returned.
+        """
+        self._native.put(key, values if isinstance(values, _BUFFERS) else np.asarray(values), copy)
+
+    def put_stream(self, key: Name, source: Iterable[Buffer] | BinaryIO, dtype: DTypeLike = None,
+                   shape: Iterable[int] = ()) -> None:
+        """Puts a block of any size, from a binary file or from contiguous chunks. With no dtype it is bytes.
+
+        An exception from the source aborts the version.
+        """
+        if isinstance(source, (str, *_BUFFERS)):
+            raise TypeError("put_stream takes a file or an iterable of chunks; use put for one buffer")
+        chunks = iter(partial(source.read, _FILE_CHUNK_BYTES), b"") if hasattr(source, "read") else source
+        self._native.put_stream(key, chunks, b"" if dtype is None else np.empty(0, dtype), shape)
+
+    def put_box(self, array: Name, start: Iterable[int], values: ArrayLike) -> None:
+        """Puts the box of an array whose first cell is at `start`. Boxes that overlap abort the version.
+
+        The values may have any order and strides, as with a slice that leaves out ghost cells, and may change
+        on return.
+        """
+        self._native.put_box(array, start, np.asarray(values))
+
+    def erase(self, key: Name) -> None:
+        """Leaves out a block of the base, if it has one."""
+        self._native.erase(key)
+
+    def erase_box(self, array: Name, box: Box) -> None:
+        """Leaves out the base's box that is exactly this one. To replace such a box, just put it."""
+        self._native.erase_box(array, box)
+
+    def erase_array(self, array: Name) -> None:
+        """Leaves out all the base's boxes of an array, as when the mesh has changed."""
+        self._native.erase_array(array)
+
+    def commit(self) -> WriteStats:
+        """Returns when every rank has finished and the version is saved.
+
+        Ctrl-C asks for an abort, which may come too late: Run.outcome tells.
+        """
+        if self._commit is not None:
+            return self._commit.wait()
+        self._settled = True
+        try:
+            self._native.start_commit()
+            return WriteStats(**self._native.wait())
+        except BaseException as error:
+            if not isinstance(error, Error):
+                self._native.abandon(_reason(error))
+            raise
+
+    def commit_async(self) -> Commit:
+        """Starts the commit and returns at once."""
+        if self._commit is None:
+            self._native.start_commit()
+            self._commit = Commit(self._native, self._family, self._name)
+            self._settled = True
+        return self._commit
+
+    def abort(self, reason: str = "aborted by the application") -> None:
+        """Aborts the version for all ranks. Raises Refused if it has already committed."""
+        self._native.abort(reason)
+        self._settled = True
+        if self._commit is not None:
+            self._commit._seen = True
+
+    def stats(self) -> WriteStats:
+        return WriteStats(**self._native.stats())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if self._settled or self._family.forked:
+            return
+        if error is None:
+            self.commit()
+        else:
+            self._native.abandon(_reason(error))
+
+    def __repr__(self) -> str:
+        return f"<cairn.Transaction for {self._name}>"

@@ -1,0 +1,204 @@
+"""The plain values that the package takes and returns. Times are seconds."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from operator import index
+from typing import Any, Literal, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._errors import Invalid
+
+Name: TypeAlias = str | bytes
+"""Names come back as str. Bytes that are not UTF-8 are lone surrogates there, as in os.listdir."""
+
+Values: TypeAlias = NDArray[Any]
+
+DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8".split())
+"""In the order of cairn::Type, whose first is plain bytes."""
+
+
+def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Values:
+    if not isinstance(out, np.ndarray):
+        raise TypeError(f"out must be a NumPy array, not {type(out).__name__}")
+    if out.shape != shape or out.dtype != dtype:
+        raise Invalid(f"out is {out.dtype} of shape {out.shape}, but must be {dtype} of shape {shape}")
+    if not out.flags.writeable:
+        raise Invalid("out is read-only")
+    return out
+
+
+@dataclass(frozen=True, slots=True)
+class Participant:
+    """One rank of one job. All ranks of a version give the same ranks, job and attempt."""
+
+    rank: int = 0
+    ranks: int = 1
+    job: Name = ""
+    """Required with several ranks, and new for each launch. If empty, the Store's own random token."""
+    attempt: int = 0
+    """Raise it to write an aborted ID again."""
+    take_over: bool = False
+    """Claim the run even while another job has a live writer."""
+
+
+@dataclass(frozen=True, slots=True, init=False)
+class Box:
+    """The cells from `start` up to, but without, `start + count`. A start may be negative."""
+
+    start: tuple[int, ...]
+    count: tuple[int, ...]
+
+    def __init__(self, start: Iterable[int], count: Iterable[int]):
+        object.__setattr__(self, "start", tuple(map(index, start)))
+        object.__setattr__(self, "count", tuple(map(index, count)))
+        if len(self.start) != len(self.count) or min(self.count, default=0) < 0:
+            raise Invalid(f"{self} needs a count of 0 or more for each start")
+
+    @property
+    def stop(self) -> tuple[int, ...]:
+        return tuple(start + count for start, count in zip(self.start, self.count))
+
+    def slices(self, origin: Iterable[int] | None = None) -> tuple[slice, ...]:
+        """The index of this box in an Array, or in a NumPy array whose first cell is at `origin`."""
+        firsts = (0,) * len(self.start) if origin is None else origin
+        return tuple(slice(start - first, stop - first)
+                     for start, stop, first in zip(self.start, self.stop, firsts, strict=True))
+
+
+@dataclass(frozen=True, slots=True)
+class ArrayInfo:
+    name: str
+    dtype: np.dtype[Any]
+    bounds: Box
+    """The least box that holds all that were put."""
+    order: Literal["C", "F"]
+    """In which its boxes lie, if they agree. Reading into the same is fastest."""
+
+
+@dataclass(frozen=True, slots=True)
+class VersionInfo:
+    version: int
+    state: Literal["open", "finished", "committed", "persisted", "aborted", "lost", "pruned"]
+    buffered: bool
+    """Wholly in the buffer. Filled in only by Run.versions."""
+    unfit: bool
+    pinned: bool
+    bytes: int
+    stored_bytes: int
+    """Compressed data and index, without parity."""
+    blocks: int
+    ranks: int
+    job: str
+    attempt: int
+    attributes: dict[str, str]
+    reason: str
+    """Why it was aborted or lost, or which ranks an open version waits for."""
+    step: int | None
+    time: float | None
+    base: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class Sample:
+    """A cell in one version. Its value is None if that has no such array, or no box with the cell."""
+
+    version: VersionInfo
+    value: int | float | None
+
+
+@dataclass(frozen=True, slots=True)
+class WriteStats:
+    bytes: int
+    """What this rank put."""
+    stored_bytes: int
+    """The same after compression, without parity."""
+    room_wait: float
+    """Time that this rank was held back for room."""
+    finished: float
+    """When all of this rank's shards were durable, as time.time() counts; 0 until then."""
+
+
+@dataclass(frozen=True, slots=True)
+class Retention:
+    """Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted."""
+
+    keep_last: int = 0
+    """The newest this many."""
+    keep_every: int = 0
+    """Those whose ID is a multiple of this."""
+
+
+@dataclass(frozen=True, slots=True)
+class PruneReport:
+    pruned: list[int]
+    spared: list[tuple[int, str]]
+    """Kept although the rule does not, and why."""
+
+
+@dataclass(frozen=True, slots=True)
+class Advice:
+    fits: bool
+    """False if the version would be refused however long it waited."""
+    must_wait: bool
+    wait: float | None
+    """For how long, at the drain's recent rate. None if it does not fit, or nothing has drained lately."""
+    free_bytes: int
+    """The largest version that would not wait."""
+
+
+@dataclass(frozen=True, slots=True)
+class VerifyReport:
+    segments: int
+    bad_shards: int
+    bad_archive_segments: int
+    unreadable_segments: int
+    """With no good copy in either tier."""
+
+
+@dataclass(frozen=True, slots=True)
+class NodeStatus:
+    node: int
+    address: str
+    reachable: bool
+    serving: bool
+    problem: str
+    needs_operator: bool
+    catalog_member: bool
+    capacity_bytes: int
+    used_bytes: int
+    unpersisted_bytes: int
+    archive_bytes_read: int
+    archive_bytes_written: int
+    archive_reads: int
+
+
+@dataclass(frozen=True, slots=True)
+class ClusterStatus:
+    healthy: bool
+    """Every node serves, the catalog is at full strength, and nothing awaits repair."""
+    coordinator: int | None
+    nodes: list[NodeStatus]
+    problems: list[str]
+    open_versions: int
+    unpersisted_versions: int
+    drain_backlog_bytes: int
+    versions_awaiting_repair: int
+
+
+@dataclass(frozen=True, slots=True)
+class RecoverReport:
+    rebuilt_catalog: bool
+    kept_versions: int
+    lost: list[tuple[str, int]]
+    """Newly marked: run and version."""
+
+
+def version_info(fields: dict[str, Any]) -> VersionInfo:
+    return VersionInfo(attributes=dict(fields.pop("attributes")), **fields)
+
+
+def array_info(name: str, kind: int, bounds: tuple[Iterable[int], Iterable[int]],
+               order: Literal["C", "F"]) -> ArrayInfo:
+    return ArrayInfo(name, DTYPES[kind], Box(*bounds), order)

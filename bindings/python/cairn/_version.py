@@ -1,0 +1,123 @@
+"""Reading a version."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Self, TypeVar
+
+import numpy as np
+
+from . import _native
+from ._array import Array
+from ._block import Block
+from ._errors import Invalid, NotFound
+from ._family import Family
+from ._values import ArrayInfo, Name, Values, array_info, check_out, version_info
+
+Key = TypeVar("Key", bound=Name)
+_PAGE_BLOCKS = 4096
+
+
+class Version:
+    """A committed version. Reads return exactly its bytes, from whichever tier has them.
+
+    `version[key]` is a Block, which reads nothing until it is sliced. `in` and iteration are by key.
+    """
+
+    def __init__(self, native: _native.Version, family: Family, run: str):
+        self._native = family.adopt(native)
+        self._family = family
+        self.info = version_info(native.info())
+        self.id = self.info.version
+        self._name = f"version {self.id} of run {run!r}"
+
+    def stat(self, key: Name) -> Block | None:
+        """None only if the version surely has no such key."""
+        found, = self._native.stat((key,))
+        return None if found is None else Block(self._native, *found)
+
+    def blocks(self, prefix: Name = "") -> Iterator[Block]:
+        """The blocks whose keys start with `prefix`, in byte order, in bounded memory."""
+        after = ""
+        while page := self._native.list_page(prefix, after, _PAGE_BLOCKS):
+            yield from (Block(self._native, *found) for found in page)
+            after = page[-1][0]
+
+    def keys(self, prefix: Name = "") -> Iterator[str]:
+        return (block.key for block in self.blocks(prefix))
+
+    def get(self, key: Name, out: Values | None = None) -> Values:
+        """A whole block, with its type and shape. `out` must have the same, and may have any strides."""
+        return self[key].read(out=out)
+
+    def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
+        """Whole blocks, read at once, which is much faster than a loop. A mapping gives each key's `out`."""
+        if isinstance(keys, (str, bytes)):
+            raise TypeError("get_many takes several keys; use get for one")
+        outs: Mapping[Key, Values] = keys if isinstance(keys, Mapping) else {}
+        names = list(keys)
+        results = {}
+        reads = []
+        for key, found in zip(names, self._native.stat(names)):
+            if found is None:
+                raise self._missing(key)
+            block = Block(self._native, *found)
+            layout = block.shape, block.dtype
+            out = results[key] = check_out(outs[key], *layout) if outs else np.empty(*layout)
+            if out.flags.c_contiguous:
+                reads.append((key, 0, out))
+            else:
+                block.read(out=out)
+        self._native.read_into(reads)
+        return results
+
+    def read(self, key: Name, offset: int = 0, size: int | None = None) -> bytes:
+        """A range of a block's bytes, by default up to its end. Raises Invalid if it passes that."""
+        return self._native.read(key, offset, size)
+
+    def read_into(self, reads: Iterable[tuple[Name, int, Values | bytearray | memoryview]]) -> None:
+        """For each (key, offset, buffer), fills the contiguous buffer with raw bytes. All go at once."""
+        self._native.read_into(reads)
+
+    def stream(self, key: Name, offset: int = 0, size: int | None = None, *,
+               chunk_bytes: int = 16 << 20) -> Iterator[bytes]:
+        """The same as read, in pieces."""
+        whole = self[key].nbytes
+        end = whole if size is None else offset + size
+        if not 0 <= offset <= end <= whole or chunk_bytes <= 0:
+            raise Invalid(f"cannot read {key!r} from {offset} to {end} in chunks of {chunk_bytes} bytes; "
+                          f"it has {whole}")
+        return (self.read(key, at, min(chunk_bytes, end - at)) for at in range(offset, end, chunk_bytes))
+
+    def array(self, name: Name) -> Array:
+        """Raises NotFound if there is no such array. Arrays and blocks do not share their names."""
+        return Array(self._family.adopt(self._native.array(name)))
+
+    def arrays(self, prefix: Name = "") -> list[ArrayInfo]:
+        """The arrays whose names start with `prefix`, in byte order."""
+        return [array_info(*found) for found in self._native.arrays(prefix)]
+
+    def close(self) -> None:
+        """Closes this and its Blocks. Dropping them does the same."""
+        self._native.close()
+
+    def _missing(self, key: Name) -> NotFound:
+        return NotFound(f"{self._name} has no key {key!r}")
+
+    def __getitem__(self, key: Name) -> Block:
+        if (block := self.stat(key)) is None:
+            raise self._missing(key)
+        return block
+
+    def __contains__(self, key: Name) -> bool:
+        return self.stat(key) is not None
+
+    def __iter__(self) -> Iterator[str]:
+        return self.keys()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<cairn.Version: {self._name}>"

@@ -1,0 +1,37 @@
+"""For mpi4py programs. Nothing here imports mpi4py or links MPI, so any build of them works."""
+
+import secrets
+from typing import Any, Protocol
+
+from ._errors import Invalid
+from ._values import Participant
+
+__all__ = ["Communicator", "participant"]
+
+_first_token: str | None = None
+
+
+class Communicator(Protocol):
+    """What is used of an mpi4py.MPI.Intracomm."""
+
+    def Get_rank(self) -> int: ...
+
+    def Get_size(self) -> int: ...
+
+    def bcast(self, obj: Any, root: int = ...) -> Any: ...
+
+
+def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False) -> Participant:
+    """This process as a rank of `comm`. Collective. The result holds nothing of MPI's.
+
+    The job token is random for each launch, and always the same for one communicator. It is also the same for
+    different communicators, if the first call was on one that contains them all, such as COMM_WORLD.
+    """
+    global _first_token
+    if not hasattr(comm, "bcast"):
+        raise TypeError(f"expected a cairn.Participant or a communicator, not {type(comm).__name__}")
+    if not comm:
+        raise Invalid("the communicator is MPI.COMM_NULL")
+    token = comm.bcast(_first_token or f"mpi-{secrets.token_hex(12)}", root=0)
+    _first_token = _first_token or token
+    return Participant(comm.Get_rank(), comm.Get_size(), token, attempt, take_over)

@@ -1,0 +1,108 @@
+// How Python calls the library: without the GIL, open to Ctrl-C, and safely across fork and exit.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include "base/interrupt.hpp"
+#include "base/result.hpp"
+
+namespace cairn::python {
+
+namespace py = pybind11;
+
+/// Maps the library's exceptions to those of cairn._errors, and starts counting forks.
+void prepare_calls();
+
+/// Gives up the GIL for its lifetime. A thread that comes back while the interpreter is exiting sleeps for
+/// good, as Python would otherwise unwind it through frames that need the GIL.
+class Unlocked {
+ public:
+  Unlocked() : thread_(PyEval_SaveThread()) {}
+  ~Unlocked();
+  Unlocked(const Unlocked&) = delete;
+  Unlocked& operator=(const Unlocked&) = delete;
+
+  /// Takes the GIL for `work`, which must not throw.
+  void relock_for(const std::function<void()>& work);
+  /// Runs Python's signal handlers. Returns whether a Python exception is now waiting to be raised.
+  bool exception_pending();
+
+ private:
+  PyThreadState* thread_;
+};
+
+/// Runs `work(unlocked)` without the GIL. An exception that Python code raised meanwhile, in a signal handler
+/// for one, cuts the work short and takes the place of its result.
+template <class Work>
+auto without_gil(const Work& work) {
+  try {
+    auto result = [&] {
+      Unlocked unlocked;
+      const InterruptScope scope([&unlocked] { return unlocked.exception_pending(); });
+      return work(unlocked);
+    }();
+    if (PyErr_Occurred() == nullptr) return result;
+  } catch (...) {
+    if (PyErr_Occurred() == nullptr) throw;
+  }
+  throw py::error_already_set();
+}
+
+/// How many forks lie between this process and the one that loaded the module.
+unsigned fork_depth();
+
+/// Python's reference to an object of the library. Use it with the GIL held.
+template <class Object>
+class Handle {
+ public:
+  explicit Handle(Object object) : object_(new Object(std::move(object)), Deleter{depth_}) {}
+
+  /// Returns `work(object)`, or Done if that returns nothing, run as by without_gil. The work may take the
+  /// Unlocked as a second argument.
+  template <class Work>
+  auto use(const Work& work) const {
+    const std::shared_ptr<Object> object = share();
+    return without_gil([&](Unlocked& unlocked) {
+      if constexpr (std::is_invocable_v<Work, Object&, Unlocked&>) {
+        return work(*object, unlocked);
+      } else if constexpr (std::is_void_v<decltype(work(*object))>) {
+        work(*object);
+        return Done{};
+      } else {
+        return work(*object);
+      }
+    });
+  }
+
+  /// Calls in progress go on, and later ones throw Invalid.
+  void close() { object_.reset(); }
+  bool usable() const { return object_ && depth_ == fork_depth(); }
+
+ private:
+  struct Deleter {
+    unsigned depth;
+
+    void operator()(Object* object) const {
+      // A forked child has none of the object's threads, and its connections are the parent's.
+      if (depth != fork_depth()) return;
+      const Unlocked unlocked;
+      const InterruptScope never(nullptr);
+      delete object;
+    }
+  };
+
+  std::shared_ptr<Object> share() const {
+    if (depth_ != fork_depth())
+      fail(Errc::invalid, "this was opened before a fork; call cairn.connect again in the new process");
+    if (!object_) fail(Errc::invalid, "this has been closed, or its Store has");
+    return object_;
+  }
+
+  unsigned depth_ = fork_depth();
+  std::shared_ptr<Object> object_;
+};
+
+/// The next item, or null at the end or on a Python exception. Like Unlocked, it is safe during exit.
+PyObject* next_item(PyObject* iterator);
+
+}  // namespace cairn::python

@@ -1,0 +1,16 @@
+#include <openssl/crypto.h>
+
+#include "classes.hpp"
+
+PYBIND11_MODULE(_native, module) {
+  using namespace cairn::python;
+  // A daemon thread's Store is never destroyed, so its connections may still be in use during exit.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  prepare_calls();
+  module.attr("VERSION") = CAIRN_VERSION;
+  define_array(module);
+  define_version(module);
+  define_transaction(module);
+  define_run(module);
+  define_store(module);
+}

@@ -1,0 +1,138 @@
+#include "results.hpp"
+
+namespace cairn::python {
+namespace {
+
+struct Field {
+  template <class Value>
+  Field(const char* field, const Value& given) : name(field), value(to_python(given)) {}
+
+  const char* name;
+  py::object value;
+};
+
+py::object record(std::initializer_list<Field> fields) {
+  py::dict dict;
+  for (const Field& field : fields) dict[field.name] = field.value;
+  return std::move(dict);
+}
+
+template <class Number>
+py::tuple tuple_of(const std::vector<Number>& numbers) {
+  py::tuple tuple(numbers.size());
+  for (std::size_t i = 0; i < numbers.size(); ++i) tuple[i] = numbers[i];
+  return tuple;
+}
+
+}  // namespace
+
+py::object to_python(const std::string& text) {
+  PyObject* const decoded = PyUnicode_DecodeUTF8(text.data(), text.size(), "surrogateescape");
+  if (decoded == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(decoded);
+}
+
+py::object to_python(std::chrono::duration<double> time) { return py::float_(time.count()); }
+
+py::object to_python(Type type) { return py::int_(static_cast<int>(type)); }
+
+py::object to_python(const Box& box) { return py::make_tuple(tuple_of(box.start), tuple_of(box.count)); }
+
+py::object to_python(const BlockInfo& block) {
+  return py::make_tuple(to_python(block.key), block.size, to_python(block.layout.type),
+                        tuple_of(block.layout.shape));
+}
+
+py::object to_python(const ArrayInfo& array) {
+  return py::make_tuple(to_python(array.name), to_python(array.type), to_python(array.bounds),
+                        array.order == Order::c ? "C" : "F");
+}
+
+py::object to_python(const Sample& sample) {
+  const py::bytes value(reinterpret_cast<const char*>(sample.bytes), size_of(sample.type));
+  return py::make_tuple(to_python(sample.version), to_python(sample.type),
+                        sample.covered ? py::object(value) : py::none());
+}
+
+py::object to_python(const VersionInfo& info) {
+  return record({{"version", info.version},
+                 {"state", std::string(name_of(info.state))},
+                 {"buffered", info.buffered},
+                 {"unfit", info.unfit},
+                 {"pinned", info.pinned},
+                 {"bytes", info.bytes},
+                 {"stored_bytes", info.stored_bytes},
+                 {"blocks", info.blocks},
+                 {"ranks", info.ranks},
+                 {"job", info.job},
+                 {"attempt", info.attempt},
+                 {"attributes", std::vector(info.attributes.begin(), info.attributes.end())},
+                 {"reason", info.reason},
+                 {"step", info.step},
+                 {"time", info.time},
+                 {"base", info.base}});
+}
+
+py::object to_python(const WriteStats& stats) {
+  return record({{"bytes", stats.bytes},
+                 {"stored_bytes", stats.stored_bytes},
+                 {"room_wait", stats.room_wait},
+                 {"finished", stats.finished.time_since_epoch()}});
+}
+
+py::object to_python(const Retention& rule) {
+  return record({{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}});
+}
+
+py::object to_python(const PruneReport& report) {
+  return record({{"pruned", report.pruned}, {"spared", report.spared}});
+}
+
+py::object to_python(const Advice& advice) {
+  return record({{"fits", advice.fits},
+                 {"must_wait", advice.must_wait},
+                 {"wait", advice.wait},
+                 {"free_bytes", advice.free_bytes}});
+}
+
+py::object to_python(const VerifyReport& report) {
+  return record({{"segments", report.segments},
+                 {"bad_shards", report.bad_shards},
+                 {"bad_archive_segments", report.bad_archive_segments},
+                 {"unreadable_segments", report.unreadable_segments}});
+}
+
+py::object to_python(const NodeStatus& node) {
+  return record({{"node", node.node},
+                 {"address", node.address},
+                 {"reachable", node.reachable},
+                 {"serving", node.serving},
+                 {"problem", node.problem},
+                 {"needs_operator", node.needs_operator},
+                 {"catalog_member", node.catalog_member},
+                 {"capacity_bytes", node.capacity_bytes},
+                 {"used_bytes", node.used_bytes},
+                 {"unpersisted_bytes", node.unpersisted_bytes},
+                 {"archive_bytes_read", node.archive_bytes_read},
+                 {"archive_bytes_written", node.archive_bytes_written},
+                 {"archive_reads", node.archive_reads}});
+}
+
+py::object to_python(const ClusterStatus& status) {
+  return record({{"healthy", status.healthy},
+                 {"coordinator", status.coordinator},
+                 {"nodes", status.nodes},
+                 {"problems", status.problems},
+                 {"open_versions", status.open_versions},
+                 {"unpersisted_versions", status.unpersisted_versions},
+                 {"drain_backlog_bytes", status.drain_backlog_bytes},
+                 {"versions_awaiting_repair", status.versions_awaiting_repair}});
+}
+
+py::object to_python(const RecoverReport& report) {
+  return record({{"rebuilt_catalog", report.rebuilt_catalog},
+                 {"kept_versions", report.kept_versions},
+                 {"lost", report.lost}});
+}
+
+}  // namespace cairn::python

@@ -1,0 +1,36 @@
+#include "classes.hpp"
+
+namespace cairn::python {
+namespace {
+
+using Self = Handle<Store>;
+
+Self connect(py::handle config, py::handle archive, py::handle timeout, py::handle memory, bool compress,
+             py::handle threads) {
+  StoreOptions options;
+  options.config = to_text(config, "the configuration's path");
+  options.archive = to_text(archive, "the archive");
+  options.timeout = to_millis(timeout, "the timeout");
+  options.memory_bytes = to_whole<std::size_t>(memory, "memory_bytes");
+  options.compress = compress;
+  options.threads = to_whole<unsigned>(threads, "threads");
+  return Self(without_gil([&](Unlocked&) { return Store::connect(options); }));
+}
+
+Handle<Run> run(const Self& self, py::handle given) {
+  const std::string name = to_text(given, "the run's name");
+  return Handle(self.use([&](const Store& store) { return store.run(name); }));
+}
+
+}  // namespace
+
+void define_store(py::module_& module) {
+  module.def("connect", connect);
+  define_class<Self>(module, "Store")
+      .def("run", run)
+      .def("runs", getter<&Store::runs, Store>)
+      .def("status", getter<&Store::status, Store>)
+      .def("recover", getter<&Store::recover, Store>);
+}
+
+}  // namespace cairn::python

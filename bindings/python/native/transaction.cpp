@@ -1,0 +1,217 @@
+#include <cstring>
+#include <mutex>
+#include <thread>
+
+#include "classes.hpp"
+#include "view.hpp"
+
+namespace cairn::python {
+namespace {
+
+/// Lets Python's threads share a Transaction, which is for one at a time.
+class Turns {
+ public:
+  void lock() {
+    if (holder_ == std::this_thread::get_id())
+      fail(Errc::invalid, "a signal handler or a stream used a transaction in the middle of its put");
+    if (!mutex_.try_lock())
+      wait_interruptibly(Millis::max(), [this](Instant end) { return mutex_.try_lock_until(end); });
+    holder_ = std::this_thread::get_id();
+  }
+
+  void unlock() {
+    holder_ = std::thread::id();
+    mutex_.unlock();
+  }
+
+ private:
+  std::timed_mutex mutex_;
+  std::atomic<std::thread::id> holder_;
+};
+
+/// Passes on the elements of a strided view in C order, as a source for Transaction::put_stream.
+auto gather(const View& view) {
+  return [map = view.in_c_order(), done = std::uint64_t{0}](void* into, std::size_t capacity) mutable {
+    const std::size_t size = std::min(capacity, map.end() - done);
+    if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
+    return size;
+  };
+}
+
+/// Passes on the buffers of a Python iterator, as a source for Transaction::put_stream.
+class Chunks {
+ public:
+  explicit Chunks(const py::iterable& chunks) : iterator_(py::iter(chunks)) {}
+
+  std::size_t fill(void* into, std::size_t capacity, Unlocked& unlocked) {
+    while (!ended_ && (!chunk_ || taken_ == chunk_->size())) {
+      std::exception_ptr trouble;
+      unlocked.relock_for([&] { trouble = advance(); });
+      if (trouble) std::rethrow_exception(trouble);
+    }
+    if (ended_) return 0;
+    const std::size_t size = std::min(capacity, chunk_->size() - taken_);
+    std::memcpy(into, static_cast<const std::byte*>(chunk_->data()) + taken_, size);
+    taken_ += size;
+    return size;
+  }
+
+ private:
+  // A Python exception stays pending, and is raised once the library has aborted the version.
+  std::exception_ptr advance() try {
+    chunk_.reset();
+    taken_ = 0;
+    const auto item = py::reinterpret_steal<py::object>(next_item(iterator_.ptr()));
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+    ended_ = !item;
+    if (item) chunk_.emplace(item, View::read).require_plain_bytes();
+    return nullptr;
+  } catch (py::error_already_set& error) {
+    const std::string type = PyExceptionClass_Name(error.type().ptr());
+    error.restore();
+    return std::make_exception_ptr(Aborted("its source raised " + type));
+  } catch (...) {
+    return std::current_exception();
+  }
+
+  py::iterator iterator_;
+  std::optional<View> chunk_;
+  std::size_t taken_ = 0;
+  bool ended_ = false;
+};
+
+/// A Transaction, its Commit, and the memory that they have borrowed.
+class Writing {
+ public:
+  explicit Writing(Transaction transaction) : transaction_(std::move(transaction)) {}
+  Writing(const Writing&) = delete;
+  Writing& operator=(const Writing&) = delete;
+
+  ~Writing() {
+    close();
+    // A commit that nobody saw end may still be reading these.
+    if (committing_) std::ranges::for_each(borrowed_, [](auto& view) { (void)view.release(); });
+  }
+
+  void close() {
+    commit_.reset();
+    transaction_.close();
+  }
+
+  void put(py::handle name, py::handle values, bool copy) {
+    const std::string key = to_text(name, "the key");
+    const View view(values, View::read);
+    const Layout layout = view.layout();
+    if (!view.dense()) return in_turn([&](Transaction& tx) { tx.put_stream(key, gather(view), layout); });
+    if (copy) return in_turn([&](Transaction& tx) { tx.put(key, view.data(), view.size(), layout); });
+    const View& kept = *borrowed_.emplace_back(std::make_unique<View>(values, View::read));
+    in_turn([&, data = kept.data(), size = kept.size()](Transaction& tx) {
+      tx.put_borrowed(key, data, size, layout);
+    });
+  }
+
+  void put_stream(py::handle name, const py::iterable& given, py::handle element, py::handle shape) {
+    const std::string key = to_text(name, "the key");
+    const Layout layout{View(element, View::read).type(), to_wholes<std::uint64_t>(shape, "a dimension")};
+    Chunks chunks(given);
+    transaction_.use([&](Transaction& tx, Unlocked& unlocked) {
+      const std::lock_guard turn(turns_);
+      tx.put_stream(
+          key, [&](void* into, std::size_t room) { return chunks.fill(into, room, unlocked); }, layout);
+      return Done{};
+    });
+  }
+
+  void put_box(py::handle array, py::handle start, py::handle values) {
+    const std::string name = to_text(array, "the array's name");
+    const View view(values, View::read);
+    const Box box{to_point(start), view.count()};
+    const Source cells{view.data(), view.type(), view.strides()};
+    in_turn([&](Transaction& tx) { tx.put_box(name, box, cells); });
+  }
+
+  void erase(py::handle name) {
+    in_turn([key = to_text(name, "the key")](Transaction& tx) { tx.erase(key); });
+  }
+
+  void erase_box(py::handle array, py::handle given) {
+    const Box box = to_box(given);
+    in_turn([&, name = to_text(array, "the array's name")](Transaction& tx) { tx.erase_box(name, box); });
+  }
+
+  void erase_array(py::handle array) {
+    in_turn([name = to_text(array, "the array's name")](Transaction& tx) { tx.erase_array(name); });
+  }
+
+  void start_commit() {
+    std::optional<Commit> commit;
+    in_turn([&](Transaction& tx) { commit = tx.commit_async(); });
+    committing_ = true;
+    if (!commit_) commit_.emplace(std::move(*commit));
+  }
+
+  py::object wait() {
+    if (!commit_) fail(Errc::invalid, "no commit is in progress");
+    const Handle<Commit> commit = *commit_;
+    commit.use([](const Commit& one) { return one.ready(Millis::max()); });
+    ended();
+    return to_python(commit.use([](const Commit& one) { return one.wait(); }));
+  }
+
+  void abort(py::handle why) {
+    transaction_.use([reason = to_text(why, "the reason")](Transaction& tx) { tx.abort(reason); });
+    ended();
+  }
+
+  // For when an exception is on its way already, which neither a second one nor a long wait should hide.
+  void abandon(py::handle why) {
+    if (!transaction_.usable()) return;
+    const bool aborted = transaction_.use([reason = to_text(why, "the reason")](Transaction& tx) {
+      const InterruptScope briefly([end = after(3s)] { return Clock::now() > end; });
+      return attempt([&] { return tx.abort(reason), Done{}; }).ok();
+    });
+    if (aborted) ended();
+  }
+
+  py::object stats() const { return getter<&Transaction::stats>(transaction_); }
+
+ private:
+  template <class Work>
+  void in_turn(const Work& work) {
+    transaction_.use([&](Transaction& tx) {
+      const std::lock_guard turn(turns_);
+      work(tx);
+    });
+  }
+
+  void ended() { std::exchange(borrowed_, {}); }
+
+  std::vector<std::unique_ptr<View>> borrowed_;
+  Handle<Transaction> transaction_;
+  std::optional<Handle<Commit>> commit_;
+  bool committing_ = false;
+  Turns turns_;
+};
+
+}  // namespace
+
+py::object wrap(Transaction transaction) {
+  return py::cast(std::make_unique<Writing>(std::move(transaction)));
+}
+
+void define_transaction(py::module_& module) {
+  define_class<Writing>(module, "Transaction")
+      .def("put", &Writing::put)
+      .def("put_stream", &Writing::put_stream)
+      .def("put_box", &Writing::put_box)
+      .def("erase", &Writing::erase)
+      .def("erase_box", &Writing::erase_box)
+      .def("erase_array", &Writing::erase_array)
+      .def("start_commit", &Writing::start_commit)
+      .def("wait", &Writing::wait)
+      .def("abort", &Writing::abort)
+      .def("abandon", &Writing::abandon)
+      .def("stats", &Writing::stats);
+}
+
+}  // namespace cairn::python

@@ -1,0 +1,121 @@
+#include <deque>
+#include <span>
+
+#include "classes.hpp"
+#include "view.hpp"
+
+namespace cairn::python {
+namespace {
+
+using Self = Handle<Version>;
+
+py::object stat(const Self& self, const py::iterable& given) {
+  std::vector<std::string> keys;
+  for (const py::handle key : given) keys.push_back(to_text(key, "a key"));
+  return to_python(self.use([&](const Version& version) {
+    std::vector<std::optional<BlockInfo>> blocks;
+    blocks.reserve(keys.size());
+    for (const std::string& key : keys) blocks.push_back(version.stat(key));
+    return blocks;
+  }));
+}
+
+py::object list_page(const Self& self, py::handle start, py::handle last, std::size_t most) {
+  const std::string prefix = to_text(start, "the prefix");
+  const std::string after = to_text(last, "a key");
+  return to_python(self.use([&](const Version& version) { return version.list_page(prefix, after, most); }));
+}
+
+std::uint64_t to_offset(py::handle offset) { return to_whole<std::uint64_t>(offset, "the offset"); }
+
+py::bytes read(const Self& self, py::handle name, py::handle from, py::handle count) {
+  const std::string key = to_text(name, "the key");
+  const std::uint64_t offset = to_offset(from);
+  const auto wanted = to_optional<std::uint64_t>(count, "the size");
+  // A size that is too large is the library's to refuse, before any memory is taken for it.
+  const std::uint64_t size = self.use([&](const Version& version) {
+    const std::uint64_t whole = version.stat(key).value_or(BlockInfo{}).size;
+    const std::uint64_t left = whole - std::min(offset, whole);
+    if (wanted > left) version.stream(key, offset, wanted, {});
+    return wanted.value_or(left);
+  });
+  const auto bytes = py::reinterpret_steal<py::bytes>(PyBytes_FromStringAndSize(nullptr, size));
+  if (!bytes) throw py::error_already_set();
+  self.use([&, into = PyBytes_AS_STRING(bytes.ptr())](const Version& version) {
+    version.get(key, offset, into, size);
+  });
+  return bytes;
+}
+
+void read_into(const Self& self, const py::iterable& reads) {
+  std::deque<View> views;
+  std::vector<ReadRequest> requests;
+  for (const py::handle given : reads) {
+    const auto [key, offset, into] = given.cast<std::tuple<py::object, py::object, py::object>>();
+    const View& view = views.emplace_back(into, View::write);
+    view.require_plain_bytes();
+    requests.push_back({to_text(key, "a key"), to_offset(offset), view.data(), view.size()});
+  }
+  self.use([&](const Version& version) { version.get_many(requests); });
+}
+
+// Fills equal parts of `into`, one from each offset.
+void read_spans(const Self& self, py::handle name, py::handle starts, py::handle into) {
+  const std::string key = to_text(name, "the key");
+  const View offsets(starts, View::read);
+  const View view(into, View::write);
+  offsets.require_plain_bytes();
+  view.require_plain_bytes();
+  const std::span spans(static_cast<const std::uint64_t*>(offsets.data()), offsets.size() / 8);
+  self.use([&](const Version& version) {
+    std::vector<ReadRequest> requests;
+    requests.reserve(spans.size());
+    for (const std::uint64_t offset : spans) {
+      const std::size_t size = view.size() / spans.size();
+      requests.push_back({key, offset, static_cast<std::byte*>(view.data()) + requests.size() * size, size});
+    }
+    version.get_many(requests);
+  });
+}
+
+// Fills `into`, which has any strides, from one range.
+void read_strided(const Self& self, py::handle name, py::handle from, py::handle into) {
+  const std::string key = to_text(name, "the key");
+  const View view(into, View::write);
+  self.use([&, offset = to_offset(from), map = view.in_c_order()](const Version& version) {
+    std::uint64_t done = 0;
+    version.stream(key, offset, map.end(), [&](const void* data, std::size_t size) {
+      map.scatter(std::exchange(done, done + size), {static_cast<const std::byte*>(data), size});
+    });
+  });
+}
+
+Handle<Array> array(const Self& self, py::handle given) {
+  const std::string name = to_text(given, "the array's name");
+  return Handle(self.use([&](const Version& version) { return version.array(name); }));
+}
+
+py::object arrays(const Self& self, py::handle given) {
+  return to_python(self.use([prefix = to_text(given, "the prefix")](const Version& version) {
+    std::vector<ArrayInfo> infos;
+    version.arrays(prefix, [&](const ArrayInfo& info) { infos.push_back(info); });
+    return infos;
+  }));
+}
+
+}  // namespace
+
+void define_version(py::module_& module) {
+  define_class<Self>(module, "Version")
+      .def("info", getter<&Version::info, Version>)
+      .def("stat", stat)
+      .def("list_page", list_page)
+      .def("read", read)
+      .def("read_into", read_into)
+      .def("read_spans", read_spans)
+      .def("read_strided", read_strided)
+      .def("array", array)
+      .def("arrays", arrays);
+}
+
+}  // namespace cairn::python

@@ -1,0 +1,62 @@
+#include "view.hpp"
+
+#include <bit>
+
+#include "base/text.hpp"
+
+namespace cairn::python {
+
+View::View(py::handle object, Access access) {
+  if (PyObject_GetBuffer(object.ptr(), &buffer_, access) != 0) throw py::error_already_set();
+}
+
+void View::require_plain_bytes() const {
+  if (!dense()) fail(Errc::invalid, "raw bytes need memory that is contiguous in C order");
+  bool in_name = false;
+  for (const char code : std::string_view(buffer_.format)) {
+    in_name ^= code == ':';
+    if (code == 'O' && !in_name) fail(Errc::invalid, "an array of Python objects is not raw bytes");
+  }
+}
+
+Type View::type() const {
+  static_assert(std::endian::native == std::endian::little);
+  std::string_view code = buffer_.format;
+  code.remove_prefix(std::min(code.find_first_not_of("@=<"), code.size()));
+  const auto among = [&](std::string_view codes) {
+    return code.size() == 1 && codes.find(code) != codes.npos;
+  };
+  const int width = std::countr_zero(static_cast<std::size_t>(buffer_.itemsize));
+  if (among("c") || PyBytes_Check(buffer_.obj) || PyByteArray_Check(buffer_.obj)) return Type::bytes;
+  if (among("f")) return Type::f32;
+  if (among("d")) return Type::f64;
+  if (among("bhilqn")) return std::array{Type::i8, Type::i16, Type::i32, Type::i64}.at(width);
+  if (among("BHILQN")) return std::array{Type::u8, Type::u16, Type::u32, Type::u64}.at(width);
+  fail(Errc::invalid,
+       "the elements have the buffer format {}, but must be integers, float32 or float64 in the machine's "
+       "byte order; use a .view() of those, .astype(), or bytes",
+       quote(buffer_.format));
+}
+
+Layout View::layout() const {
+  Layout layout{type()};
+  if (layout.type != Type::bytes) layout.shape.assign(buffer_.shape, buffer_.shape + buffer_.ndim);
+  return layout;
+}
+
+Point View::strides() const {
+  if (buffer_.strides == nullptr) return {};
+  return {buffer_.strides, buffer_.strides + buffer_.ndim};
+}
+
+client::CellMap View::in_c_order() const {
+  const format::Region all = format::region_of({Point(buffer_.ndim), count()});
+  return {all,
+          Order::c,
+          size_of(type()),
+          all,
+          static_cast<std::byte*>(data()),
+          client::checked_strides(all, data(), type(), strides())};
+}
+
+}  // namespace cairn::python

@@ -1,0 +1,41 @@
+// Python's memory, seen through the buffer protocol. That needs nothing of NumPy's ABI, so one build serves
+// all its versions.
+#pragma once
+
+#include <cairn/array.hpp>
+
+#include "call.hpp"
+#include "client/array/cell_map.hpp"
+
+namespace cairn::python {
+
+/// While it exists, the memory can neither be freed nor resized. Make and destroy it with the GIL held.
+class View {
+ public:
+  enum Access { read = PyBUF_RECORDS_RO, write = PyBUF_RECORDS };
+
+  View(py::handle object, Access access);
+  ~View() { PyBuffer_Release(&buffer_); }
+  View(const View&) = delete;
+  View& operator=(const View&) = delete;
+
+  void* data() const { return buffer_.buf; }
+  std::size_t size() const { return buffer_.len; }
+  /// Whether the elements lie side by side in C order.
+  bool dense() const { return PyBuffer_IsContiguous(&buffer_, 'C') != 0; }
+  /// Throws Invalid unless the memory is dense and holds no references to objects.
+  void require_plain_bytes() const;
+  /// Throws Invalid for elements that the store has no type for.
+  Type type() const;
+  Layout layout() const;
+  Point count() const { return {buffer_.shape, buffer_.shape + buffer_.ndim}; }
+  /// Empty means dense, in C order.
+  Point strides() const;
+  /// Pairs the elements, of which there must be some, with the bytes of a block.
+  client::CellMap in_c_order() const;
+
+ private:
+  Py_buffer buffer_{};
+};
+
+}  // namespace cairn::python

@@ -1,0 +1,1 @@
+"""Tests of the installed Python package. tests/installed/python.sh runs them."""

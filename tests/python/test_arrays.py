@@ -1,0 +1,107 @@
+"""Arrays in a global index space."""
+
+import random
+from itertools import product
+from typing import Any, Literal
+
+import numpy as np
+import pytest
+
+import cairn
+from cairn import Box
+
+from .support import FRAME_BYTES, assert_same, bytes_received, noise
+
+ORIGIN = (-10, 0, 5)
+HOLE = Box((10, 60, 5), (20, 60, 80))
+
+
+def save_mesh(run: cairn.Run, order: Literal["C", "F"]) -> Any:
+    """Saves eight boxes but one, each from memory with ghost cells. Returns the masked whole."""
+    whole = noise(40, 120, 160)
+    mask = np.zeros(whole.shape, bool)
+    mask[HOLE.slices(ORIGIN)] = True
+    with run.begin(1) as tx:
+        for start in product((-10, 10), (0, 60), (5, 85)):
+            if start != HOLE.start:
+                padded = np.asarray(np.pad(whole[Box(start, HOLE.count).slices(ORIGIN)], 1), order=order)
+                tx.put_box("density", start, padded[1:-1, 1:-1, 1:-1])
+    return np.where(mask, np.nan, whole)
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_slices_are_coordinates_and_gaps_are_masked(run: cairn.Run, order: Literal["C", "F"]) -> None:
+    margin = 3
+    padded = np.pad(save_mesh(run, order), margin, constant_values=np.nan)
+    array = run.open(1).array("density")
+    assert (array.bounds, array.order, array.dtype) == (Box(ORIGIN, (40, 120, 160)), order, padded.dtype)
+    draw = random.Random(2)
+    for _ in range(100):
+        index: list[int | slice] = []
+        local: list[int | slice] = []
+        for first, count in zip(ORIGIN, array.shape):
+            step = draw.choice([1, 1, 1, 2, -1, -9, 17])
+            start, stop = sorted((draw.randint(1, count + 5) for _ in range(2)), reverse=step < 0)
+            shift = first - margin
+            single = draw.random() < 0.3 and bool(index)
+            index.append(start + shift if single else slice(start + shift, stop + shift, step))
+            local.append(start if single else slice(start, stop, step))
+        got, wanted = array[tuple(index)], padded[tuple(local)]
+        assert np.array_equal(got.data, wanted, equal_nan=True), index
+        assert np.array_equal(np.broadcast_to(got.mask, got.shape), np.isnan(wanted)), index
+    assert_same(array[-1, ::-1].data, padded[12, 122:2:-1, 3:-3])
+    assert array[-10, 0, 5] == array.cell(ORIGIN) == padded[3, 3, 3]
+    assert array[HOLE.start] is np.ma.masked and array.cell(HOLE.start) is None
+    pytest.raises(cairn.Invalid, np.asarray, array).match("covers")
+
+
+def test_regions_fill_any_memory_and_report_the_uncovered(run: cairn.Run) -> None:
+    whole = save_mesh(run, "C")
+    version = run.open(1)
+    array = version.array("density")
+    padded = np.full((42, 122, 162), 7.0, order="F")
+    _, uncovered = array.read(out=padded[1:-1, 1:-1, 1:-1])
+    assert_same(padded, np.pad(np.nan_to_num(whole, nan=7), 1, constant_values=7))
+    assert sum(np.prod(box.count) for box in uncovered) == np.prod(HOLE.count)
+
+    regions = [Box((0, 50, 80), (15, 20, 10)), Box(ORIGIN, (2, 0, 2))]
+    for region, (values, _) in zip(regions, array.read_many(regions), strict=True):
+        assert np.array_equal(values, whole[region.slices(ORIGIN)], equal_nan=True)
+    assert len(array.boxes()) == 7 and array.boxes(Box(ORIGIN, (1, 1, 1))) == [Box(ORIGIN, HOLE.count)]
+    assert version.arrays("den") == [cairn.ArrayInfo("density", array.dtype, array.bounds, "C")]
+    pytest.raises(cairn.Invalid, array.read, Box((0,), (1,)))
+    pytest.raises(cairn.Invalid, array.read, HOLE, np.empty(HOLE.count, "f4"))
+    pytest.raises(cairn.NotFound, version.array, "pressure")
+
+
+@pytest.mark.parametrize("index, frames", [(np.s_[3, 5, 7], 1), (np.s_[:, 2], 16), (np.s_[::8, :, 1], 8)])
+def test_a_slice_fetches_only_its_frames(run: cairn.Run, index: Any, frames: int) -> None:
+    values = noise(16, 1024, 128, dtype="i8")  # Each plane is four frames.
+    with run.begin(1) as tx:
+        tx.put_box("cube", (0, 0, 0), values)
+    array = run.open(1).array("cube")
+    before = bytes_received()
+    assert np.array_equal(array[index], values[index])
+    assert 0.5 < (bytes_received() - before) / FRAME_BYTES < frames + 0.5
+
+
+def test_overlapping_boxes_abort(run: cairn.Run) -> None:
+    with pytest.raises(cairn.Aborted, match="overlap"), run.begin(1) as tx:
+        tx.put_box("line", [0], np.zeros(4))
+        tx.put_box("line", [3], np.zeros(4))
+
+
+def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
+    name = b"\xffid"
+    with run.begin(1, step=10) as tx:
+        tx.put_box(name, [0], np.array([1, 2 ** 62 + 1]))
+        tx.put_box(name, [2], [3, 4])
+    with run.begin(2, step=20, base=1) as tx:
+        tx.erase_box(name, Box([2], [2]))
+    with run.begin(3, step=30, base=2) as tx:
+        tx.erase_array(name)
+    samples = run.history(name, [1])
+    assert [one.version.step for one in samples] == [10, 20, 30]
+    assert [one.value for one in samples] == [2 ** 62 + 1, 2 ** 62 + 1, None]
+    assert [one.value for one in run.history(name, [3], 1, 2)] == [4, None]
+    assert [info.name for info in run.open(2).arrays()] == ["\udcffid"]

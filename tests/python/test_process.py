@@ -1,0 +1,96 @@
+"""The interpreter's exit, and fork."""
+
+import cairn
+
+from .support import script
+
+
+def test_exit_finishes_a_commit_and_aborts_the_rest(run: cairn.Run) -> None:
+    script(run, """
+        with run.begin(1) as tx:
+            tx.put("key", np.arange(1 << 22), copy=False)
+            tx.commit_async()
+        unfinished = run.begin(2)
+        unfinished.put("key", np.arange(1 << 22), copy=False)
+        del tx, run
+        """)
+    assert run.open().get("key")[-1] == (1 << 22) - 1
+    assert [info.state == "aborted" for info in run.versions()] == [False, True]
+
+
+def test_exit_reports_a_commit_that_failed(run: cairn.Run) -> None:
+    result = script(run, "commit = run.begin(1, cairn.Participant(0, 2, 'job'), deadline=0.2).commit_async()")
+    assert "nobody waited for the commit of version 1" in result.stderr
+
+
+def test_exit_while_daemon_threads_are_in_calls(run: cairn.Run) -> None:
+    result = script(run, """
+        import itertools, threading
+        with run.begin(1) as tx:
+            tx.put("key", np.arange(1 << 18))
+
+        def forever(call):
+            while True:
+                call()
+
+        def chunks():
+            while True:
+                time.sleep(0.001)
+                yield b"x"
+
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.3)
+
+        slow = sys.modules["slow"] = SlowExit()
+        del slow
+        for call in (run.newest, lambda: run.wait_next(9), lambda: run.open(1).get("key"),
+                     lambda: cairn.connect().runs(), lambda: run.begin(2).put_stream("key", chunks())):
+            threading.Thread(target=forever, args=(call,), daemon=True).start()
+        time.sleep(0.3)
+        """)
+    assert result.stderr == "" and run.newest() == 1
+
+
+def test_a_child_leaves_its_parents_transaction_alone(run: cairn.Run) -> None:
+    script(run, """
+        with run.begin(1) as tx:
+            tx.put("before", b"1")
+            if (child := os.fork()) == 0:
+                try:
+                    tx.put("child", b"2")
+                except cairn.Invalid as error:
+                    sys.exit("fork" not in str(error))
+                sys.exit(2)
+            assert os.waitpid(child, 0)[1] == 0
+            tx.put("after", b"3")
+        """)
+    assert list(run.open(1)) == ["after", "before"]
+
+
+def test_workers_connect_anew_while_the_parent_is_busy(run: cairn.Run) -> None:
+    script(run, """
+        import multiprocessing, threading
+        with run.begin(1) as tx:
+            tx.put("key", np.random.random(1 << 18))
+        version, name, ended = run.open(1), run.name, threading.Event()
+
+        def read():
+            while not ended.is_set():
+                version.get("key")
+
+        def work(rank):
+            with cairn.connect().run(name + "-workers").begin(1, cairn.Participant(rank, 8, "job")) as tx:
+                tx.put(str(rank), cairn.connect().run(name).open(1).get("key"))
+                tx.commit_async()
+
+        threading.Thread(target=read).start()
+        fork = multiprocessing.get_context("fork")
+        workers = [fork.Process(target=work, args=(rank,)) for rank in range(8)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+        ended.set()
+        assert np.array_equal(cairn.connect().run(name + "-workers").open(1).get("7"), version.get("key"))
+        """)

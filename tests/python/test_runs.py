@@ -1,0 +1,206 @@
+"""Transactions, and what a run and a store offer."""
+
+import gc
+import os
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import cairn
+
+from .support import PATIENCE_S, MiB, assert_same, noise, save, script
+
+
+def test_leaving_the_block_commits_or_aborts(run: cairn.Run) -> None:
+    assert run.restart() is None and run.newest() is None
+    pytest.raises(cairn.NotFound, run.open)
+    with run.begin(1, step=-3, time=0.5, attributes={"code": "hydro"}) as tx:
+        tx.put("key", b"one")
+    assert tx.stats().bytes == 3
+    with pytest.raises(ZeroDivisionError), run.begin(2) as tx:
+        tx.put("key", b"two")
+        raise ZeroDivisionError("no pressure")
+    with run.begin(3) as tx:
+        tx.abort("changed my mind")
+    run.begin(4).put("key", b"dropped")
+
+    first, *aborted = run.versions()
+    assert (first.step, first.time, first.attributes, first.blocks) == (-3, 0.5, {"code": "hydro"}, 1)
+    assert [info.state for info in aborted] == ["aborted"] * 3
+    assert "ZeroDivisionError: no pressure" in aborted[0].reason and "my mind" in run.outcome(3).reason
+    with run.begin(2, cairn.Participant(attempt=1)) as tx:
+        tx.put("key", b"again")
+    restarted = run.restart()
+    assert restarted is not None and (restarted.id, restarted.read("key")) == (2, b"again")
+
+
+def test_an_array_may_change_after_an_asynchronous_put(run: cairn.Run) -> None:
+    values = noise(MiB)
+    with run.begin(1, cairn.Participant(0, 2, "job")) as tx:
+        tx.put("dense", values)
+        tx.put("strided", values[::2])
+        commit = tx.commit_async()
+    values[:] = 0
+    assert not commit.ready(0.05)
+    run.begin(1, cairn.Participant(1, 2, "job")).commit()
+    assert commit.wait().bytes == 12 * MiB and commit.ready()
+    assert_same(run.open(1).get("dense"), noise(MiB))
+    assert_same(run.open(1).get("strided"), noise(MiB)[::2])
+
+
+def test_borrowed_memory_is_kept_until_the_commit_ends(run: cairn.Run) -> None:
+    values, text = noise(MiB), bytearray(b"text")
+    alive = weakref.ref(values)
+    with run.begin(1) as tx:
+        tx.put("values", values, copy=False)
+        tx.put("text", text, copy=False)
+        del values
+        assert alive() is not None
+        pytest.raises(BufferError, text.clear)
+    assert alive() is None
+    text.clear()
+    assert_same(run.open(1).get("values"), noise(MiB))
+
+
+def test_a_failed_commit_raises_or_warns(store: cairn.Store, run: cairn.Run) -> None:
+    half = cairn.Participant(0, 2, "job")
+    commit = run.begin(1, half, deadline=0.2).commit_async()
+    pytest.raises(cairn.Aborted, commit.wait).match("rank")
+    with pytest.warns(RuntimeWarning, match="version 2"):
+        run.begin(2, half).commit_async()
+        run.abort(2)
+        store.close()
+        gc.collect()
+
+
+def test_ranks_that_disagree_abort(run: cairn.Run) -> None:
+    with pytest.raises(cairn.Aborted, match="grid"):
+        first = run.begin(1, cairn.Participant(0, 2, "job"), agreed={"grid": "64"}).commit_async()
+        run.begin(1, cairn.Participant(1, 2, "job"), agreed={"grid": "32"}).commit()
+    pytest.raises(cairn.Aborted, first.wait)
+
+
+def test_threads_share_a_transaction(run: cairn.Run) -> None:
+    with run.begin(1) as tx, ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda number: tx.put(str(number), noise(20_000, seed=number)), range(200)))
+    for key, values in run.open(1).get_many(map(str, range(200))).items():
+        assert_same(values, noise(20_000, seed=int(key)))
+
+
+def test_following_a_run(run: cairn.Run) -> None:
+    assert run.wait_next(timeout=0) is None
+    with ThreadPoolExecutor(1) as pool:
+        follower = run.follow(timeout=PATIENCE_S)
+        first = pool.submit(lambda: next(follower))
+        save(run, 5, key=b"5")
+        assert first.result().read("key") == b"5"
+    save(run, 9)
+    assert [version.id for version in run.follow(5, timeout=0.1)] == [9]
+
+
+def test_bases(run: cairn.Run) -> None:
+    save(run, kept=b"1", replaced=b"1", erased=b"1")
+    with run.begin(2, base=1) as tx:
+        tx.put("replaced", b"2")
+        tx.erase("erased")
+    version = run.open(2)
+    assert version.info.base == 1
+    assert {key: version.read(key) for key in version} == {"kept": b"1", "replaced": b"2"}
+
+
+def test_marks_and_retention(run: cairn.Run) -> None:
+    for version in range(1, 6):
+        save(run, version)
+    assert all(run.persist(version, PATIENCE_S) for version in range(1, 6))
+    run.mark(1, pinned=True)
+    run.mark(5, unfit=True)
+    assert (run.newest(), run.newest_fit()) == (5, 4)
+    report = run.prune(keep_last=1, keep_every=3, dry_run=True)
+    assert report.pruned == [2] and sorted(dict(report.spared)) == [1, 4] and run.open(2).id == 2
+    assert run.prune(keep_last=1, keep_every=3).pruned == [2]
+    pytest.raises(cairn.NotFound, run.open, 2)
+    pytest.raises(cairn.Invalid, run.prune)
+    for rule in (cairn.Retention(keep_last=9, keep_every=2), None):
+        run.set_retention(rule)
+        assert run.retention() == rule
+
+
+def test_tiers(run: cairn.Run) -> None:
+    version = save(run, key=noise(1000))
+    assert run.persist(1)
+    run.evict(1)
+    assert not run.versions()[0].buffered
+    run.stage(1)
+    assert run.versions()[0].buffered
+    assert_same(version.get("key"), noise(1000))
+    report = run.verify(1)
+    assert report.segments > 0 and report.unreadable_segments == 0
+
+    with cairn.open_archive(Path(os.environ["CAIRN_CONFIG"]).with_name("cluster.toml")) as archive:
+        assert_same(archive.run(run.name).open().get("key"), noise(1000))
+        pytest.raises(cairn.Refused, archive.run(run.name).begin, 2)
+
+
+def test_status_and_advice(store: cairn.Store, run: cairn.Run) -> None:
+    status = store.status()
+    assert [node.node for node in status.nodes if node.reachable] == [0, 1, 2, 3]
+    assert run.advise(1).fits and not run.advise(1 << 60).fits
+    assert store.recover().lost == []
+
+
+def test_closing(store: cairn.Store, run: cairn.Run) -> None:
+    version = save(run, key=b"1")
+    other = cairn.connect().run(run.name)
+    pytest.raises(cairn.Refused, other.begin, 2)
+    committing, unfinished = run.begin(2), run.begin(3)
+    commit = committing.commit_async()
+    store.close()
+    assert commit.wait().bytes == 0
+    assert [info.state == "aborted" for info in other.versions()] == [False, False, True]
+    for call in (store.runs, run.newest, unfinished.commit, lambda: version.get("key")):
+        pytest.raises(cairn.Invalid, call).match("closed")
+    assert save(other, 4).id == 4
+
+
+@pytest.mark.parametrize("arguments, error, message", [
+    ({"version": -1}, cairn.Invalid, "version is -1"), ({"version": 2 ** 64}, ValueError, "must be from 0"),
+    ({"version": 1.0}, TypeError, "version must be an integer"), ({"me": 3}, TypeError, "Participant"),
+    ({"deadline": float("nan")}, cairn.Invalid, "deadline"),
+    ({"when_full": "drop"}, cairn.Invalid, "when_full"),
+    ({"attributes": {"step": 1}}, TypeError, "attribute's value"),
+    ({"base": -1}, cairn.Invalid, "base"),
+    ({"me": cairn.Participant(0, 2)}, cairn.Invalid, "job token")])
+def test_bad_arguments(run: cairn.Run, arguments: Any, error: type[Exception], message: str) -> None:
+    with pytest.raises(error, match=message):
+        run.begin(**{"version": np.int64(1)} | arguments)
+
+
+def test_mpi_ranks_write_and_a_new_launch_restarts(run: cairn.Run) -> None:
+    def mpirun(ranks: int) -> list[str]:
+        return ["mpirun", "--oversubscribe", *["--allow-run-as-root"] * (os.geteuid() == 0), "-n", str(ranks)]
+
+    script(run, """
+        from mpi4py import MPI
+        comm = MPI.COMM_WORLD
+        assert run.restart(comm) is None
+        with run.begin(1, comm) as tx:
+            tx.put(str(comm.rank), [comm.rank] * 2)
+        assert cairn.mpi.participant(comm.Split(comm.rank % 2)).job == run.open(1).info.job
+        """, mpirun(3))
+    script(run, """
+        from mpi4py import MPI
+        me = cairn.mpi.participant(MPI.COMM_WORLD)
+        try:
+            cairn.mpi.participant(MPI.COMM_NULL)
+            sys.exit("COMM_NULL was taken")
+        except cairn.Invalid:
+            MPI.Finalize()
+        version = run.restart(me)
+        assert me.ranks == 2 and me.job != version.info.job
+        assert [version.get(key).tolist() for key in version] == [[0, 0], [1, 1], [2, 2]]
+        """, mpirun(2))
+    assert run.open().info.ranks == 3
