@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Runs a program in legs and saves its files after each. It restarts from the newest version, queues itself again
+# when its time runs short, and ends only when its last version is in the archive.
+#
+#   sbatch -n 256 -t 12:00:00 job.sh RUN PROGRAM [ARGUMENT]...      with CAIRN_CONFIG set
+#
+# Submit it from a shared file system. PROGRAM gets a folder as its last argument. It continues from the files
+# there, or begins if there are none, and exits 0 after one leg. After the last it creates "finished" there.
+# The warning below must come early enough for a leg, a save and the drain.
+#SBATCH --signal=B:USR1@1800
+#SBATCH --requeue
+#SBATCH --open-mode=append
+set -euo pipefail
+run=$1
+shift
+
+warned=false
+trap 'warned=true' USR1
+
+# Only exit code 3 means that there is nothing to restart from. An unreachable store must not start us afresh.
+absent() { (($1 == 3)) || exit "$1"; }
+
+# Each start has a new folder, so that nothing is left in it from a leg that was cut short.
+dir=$(mktemp -d "$PWD/state.XXXXXX")
+srun cairn restore "$run" restart "$dir" || absent $?
+# IDs only rise, also after a restart that passed over an unfit version.
+id=$(cairn newest "$run" 2>/dev/null) || { absent $?; id=0; }
+
+until [[ -e $dir/finished ]]; do
+  srun "$@" "$dir"
+  srun cairn save "$run" $((++id)) "$dir" --base restart
+  if $warned; then break; fi
+done
+
+cairn persist "$run" "$id"
+if [[ -e $dir/finished ]]; then
+  echo "Finished: version $id of $run is persisted, and in $dir"
+else
+  rm -rf -- "$dir"
+  scontrol requeue "$SLURM_JOB_ID"
+fi

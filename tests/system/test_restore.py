@@ -1,0 +1,143 @@
+"""cairn restore: it stays inside its target, and never looks complete when it is not."""
+
+import json
+import os
+import resource
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from faults.cluster import BIN, Cluster, wait_for
+from support import ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, block, start_rank, wait_state
+from trees import cairn, describe, markers, on_hosts, start, together, write
+
+
+def test_a_version_that_was_put(shared: Cluster, run: str, tmp_path: Path) -> None:
+    files: dict[str, bytes | int] = {"a/b/c": 1, "a/d": 0, "large": 9 * MiB, ".cairn/piece/x": 2}
+    expected = write(tmp_path / "expected", files)
+    shared.run("put", run, 1, *(f"{name}={expected / name}" for name in files), "--step", 12)
+    ranks = together(shared, 2, "restore", run, "newest", tmp_path / "copy", "--json")
+    assert json.loads(ranks[0].out)["step"] == 12
+    assert describe(tmp_path / "copy", exactly=False) == describe(expected, exactly=False)
+    for name in ("a/b", "large"):
+        assert (tmp_path / "copy" / name).stat().st_mode == (expected / name).stat().st_mode
+
+
+def test_keys_that_cannot_be_files_are_refused(shared: Cluster, run: str, tmp_path: Path) -> None:
+    home = write(tmp_path / "home", {"victim": b"safe"})
+    before = describe(home)
+    for version, key in enumerate(["../victim", f"{home}/victim", "a/../../victim", "a//b", "./a", "a/", "..",
+                                   "x" * 256, "fine/below", ".cairn-incomplete-0/x"]):
+        shared.run("put", run, version, block(shared, "fine", b"1"), block(shared, key, b"2"))
+        assert "cannot be a file" in cairn(shared, "restore", run, version, home / "target", code=INVALID).err
+    cairn(shared, "restore", run, 99, home / "target", code=NOT_FOUND)
+    cairn(shared, "restore", f"{run}-never", "restart", home / "target", code=NOT_FOUND)
+    assert describe(home) == before
+
+
+def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> None:
+    outside = write(tmp_path / "outside", {"file": b"safe"})
+    tree = write(tmp_path / "tree", {name: b"new" for name in (
+        "soft", "hard", "dangling", "folder/file", "merged/folder/file", "was a file/file", "was a folder")})
+    (tree / "escape").symlink_to(outside)
+    cairn(shared, "save", run, 1, tree)
+
+    target = write(tmp_path / "target", {"was a file": 1, "merged/own": b"stays"})
+    (target / "was a folder").mkdir()
+    os.link(outside / "file", target / "hard")
+    for name, to in {"soft": "file", "dangling": "none", "folder": ".", "merged/folder": ".",
+                     ".cairn-incomplete-0": "."}.items():
+        (target / name).symlink_to(outside / to)
+    before = describe(outside)
+    together(shared, 2, "restore", run, 1, target)
+    restored = describe(target)
+    assert restored.pop("./merged/own") and restored == describe(tree)
+
+    shared.run("put", run, 2, "--base", 1, block(shared, "escape/file", b"through the version's own link"))
+    cairn(shared, "restore", run, 2, target, code=INVALID)
+    assert describe(outside) == before
+
+
+def test_a_folder_with_files_is_never_replaced(shared: Cluster, run: str, tmp_path: Path) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": b"new", "b": b"new"}))
+    target = write(tmp_path / "target", {"a": b"old", "b/precious": b"old"})
+    assert "folder with files" in cairn(shared, "restore", run, 1, target, code=INVALID).err
+    assert (target / "a").read_bytes() == (target / "b/precious").read_bytes() == b"old"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_a_program_does_not_come_to_run_as_its_restorer(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"program": 10})
+    os.chown(tree / "program", 1234, 1234)
+    (tree / "program").chmod(0o6755)
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tmp_path / "copy")
+    assert (tmp_path / "copy/program").stat().st_mode & 0o7777 == 0o755
+
+
+def test_a_rank_that_cannot_write_fails_all(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": 2 * MiB, "b": 2 * MiB})
+    cairn(shared, "save", run, 1, tree)
+    target = write(tmp_path / "target", {"a": b"old"})
+    job = ["restore", run, "1", str(target), "--ranks", "2", "--job", "j"]
+
+    def allow_small_files_only() -> None:
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (MiB, MiB))
+
+    failed = subprocess.run([BIN / "cairn", *job, "--rank", "0"], env=shared.env, capture_output=True,
+                            text=True, preexec_fn=allow_small_files_only)
+    assert failed.returncode == 1 and "File too large" in failed.stderr and "is incomplete" in failed.stderr
+    assert "File too large" in cairn(shared, *job, "--rank", 1, code=ABORTED).err
+    assert markers(target) and (target / "a").read_bytes() == b"old" and not (target / "b").exists()
+    assert "did not finish" in cairn(shared, "save", run, 2, target, code=INVALID).err
+
+    for rank in [start(shared, *job, "--rank", rank, "--attempt", 1) for rank in range(2)]:
+        rank.finish()
+    assert describe(target) == describe(tree)
+
+
+def test_a_killed_rank_leaves_the_target_marked(cluster: Cluster, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": 8 * MiB, "b": 8 * MiB})
+    cairn(cluster, "save", "run", 1, tree)
+    cluster.run("persist", "run", 1)
+    cluster.run("evict", "run", 1)
+    cluster.set_archive("rate=2MB/s")
+    target = tmp_path / "target"
+    job = ["restore", "run", 1, target, "--ranks", 2, "--job", "j", "--deadline", "2s"]
+    victim = start(cluster, *job, "--rank", 1)
+    wait_for("the rank to take its share", lambda: list(target.glob("*/taken/1")))
+    victim.kill()
+    cluster.set_archive("rate=1GB/s")
+    assert "rank 1" in cairn(cluster, *job, "--rank", 0, code=UNAVAILABLE).err
+    assert list(target.iterdir()) == markers(target) != []
+    cairn(cluster, "restore", "run", 1, target)
+    assert describe(target) == describe(tree)
+
+
+def test_ranks_need_not_meet(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """Whether they come one after another or have folders of their own, exit code 0 means a whole tree."""
+    tree = write(tmp_path / "tree", {"large": 12 * MiB, "small": 1})
+    cairn(shared, "save", run, 1, tree)
+    for rank in range(2):
+        cairn(shared, "restore", run, 1, tmp_path / "late", "--rank", rank, "--ranks", 2, "--job", "j")
+        assert describe(tmp_path / "late") == describe(tree)
+    on_hosts(shared, [0, 0, 1], lambda rank: ["restore", run, 1, tmp_path / f"host-{rank // 2}"])
+    assert describe(tmp_path / "host-0") == describe(tmp_path / "host-1") == describe(tree)
+
+
+def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for version in (1, 2, 3):
+        cairn(shared, "save", run, version, write(tmp_path / "tree", {"state": b"%d" % version}))
+    shared.run("mark", run, 3, "unfit")
+    writer = start_rank(shared, run, 4, 0, 2, job="old")
+    wait_state(shared, run, 4, "open")
+    assert cairn(shared, "restore", run, "restart", tmp_path / "look").text == "2\n"
+    job = ["--ranks", 2, "--job", "new", "--per", "rank"]
+    cairn(shared, "restore", run, "restart", tmp_path / "0", *job, code=REFUSED)
+    cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--take-over")
+    writer.finish(ABORTED)
+    shared.run("mark", run, 3, "fit")
+    cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1)
+    assert (tmp_path / "0/state").read_bytes() == (tmp_path / "1/state").read_bytes() == b"2"
