@@ -12,21 +12,27 @@ constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhe
 
 }  // namespace
 
-void Packer::add(const Piece& piece) {
+void Packer::add(std::span<const Piece> pieces) {
+  for (const Piece& piece : pieces) add_piece(piece);
+  flush_waiting();
+}
+
+void Packer::add_piece(const Piece& piece) {
   if (!piece.key.empty()) {
     block_ = keys_.add_block(piece.key, piece.layout, piece.box);
     if (piece.whole && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
     plan_ = format::plan_frames(piece.layout);
   }
   for (ByteView rest = piece.bytes; !rest.empty();) {
-    const ByteView raw = rest.first(std::min(rest.size(), context_.crew.helping() * plan_.frame_bytes));
-    if (raw.size() <= plan_.frame_bytes) {
-      keys_.extend(block_, add_frame(raw, plan_.hint), 0, raw.size());
-    } else {
-      add_frames(raw);
-    }
+    const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
+    const std::size_t most = raw.size() + format::frame_overhead_bytes;
+    if (waiting_bytes_ + most > context_.crew.helping() * largest_frame) flush_waiting();
+    waiting_.push_back({block_, raw, plan_.hint, std::exchange(waiting_bytes_, waiting_bytes_ + most)});
+    if (context_.crew.size() == 1) flush_waiting();
     rest = rest.subspan(raw.size());
   }
+  // No shared frame may come between the frames of one block.
+  if (!piece.whole || piece.bytes.size() > plan_.frame_bytes) flush_waiting();
 }
 
 void Packer::share_frame(const Piece& piece) {
@@ -52,21 +58,28 @@ std::size_t Packer::add_frame(ByteView raw, const format::FrameHint& hint) {
 }
 
 // A frame's place depends on the lengths of those before it, so each is first encoded elsewhere.
-void Packer::add_frames(ByteView bytes) {
-  const auto raw = [&](std::size_t frame) {
-    const ByteView rest = bytes.subspan(frame * plan_.frame_bytes);
-    return rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
-  };
-  std::vector<Buffer> frames(divide_up(bytes.size(), plan_.frame_bytes));
-  context_.crew.for_each(frames.size(), [&](std::size_t frame, unsigned member) {
-    const Buffer out = Buffer::allocate(largest_frame);
-    frames[frame] = out.slice(0, encoders_[member].encode(raw(frame), plan_.hint, effort(), 0, out.span()));
-  });
-  for (std::size_t frame = 0; frame < frames.size(); ++frame) {
-    const ByteSpan out = room(raw(frame).size());
-    format::move_frame(frames[frame], seed(), out);
-    keys_.extend(block_, accept(frames[frame].size()), 0, raw(frame).size());
+void Packer::flush_waiting() {
+  if (waiting_.size() == 1) {
+    const Waiting& only = waiting_.front();
+    keys_.extend(only.block, add_frame(only.raw, only.hint), 0, only.raw.size());
+  } else if (!waiting_.empty()) {
+    const Buffer scratch = Buffer::allocate(context_.crew.helping() * largest_frame);
+    std::vector<ByteView> frames(waiting_.size());
+    const format::Effort chosen = effort();
+    context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
+      const Waiting& one = waiting_[i];
+      const ByteSpan out = scratch.span().subspan(one.place, one.raw.size() + format::frame_overhead_bytes);
+      frames[i] = out.first(encoders_[member].encode(one.raw, one.hint, chosen, 0, out));
+    });
+    for (std::size_t i = 0; i < frames.size(); ++i) {
+      const Waiting& one = waiting_[i];
+      const ByteSpan out = room(one.raw.size());
+      format::move_frame(frames[i], seed(), out);
+      keys_.extend(one.block, accept(frames[i].size()), 0, one.raw.size());
+    }
   }
+  waiting_.clear();
+  waiting_bytes_ = 0;
 }
 
 // A backlog means that the links or disks are the limit, so there is time to compress harder. If the CPU

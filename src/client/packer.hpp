@@ -22,7 +22,8 @@ class Packer {
   Packer(Context& context, SegmentWriter& segments)
       : context_(context), segments_(segments), encoders_(context.crew.size()) {}
 
-  void add(const Piece& piece);
+  /// Their bytes are not needed afterwards.
+  void add(std::span<const Piece> pieces);
   /// Sends what is left.
   const KeyList& finish();
 
@@ -32,11 +33,20 @@ class Packer {
     std::uint32_t skip, length;
   };
 
+  /// A frame that is yet to be compressed.
+  struct Waiting {
+    std::size_t block;
+    ByteView raw;
+    format::FrameHint hint;
+    std::size_t place;  ///< In the scratch memory.
+  };
+
+  void add_piece(const Piece& piece);
   void share_frame(const Piece& piece);
   void flush_shared();
   std::size_t add_frame(ByteView raw, const format::FrameHint& hint);
-  /// Compresses a few frames' worth of the current block at once.
-  void add_frames(ByteView bytes);
+  /// Has the crew compress the waiting frames, of one block or of many, at once.
+  void flush_waiting();
   format::Effort effort() const;
   /// The rest of a segment that has room for a frame of that many raw bytes.
   ByteSpan room(std::size_t raw_bytes);
@@ -52,6 +62,8 @@ class Packer {
 
   std::size_t block_ = 0;
   format::FramePlan plan_;
+  std::vector<Waiting> waiting_;
+  std::size_t waiting_bytes_ = 0;
 
   ByteSpan segment_;
   std::uint32_t filled_ = 0;

@@ -187,7 +187,7 @@ void Writer::run() {
 void Writer::write(SegmentWriter& segments) {
   Packer packer(context_, segments);
   while (const auto batch = intake_.take()) {
-    for (const Piece& piece : batch->pieces) packer.add(piece);
+    packer.add(batch->pieces);
     ++gauge_->progress;
   }
   const KeyList& list = packer.finish();

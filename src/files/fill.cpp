@@ -18,8 +18,6 @@ namespace {
 constexpr std::uint64_t small_bytes = 1 * MiB;
 constexpr std::uint64_t batch_bytes = 4 * MiB;
 constexpr std::size_t batch_tasks = 512;
-// Each stream has its own reads in flight, so this bounds the memory.
-constexpr unsigned most_streams = 4;
 
 bool is_zero(ByteView bytes) {
   return bytes.size() >= page_bytes && bytes[0] == std::byte{0} &&

@@ -38,7 +38,8 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     wanted = select(tree, me);
   }
 
-  cut_large_files(wanted.entries, team.ranks);
+  // A lone process has several streams to divide a large file among.
+  cut_large_files(wanted.entries, alone ? most_streams : team.ranks);
   const auto shares = deal(wanted.entries, team.ranks);
   const auto fill_share = [&](std::uint32_t share) {
     fill(version, wanted, shares[share], staging.tree(), me.threads, [&](std::uint64_t bytes) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <deque>
 
 #include "base/serial.hpp"
 #include "files/digest.hpp"
@@ -57,6 +58,18 @@ void examine(Folder& folder, Found& found) {
   if (!S_ISDIR(mode) && about->st_nlink > 1) found.linked_on = about->st_dev;
 }
 
+/// Entries are large, so each is moved just once.
+std::vector<Found> sorted(std::deque<Found> all) {
+  std::vector<std::pair<std::string_view, Found*>> order;
+  order.reserve(all.size());
+  for (Found& found : all) order.emplace_back(found.entry.path, &found);
+  std::ranges::sort(order);
+  std::vector<Found> result;
+  result.reserve(all.size());
+  for (const auto& [path, found] : order) result.push_back(std::move(*found));
+  return result;
+}
+
 /// The first name of a file stands for it, and the others become links to that.
 void find_hard_links(std::vector<Found>& all) {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> first_names;
@@ -78,7 +91,7 @@ Stamp stamp_of(const struct stat& about) {
 
 std::vector<Found> scan(Folder folder, const std::vector<std::string>& exclude, unsigned threads) {
   Workers workers(folder, threads);
-  std::vector<Found> all(1);
+  std::deque<Found> all(1);
   examine(folder, all[0]);
   // A level at a time. A folder is stamped before it is listed, so no change in between goes unseen.
   for (std::vector<std::size_t> level{0}; !level.empty();) {
@@ -99,9 +112,9 @@ std::vector<Found> scan(Folder folder, const std::vector<std::string>& exclude, 
       if (all[i].entry.kind == Kind::folder) level.push_back(i);
     }
   }
-  std::ranges::sort(all, {}, [](const Found& found) -> const std::string& { return found.entry.path; });
-  find_hard_links(all);
-  return all;
+  std::vector<Found> result = sorted(std::move(all));
+  find_hard_links(result);
+  return result;
 }
 
 std::string fingerprint(const std::vector<Found>& all) {

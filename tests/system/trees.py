@@ -31,7 +31,8 @@ def awkward(root: Path) -> Path:
         "plain": 5000, "empty": 0, "large": 13 * MiB + 1, "middling": 700 * KiB, "new\nline": 10,
         os.fsdecode(b"\xff\xfe/\x80"): 10, "-rf *": 1, "x" * 255: 2, "a/b/c": 3, "a.b": 4, "a b/\\": 5,
         ".cairn/list/0": 6, ".cairn/piece/7": 7, "locked/in/file": 8, "tool": 9,
-        **{f"many/{number}": number for number in range(200)}})
+        **{f"many/{number}": number**3 % 20_011 if number % 50 else 300 * KiB
+           for number in range(200)}})
     with (root / "holes").open("wb") as file:
         file.truncate(6 * MiB)
     (root / "hollow/nested").mkdir(parents=True)
