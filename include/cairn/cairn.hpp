@@ -4,6 +4,7 @@
 
 #include <cairn/array.hpp>
 #include <cairn/error.hpp>
+#include <cairn/status.hpp>
 #include <cairn/types.hpp>
 
 #include <functional>
@@ -208,7 +209,7 @@ class CAIRN_API Store {
   Run run(const std::string& name) const;
   std::vector<std::string> runs() const;
   /// Asks every node once. Nodes that do not answer within a second or two are shown as unreachable.
-  ClusterStatus status() const;
+  ClusterStatus status(const StatusOptions& options = {}) const;
   /// Accepts a loss beyond what the buffer survives, and continues from what is left and the archive.
   RecoverReport recover() const;
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <type_traits>
 #include <vector>
 
@@ -87,6 +88,27 @@ constexpr const char* name_of(State state) {
   return names[static_cast<std::size_t>(state)];
 }
 
+/// How a version's time went. Moments are since 1970 on the coordinator's clock, and 0 until they come. A
+/// change of coordinator while the version is open leaves `arrived`, `finished` and the last rank unknown.
+struct VersionTimes {
+  Millis opened{0};
+  Millis arrived{0};   ///< Its last rank began.
+  Millis finished{0};  ///< Its last rank's shards were durable.
+  Millis decided{0};   ///< It committed or was aborted.
+  Millis persisted{0};
+  Millis room_wait{0};                     ///< How long it was held back for room, in all.
+  std::optional<std::uint32_t> last_rank;  ///< To finish.
+  std::string last_host;
+
+  friend bool operator==(const VersionTimes& a, const VersionTimes& b) {
+    const auto all = [](const VersionTimes& t) {
+      return std::tie(t.opened, t.arrived, t.finished, t.decided, t.persisted, t.room_wait, t.last_rank,
+                      t.last_host);
+    };
+    return all(a) == all(b);
+  }
+};
+
 struct VersionInfo {
   VersionId version = 0;
   State state = State::open;
@@ -104,6 +126,7 @@ struct VersionInfo {
   std::optional<std::int64_t> step;
   std::optional<double> time;
   std::optional<VersionId> base;
+  VersionTimes times;
 };
 
 /// One read of Version::get_many: `size` bytes from `offset` of the block, into `into`.
@@ -151,33 +174,6 @@ struct VerifyReport {
   std::uint64_t bad_shards = 0;            ///< Damaged in the buffer, or missing though not yet persisted.
   std::uint64_t bad_archive_segments = 0;  ///< Damaged or missing in the archive, though persisted.
   std::uint64_t unreadable_segments = 0;   ///< With no good copy in either tier.
-};
-
-struct NodeStatus {
-  std::uint32_t node = 0;
-  std::string address;
-  bool reachable = false;
-  bool serving = false;
-  std::string problem;          ///< Why it is not serving.
-  bool needs_operator = false;  ///< The problem will not pass by itself.
-  bool catalog_member = false;
-  std::uint64_t capacity_bytes = 0;
-  std::uint64_t used_bytes = 0;
-  std::uint64_t unpersisted_bytes = 0;
-  std::uint64_t archive_bytes_read = 0;
-  std::uint64_t archive_bytes_written = 0;
-  std::uint64_t archive_reads = 0;
-};
-
-struct ClusterStatus {
-  bool healthy = false;  ///< Every node serves, the catalog is at full strength, nothing awaits repair.
-  std::optional<std::uint32_t> coordinator;
-  std::vector<NodeStatus> nodes;
-  std::vector<std::string> problems;  ///< Why it is not healthy, and trouble with the archive.
-  std::uint64_t open_versions = 0;
-  std::uint64_t unpersisted_versions = 0;
-  std::uint64_t drain_backlog_bytes = 0;
-  std::uint64_t versions_awaiting_repair = 0;
 };
 
 struct RecoverReport {

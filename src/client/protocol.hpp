@@ -1,6 +1,8 @@
 // The calls that a buffer node serves, apart from the commit protocol's.
 #pragma once
 
+#include <cairn/status.hpp>
+
 #include "base/priority.hpp"
 #include "commit/messages.hpp"
 

@@ -29,12 +29,13 @@ void Session::require_cluster(std::string_view deed) const {
   if (archive) commit::refuse_without_cluster(deed);
 }
 
-commit::Answer Session::ask(const commit::Query& query, const Patience& patience) {
+commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
   if (archive) return archive->ask(query, patience.timeout);
   for (Retry retry(patience);;) {
     const NodeId node = contact();
     const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
-    auto reply = await(links.start(node, Lane::small, commit::Ask{query, links.map()->stamp}, wait));
+    auto reply =
+        await(links.start(node, Lane::small, commit::Ask{query, links.map()->stamp, false, caller}, wait));
     if (!reply.ok()) {
       leave_contact(node);
       retry.again(reply.failure());

@@ -36,8 +36,10 @@ class Session {
   Session(const ClientConfig& config, unsigned threads);
   ~Session() { network.stop(); }
 
-  /// Asks the coordinator, through any node. Throws the answer's failure.
-  commit::Answer ask(const commit::Query& query, const Patience& patience);
+  /// Asks the coordinator, through any node. Throws the answer's failure. Only a node may ask for another
+  /// `caller`.
+  commit::Answer ask(const commit::Query& query, const Patience& patience,
+                     CredentialId caller = CredentialId::node);
   /// Throws Refused if there is only an archive. `deed` is like "writing a version".
   void require_cluster(std::string_view deed) const;
   /// The node that this process uses when any would do.

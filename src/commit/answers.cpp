@@ -4,6 +4,7 @@
 
 #include "base/text.hpp"
 #include "commit/advice.hpp"
+#include "commit/overview.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
 #include "commit/validate.hpp"
@@ -218,12 +219,15 @@ struct Answerer {
   Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }
   Answer operator()(const query::Retire& query) { return dismiss(state, versions, query.nodes), Answer{}; }
 
-  Answer operator()(const query::Health&) const {
+  Answer operator()(const query::Health& query) const {
     Answer answer{.health = {.open_versions = versions.all().size()}};
     for (const auto& [name, run] : ledger.runs()) answer.health.readable_versions += run.readable.size();
     plans.drain.describe(answer.health);
     plans.repair.describe(answer.health);
     plans.sweep.describe(answer.health);
+    answer.health.activity =
+        overview(state, versions, plans.drain, plans.repair, query.lists,
+                 [this](const std::string& run) { return caller.allows(Access::read, run); });
     plans.turnover.describe(answer.health);
     return {.health = redact(std::move(answer.health), caller)};
   }

@@ -126,7 +126,20 @@ void Coordinator::step() {
   }
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
+  tell_events();
   state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.now);
+}
+
+void Coordinator::tell_events() {
+  const ClusterMap& map = state_.roster.map();
+  if (serving_ && std::exchange(told_map_, map.stamp) != map.stamp) {
+    for (NodeId node = 0; node < map.nodes.size(); ++node) {
+      if (state_.ledger.members()[node].retired()) continue;
+      const bool news = map.up(node) ? told_down_.erase(node) > 0 : told_down_.insert(node).second;
+      if (news) outbox_.add(event::NodeSeen{node, map.up(node)});
+    }
+  }
+  for (Event& event : std::exchange(state_.events, {})) outbox_.add(std::move(event));
 }
 
 void Coordinator::answer_all() {

@@ -20,6 +20,8 @@ class Coordinator {
   void ask(Ticket ticket, Ask ask) { asked_.emplace_back(ticket, std::move(ask)); }
   /// Call it every few tens of milliseconds.
   void pass(Millis elapsed);
+  /// The time since 1970, for the records.
+  void set_wall_clock(Millis wall) { state_.wall = wall; }
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();
@@ -30,6 +32,7 @@ class Coordinator {
   void lose_touch(NodeId node);
   bool may_serve() const;
   void answer_all();
+  void tell_events();
 
   CoordinatorState state_;
   OpenVersions versions_;
@@ -44,6 +47,8 @@ class Coordinator {
   std::set<PartyId> unread_;  ///< Parties whose reports came before it was serving.
   std::vector<std::pair<Ticket, Ask>> asked_;
   Millis confirmed_{0};
+  MapStamp told_map_;
+  std::set<NodeId> told_down_;
 };
 
 }  // namespace cairn::commit

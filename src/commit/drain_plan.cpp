@@ -74,7 +74,9 @@ void DrainPlan::start_publishing() {
     const Record& record = ledger.at(txn);
     seen += drained_.count(txn);
     if (!drained_.contains(txn)) held_up.insert(record.run);
-    if (!held_up.contains(record.run)) published_.emplace_back(record).state = State::persisted;
+    if (held_up.contains(record.run)) continue;
+    published_.emplace_back(record).state = State::persisted;
+    published_.back().times.persisted = state_.wall;
   }
   if (published_.empty() && checked_) return;
   for (Record& record : published_) record.published = record.revision;
@@ -102,6 +104,7 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   for (const Record& sent : published_) {
     Record record = state_.ledger.at(sent.txn);
     if (record.state == State::committed) record.state = State::persisted;
+    record.times.persisted = sent.times.persisted;
     record.published = sent.revision;
     state_.announce(record);
   }

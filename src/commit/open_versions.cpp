@@ -11,6 +11,15 @@ std::string base_name(std::optional<VersionId> base) {
   return base ? fmt::format("base {}", *base) : "no base";
 }
 
+void note_times(OpenVersion& version, const Report& report, Millis wall) {
+  VersionTimes& times = version.record.times;
+  if (times.arrived == 0ms && version.ranks.present().size() == version.record.ranks) times.arrived = wall;
+  if (times.last_rank || !version.ranks.all_finished()) return;
+  times.finished = wall;
+  times.last_rank = report.writing->rank;
+  times.last_host = report.host;
+}
+
 }  // namespace
 
 Verdict final_verdict(const Record& record) {
@@ -36,8 +45,12 @@ TxnId OpenVersions::open(const Report& report) {
   do {
     record.txn = make_txn(state_.settings.incarnation, state_.random());
   } while (state_.ledger.find(record.txn) != nullptr);
+  record.times.opened = state_.wall;
   state_.ledger.save(record);
-  versions_.try_emplace(record.txn, record).first->second.damages = state_.roster.damages();
+  state_.events.emplace_back(event::Changed{record});
+  OpenVersion& version = versions_.try_emplace(record.txn, record).first->second;
+  version.damages = state_.roster.damages();
+  version.watched = true;
   return record.txn;
 }
 
@@ -72,6 +85,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
   const Millis deadline = version.options.deadline;
   if (version.ranks.present().empty() || writing.rank == 0) version.options = writing.options;
   if (version.ranks.update(report, party.home)) version.build.reset();
+  if (version.watched) note_times(version, report, state_.wall);
   if (version.options.deadline == deadline) return tell_room(version, writing.rank);
   for (const auto& [number, rank] : version.ranks.present()) tell_room(version, number);
 }
@@ -95,7 +109,10 @@ void OpenVersions::pass(Millis elapsed) {
   std::vector<std::pair<TxnId, std::string>> overdue;
   for (auto& [txn, version] : versions_) {
     const Millis deadline = version.options.deadline;
-    if (version.blocked) version.waited_for_room += elapsed;
+    if (Millis& waited = version.record.times.room_wait; version.blocked) {
+      if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
+      waited += elapsed;
+    }
     if (version.ranks.present().empty()) {
       if (state_.now > state_.settings.lease)
         overdue.emplace_back(txn, "all its writers died or lost contact");
@@ -129,6 +146,8 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
 void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {
   Record record = state_.ledger.at(txn);
   record.state = State::aborted;
+  record.times = versions_.at(txn).record.times;
+  record.times.decided = state_.wall;
   record.ending =
       failure(code, "{} was aborted: {}", name_of(record), reason.substr(0, limits::reason_bytes));
   state_.announce(record);
@@ -145,6 +164,7 @@ void OpenVersions::commit(TxnId txn) {
   // The pick goes first, so that no restart can get an older version than this one.
   if (run.record.pick) state_.ledger.save(record.run, RunRecord{run.record.owner});
   record.state = State::committed;
+  record.times.decided = state_.wall;
   record.order = state_.ledger.next_order();
   record.commit_term = state_.settings.term;
   record.revision = 1;

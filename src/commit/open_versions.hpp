@@ -10,15 +10,15 @@ namespace cairn::commit {
 struct OpenVersion {
   explicit OpenVersion(const Record& opened) : record(opened), ranks(opened.ranks) {}
 
-  Record record;  ///< Gains its root and totals when the index is built.
+  Record record;  ///< Its times are kept up. It gains its root and totals when the index is built.
   RankSet ranks;
   WriteOptions options;
   /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
-  Millis waited_for_room{0};
   bool blocked = false;
+  bool watched = false;  ///< It opened in this term, so its ranks' reports come as things happen.
 
   TaskBoard::Handle build;
   Millis build_at{0};

@@ -32,6 +32,7 @@ Output Outbox::release() {
   };
   move_ready(rulings_, output.rulings);
   move_ready(answers_, output.answers);
+  move_ready(events_, output.events);
   return output;
 }
 

@@ -1,10 +1,11 @@
-// The coordinator's one safety gate. A ruling leaves only when every change made before it is durable. An
-// answer also waits for proof that the term was still held after its question arrived.
+// The coordinator's one safety gate. A ruling or event leaves only when every change made before it is
+// durable. An answer also waits for proof that the term was still held after its question arrived.
 #pragma once
 
 #include <deque>
 
 #include "catalog/catalog.hpp"
+#include "commit/events.hpp"
 #include "commit/messages.hpp"
 #include "commit/queries.hpp"
 
@@ -16,12 +17,14 @@ using Ticket = std::uint64_t;
 struct Output {
   std::vector<std::pair<NodeId, Ruling>> rulings;
   std::vector<std::pair<Ticket, Answer>> answers;
+  std::vector<Event> events;
 };
 
 class Outbox {
  public:
   void add(std::vector<catalog::Change> changes);
   void add(NodeId node, Ruling ruling) { rulings_.push_back({last_write_, {node, std::move(ruling)}}); }
+  void add(Event event) { events_.push_back({last_write_, std::move(event)}); }
   void add(Ticket ticket, Answer answer);
   /// Asks for a check of the term, though nothing waits for it.
   void want_confirmation() { wanted_ = true; }
@@ -49,6 +52,7 @@ class Outbox {
   std::vector<catalog::Change> changes_;
   std::deque<Held<std::pair<NodeId, Ruling>>> rulings_;
   std::deque<Held<std::pair<Ticket, Answer>>> answers_;
+  std::deque<Held<Event>> events_;
 };
 
 }  // namespace cairn::commit

@@ -1,6 +1,8 @@
 // Questions and orders for the coordinator. Each may safely be repeated.
 #pragma once
 
+#include <cairn/status.hpp>
+
 #include "commit/cluster_map.hpp"
 #include "commit/grant.hpp"
 
@@ -63,7 +65,9 @@ struct Lose {
   TxnId txn = TxnId::none;
   std::string reason;
 };
-struct Health {};
+struct Health {
+  StatusOptions lists{.runs = 0};
+};
 struct Advise {
   std::string run;
   std::uint64_t bytes = 0;
@@ -130,6 +134,7 @@ struct Health {
   std::uint64_t drain_backlog_bytes = 0;
   std::uint64_t versions_awaiting_repair = 0;
   std::vector<std::string> problems;
+  Activity activity;
   std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
 };
 

@@ -30,6 +30,11 @@ class RankSet {
   bool unfinish(std::uint32_t rank);
   bool all_finished() const { return finished_ == size_; }
 
+  std::uint32_t finished() const { return finished_; }
+  /// Whether a rank waits for nodes that are down or full.
+  bool any_held() const { return held_ > 0; }
+  Millis clock() const { return clock_; }
+
   std::uint64_t room() const { return room_; }
   /// The room that ranks are waiting for.
   std::uint64_t shortfall() const { return shortfall_; }

@@ -19,7 +19,8 @@ VersionInfo describe(const Record& record) {
           .reason = record.ending.message,
           .step = record.step,
           .time = record.time,
-          .base = record.base_id()};
+          .base = record.base_id(),
+          .times = record.times};
 }
 
 std::string name_of(const Record& record) {

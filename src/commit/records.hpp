@@ -59,6 +59,7 @@ struct Record {
   std::optional<double> time;
   std::optional<Base> base;
   bool swept = false;  ///< It is pruned, and what only it needed is gone from the archive.
+  VersionTimes times;
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }

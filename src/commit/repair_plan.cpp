@@ -44,13 +44,26 @@ void RepairPlan::advance() {
     int least = done ? limits::parity_shards : 0;
     for (const Holding& holding : spread.holdings())
       least = std::min(least, spare_shards(state_.roster, holding));
+    const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
+    if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
+      state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message});
     if (least == limits::parity_shards && !state_.roster.any_leaving(spread.holdings())) {
       due_.erase(txn);
     } else {
-      due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0};
+      due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0, surveyed};
     }
     entry = running_.erase(entry);
   }
+}
+
+std::vector<Exposure> RepairPlan::exposed() const {
+  std::vector<Exposure> all;
+  for (const auto& [txn, due] : due_) {
+    const Record& record = state_.ledger.at(txn);
+    if (due.surveyed != limits::parity_shards)
+      all.push_back({record.run, record.version, due.surveyed, due.trouble.message});
+  }
+  return all;
 }
 
 void RepairPlan::describe(Health& health) const {

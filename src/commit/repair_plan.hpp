@@ -21,12 +21,15 @@ class RepairPlan {
   }
   void advance();
   void describe(Health& health) const;
+  std::vector<Exposure> exposed() const;
 
  private:
   struct Due {
     Millis at{0};
     Status trouble;
     bool spare = false;
+    std::optional<std::uint32_t>
+        surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
   };
 
   CoordinatorState& state_;

@@ -56,7 +56,7 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
           {txn,
            "the buffer is full of data that is not yet persisted; try again when the drain has caught up"}};
     }
-    if (version->waited_for_room > version->options.room_wait) {
+    if (version->record.times.room_wait > version->options.room_wait) {
       return {{txn, fmt::format("the buffer stayed full for {}; see what `cairn status` says of the drain",
                                 format_duration(version->options.room_wait))}};
     }

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "commit/events.hpp"
 #include "commit/ledger.hpp"
 #include "commit/parties.hpp"
 #include "commit/task_board.hpp"
@@ -35,13 +36,18 @@ struct CoordinatorState {
   /// What a node may do with a transaction's shards, if that is settled.
   std::optional<Fate> fate_of(TxnId txn) const;
 
+  /// How long ago a moment of VersionTimes was, or 0 if that is unknown.
+  Millis since(Millis moment) const { return moment > 0ms ? std::max(0ms, wall - moment) : 0ms; }
+
   const Settings settings;
-  Millis now{0};  ///< Since taking office, its own pauses apart.
+  Millis wall{0};  ///< Since 1970. It is only shown to users, and decides nothing.
+  Millis now{0};   ///< Since taking office, its own pauses apart.
   Ledger ledger;
   Roster roster;
   TaskBoard tasks;
   Parties parties;
   std::mt19937_64 random;
+  std::vector<Event> events;  ///< Since the last step.
 };
 
 }  // namespace cairn::commit

@@ -69,6 +69,8 @@ void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
     posted_.wait_until(lock, stop, ticked + tick_period, [this] { return !events_.empty(); });
     const auto events = std::exchange(events_, {});
     lock.unlock();
+    coordinator_.set_wall_clock(
+        std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
     for (const auto& event : events) event();
     if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
       ticked += elapsed;

@@ -1,0 +1,139 @@
+#include "commit/overview.hpp"
+
+#include <ranges>
+
+#include "commit/room.hpp"
+#include "commit/waiting.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::uint32_t most_runs = 10'000;
+constexpr std::uint32_t most_in_timeline = 1000;
+constexpr std::size_t most_exposed = 100;
+
+using Visible = std::function<bool(const std::string&)>;
+
+/// A run's attempts, from the last of its highest ID downwards.
+class Cursor {
+ public:
+  Cursor(const Ledger& ledger, const Ledger::Run& run)
+      : ledger_(&ledger), version_(run.attempts.rbegin()), end_(run.attempts.rend()) {
+    load();
+  }
+
+  const Record& record() const { return *record_; }
+  /// Returns false at the end.
+  bool next() {
+    if (++back_ == version_->second.size()) back_ = 0, ++version_;
+    if (version_ != end_) load();
+    return version_ != end_;
+  }
+
+ private:
+  using Place = decltype(Ledger::Run::attempts)::const_reverse_iterator;
+
+  void load() { record_ = &ledger_->at(version_->second.rbegin()[static_cast<std::ptrdiff_t>(back_)]); }
+
+  const Ledger* ledger_;
+  Place version_;
+  Place end_;
+  std::size_t back_ = 0;
+  const Record* record_ = nullptr;
+};
+
+// Open versions count as the latest of all.
+auto recency(const Cursor& cursor) {
+  return std::pair(cursor.record().state == State::open, cursor.record().order);
+}
+
+RunStatus status_of(const CoordinatorState& state, const std::string& name) {
+  const Ledger::Run& run = state.ledger.run(name);
+  RunStatus status{name, run.record.owner, run.readable.size()};
+  // A run's versions are persisted in ID order.
+  for (const auto& [version, txn] : run.readable | std::views::reverse) {
+    const Record& record = state.ledger.at(txn);
+    if (!status.newest_committed) {
+      status.newest_committed = version;
+      status.times = record.times;
+    }
+    if (record.state == State::persisted) {
+      status.newest_persisted = version;
+      break;
+    }
+    ++status.unpersisted_versions;
+    status.oldest_unpersisted = state.since(record.times.decided);
+  }
+  return status;
+}
+
+std::vector<TimelineEntry> timeline_of(const OpenVersions& versions, std::vector<Cursor> heap,
+                                       std::size_t most) {
+  std::vector<TimelineEntry> timeline;
+  std::ranges::make_heap(heap, {}, recency);
+  while (!heap.empty() && timeline.size() < most) {
+    std::ranges::pop_heap(heap, {}, recency);
+    const Record& stored = heap.back().record();
+    const Record& record = stored.state == State::open ? versions.all().at(stored.txn).record : stored;
+    // Records from before times were kept have no place on it.
+    const bool timed = record.times.opened > 0ms;
+    if (timed) timeline.push_back({record.run, describe(record)});
+    if (timed && heap.back().next()) {
+      std::ranges::push_heap(heap, {}, recency);
+    } else {
+      heap.pop_back();
+    }
+  }
+  std::ranges::sort(timeline, {}, [](const TimelineEntry& entry) {
+    return std::pair(entry.info.times.opened, entry.info.version);
+  });
+  return timeline;
+}
+
+void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersions& versions,
+              const StatusOptions& options, const Visible& shown) {
+  std::vector<Cursor> runs;
+  for (const auto& [name, run] : state.ledger.runs()) {
+    if (!run.attempts.empty() && shown(name)) runs.emplace_back(state.ledger, run);
+  }
+  activity.run_count = runs.size();
+  const auto listed = std::min<std::ptrdiff_t>({std::ssize(runs), options.runs, most_runs});
+  std::ranges::partial_sort(runs, runs.begin() + listed, std::greater(), recency);
+  for (const Cursor& run : runs | std::views::take(listed))
+    activity.runs.push_back(status_of(state, run.record().run));
+  activity.timeline = timeline_of(versions, std::move(runs), std::min(options.timeline, most_in_timeline));
+}
+
+}  // namespace
+
+Activity overview(const CoordinatorState& state, const OpenVersions& versions, const DrainPlan& drain,
+                  const RepairPlan& repair, const StatusOptions& options, const Visible& visible) {
+  const Visible shown = [&](const std::string& run) {
+    return (options.run.empty() || run == options.run) && visible(run);
+  };
+  const Room room = survey_room(state, versions);
+  const DrainPace pace = drain.pace();
+  const std::uint64_t backlog = state.ledger.unpersisted_totals().stored_bytes;
+  Activity activity{
+      state.wall,
+      {room.limit, room.unpersisted, room.open, room.free()},
+      {backlog - std::min(backlog, pace.sent_bytes), pace.bytes_per_s, pace.time_for(backlog), pace.stalled}};
+  add_runs(activity, state, versions, options, shown);
+
+  for (const auto& [txn, version] : versions.all()) {
+    if (shown(version.record.run)) activity.open.push_back(explain(state, version, pace));
+  }
+  std::ranges::sort(activity.open, {},
+                    [](const OpenStatus& open) { return std::pair(-open.age, open.version); });
+
+  activity.exposed = repair.exposed();
+  std::erase_if(activity.exposed, [&](const Exposure& exposure) { return !shown(exposure.run); });
+  std::ranges::sort(activity.exposed, {}, [](const Exposure& exposure) {
+    return std::tuple(exposure.spare_nodes.value_or(limits::parity_shards), exposure.trouble.empty(),
+                      exposure.version);
+  });
+  activity.exposed.resize(std::min(activity.exposed.size(), most_exposed));
+  return activity;
+}
+
+}  // namespace cairn::commit

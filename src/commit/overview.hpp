@@ -1,0 +1,18 @@
+// The coordinator's share of `cairn status`. Its cost grows with the runs and the unpersisted versions, and
+// not with the versions that are kept.
+#pragma once
+
+#include <cairn/status.hpp>
+
+#include "commit/drain_plan.hpp"
+#include "commit/open_versions.hpp"
+#include "commit/repair_plan.hpp"
+
+namespace cairn::commit {
+
+/// Lists only the runs that are `visible`.
+Activity overview(const CoordinatorState& state, const OpenVersions& versions, const DrainPlan& drain,
+                  const RepairPlan& repair, const StatusOptions& options,
+                  const std::function<bool(const std::string& run)>& visible);
+
+}  // namespace cairn::commit
