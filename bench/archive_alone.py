@@ -4,7 +4,6 @@ Needs the targets cairn, cairn-object-service and scale_bench, in $CAIRN_BUILD.
 """
 
 import argparse
-import hashlib
 import os
 import subprocess
 import sys
@@ -47,13 +46,12 @@ def time_bulk(cluster: Cluster, ways: dict[str, Path], mib: int) -> None:
     cluster.run("put", "bulk", 1, f"block={file}")
     cluster.run("persist", "bulk", 1)
     choices: dict[str, list[str | Path]] = {name: ["--archive", archive] for name, archive in ways.items()}
-    for name, flags in {**choices, "S3, through the cluster": []}.items():
+    choices["S3, through the cluster"] = []
+    for name, flags in choices.items():
         get: list[str | Path] = [BIN / "cairn", "get", "bulk", "1", "block", *flags]
         cluster.run("evict", "bulk", 1)
-        with subprocess.Popen(get, env=cluster.env, stdout=subprocess.PIPE) as reader, file.open("rb") as source:
-            digests = {hashlib.file_digest(stream, "md5").digest()  # type: ignore[arg-type]
-                       for stream in (reader.stdout, source)}
-        assert len(digests) == 1
+        with subprocess.Popen(get, env=cluster.env, stdout=subprocess.PIPE) as reader:
+            subprocess.run(["cmp", file, "-"], stdin=reader.stdout, check=True)
 
         def read(get: list[str | Path] = get) -> None:
             subprocess.run(get, env=cluster.env, stdout=subprocess.DEVNULL, check=True)

@@ -19,7 +19,11 @@ constexpr Millis founding_wait = 10min;
 
 bool catalog_is_lost(Resources& node, const catalog::Keeper& keeper, const RelayHost& relay) {
   for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
-    if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
+    const auto health = attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); });
+    if (health.ok()) return false;
+    // A catalog that only a later release can read is not lost. Its refusal gets here as a node's words.
+    if (const std::string& why = health.failure().message; why.find("upgrade Cairn") != std::string::npos)
+      fail(Errc::refused, "the catalog is left as it is: {}", why);
     if (keeper.status().needs_recovery || !relay.contact().halted.empty()) break;
   }
   check_stop(node.stop());
@@ -29,8 +33,11 @@ bool catalog_is_lost(Resources& node, const catalog::Keeper& keeper, const Relay
 void replace_catalog(Resources& node, catalog::Keeper& keeper) {
   Incarnation last = keeper.status().incarnation;
   const auto end =
-      archive::scan_log(*node.archive, 0, {.stop = node.stop()},
-                        [&](const archive::LogEntry& entry) { last = std::max(last, entry.incarnation); });
+      archive::scan_log(*node.archive, 0, {.stop = node.stop()}, [&](const archive::LogEntry& entry) {
+        // A log that no new catalog could be filled from must not cost the old one.
+        commit::Remains().take(entry.incarnation, entry.payload);
+        last = std::max(last, entry.incarnation);
+      });
   if (end == 0)
     fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
   spdlog::warn("replacing the catalog with incarnation {}", last + 1);

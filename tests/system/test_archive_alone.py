@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, content, damage, drain_held, put,
-                     put_cold)
+from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, content, damage,
+                     drain_held, put, put_cold)
 
 
 @pytest.fixture
@@ -38,14 +38,15 @@ def test_it_shows_what_was_persisted_and_changes_nothing(cluster: Cluster) -> No
     cluster.run("persist", "r", 2)
     cluster.run("mark", "r", 2, "--unfit")
     archive = as_directory(cluster)
-    wait_for("the mark", lambda: cluster.json("ls", "r", "--archive", archive)[1]["unfit"])
+    wait_for("the mark", lambda: bool(cluster.json("ls", "r", "--archive", archive)[1]["unfit"]))
     with drain_held(cluster):
         put(cluster, "r", 3, MiB)
         expected = [{**entry, "buffered": False} for entry in cluster.json("ls", "r")[:2]]
         cluster.kill(0, 1, 2, 3)
     before = files_of(archive)
 
-    for way in (["--archive", archive], ["--archive", cluster.dir / "cluster.toml"], ["--config", as_s3(cluster)]):
+    ways = [("--archive", archive), ("--archive", cluster.dir / "cluster.toml"), ("--config", as_s3(cluster))]
+    for way in ways:
         assert cluster.json("ls", *way) == ["r"]
         assert cluster.json("ls", "r", *way) == expected
         assert [entry["key"] for entry in cluster.json("ls", "r", 1, *way)] == ["data"]
@@ -53,14 +54,18 @@ def test_it_shows_what_was_persisted_and_changes_nothing(cluster: Cluster) -> No
         whole = content("r", 1, 20 * MiB)
         same = cluster.run("get", "r", "restart", "data", *way).out == whole
         assert same
-        assert cluster.run("get", "r", 1, "data", "--offset", 9 * MiB, "--length", 8, *way).out == whole[9 * MiB:][:8]
+        cell = cluster.run("get", "r", 1, "data", "--offset", 9 * MiB, "--length", 8, *way).out
+        assert cell == whole[9 * MiB:][:8]
         assert cluster.json("verify", "r", 1, *way)["segments"] > 2
         assert cluster.run("watch", "r", "--all", "--count", 2, *way).text == "1\n2\n"
         assert "only what was persisted" in cluster.run("get", "r", 3, "data", *way, code=NOT_FOUND).err
 
     writes: list[list[object]] = [
-        ["put", "r", 4, block(cluster, "k", b"x")], ["mark", "r", 1, "--unfit"], ["evict", "r", 1], ["stage", "r", 1],
-        ["abort", "r", 1], ["recover", "--yes"], ["status"], ["outcome", "r", 3, "--job", "j"]]
+        ["put", "r", 4, block(cluster, "k", b"x")], ["mark", "r", 1, "--unfit"], ["evict", "r", 1],
+        ["stage", "r", 1], ["abort", "r", 1], ["recover", "--yes"], ["status"], ["retire", 1],
+        ["outcome", "r", 3, "--job", "j"], ["prune", "r", "--keep-last", 1],
+        ["credential", "list"], ["credential", "authority"], ["wait"], ["bench"],
+        ["save", "r", 4, archive / "log"]]
     for command in writes:
         assert "needs a cluster" in cluster.run(*command, "--config", as_s3(cluster), code=REFUSED).err
     assert files_of(archive) == before

@@ -10,7 +10,7 @@ def test_no_caller_inherits_anothers_patience(cluster: Cluster) -> None:
     with cluster.paused("archive"):
         patient = [cluster.spawn("get", "r", 1, "data", "--timeout", "5m"), cluster.spawn("stage", "r", 1)]
         # By the end of this one, the patient callers' fetches are under way.
-        cluster.run("get", "r", 1, "data", "--offset", 7 * MiB, "--length", 1, "--timeout", "1s", code=UNAVAILABLE)
+        cluster.run("get", "r", 1, "data", "--offset", 7 * MiB, "--timeout", "1s", code=UNAVAILABLE)
         hasty = [cluster.spawn("get", "r", 1, "data", "--timeout", "2s")]
         hasty += [cluster.spawn(command, "r", 1, "--timeout", "5s") for command in ("verify", "stage")]
         for command in hasty:

@@ -17,7 +17,9 @@ using commit::Grant;
 
 struct Cluster {
   explicit Cluster(const Arguments& arguments)
-      : config(load_client_config(arguments.config_file())), patience{arguments.timeout().value_or(60s)} {}
+      : config(load_client_config(arguments.config_file())), patience{arguments.timeout().value_or(60s)} {
+    session.require_cluster("managing credentials");
+  }
 
   template <class Request>
   net::ReplyOf<Request> call(const Request& request) {

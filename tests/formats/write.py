@@ -1,0 +1,84 @@
+"""Writes RELEASE.tar.xz beside this file: the nodes' folders and the archive of a small cluster.
+
+Run it once for each release, after `make all`. Never replace the sample of a release that is out.
+"""
+
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+from faults.cluster import Cluster, wait_for  # noqa: E402
+from faults.sample import HOSTS, SAMPLES, codecs_in, sample_addresses  # noqa: E402
+
+
+def configure(cluster: Cluster) -> None:
+    """Every path is relative, so that the folder can be unpacked anywhere."""
+    cluster.run("init", cluster.dir, "--hosts", ",".join(HOSTS), "--folder", "/nodes", "--capacity", "1GiB",
+                "--archive", cluster.dir / "archive")
+    config = cluster.dir / "cluster.toml"
+    config.write_text(config.read_text().replace('"/nodes/', '"').replace(f'"{cluster.dir}/', '"'))
+
+
+def make_tree(tree: Path) -> None:
+    (tree / "mesh" / "empty folder").mkdir(parents=True)
+    (tree / "mesh" / "größe.dat").write_bytes(bytes(range(256)) * 20)
+    (tree / "empty").touch()
+    (tree / "run.sh").write_text("#!/bin/sh\n")
+    (tree / "run.sh").chmod(0o755)
+    (tree / "latest").symlink_to("mesh/größe.dat")
+
+
+def is_sealed(file: Path) -> bool:
+    """Its table ends with a small count of entries and a checksum."""
+    return file.stat().st_size >= 1 << 20 and 0 < int.from_bytes(file.read_bytes()[-8:-4], "little") < 100
+
+
+def fill(cluster: Cluster) -> None:
+    archive = cluster.dir / "archive"
+    (cluster.dir / "persisted.txt").write_bytes(cluster.run("write-persisted", program="format_sample").out)
+    make_tree(cluster.dir / "tree")
+    cluster.run("save", "files", 1, cluster.dir / "tree")
+    cluster.run("persist", "files", 1)
+    wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 12)
+    assert codecs_in(archive) == {0, 1, 2} and list(archive.glob("log/volumes/*"))
+
+    unmounted = archive.rename(cluster.dir / "unmounted")
+    written = cluster.run("write-unpersisted", program="format_sample")
+    (cluster.dir / "unpersisted.txt").write_bytes(written.out)
+    wait_for("the nodes to note it", lambda: len(list(cluster.dir.glob("node-*/committed/*"))) == len(HOSTS))
+    wait_for("a sealed file", lambda: any(map(is_sealed, cluster.dir.glob("node-*/shards/*.shards"))))
+    cluster.down()
+    unmounted.rename(archive)
+
+
+def pack(cluster: Cluster, sample: Path) -> None:
+    """Leaves out the secret and what is made from it. The test draws a new one."""
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub(r"(?m)^secret = .*", 'secret = "SECRET"', config.read_text()))
+    left_out = ["logs", "client.toml", "*.pem", "*.log", "*.pid", "*.tmp", ".Uploads"]
+    subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--owner=0", "--group=0",
+                    *(f"--exclude={name}" for name in left_out), "--file", sample, "."],
+                   cwd=cluster.dir, env={**os.environ, "XZ_OPT": "-9"}, check=True)
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as folder, sample_addresses():
+        cluster = Cluster(Path(folder) / "cluster")
+        sample = SAMPLES / f"{cluster.run('--version').text.split()[1]}.tar.xz"
+        try:
+            configure(cluster)
+            cluster.up()
+            fill(cluster)
+        finally:
+            cluster.close()
+        pack(cluster, sample)
+    print(f"Wrote {sample}: {sample.stat().st_size} bytes")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,81 @@
+"""What every release has stored still opens, whole. tests/formats holds a sample of each."""
+
+import secrets
+import shutil
+import stat
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from conftest import clean_up
+from faults.cluster import Cluster
+from faults.sample import SAMPLES, codecs_in, sample_addresses
+from support import NOT_FOUND, block
+
+
+@pytest.fixture(params=sorted(sample.name for sample in SAMPLES.glob("*.tar.xz")))
+def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.dir.mkdir()
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", SAMPLES / request.param],
+                   cwd=cluster.dir, check=True)
+    config = cluster.dir / "cluster.toml"
+    config.write_text(config.read_text().replace('"SECRET"', f'"{secrets.token_hex(32)}"'))
+    (cluster.dir / "alone.toml").write_text('[archive]\nurl = "archive"\n')
+    with sample_addresses():
+        yield cluster
+        crashes = clean_up(cluster)
+    assert not crashes, "\n".join(crashes)
+
+
+def tree_of(folder: Path) -> dict[Path, object]:
+    return {
+        entry.relative_to(folder): (
+            entry.readlink() if entry.is_symlink() else entry.is_dir() or entry.read_bytes(),
+            entry.lstat().st_mode & stat.S_IXUSR)
+        for entry in folder.rglob("*")}
+
+
+def check_whole(cluster: Cluster, config: str, *lists: str) -> None:
+    usual = cluster.env["CAIRN_CONFIG"]
+    cluster.env["CAIRN_CONFIG"] = str(cluster.dir / config)
+    found = cluster.run("describe", program="format_sample").text.splitlines()
+    expected = [line for name in lists for line in (cluster.dir / name).read_text().splitlines()]
+    assert sorted(line for line in found if not line.startswith("files ")) == sorted(expected)
+
+    restored = cluster.dir / "restored"
+    shutil.rmtree(restored, ignore_errors=True)
+    cluster.run("restore", "files", 1, restored)
+    assert tree_of(restored) == tree_of(cluster.dir / "tree")
+    for run, version in {tuple(line.split(":")[0].split()) for line in found}:
+        cluster.run("verify", run, version)
+    assert cluster.run("get", "blocks", "restart", "empty").out == b""
+    assert "pruned" in cluster.run("get", "bases", 1, "noise", code=NOT_FOUND).err
+    cluster.env["CAIRN_CONFIG"] = usual
+
+
+def test_this_release_has_a_sample(tmp_path: Path) -> None:
+    release = Cluster(tmp_path).run("--version").text.split()[1]
+    assert (SAMPLES / f"{release}.tar.xz").exists(), "run tests/formats/write.py"
+
+
+def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
+    assert codecs_in(stored.dir / "archive") >= {0, 1, 2}
+    check_whole(stored, "alone.toml", "persisted.txt")
+
+    # The archive lacks the unpersisted version, and only the catalog has the aborted one and the rule.
+    stored.up()
+    assert [(entry["state"], entry["buffered"]) for entry in stored.json("ls", "blocks")] == [
+        ("persisted", True), ("aborted", False), ("persisted", False)]
+    assert stored.json("retain", "many")["keep_every"] == 50
+    check_whole(stored, "client.toml", "persisted.txt", "unpersisted.txt")
+    stored.run("persist", "unpersisted", 7)
+    check_whole(stored, "alone.toml", "persisted.txt", "unpersisted.txt")
+
+    stored.wipe(0, 1, 2, 3)
+    stored.up(code=None)
+    stored.run("recover", "--yes")
+    check_whole(stored, "client.toml", "persisted.txt", "unpersisted.txt")
+    stored.run("put", "bases", 3, block(stored, "new", b"x"), "--base", 2)
+    assert stored.run("get", "bases", 3, "field/f64").out == stored.run("get", "bases", 2, "field/f64").out

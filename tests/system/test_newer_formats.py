@@ -1,0 +1,158 @@
+"""Whatever a later release may store is refused by name, and left as it is."""
+
+import base64
+import contextlib
+import http.client
+import json
+import ssl
+import struct
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import INVALID, REFUSED, UNAVAILABLE, Start, check, drain_held, put, put_cold, shard_files
+
+WORD = (1 << 64) - 1
+
+
+@pytest.fixture
+def cluster(start: Start) -> Cluster:
+    return start("--nodes", 4, "--capacity", "64MiB")
+
+
+def crc32c(data: bytes | bytearray, crc: int = 0) -> int:
+    crc ^= 0xffffffff
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82f63b78 if crc & 1 else 0)
+    return crc ^ 0xffffffff
+
+
+def mix(value: int) -> int:
+    value &= WORD
+    value = (value ^ value >> 31) * 0x9e3779b97f4a7c15 & WORD
+    value = (value ^ value >> 29) * 0xd6e8feb86659fd93 & WORD
+    return value ^ value >> 32
+
+
+@contextlib.contextmanager
+def changed(file: Path, data: bytes | bytearray) -> Iterator[None]:
+    before = file.read_bytes()
+    file.write_bytes(data)
+    yield
+    assert file.read_bytes() == data
+    file.write_bytes(before)
+
+
+def with_byte(data: bytes, offset: int, value: int) -> bytearray:
+    result = bytearray(data)
+    result[offset] = value
+    return result
+
+
+def newer_entry(entry: Path, offset: int) -> bytearray:
+    data = with_byte(entry.read_bytes(), offset, 99)
+    struct.pack_into("<I", data, len(data) - 4, crc32c(data[:-4]))
+    return data
+
+
+def newer_frame(pack: Path, offset: int) -> bytearray:
+    """Changes a byte of the pack's first frame."""
+    writer, nonce, number = pack.name.split("-")
+    rank = 1 << 20 if writer == "index" else int(writer)
+    pack_hash = mix(mix(mix(int(pack.parent.name, 16)) + (rank << 32 | int(nonce, 16))) + int(number))
+    data = with_byte(pack.read_bytes(), offset, 99)
+    length = struct.unpack_from("<I", data, 4)[0]
+    struct.pack_into("<I", data, 0, crc32c(data[4:length], mix(mix(pack_hash)) & 0xffffffff))
+    return data
+
+
+def newer_shard(file: Path) -> bytearray:
+    """Changes the first record's header, beneath its mask."""
+    salt = int(file.stem.split("-")[2], 16)
+    mask = struct.pack("<8Q", *(mix(mix(salt) + at) for at in range(0, 64, 8)))
+    data = file.read_bytes()
+    header = with_byte(bytes(a ^ b for a, b in zip(data, mask)), 4, 99)
+    struct.pack_into("<I", header, 60, crc32c(header[:60]))
+    return bytearray(a ^ b for a, b in zip(header, mask)) + data[64:]
+
+
+def test_in_the_archive(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 100)
+    archive = next((cluster.dir / "archive").rglob("log")).parent
+    entry = max(archive.glob("log/0*"))
+    data = next(archive.glob("data/*/0-*"))
+    index = max(archive.glob("data/*/index-*"), key=lambda file: file.stat().st_size)
+    assert index.read_bytes()[13] == 0, "the page is stored raw, so that its first byte can be changed"
+    frames = [(data, newer_frame(data, 12)), (data, newer_frame(data, 13)), (index, newer_frame(index, 12)),
+              (index, newer_frame(index, 14))]
+    for file, newer in frames:
+        with changed(file, newer):
+            assert "upgrade" in cluster.run("get", "r", 1, "data", code=REFUSED).err
+            assert "upgrade" in cluster.run("get", "r", 1, "data", "--archive", archive, code=REFUSED).err
+        cluster.run("evict", "r", 1)  # The nodes forget what they have fetched.
+
+    cluster.wipe(0, 1, 2, 3)
+    cluster.up(code=None)
+    for offset in (8, 24):  # The entry's format, and its payload's.
+        with changed(entry, newer_entry(entry, offset)):
+            assert "upgrade" in cluster.run("ls", "--archive", archive, code=REFUSED).err
+            assert "upgrade" in cluster.run("recover", "--yes", code=REFUSED).err
+    cluster.run("recover", "--yes")
+    check(cluster, "r", 1, 100)
+
+
+def test_in_a_nodes_folder(cluster: Cluster) -> None:
+    folder, config = cluster.node_dir(0), cluster.dir / "cluster.toml"
+    with drain_held(cluster):
+        put(cluster, "r", 1, 100)
+        testimony = wait_for("the node's note", lambda: list(folder.glob("committed/" + "?" * 16)))[0]
+        cluster.kill(0)
+
+    def refusal(code: int = REFUSED) -> str:
+        return cluster.run("node", "--config", config, "--node", 0, code=code).err
+
+    shards, memory = shard_files(cluster, 0)[0], folder / "catalog" / "memory"
+    after_length = next(at for at, byte in enumerate(memory.read_bytes()) if byte < 0x80) + 1
+    for file, newer in [(shards, newer_shard(shards)), (testimony, with_byte(testimony.read_bytes(), 0, 99)),
+                        (memory, with_byte(memory.read_bytes(), after_length, 99))]:
+        with changed(file, newer):
+            assert "upgrade" in refusal()
+    marker = shards.with_name("format-99")
+    marker.touch()
+    assert "upgrade" in refusal()
+    marker.unlink()
+    with changed(config, config.read_bytes().replace(b"\nformat = ", b"\nformat = 9")):
+        assert "newer Cairn" in refusal(INVALID)
+    cluster.up()
+    cluster.wait_healthy()
+
+
+def put_in_catalog(cluster: Cluster, key: str, value: bytes) -> None:
+    """Writes as a later release's node 0 would, with that node's certificate."""
+    node = tomllib.loads((cluster.dir / "cluster.toml").read_text())["node"][0]
+    folder = cluster.node_dir(0) / "catalog"
+    context = ssl.create_default_context(cafile=folder / "authority.pem")
+    context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+    body = {"key": base64.b64encode(key.encode()).decode(), "value": base64.b64encode(value).decode()}
+    member = http.client.HTTPSConnection("127.0.0.1", node["catalog_client_port"], context=context)
+    with contextlib.closing(member):
+        member.request("POST", "/v3/kv/put", json.dumps(body))
+        assert member.getresponse().status == 200
+
+
+@pytest.mark.parametrize("key, value", [("r/run/r", b"\x63"), ("r/novelty", b"\x01"), ("head", b"\x01\x63")],
+                         ids=["record", "key", "layout"])
+def test_in_the_catalog(cluster: Cluster, key: str, value: bytes) -> None:
+    put(cluster, "r", 1, 100)
+    cluster.run("persist", "r", 1)
+    put_in_catalog(cluster, key, value)
+    cluster.kill(0, 1, 2, 3)
+    cluster.up("--timeout", "1s", code=None)
+    cluster.wait_status("the reason", lambda status: "upgrade" in str(status["problems"]))
+    cluster.run("newest", "r", "--timeout", "1s", code=UNAVAILABLE)
+    # Replacing the catalog would lose what only a later release can read.
+    assert "upgrade" in cluster.run("recover", "--yes", code=REFUSED).err
