@@ -20,8 +20,10 @@ file(CONFIGURE OUTPUT ${exports} CONTENT "{ global: PyInit__native; local: *; };
 file(GLOB sources CONFIGURE_DEPENDS bindings/python/native/*.cpp)
 add_library(cairn_python MODULE ${sources})
 set_target_properties(cairn_python PROPERTIES
-  PREFIX "" OUTPUT_NAME _native CXX_VISIBILITY_PRESET hidden LINK_DEPENDS ${exports}
-  EXCLUDE_FROM_ALL $<BOOL:${CAIRN_SANITIZE}>)
+  PREFIX "" OUTPUT_NAME _native CXX_VISIBILITY_PRESET hidden LINK_DEPENDS ${exports})
+if(CAIRN_SANITIZE)
+  set_target_properties(cairn_python PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
 target_include_directories(cairn_python SYSTEM PRIVATE ${python_include} ${PYBIND11_INCLUDE})
 target_compile_definitions(cairn_python PRIVATE CAIRN_VERSION="${PROJECT_VERSION}" NDEBUG)
 target_link_libraries(cairn_python PRIVATE cairn_client)
