@@ -359,7 +359,10 @@ Health assess(const View& view, bool founded_before) {
                                    voters, needed)};
   if (!view.own().knows.saved.exists() || !view.own().knows.settled.exists())
     return {.problem = "the catalog's members have yet to save their roster"};
-  return {.full_strength = serving == voters && voters >= wanted_members(view) &&
+  const auto is_active = [&](NodeId node) { return active(view, node); };
+  const std::size_t lasting = std::ranges::count_if(roster.voters(), is_active, &Seat::node);
+  const std::size_t possible = std::ranges::count_if(view.present(), is_active);
+  return {.full_strength = serving == voters && lasting >= std::min(possible, full_members) &&
                            same_voters(roster, view.own().knows.settled)};
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "commit/stripes.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -38,17 +40,14 @@ class Regrouping {
     if (active.size() > widest_stripe) groups_.resize(std::max(groups_.size(), active.size()));
     for (const NodeId node : active) {
       if (!map.up(node)) continue;
-      // A successor is kept for its predecessor's slots, since it could not take them beside one of its own.
       const auto predecessor = map.members[node].replaces;
-      if (predecessor && load_[*predecessor] > 0) {
-        successors_[*predecessor] = node;
-      } else {
-        candidates_.push_back(node);
-      }
+      if (predecessor) successors_[*predecessor] = node;
+      // It could not take its predecessor's slots beside one of its own, so it gets none before that leaves.
+      if (!predecessor || !map.members[*predecessor].active()) candidates_.push_back(node);
     }
   }
 
-  void relieve(const std::function<bool(NodeId)>& long_dead) {
+  void relieve(const std::function<bool(NodeId)>& long_dead, bool by_successors) {
     for (Group& group : groups_) {
       for (Slot& slot : group) {
         if (slot.empty() || (map_.members[slot.front()].active() && !long_dead(slot.front()))) continue;
@@ -57,7 +56,7 @@ class Regrouping {
         const auto fit = [&](NodeId node) { return may_take(group, slot, node); };
         if (successor != successors_.end() && fit(successor->second)) {
           give(slot, successor->second);
-        } else if (const auto node = best(fit, rank)) {
+        } else if (const auto node = by_successors ? std::nullopt : best(fit, rank)) {
           give(slot, *node);
         }
       }
@@ -110,9 +109,16 @@ class Regrouping {
   }
 
   std::vector<Group> run(const std::function<bool(NodeId)>& long_dead) {
-    relieve(long_dead);
+    relieve(long_dead, true);
+    relieve(long_dead, false);
     for (Group& group : groups_) give_back(group);
     for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
+    // Writers must not wait for slots that are themselves waiting for open versions.
+    if (map_.domains.sizes(candidates_).size() > limits::parity_shards &&
+        std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) {
+      groups_.emplace_back();
+      widen(groups_.size() - 1);
+    }
     for (std::size_t group = 0; moved_ && group < map_.groups.size(); ++group) {
       if (groups_[group] == map_.groups[group]) balance(groups_[group]);
     }
@@ -120,6 +126,9 @@ class Regrouping {
   }
 
  private:
+  bool writable(const Group& group) const {
+    return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
+  }
   bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
   bool eases(const Slot& slot, NodeId node) const { return load_[slot.front()] > load_[node] + 1; }
 

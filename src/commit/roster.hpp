@@ -36,7 +36,10 @@ class Roster {
   /// large as the largest.
   std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;
   std::uint64_t live_capacity() const { return capacity_of(taking_nodes(), map_.domains); }
-  std::uint64_t full_capacity() const { return capacity_of(active_nodes(map_.members), map_.domains); }
+  /// With a node down, stripes may be narrower and so fill more.
+  std::uint64_t full_capacity() const {
+    return std::max(live_capacity(), capacity_of(active_nodes(map_.members), map_.domains));
+  }
   /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much.
   std::uint64_t unevenness() const;
 

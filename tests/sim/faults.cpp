@@ -25,6 +25,7 @@ void Faults::strike() {
 }
 
 void Faults::fail_one_node() {
+  if (world_.plan.restarts) return;
   ++world_.counts["single failures"];
   (this->*world_.random.one_of({&Faults::crash, &Faults::wipe, &Faults::pause_node, &Faults::isolate_node,
                                 &Faults::fail_disk}))();
@@ -87,6 +88,7 @@ void Faults::wipe_many() {
   for (const auto& node : world_.nodes) {
     if (!world_.random.percent(share)) continue;
     world_.trace("FAULT: node {} loses its catalog, and perhaps all", node->id);
+    node->config = world_.file;
     restore(*node, {world_.random.percent(50) ? world_.tiers.disks[node->id] : Disk{}});
   }
 }

@@ -18,7 +18,8 @@ std::optional<commit::Holding> Flight::advance(const commit::ClusterMap& map) {
   if (world_.now() < send_at_) return std::nullopt;
   send_at_ = world_.now() + 250ms;
   for (const std::uint8_t slot : segment.slots()) {
-    if (!holders_.contains(slot)) put(slot, map.groups[segment.ref.placement.group][slot].front());
+    const auto nodes = segment.holders(map.groups, slot);
+    if (!holders_.contains(slot) && !nodes.empty()) put(slot, nodes.front());
   }
   return std::nullopt;
 }

@@ -35,6 +35,7 @@ void Keeper::end_round() {
     adopt({.roster = std::move(*plan)});
   }
   act();
+  seats_ = settled_seats(view_);
   health_ = assess(view_, world_.tiers.log.size() > 1);
   world_.oracle.was_whole |= health_.full_strength && world_.oracle.disasters == 0;
   if (member_.leads) change_seats();
@@ -77,12 +78,14 @@ void Keeper::watch() {
 void Keeper::survey() {
   const bool all = !health_.problem.empty() || refounding_ != 0 || (member_.leads && !health_.full_strength);
   const std::vector<Seat>& seats = report_.knows.roster.seats;
-  view_.self = node_.id;
-  view_.nodes = world_.plan.nodes;
+  if (const auto members = node_.book().read(); std::exchange(members_, members) != members) {
+    view_ = catalog::View::of(node_.id, *members);
+    usual_ = usual_nodes(view_);
+  }
   view_.silent.clear();
   for (NodeId id = 0; id < view_.nodes; ++id) {
-    const bool asked =
-        with_news_.erase(id) > 0 || all || id < first_nodes || std::ranges::count(seats, id, &Seat::node) > 0;
+    const bool asked = with_news_.erase(id) > 0 || (all && view_.tenure(id) != Tenure::retired) ||
+                       usual_.contains(id) || std::ranges::count(seats, id, &Seat::node) > 0;
     if (asked && world_.schedule.answers(node_.process, world_.node(id).process)) {
       Keeper& other = world_.node(id).keeper();
       if (report_.knows.roster.incarnation > other.report_.knows.roster.incarnation)
@@ -168,6 +171,7 @@ void Keeper::change_seats() {
   using enum catalog::SeatChange::Kind;
   const auto change = decide_seats(view_, world_.plan.replace_after);
   if (!change || world_.raft.serve(node_.id) != node_.id) return;
+  if (change->kind == hand_lead) return world_.raft.stand(change->seat.node);
   std::vector<Seat> seats = *member_.data.last->seats;
   const auto seat = std::ranges::find(seats, change->seat.token, &Seat::token);
   if (change->kind == add_learner) {
@@ -214,7 +218,7 @@ std::optional<NodeId> Keeper::ask() {
 bool Keeper::guard(const Entry& entry) {
   std::set<catalog::Token> holders;
   const Entry* listing = nullptr;
-  for (NodeId id = 0; id < world_.plan.nodes; ++id) {
+  for (NodeId id = 0; id < view_.nodes; ++id) {
     const Member& member = world_.raft.members[id];
     if (!member.running || member.data.catalog != report_.knows.roster.catalog ||
         !world_.schedule.answers(node_.process, world_.node(id).process)) {

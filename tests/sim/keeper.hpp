@@ -17,7 +17,7 @@ struct Memory {
 
 class Keeper {
  public:
-  /// Every keeper asks these in every round.
+  /// Every keeper asks these in every round, unless they have retired.
   static constexpr NodeId first_nodes = 8;
 
   Keeper(World& world, Node& node);
@@ -33,6 +33,7 @@ class Keeper {
 
   const catalog::Report& report() const { return report_; }
   const catalog::Health& health() const { return health_; }
+  const std::vector<NodeId>& seats() const { return seats_; }
 
  private:
   void begin_round();
@@ -49,6 +50,9 @@ class Keeper {
   Node& node_;
   Member& member_;
   catalog::Report report_;
+  std::shared_ptr<const Membership> members_;
+  std::set<NodeId> usual_;
+  std::vector<NodeId> seats_;
   catalog::View view_;
   catalog::Health health_{.problem = "starting"};
   std::map<NodeId, Millis> silent_since_;

@@ -11,12 +11,16 @@ commit::Relay::PeerId peer_of(const Rank& rank, std::uint64_t stay) { return ran
 }  // namespace
 
 void Node::start() {
+  if (!in_service) return;
+  if (world_.random.percent(50)) config = world_.file;
   world_.trace("node {} starts", id);
   process.alive = true;
   process.paused_until = process.inbox_until = {};
   ++process.life;
   world_.tiers.mount(id);
   running_.emplace(world_, *this);
+  const commit::ClusterMap& kept = *world_.tiers.disks[id].map;
+  book().learn(kept.members, kept.edition());
   world_.schedule.after(process, world_.random.between(0ms, 50ms), [this, now = world_.now()] { tick(now); });
 }
 
@@ -37,14 +41,24 @@ void Node::crash(bool loudly) {
 }
 
 void Node::follow(const Announcement& announcement) {
-  if (announcement.term <= relay().term()) return;
+  if (announcement.term <= relay().term() || announcement.coordinator >= book().read()->size()) return;
   running_->coordinator = announcement.coordinator;
   running_->relay.follow(announcement.term);
   carry_out();
 }
 
+void Node::note(const commit::ClusterMap& map) {
+  auto& kept = world_.tiers.disks[id].map;
+  if (map.stamp <= kept->stamp ||
+      (map.stamp.term == kept->stamp.term && map.stamp.groups == kept->stamp.groups))
+    return;
+  kept = std::make_shared<commit::ClusterMap>(map);
+  book().learn(map.members, map.edition());
+}
+
 void Node::receive(commit::Ruling ruling) {
   running_->relay.receive(std::move(ruling));
+  note(relay().map());
   carry_out();
 }
 
@@ -68,6 +82,12 @@ void Node::disconnected(Rank& rank, std::uint64_t stay) {
 void Node::tick(Millis last) {
   running_->relay.pass(world_.now() - last);
   carry_out();
+  if (!relay().in_touch()) {
+    const std::vector<NodeId> known = present_nodes(*book().read());
+    const NodeId other = known[world_.random.below(known.size())];
+    if (world_.schedule.answers(process, world_.node(other).process)) note(*world_.tiers.disks[other].map);
+  }
+  if (!book().at(id).active()) running_->office.hand_over();
   running_->office.tick();
   world_.schedule.after(process, 100ms, [this, now = world_.now()] { tick(now); });
 }
@@ -134,6 +154,7 @@ commit::NodeFacts Node::facts() const {
   }
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
   facts.sent_bytes = sent_bytes;
+  facts.catalog_seats = running_->keeper.seats();
   return facts;
 }
 

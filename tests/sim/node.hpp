@@ -1,4 +1,4 @@
-// A buffer node around the real Relay. Stands for node::RelayHost and node::Housekeeper.
+// A buffer node around the real Relay. Stands for node::RelayHost, Housekeeper and Registry.
 #pragma once
 
 #include "commit/relay.hpp"
@@ -30,19 +30,28 @@ class Node {
   const commit::Relay& relay() const { return running_->relay; }
   Announcement followed() const { return {relay().term(), running_->coordinator}; }
   const std::map<commit::PartyId, Keys>& shelf() const { return running_->shelf; }
+  AddressBook& book() { return running_->book; }
+  /// Keeps the map on its disk, if it is news.
+  void note(const commit::ClusterMap& map);
   Keeper& keeper() { return running_->keeper; }
   Office& office() { return running_->office; }
 
   const NodeId id;
   Process process{.alive = false};
   Memory memory;
+  bool in_service = false;       ///< Otherwise it does not start.
+  Membership config;             ///< Its copy of the file, which may be old.
   std::uint64_t sent_bytes = 0;  ///< To the archive.
 
  private:
   struct Running {
     Running(World& world, Node& node)
-        : relay(node.id, node.boot(), world.plan.lease), keeper(world, node), office(world, node) {}
+        : book(node.config),
+          relay(node.id, node.boot(), world.plan.lease),
+          keeper(world, node),
+          office(world, node) {}
 
+    AddressBook book;
     commit::Relay relay;
     Keeper keeper;
     Office office;

@@ -23,8 +23,8 @@ void Office::later(Millis delay, Schedule::Action action) {
 void Office::tick() {
   if (held_ || world_.now() < idle_until_ || node_.relay().silence() < coordinator_silence) return;
   const auto vacant = find_vacancy();
-  if (!vacant) return;
-  const std::uint32_t nodes = world_.plan.nodes;
+  if (!vacant || !node_.book().at(node_.id).active()) return;
+  const std::uint32_t nodes = node_.book().read()->size();
   const std::uint32_t place = (node_.id + nodes - (vacant->node.value_or(nodes - 1) + 1) % nodes) % nodes;
   const Millis wait = turn * std::min(place, 10U);
   idle_until_ = world_.now() + wait + 2 * turn;
@@ -32,6 +32,22 @@ void Office::tick() {
     if (!held_ && node_.relay().silence() >= coordinator_silence && node_.relay().term() <= vacant->term)
       claim(*vacant);
   });
+}
+
+bool Office::hand_over() {
+  if (coordinator() == nullptr) return false;
+  const commit::ClusterMap& map = node_.relay().map();
+  for (NodeId step = 1; step < map.nodes.size(); ++step) {
+    Node& heir = world_.node((node_.id + step) % map.nodes.size());
+    if (!map.takes_shards(heir.id) || !world_.schedule.answers(node_.process, heir.process)) continue;
+    const catalog::Office office{held_->head.term, node_.id, held_->vacant.incarnation};
+    world_.schedule.send(node_.process, heir.process, [&heir, office] {
+      if (!heir.office().held_ && heir.book().at(heir.id).active()) heir.office().claim(office);
+    });
+    ++world_.counts["handovers offered"];
+    break;
+  }
+  return true;
 }
 
 std::optional<Announcement> Office::probe(NodeId other) {
@@ -52,9 +68,9 @@ std::optional<catalog::Office> Office::find_vacancy() {
     seen = {head.node ? head.term : Term{incarnation} << 32, head.node, incarnation};
   }
   std::set<NodeId> probed{node_.followed().coordinator};
-  for (std::uint64_t i = 0, first = world_.random.below(world_.plan.nodes); i < 5; ++i) {
-    probed.insert((first + i) % world_.plan.nodes);
-  }
+  const std::vector<NodeId> present = present_nodes(*node_.book().read());
+  for (std::uint64_t i = 0, first = world_.random.below(present.size()); i < 5; ++i)
+    probed.insert(present[(first + i) % present.size()]);
   if (seen && seen->node) probed.insert(*seen->node);
 
   bool taken = false;
@@ -102,13 +118,15 @@ void Office::found() {
   if (!remains.entered && !remains.superseded)
     tiers.log.push_back({incarnation, encode_stored(commit::LogPayload{founding})});
   remains.log_position = tiers.log.size();
-  for (NodeId other = 0; other < world_.plan.nodes; ++other) {
+  for (NodeId other = 0; other < node_.book().read()->size(); ++other) {
     if (!world_.schedule.answers(node_.process, world_.node(other).process)) continue;
+    node_.note(*tiers.disks[other].map);
     for (const auto& [txn, testimony] : tiers.disks[other].testimonies)
       remains.testimonies.push_back(testimony);
   }
   world_.oracle.founding(incarnation, remains.testimonies);
-  commit::found(ledger, remains, Membership(world_.plan.nodes));
+  remains.groups = tiers.disks[node_.id].map->groups;
+  commit::found(ledger, remains, *node_.book().read());
   flush(ledger.take_changes(), [this] { serve(false); });
 }
 
@@ -116,6 +134,9 @@ void Office::serve(bool cold_start) {
   ++world_.counts["terms"];
   const Plan& plan = world_.plan;
   const Term term = held_->head.term;
+  const Membership& members = held_->ledger->members();
+  node_.book().learn(members, {term, 0});
+  if (node_.id >= members.size() || members[node_.id].retired()) return resign("it is no member");
   const commit::Settings settings{
       node_.id,           term,       held_->vacant.incarnation, held_->vacant.node,
       cold_start,         plan.lease, plan.replace_after,        world_.random.next(),

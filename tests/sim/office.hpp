@@ -20,6 +20,8 @@ class Office {
   Office(World& world, Node& node) : world_(world), node_(node) {}
 
   void tick();
+  /// Asks another node to claim the next term. Returns whether this one holds the role.
+  bool hand_over();
   /// `life` is the sender's.
   void receive(commit::Batch batch, std::uint32_t life);
   void disconnected(NodeId from, BootId boot);

@@ -71,7 +71,7 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   } else if (change.key.starts_with("fence/")) {
     book.fenced.insert(decode_stored<std::pair<std::string, std::string>>(value));
   } else if (change.key == "members") {
-    return;
+    take_members(book, decode_stored<Membership>(value));
   } else if (change.key == "groups") {
     book.groups = decode_stored<std::vector<commit::Group>>(value);
     if (book.founded) ++world_.counts["regroupings"];
@@ -186,6 +186,39 @@ bool Oracle::swept() {
     }
   }
   return left.empty();
+}
+
+void Oracle::take_members(Book& book, const Membership& members) {
+  racks_suffice_ &= domains_of(members).kind == DomainKind::rack;
+  const Membership before = std::exchange(book.members, members);
+  if (!book.founded || present_nodes(before).size() <= present_nodes(members).size()) return;
+  world_.trace("catalog: a node has retired");
+  for (const auto& [txn, record] : book.records) {
+    if (record.state != State::committed) continue;
+    for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+      const Segment& segment = world_.tiers.segment(number);
+      std::set<std::uint8_t> kept;
+      for (const auto& [slot, node, life] : segment.copies) {
+        if (node < members.size() && !members[node].retired()) kept.insert(slot);
+      }
+      demand(kept.size() == segment.ref.placement.shards(),
+             "a node retires while {} lacks a shard without it", name_of(record));
+    }
+  }
+}
+
+void Oracle::check_racks(const Record& record) {
+  if (!racks_suffice_ || current_ != 1) return;
+  ++world_.counts["versions checked for racks"];
+  for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
+    const Segment& segment = world_.tiers.segment(number);
+    std::map<std::string, std::uint8_t> slots;
+    for (const std::uint8_t slot : segment.slots()) {
+      const auto holders = segment.holders(books_[current_].groups, slot);
+      demand(holders.empty() || slots.emplace(world_.plan.record_of(holders.front()).rack, slot).second,
+             "two shards of a segment of {} share a rack", name_of(record));
+    }
+  }
 }
 
 void Oracle::take_owner(Book& book, const std::string& run, const std::string& owner) {
@@ -316,6 +349,7 @@ bool Oracle::exists(const Record& record) {
 void Oracle::check_data() {
   for (const auto& [txn, record] : records()) {
     if (!record.readable() || given_up_.contains(txn) || regrouped_.contains(txn)) continue;
+    if (record.state == State::committed) check_racks(record);
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       demand(world_.tiers.exists(books_[current_].groups, number) ||
                  (record.state == State::committed && world_.tiers.segment(number).blows.size() > 1),
@@ -337,7 +371,9 @@ bool Oracle::repaired() {
       continue;
     for (const SegmentNumber number : segments) {
       for (const std::uint8_t slot : tiers.segment(number).slots()) {
-        const NodeId node = books_[current_].groups[tiers.segment(number).ref.placement.group][slot].front();
+        const auto holders = tiers.segment(number).holders(books_[current_].groups, slot);
+        if (holders.empty()) continue;
+        const NodeId node = holders.front();
         if (!tiers.holds(node, {number, slot}) && tiers.has_room(node, {number, slot})) return false;
       }
     }

@@ -67,6 +67,7 @@ class Oracle {
     std::map<std::string, std::string> owners;
     std::set<std::pair<std::string, std::string>> fenced;
     std::vector<commit::Group> groups;
+    Membership members;
     std::set<TxnId> attested;  ///< At its founding.
     /// By job, as each took its run: the versions that its restart may get, and the one that it got.
     std::map<std::string, std::set<TxnId>> choices;
@@ -77,6 +78,8 @@ class Oracle {
   void take_record(Book& book, const commit::Record& record);
   void take_commit(Book& book, const commit::Record& record);
   void take_prune(Book& book, const commit::Record& record);
+  void take_members(Book& book, const Membership& members);
+  void check_racks(const commit::Record& record);
   void take_owner(Book& book, const std::string& run, const std::string& owner);
   void take_founding(Book& book, Incarnation incarnation);
   void note_choice(Book& book, const std::string& run);
@@ -84,6 +87,7 @@ class Oracle {
   World& world_;
   std::map<Incarnation, Book> books_;
   Incarnation current_ = 0;
+  bool racks_suffice_ = true;               ///< In every membership so far.
   std::map<TxnId, commit::Record> logged_;  ///< The highest revision in the archive's log.
   std::set<TxnId> given_up_;
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.

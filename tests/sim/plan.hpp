@@ -1,7 +1,7 @@
 // The limits of one seed, drawn at random.
 #pragma once
 
-#include "base/limits.hpp"
+#include "base/membership.hpp"
 #include "sim/schedule.hpp"
 
 namespace cairn::sim {
@@ -9,7 +9,11 @@ namespace cairn::sim {
 struct Plan {
   explicit Plan(Random& random)
       : single_failure(random.percent(25)),
-        nodes(random.percent(6) ? random.between(17, 20) : random.one_of({4, 4, 5, 5, 6, 7, 9})),
+        changes(random.percent(50)),
+        restarts(random.percent(single_failure ? 30 : 10)),
+        founders(random.percent(8) ? random.between(15, 20) : random.one_of({4, 4, 5, 5, 6, 7, 9})),
+        nodes(founders + (changes ? random.between(1, 3) : 0)),
+        racks(random.one_of({1, 1, 4, 5})),
         runs(random.between(1, 3)),
         most_ranks(random.one_of({1, 2, 3, 4})),
         segment_bytes(random.one_of({MiB, 8 * MiB})),
@@ -27,9 +31,17 @@ struct Plan {
         mischief(single_failure ? 0 : random.one_of({0, 3, 10})),
         based(random.one_of({0, 50, 100})) {}
 
+  NodeRecord record_of(NodeId node) const {
+    return {{std::to_string(node), 1}, 2, 3, std::to_string(node), std::to_string(node % racks)};
+  }
+
   /// One node fails once and nothing else goes wrong, so nothing may be aborted.
   bool single_failure;
-  std::uint32_t nodes;
+  bool changes;   ///< Nodes are added, replaced and retired meanwhile.
+  bool restarts;  ///< They are restarted in turn, which takes the place of the single failure.
+  std::uint32_t founders;
+  std::uint32_t nodes;  ///< With those that may be added.
+  std::uint32_t racks;
   std::uint32_t runs;
   std::uint32_t most_ranks;
   std::uint64_t segment_bytes;

@@ -63,6 +63,8 @@ class Raft {
   /// Adds an entry to a leader's log. It is committed by later calls of serve.
   void propose(NodeId leader, const Head& head, std::vector<catalog::Change> changes);
   void propose(NodeId leader, std::vector<catalog::Seat> seats);
+  /// Holds an election at once.
+  void stand(NodeId candidate);
 
   std::vector<Member> members;  ///< By node.
 
@@ -70,7 +72,6 @@ class Raft {
   Entry& append(NodeId leader);
   bool in_touch(NodeId from, const catalog::Seat& seat);
   bool replicate(NodeId leader);
-  void stand(NodeId candidate);
 
   World& world_;
   std::deque<Entry> entries_;

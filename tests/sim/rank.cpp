@@ -97,7 +97,7 @@ void Rank::broken(std::uint64_t stay) {
 void Rank::move() {
   world_.schedule.after(process, world_.plan.lease,
                         [this, home = home_, stay = stay_] { close(home, stay); });
-  const std::uint32_t nodes = world_.plan.nodes;
+  const std::uint32_t nodes = world_.file.size();
   std::uint32_t step = 1;
   while (step < nodes && !map_.up((home_ + step) % nodes)) ++step;
   // Suspicion soon rules out every node of a stale map.

@@ -1,5 +1,6 @@
 #include "sim/scenario.hpp"
 
+#include "sim/admin.hpp"
 #include "sim/faults.hpp"
 #include "sim/job.hpp"
 #include "sim/node.hpp"
@@ -16,7 +17,7 @@ using Complaint = std::function<std::string()>;
 
 class Scenario {
  public:
-  explicit Scenario(World& world) : world_(world), faults_(world) {}
+  explicit Scenario(World& world) : world_(world), faults_(world), admin_(world) {}
 
   void run() {
     const Plan& plan = world_.plan;
@@ -35,6 +36,7 @@ class Scenario {
           [this] { return world_.tiers.archive_up || world_.oracle.repaired() ? "" : "shards are missing"; });
     world_.tiers.archive_up = true;
     await("ending the jobs", [this] { return jobs_running(); });
+    await("changing the nodes", [this] { return world_.plan.changes ? admin_.unfinished() : ""; });
     await("draining", [this] { return unsettled_versions(); });
     write_again();
     await("draining again", [this] { return unsettled_versions(); });
@@ -48,6 +50,7 @@ class Scenario {
  private:
   void advance() {
     world_.schedule.run_until(world_.now() + beat);
+    if ((world_.plan.changes || world_.plan.restarts) && world_.random.percent(40)) admin_.look();
     if (world_.now() < operator_at_) return;
     operator_at_ = world_.now() + 1s;
     world_.oracle.check_data();
@@ -121,6 +124,8 @@ class Scenario {
 
   std::string not_serving() {
     for (const auto& node : world_.nodes) {
+      if (!node->in_service) continue;
+      if (!node->process.alive) return fmt::format("node {} is being restarted", node->id);
       if (!node->relay().in_touch())
         return fmt::format("node {} is out of touch: {}", node->id, node->keeper().health().problem);
       if (!node->keeper().health().full_strength)
@@ -149,6 +154,7 @@ class Scenario {
     if (!world_.oracle.swept()) return "the archive keeps what only pruned versions need";
     std::uint32_t coordinators = 0;
     for (const auto& node : world_.nodes) {
+      if (!node->process.alive) continue;
       const Disk& disk = world_.tiers.disks[node->id];
       if (world_.tiers.bytes(node->id, true) > 0) return fmt::format("node {} holds debris", node->id);
       if (!disk.testimonies.empty()) return fmt::format("node {} keeps a testimony", node->id);
@@ -164,6 +170,7 @@ class Scenario {
 
   World& world_;
   Faults faults_;
+  Admin admin_;
   Millis operator_at_{0};
   Millis served_at_{0};
   int tries_ = 0;
@@ -174,6 +181,11 @@ class Scenario {
 
 World::World(std::uint64_t seed, std::string* trace_into) : traced(trace_into), random(seed) {
   for (NodeId id = 0; id < plan.nodes; ++id) nodes.push_back(std::make_unique<Node>(*this, id));
+  for (NodeId id = 0; id < plan.founders; ++id) file.push_back(plan.record_of(id));
+  for (NodeId id = 0; id < plan.founders; ++id) {
+    nodes[id]->in_service = true;
+    nodes[id]->config = file;
+  }
 }
 
 World::~World() = default;

@@ -92,8 +92,9 @@ class Work : public std::enable_shared_from_this<Work> {
       if (!task.portion.covers(segment.ref.id.pack)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
       for (const std::uint8_t slot : segment.slots()) {
-        const NodeId holder = map().groups[segment.ref.placement.group][slot].front();
-        if (!map().up(holder)) continue;
+        const auto holders = segment.holders(map().groups, slot);
+        if (holders.empty() || !map().up(holders.front())) continue;
+        const NodeId holder = holders.front();
         if (!tiers.holds(holder, {number, slot})) {
           if (const Errc code = read(number); code != Errc::ok)
             return failed(code, "a segment cannot be read");

@@ -1,5 +1,6 @@
 #include "sim/tiers.hpp"
 
+#include "commit/stripes.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {
@@ -11,19 +12,22 @@ std::vector<std::uint8_t> Segment::slots() const {
   return slots;
 }
 
+std::span<const NodeId> Segment::holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const {
+  if (ref.placement.group >= groups.size() || slot >= groups[ref.placement.group].size()) return {};
+  return groups[ref.placement.group][slot];
+}
+
 Tiers::Tiers(World& world) : disks(world.plan.nodes), world_(world) {}
 
 std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId txn, std::uint32_t length) {
   if (map.groups.empty()) return std::nullopt;
   Random& random = world_.random;
-  format::Placement placement{static_cast<std::uint16_t>(random.below(map.groups.size()))};
-  const commit::Group& group = map.groups[placement.group];
-  const std::size_t width = length < world_.plan.segment_bytes / 2 ? random.between(3, 4) : group.size();
-  for (std::size_t i = 0, first = random.below(group.size()); i < group.size(); ++i) {
-    const std::size_t slot = (first + i) % group.size();
-    if (map.up(group[slot].front()) && placement.shards() < width) placement.slots |= 1U << slot;
-  }
-  if (placement.shards() <= limits::parity_shards) return std::nullopt;
+  const std::uint16_t group = random.below(map.groups.size());
+  const commit::StripeChoice choice(map, map.groups[group], [](NodeId) { return true; });
+  if (choice.width() == 0) return std::nullopt;
+  const std::uint32_t wanted =
+      length < world_.plan.segment_bytes / 2 ? random.between(3U, 4U) : widest_stripe;
+  const format::Placement placement{group, choice.draw(std::min(wanted, choice.width()), random.next())};
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
   return number;
@@ -101,7 +105,7 @@ Errc Tiers::read(const Process& reader, const commit::ClusterMap& map, SegmentNu
   std::uint32_t got = 0;
   std::uint32_t unknown = 0;
   for (const std::uint8_t slot : segment.slots()) {
-    const commit::Slot& holders = map.groups[segment.ref.placement.group][slot];
+    const auto holders = segment.holders(map.groups, slot);
     const auto answers = [&](NodeId node) {
       return world_.schedule.answers(reader, world_.node(node).process) && !disks[node].failed;
     };
@@ -121,7 +125,7 @@ bool Tiers::exists(const std::vector<commit::Group>& groups, SegmentNumber numbe
   const Segment& segment = segments_[number];
   if (segment.archived) return true;
   const auto held = std::ranges::count_if(segment.slots(), [&](std::uint8_t slot) {
-    return std::ranges::any_of(groups[segment.ref.placement.group][slot],
+    return std::ranges::any_of(segment.holders(groups, slot),
                                [&](NodeId node) { return holds(node, {number, slot}); });
   });
   return held >= segment.ref.placement.data_shards();

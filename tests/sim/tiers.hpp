@@ -24,6 +24,7 @@ struct Segment {
   std::set<std::uint32_t> blows;  ///< The faults that destroyed one of its shards.
 
   std::vector<std::uint8_t> slots() const;
+  std::span<const NodeId> holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const;
 };
 
 /// What a home holds of a writer that has finished.
@@ -57,6 +58,7 @@ struct Disk {
   std::map<TxnId, commit::Testimony> testimonies;
   std::uint64_t damage = 0;
   bool failed = false;
+  std::shared_ptr<const commit::ClusterMap> map = std::make_shared<commit::ClusterMap>();
 };
 
 struct LogEntry {

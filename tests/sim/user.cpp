@@ -64,7 +64,10 @@ void seek_advice(World& world, const std::string& run, bool idle, const Schedule
     const std::uint64_t most = capacity / 16 * 14;
     demand(advice.free_bytes <= most && (!advice.fits || bytes <= most),
            "advice promises more than the buffer holds");
-    demand(!idle || (!advice.must_wait && advice.free_bytes > capacity / 4),
+    // Stripes across racks may be 2+2, and fill only half of the room.
+    const std::uint64_t least =
+        world.plan.node_bytes * active_nodes(world.file).size() / (world.plan.racks > 1 ? 8 : 4);
+    demand(!idle || (!advice.must_wait && advice.free_bytes > least),
            "advice says that an empty buffer is full");
     done();
   });
@@ -119,6 +122,7 @@ void browse(World& world) {
 
 void recover_catalog(World& world, Node& node, bool in_vain) {
   if (!world.schedule.awake(node.process) || !world.tiers.archive_up) return;
+  if (node.book().at(node.id).retired()) return;
   const catalog::Roster& roster = node.keeper().report().knows.roster;
   const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
   if (!node.keeper().health().needs_recovery && !halted && !in_vain) return;

@@ -23,7 +23,7 @@ struct World {
 
   Millis now() const { return schedule.now(); }
   Node& node(NodeId id) { return *nodes[id]; }
-  Node& any_node() { return node(random.below(nodes.size())); }
+  Node& any_node() { return node(random.below(file.size())); }
   static std::string run_name(std::uint32_t run) { return std::string(1, static_cast<char>('a' + run)); }
 
   template <class... Args>
@@ -41,6 +41,7 @@ struct World {
   Process user;       ///< Readers and the operator.
   bool calm = false;  ///< The faults are over, and jobs start nothing new.
 
+  Membership file;  ///< The administrator's cluster.toml.
   Tiers tiers{*this};
   Raft raft{*this};
   Oracle oracle{*this};

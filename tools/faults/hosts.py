@@ -11,7 +11,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from .cluster import BIN, Cluster, wait_for
+from .cluster import BIN, PATIENCE_S, Cluster, wait_for
 
 HUB = "10.201.0.1"
 ARCHIVE_PORT = 9000
@@ -31,7 +31,7 @@ class HostedCluster(Cluster):
         if os.getpid() != 1:
             raise RuntimeError("this would change a network that is not the harness's own")
         super().__init__(folder)
-        self.nodes = nodes
+        self.members = list(range(nodes))
         self.env.update(AWS_ACCESS_KEY_ID=secrets.token_hex(8), AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
         configure(["ip", "-batch", "-"], f"link set lo up\nlink add hub up type bridge\n"
                                          f"address add {HUB}/24 dev hub\n")
@@ -58,13 +58,32 @@ class HostedCluster(Cluster):
                                        "--listen", f"{HUB}:{ARCHIVE_PORT}"])
         with socket.socket() as probe:
             wait_for("the object service", lambda: probe.connect_ex((HUB, ARCHIVE_PORT)) == 0)
-        self.run("init", self.dir, "--hosts", ",".join(map(address_of, range(self.nodes))),
-                 "--folder", self.dir, "--capacity", node_capacity * self.nodes, "--archive", "s3://cairn",
-                 "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}", "--archive-region", "us-east-1",
-                 "--archive-tls", "off", "--replace-after", f"{replace_after_s}s")
-        for node in range(self.nodes):
+        self.run("init", self.dir, "--hosts", ",".join(map(address_of, self.members)),
+                 "--folder", self.dir, "--capacity", node_capacity * len(self.members),
+                 "--archive", "s3://cairn", "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}",
+                 "--archive-region", "us-east-1", "--archive-tls", "off",
+                 "--replace-after", f"{replace_after_s}s")
+        for node in self.members:
             self.start_node(node)
         self.wait_healthy()
+
+    def administer(self, *args: object) -> None:
+        self.run(*args, "--config", self.dir / "cluster.toml", "--timeout", f"{PATIENCE_S}s")
+
+    def add(self, replaces: int | None = None) -> None:
+        """On a new host. Returns when it serves."""
+        node = len(self.holders)
+        self.add_host(node)
+        self.administer(*(["add"] if replaces is None else ["replace", replaces]), address_of(node))
+        self.start_node(node)
+        self.members.append(node)
+        self.wait_status("the new node", lambda status: status["nodes"][-1]["serving"])
+
+    def retire(self, node: int) -> None:
+        """Its disk is destroyed as soon as the command returns."""
+        self.administer("retire", node)
+        self.wipe(node)
+        self.members.remove(node)
 
     @contextlib.contextmanager
     def cut(self, node: int, incoming: str | None, outgoing: str | None) -> Iterator[None]:

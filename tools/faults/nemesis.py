@@ -1,4 +1,4 @@
-"""Breaks one node at a time, mends it, and demands that the cluster heals by itself."""
+"""Breaks or changes one node at a time, mends it, and demands that the cluster heals by itself."""
 
 import random
 import time
@@ -16,7 +16,8 @@ CUTS = {  # Whose packets are dropped on their way in, and on their way out.
     "cut-from-clients": ("clients", "clients"),
 }
 DESTRUCTIVE = ("wipe", "roll-back")
-WEIGHTS = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys(CUTS, 1)}
+CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
+WEIGHTS = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 
 
 class Nemesis:
@@ -30,7 +31,7 @@ class Nemesis:
     def strike(self) -> None:
         """The draws depend only on the seed; which node is the coordinator does not."""
         kind = self.random.choices(self.kinds, [WEIGHTS[kind] for kind in self.kinds])[0]
-        aimed, node = self.random.random() < 0.5, self.random.randrange(self.cluster.nodes)
+        aimed, node = self.random.random() < 0.5, self.random.choice(self.cluster.members)
         # Some faults pass unnoticed, most cause a failover, and a few outlast a writer's lease.
         seconds = self.random.choices([0.6, 4, 14], [3, 8, 1])[0] * self.random.uniform(0.5, 1)
         settle, rest_s = self.random.random() < 0.5, self.random.uniform(0.2, 1.5)
@@ -41,15 +42,36 @@ class Nemesis:
         if kind == "roll-back" and node not in self.snapshots:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
-        if kind in DESTRUCTIVE:
+        if kind in DESTRUCTIVE or kind in CHANGES:
             self.cluster.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
-        self.inflict(kind, node, seconds)
+        if kind in CHANGES:
+            self.change(kind, node)
+        else:
+            self.inflict(kind, node, seconds)
         self.recorder.got(*record, {})
 
         if kind in DESTRUCTIVE or settle:
             self.cluster.wait_healthy()
         self.cluster.wait_serving()
+
+    def change(self, kind: str, node: int) -> None:
+        if kind == "restart-all":
+            for member in self.cluster.members:
+                self.cluster.administer("wait")
+                self.cluster.stop(member)
+                self.cluster.start_node(member)
+        elif kind == "add" or (kind == "retire" and len(self.cluster.members) == 4):
+            self.cluster.add()
+        elif kind == "retire":
+            # With no node to take its shards, it waits for the drain.
+            self.cluster.set_archive("damage_upload=0")
+            self.cluster.retire(node)
+        else:
+            if kind == "replace-dead":
+                self.cluster.kill(node)
+            self.cluster.add(replaces=node)
+            self.cluster.retire(node)
 
     def inflict(self, kind: str, node: int, seconds: float) -> None:
         hold = partial(time.sleep, seconds)

@@ -137,6 +137,20 @@ TEST(Groups, ASuccessorTakesTheSlotsOfItsPredecessor) {
   EXPECT_EQ(cluster.map.groups[0], (Group{{0}, {1}, {6, 2}, {3}, {4}, {5}}));
 }
 
+TEST(Groups, WritersGetANewGroupWhenTheOldOneHasNoPlaceForTheActiveNodes) {
+  Membership members(16);
+  Cluster cluster(members);
+  // The four that stay are past holders of two slots, and may still have shards there.
+  members.resize(20);
+  for (NodeId node = 0; node < 16; ++node) members[node].tenure = Tenure::leaving;
+  cluster.map.groups[0][0] = {0, 16, 17};
+  cluster.map.groups[0][1] = {1, 18, 19};
+  cluster.change(members, {}, false);
+  EXPECT_EQ(cluster.choice(0).width(), 0U);
+  ASSERT_EQ(cluster.map.groups.size(), 2U);
+  EXPECT_EQ(cluster.choice(1).width(), 4U);
+}
+
 TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
   Membership members(4);
   Cluster cluster(members);
