@@ -1,6 +1,6 @@
 """Times the same work through each language's interface: see docs/performance-interfaces.md.
 
-    make install PREFIX=DIR && python3 bench/interfaces/compare.py DIR
+    make install wheel PREFIX=DIR && /usr/bin/python3 bench/interfaces/compare.py DIR
 
 Each entry is a program that takes the data's path, uses the cluster in CAIRN_CONFIG, checks what it reads,
 and prints a line "CASE SECONDS" for each case that it has.
@@ -11,6 +11,7 @@ import os
 import shlex
 import statistics
 import subprocess
+import sys
 import tempfile
 from collections import defaultdict
 from pathlib import Path
@@ -25,17 +26,21 @@ def output(*argv: object, env: dict[str, str]) -> str:
     return subprocess.run([*map(str, argv)], env=env, check=True, text=True, stdout=subprocess.PIPE).stdout
 
 
-def build_entries(work: Path, env: dict[str, str]) -> dict[str, list[object]]:
+def build_entries(work: Path, wheels: Path, env: dict[str, str]) -> dict[str, list[object]]:
     def compiled(compiler: str, source: str, package: str) -> list[object]:
         flags = shlex.split(output("pkg-config", "--cflags", "--libs", package, env=env))
         program = work / source.replace(".", "_")
         output(compiler, "-O2", HERE / source, *flags, "-o", program, env=env)
         return [program]
 
+    python = work / "env/bin/python"
+    output(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", work / "env", env=env)
+    output(python, "-m", "pip", "install", "--no-index", "--find-links", wheels, "cairn", env=env)
     return {
         BASELINE: compiled("g++", "cases.cpp", "cairn"),
         "C": compiled("gcc", "cases.c", "cairn"),
         "Fortran": compiled("gfortran", "cases.f90", "cairn-fortran"),
+        "Python": [python, HERE / "cases.py"],
     }
 
 
@@ -76,6 +81,7 @@ def print_table(times: dict[str, dict[str, list[float]]], names: list[str]) -> N
 def main() -> None:
     parser = argparse.ArgumentParser(description="Times each language's interface against C++.")
     parser.add_argument("prefix", type=Path, help="where Cairn is installed")
+    parser.add_argument("--wheels", type=Path, default=HERE.parents[1] / "build", help="where the wheel is")
     parser.add_argument("--rounds", type=int, default=7)
     parser.add_argument("--folder", default="/dev/shm", help="for the clusters; a disk would hide overhead")
     args = parser.parse_args()
@@ -85,7 +91,7 @@ def main() -> None:
 
     times: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     with tempfile.TemporaryDirectory(dir=args.folder) as folder, tempfile.TemporaryDirectory() as programs:
-        entries = build_entries(Path(programs), env)
+        entries = build_entries(Path(programs), args.wheels, env)
         names = list(entries)
         for turn in range(args.rounds):
             write_data(Path(folder) / "data")
