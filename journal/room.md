@@ -26,5 +26,11 @@ the full one had no room to repair into. Room is now granted as if every node we
 versions of that hung a writer: one counted a dead node's bytes twice, and the next relied on a report that a new
 coordinator never gets from a dead node.
 
+That was not the end of it. With a fourth run in the load, one seed in three left three of four nodes pinned to the last page,
+and a version awaiting repair for as long as the archive refused uploads. Room that was granted for four nodes had been spent
+on three. "An overshoot delays a shard" was wrong: after a second the writer treated the full node as a failed one, and committed
+on k+1, with no room for the repair. A full node now says whether the drain will cure it. If so the writer waits, and the node
+keeps half of its reserve from ranks. If nothing can drain, the shard is still left out, since waiting would never end.
+
 With no unused credit, "can never fit" and "nothing can drain" are exact, and there is nothing to take back before
 aborting the last in line.

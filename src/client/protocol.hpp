@@ -9,6 +9,8 @@
 namespace cairn::protocol {
 
 struct Stored {
+  /// Zero if the node took nothing, as it is full until the drain has caught up. That is no failure of the
+  /// node, so the writer waits for it.
   BootId boot = 0;
 };
 

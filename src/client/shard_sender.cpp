@@ -80,6 +80,11 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
   if (flight->over) return;
   Shard& shard = flight->shards[index];
   shard.channel.reset();
+  shard.awaits_drain = result.ok() && result.value().boot == 0;
+  if (shard.awaits_drain) {
+    shard.failure = {Errc::buffer_full, "it is full of data that is not yet persisted"};
+    return;
+  }
   shard.failure = result.ok() ? Status{} : result.failure();
   if (result.ok()) {
     shard.synced_by = result.value().boot;
@@ -102,8 +107,11 @@ bool ShardSender::silent(const Shard& shard) const {
 
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
   const auto waited = Clock::now() - flight.last_synced;
+  if (!links_.map()->up(shard.node)) return true;
+  // Repair would find no room there either.
+  if (shard.awaits_drain) return false;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
-  if (!shard.failure.ok() || !links_.map()->up(shard.node)) return true;
+  if (!shard.failure.ok()) return true;
   if (silent(shard)) {
     links_.suspect(shard.node);
     return true;
@@ -148,7 +156,7 @@ bool ShardSender::held_up(const Flight& flight) {
     Status trouble = shard.failure;
     if (shard.channel && silent(shard)) trouble = {Errc::unavailable, "it is silent"};
     if (trouble.ok()) continue;
-    ++stuck;
+    stuck += shard.awaits_drain ? 2 : 1;
     if (worst.code == Errc::buffer_full) continue;
     worst = failure(trouble.code == Errc::buffer_full ? Errc::buffer_full : Errc::unavailable,
                     "too few nodes took a segment's shards; node {}: {}", shard.node, trouble.message);

@@ -39,6 +39,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
     std::uint64_t ticket = 0;
     std::optional<BootId> synced_by;
     Status failure;
+    bool awaits_drain = false;
   };
   struct Flight {
     format::SegmentRef segment;

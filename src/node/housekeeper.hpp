@@ -18,6 +18,11 @@ class Housekeeper {
   void note(commit::Testimony testimony);
   void settle(const commit::Fate& fate);
   commit::NodeFacts facts() const;
+  /// Whether the cluster has a version that is yet to drain.
+  bool knows_unpersisted() const {
+    const std::lock_guard lock(mutex_);
+    return !testimonies_.empty();
+  }
   void stop() { chores_.stop(); }
 
  private:

@@ -127,13 +127,13 @@ class Node {
       node_.self,   node_.session.network,
       router_,      [this] {
                             return archive::awaits_first_cluster(*node_.archive, {2s, node_.stop()}); }};
-  ShardService shards_{node_, router_};
+  Housekeeper housekeeper_{node_, keeper_, router_};
+  ShardService shards_{node_, housekeeper_, router_};
   Stager stager_{node_, shards_, router_};
   SharedReads shared_reads_{node_, router_};
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, router_};
   TaskRunner tasks_{node_, indexer_};
-  Housekeeper housekeeper_{node_, keeper_, router_};
   RelayHost relay_{
       node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
   Office office_{node_, keeper_, relay_, registry_, router_};

@@ -1,17 +1,32 @@
 #include "node/shard_service.hpp"
 
+#include "commit/room.hpp"
+#include "format/shard.hpp"
 #include "node/peer_protocol.hpp"
 
 namespace cairn::node {
 
 using namespace protocol;
 
-ShardService::ShardService(Resources& node, net::Router& router) : node_(node) {
+ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net::Router& router)
+    : node_(node), housekeeper_(housekeeper) {
   router.on_call<PutShard>([this](const PutShard& request, net::Call<PutShard> call) {
     const Priority priority = std::clamp(request.priority, Priority::checkpoint, Priority::background);
+    const bool from_rank = priority == Priority::checkpoint &&
+                           format::read_shard_header(call.body).id.segment.pack.rank != format::index_rank;
+    const auto must_wait = [this, from_rank, bytes = call.body.size()] {
+      return from_rank && full_until_drained(bytes);
+    };
+    if (must_wait()) return call.reply(Stored{});
+    ++under_way_;
     node_.store.put(std::move(call.body), priority,
-                    [boot = node_.boot, reply = std::move(call.reply)](const Result<Done>& put) {
-                      put.ok() ? reply(Stored{boot}) : reply(put.failure());
+                    [this, must_wait, reply = std::move(call.reply)](const Result<Done>& put) {
+                      if (put.code() == Errc::buffer_full && must_wait()) {
+                        reply(Stored{});
+                      } else {
+                        put.ok() ? reply(Stored{node_.boot}) : reply(put.failure());
+                      }
+                      --under_way_;
                     });
   });
 
@@ -32,26 +47,35 @@ ShardService::ShardService(Resources& node, net::Router& router) : node_(node) {
   });
 }
 
+// Ranks can overshoot their grants, most of all when a node dies under them. The last half of the reserve
+// is kept from them, for indexes and repair.
+bool ShardService::full_until_drained(std::size_t bytes) const {
+  const std::uint64_t capacity = node_.own().capacity_bytes;
+  const std::optional<std::uint64_t> room = node_.store.room();
+  return room && *room < bytes + (capacity - commit::writable(capacity)) / 2 &&
+         housekeeper_.knows_unpersisted();
+}
+
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
                         Priority priority, Callback<Buffer> done, Owner client) {
   if (length == 0 || length > limits::segment_bytes || priority > Priority::background) {
     return done(failure(Errc::invalid, "a read of {} bytes of a shard is not possible", length));
   }
-  ++reading_;
+  ++under_way_;
   Budget& budget = priority == Priority::small_read ? small_reads_ : bulk_reads_;
   budget.acquire(
       length,
       [=, this, done = std::move(done)](const Budget::Share& share) {
         node_.store.read(id, offset, length, verify, priority, [this, share, done](Result<Buffer> bytes) {
           bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
-          --reading_;
+          --under_way_;
         });
       },
       client);
 }
 
 void ShardService::stop() {
-  while (reading_ > 0) std::this_thread::sleep_for(1ms);
+  while (under_way_ > 0) std::this_thread::sleep_for(1ms);
 }
 
 }  // namespace cairn::node

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "node/hot_spots.hpp"
+#include "node/housekeeper.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
 
 class ShardService {
  public:
-  ShardService(Resources& node, net::Router& router);
+  ShardService(Resources& node, const Housekeeper& housekeeper, net::Router& router);
 
   /// Reads from the disk once the memory for the reply is free.
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
@@ -18,11 +19,14 @@ class ShardService {
   void stop();
 
  private:
+  bool full_until_drained(std::size_t bytes) const;
+
   Resources& node_;
+  const Housekeeper& housekeeper_;
   Budget small_reads_{node_.memory.small_reads};
   Budget bulk_reads_{node_.memory.bulk_reads};
   HotSpots hot_;
-  std::atomic<std::size_t> reading_ = 0;
+  std::atomic<std::size_t> under_way_ = 0;
 };
 
 }  // namespace cairn::node

@@ -134,6 +134,14 @@ std::vector<format::ShardId> DiskSet::inventory(TxnId txn) const {
   return all;
 }
 
+std::optional<std::uint64_t> DiskSet::room() const {
+  std::optional<std::uint64_t> sum;
+  for (const auto& disk : disks_) {
+    if (const auto room = disk->room()) sum = sum.value_or(0) + *room;
+  }
+  return sum;
+}
+
 Usage DiskSet::usage() const {
   const Disks disks = working();
   if (disks.empty()) return disks_.front()->usage();
