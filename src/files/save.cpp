@@ -104,7 +104,9 @@ void Save::erase_vanished(Transaction& transaction) const {
       if (now == nullptr || piece >= now->pieces() || now->key_of(piece) != key) transaction.erase(key);
     }
   }
-  for (std::uint32_t gone = ranks; rank == 0 && gone < base_.ranks; ++gone) transaction.erase(list_key(gone));
+  if (rank != 0) return;
+  for (const std::string& key : base_.strays) transaction.erase(key);
+  for (std::uint32_t gone = ranks; gone < base_.ranks; ++gone) transaction.erase(list_key(gone));
 }
 
 const std::string* Save::digest_in_base(const Task& task) const {
@@ -116,7 +118,7 @@ const std::string* Save::digest_in_base(const Task& task) const {
   return alike ? &digest->second : nullptr;
 }
 
-void Save::check_unchanged(Folder& folder, const Task& task, const struct stat& now) const {
+void Save::check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const {
   if (stamp_of(now) != stamps_[task.entry]) fail_changed(folder, path_on_disk(entries_[task.entry]));
 }
 

@@ -30,7 +30,7 @@ class Save {
   void erase_vanished(Transaction& transaction) const;
   /// The digest of the base's block for this task, if that block could stay.
   const std::string* digest_in_base(const Task& task) const;
-  void check_unchanged(Folder& folder, const Task& task, const struct stat& now) const;
+  void check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const;
   void read(Folder& folder, const Task& task, ByteSpan into) const;
   void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers);
   void put_large(Transaction& transaction, const Task& task, const OnBytes& on_bytes);

@@ -76,13 +76,18 @@ SavedTree load_tree(const Version& version) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
     if (!own) entry.digests.clear();
-    if (claim_blocks(entry, blocks)) return false;
+    const bool replaced = !own && entry.pieces() > 1 && blocks.contains(entry.path);
+    if (!replaced && claim_blocks(entry, blocks)) return false;
     if (own) fail(Errc::corrupt, "version {} lacks bytes of {}", version.id(), quote(entry.path));
     return true;
   });
 
   for (const auto& [key, size] : blocks) {
-    if (lists.empty() || !is_reserved(key)) tree.entries.push_back({.path = key, .size = size});
+    if (lists.empty() || !is_reserved(key)) {
+      tree.entries.push_back({.path = key, .size = size});
+    } else if (key.starts_with(piece_prefix)) {
+      tree.strays.push_back(key);
+    }
   }
   std::ranges::move(listed, std::back_inserter(tree.entries));
   merge_by_path(tree.entries);

@@ -11,6 +11,8 @@ struct SavedTree {
   /// In the byte order of their paths. A block that no list describes is a file without properties, whose
   /// path is its key and so may be anything.
   std::vector<Entry> entries;
+  /// Pieces of no entry, as when a block was put in place of their file.
+  std::vector<std::string> strays;
   bool per_rank = false;
   std::uint32_t ranks = 0;  ///< How many saved it.
 };

@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
-from support import ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, block, start_rank, wait_state
-from trees import cairn, describe, markers, on_hosts, start, together, write
+from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, start_rank,
+                     wait_state)
+from trees import cairn, describe, markers, on_hosts, spawn, together, write
 
 
 def test_a_version_that_was_put(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -93,7 +94,7 @@ def test_a_rank_that_cannot_write_fails_all(shared: Cluster, run: str, tmp_path:
     assert markers(target) and (target / "a").read_bytes() == b"old" and not (target / "b").exists()
     assert "did not finish" in cairn(shared, "save", run, 2, target, code=INVALID).err
 
-    for rank in [start(shared, *job, "--rank", rank, "--attempt", 1) for rank in range(2)]:
+    for rank in [spawn(shared, *job, "--rank", rank, "--attempt", 1) for rank in range(2)]:
         rank.finish()
     assert describe(target) == describe(tree)
 
@@ -106,7 +107,7 @@ def test_a_killed_rank_leaves_the_target_marked(cluster: Cluster, tmp_path: Path
     cluster.set_archive("rate=2MB/s")
     target = tmp_path / "target"
     job = ["restore", "run", 1, target, "--ranks", 2, "--job", "j", "--deadline", "2s"]
-    victim = start(cluster, *job, "--rank", 1)
+    victim = spawn(cluster, *job, "--rank", 1)
     wait_for("the rank to take its share", lambda: list(target.glob("*/taken/1")))
     victim.kill()
     cluster.set_archive("rate=1GB/s")
@@ -141,3 +142,13 @@ def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_pat
     shared.run("mark", run, 3, "fit")
     cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1)
     assert (tmp_path / "0/state").read_bytes() == (tmp_path / "1/state").read_bytes() == b"2"
+
+
+def test_from_an_archive_with_no_cluster(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB", "--archive", tmp_path / "archive")
+    tree = write(tmp_path / "tree", {"large": 9 * MiB, "sub/small": 1})
+    together(cluster, 2, "save", "run", 1, tree)
+    cluster.run("persist", "run", 1)
+    cluster.down()
+    together(cluster, 3, "restore", "run", "restart", tmp_path / "copy", "--archive", tmp_path / "archive")
+    assert describe(tmp_path / "copy") == describe(tree)

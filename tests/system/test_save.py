@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, Command, wait_for
 from support import ABORTED, INVALID, NOT_FOUND, MiB, block, info, wait_state
-from trees import DEEP, awkward, cairn, describe, on_hosts, start, together, write
+from trees import DEEP, awkward, cairn, describe, on_hosts, spawn, together, write
 
 
 def sent(ranks: list[Command]) -> list[int]:
@@ -114,7 +114,7 @@ def test_a_change_between_scan_and_read_aborts(cluster: Cluster, tmp_path: Path)
     """A save scans, then connects, and reads only when the version is open. Paused nodes hold it there."""
     trees = {name: write(tmp_path / name, {"sub/small": b"1234", "sub/large": 2 * MiB}) for name in CHANGES}
     with cluster.paused(*range(6)):
-        saves = {name: start(cluster, "save", name, 1, tree) for name, tree in trees.items()}
+        saves = {name: spawn(cluster, "save", name, 1, tree) for name, tree in trees.items()}
         wait_for("the scans to end", lambda: all(map(has_a_connection, saves.values())))
         for name, tree in trees.items():
             CHANGES[name](tree)
@@ -125,7 +125,7 @@ def test_a_change_between_scan_and_read_aborts(cluster: Cluster, tmp_path: Path)
 
 def test_a_change_between_two_ranks_scans_aborts(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"a": 2 * MiB, "b": 2 * MiB})
-    first = start(shared, "save", run, 1, tree, "--rank", 0, "--ranks", 2, "--job", "j")
+    first = spawn(shared, "save", run, 1, tree, "--rank", 0, "--ranks", 2, "--job", "j")
     wait_state(shared, run, 1, "open")
     write(tree, {"0": 3 * MiB})
     cairn(shared, "save", run, 1, tree, "--rank", 1, "--ranks", 2, "--job", "j", code=ABORTED)
@@ -164,16 +164,18 @@ def test_on_a_base_only_changes_are_sent(shared: Cluster, run: str, tmp_path: Pa
 
 
 def test_put_and_save_build_on_each_other(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"kept": b"1", "replaced": b"2", "erased": b"3"})
-    cairn(shared, "save", run, 1, tree)
+    tree = write(tmp_path / "tree", {"kept": b"1", "replaced": b"2", "erased": b"3", "cut": 9 * MiB})
+    together(shared, 2, "save", run, 1, tree)
     shared.run("put", run, 2, block(shared, "replaced", b"X"), block(shared, "sub/added", b"4"),
-               "--base", "newest", "--erase", "erased", "--step", -7, "--time", "2.5e-3")
+               block(shared, "cut", b"5"), "--base", "newest", "--erase", "erased", "--step", -7, "--time", "2.5e-3")
     assert [info(shared, run, 2)[name] for name in ("base", "step", "time")] == [1, -7, 0.0025]
     cairn(shared, "restore", run, 2, tmp_path / "mixed")
-    expected = write(tmp_path / "expected", {"kept": b"1", "replaced": b"X", "sub/added": b"4"})
+    expected = write(tmp_path / "expected",
+                     {"kept": b"1", "replaced": b"X", "sub/added": b"4", "cut": b"5"})
     assert describe(tmp_path / "mixed", exactly=False) == describe(expected, exactly=False)
     cairn(shared, "save", run, 3, tree, "--base", 2)
     check(shared, run, 3, tree)
+    assert len(shared.json("ls", run, 3, "--blocks")) == 5
     for flags in (("--erase", "kept"), ("--step", "1.5"), ("--time", "nan"), ("--base", "old")):
         assert flags[0] in shared.run("put", run, 4, *flags, code=INVALID).err
 

@@ -82,14 +82,14 @@ def describe(root: Path, exactly: bool = True) -> dict[str, Any]:
     return found
 
 
-def start(cluster: Cluster, *args: object, env: dict[str, str] | None = None) -> Command:
+def spawn(cluster: Cluster, *args: object, env: dict[str, str] | None = None) -> Command:
     command = Command([*AS_A_USER, str(BIN / "cairn"), *map(str, args)], cluster.env | (env or {}))
     cluster.commands.append(command)
     return command
 
 
 def cairn(cluster: Cluster, *args: object, code: int | None = 0) -> Command:
-    return start(cluster, *args).finish(code)
+    return spawn(cluster, *args).finish(code)
 
 
 def on_hosts(cluster: Cluster, hosts: list[int], args: Callable[[int], list[Any]],
@@ -97,7 +97,7 @@ def on_hosts(cluster: Cluster, hosts: list[int], args: Callable[[int], list[Any]
     """As srun would, starts rank R with args(R) on the host hosts[R]."""
     step = {"SLURM_JOB_ID": str(random.getrandbits(48)), "SLURM_STEP_ID": "0",
             "SLURM_NTASKS": str(len(hosts))}
-    started = [start(cluster, *args(rank), env=step | {
+    started = [spawn(cluster, *args(rank), env=step | {
         "SLURM_PROCID": str(rank), "SLURMD_NODENAME": f"host-{host}",
         "SLURM_LOCALID": str(hosts[:rank].count(host))}) for rank, host in enumerate(hosts)]
     return [command.finish(code) for command in started]

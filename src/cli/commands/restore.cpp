@@ -14,7 +14,9 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   // One who only looks at the files must not take the run from its job.
   const bool claims = word == "restart" && (several || arguments.has("--job") || me.participant.take_over);
-  if (!claims) return run.open(existing_version(run, word, "VERSION"));
+  // An archive alone has no run to claim. Ranks with one folder agree on the version there.
+  const bool agree_in_folder = arguments.has("--archive") && me.per == files::Per::job;
+  if (!claims || agree_in_folder) return run.open(existing_version(run, word, "VERSION"));
   const std::optional<Version> version = run.restart(me.participant);
   if (!version) fail(Errc::not_found, "run '{}' has no fit version", run.name());
   return *version;
@@ -31,6 +33,9 @@ void restore(const Arguments& arguments) {
                                          [&](std::uint64_t bytes) { progress->add(bytes); });
   progress.reset();
   if (me.participant.rank != 0) return;
+  std::size_t arrays = 0;
+  version.arrays("", [&](const ArrayInfo&) { ++arrays; });
+  if (arrays > 0) tell(fmt::format("the version's {} arrays are not files, and were left out", arrays));
   if (!arguments.has("--json")) return print_line("{}", version.id());
   Json json = json_of(version.info());
   json.erase("buffered");

@@ -37,6 +37,20 @@ class Protocol : public testing::Test, public Rig {
   VersionId restart() { return ask(query::Restart{"run", "next"}).records.at(0).version; }
 };
 
+TEST_F(Protocol, RanksThatDifferAbortAcrossAFailover) {
+  Report first = finished(writer_of(1, 1, 0, 2));
+  first.writing->options.agreed = {{"the mesh", "a"}, {"rank 0's own", "x"}};
+  report(0, first);
+  settle();
+  fail_over();
+  Report second = finished(writer_of(2, 1, 1, 2));
+  second.writing->options.agreed = {{"the mesh", "b"}};
+  report(1, second);
+  settle();
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("differ on the mesh"));
+  EXPECT_EQ(verdicts.at(2).state, State::aborted);
+}
+
 TEST_F(Protocol, AVersionWaitsForALowerOpenOne) {
   report(0, writer_of(1, 1));
   report(1, finished(writer_of(2, 2)));
