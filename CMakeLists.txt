@@ -35,7 +35,8 @@ cairn_part(catalog cairn_net CURL::libcurl nlohmann_json::nlohmann_json spdlog::
 cairn_part(commit cairn_format)
 cairn_part(client cairn_commit cairn_net cairn_archive)
 cairn_part(files cairn_client PkgConfig::xxhash)
-cairn_part(node cairn_client cairn_store cairn_catalog)
+cairn_part(monitor cairn_client nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::prometheus)
+cairn_part(node cairn_monitor cairn_store cairn_catalog)
 
 # Programs, tests and installation: one file each.
 file(GLOB targets CONFIGURE_DEPENDS cmake/targets/*.cmake)

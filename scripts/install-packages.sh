@@ -21,11 +21,13 @@ if ((EUID != 0)); then
   as_root=(sudo)
 fi
 
-# Nodes start their own etcd. The package's service would be one more, open to every local user.
-if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
-  echo "Masking etcd.service, which Cairn does not use. To undo: systemctl unmask etcd.service" >&2
-  "${as_root[@]}" systemctl mask etcd.service
-fi
+# Nodes start their own etcd, and tests their own Prometheus. The packages' services would be open to every user.
+for package in etcd-server prometheus; do
+  [[ " ${missing[*]} " == *" $package "* && -d /run/systemd/system ]] || continue
+  service=${package%-server}.service
+  echo "Masking $service, which Cairn does not use. To undo: systemctl unmask $service" >&2
+  "${as_root[@]}" systemctl mask "$service"
+done
 "${as_root[@]}" apt-get update -q
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
   apt-get install -qy --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"

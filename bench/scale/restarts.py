@@ -33,7 +33,7 @@ def one_round(cluster: Cluster, run: str) -> tuple[float, float, float]:
     old = log.stat().st_size
     began = time.monotonic()
     cluster.start_node(node)
-    wait_log(log, old, b"listens on")
+    wait_log(log, old, b'"event":"start"')
     listening = time.monotonic() - began
     wait_log(log, old, b"following node")
     return failover, listening, time.monotonic() - began

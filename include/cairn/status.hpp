@@ -119,7 +119,11 @@ struct NodeStatus {
   std::uint64_t archive_bytes_read = 0;
   std::uint64_t archive_bytes_written = 0;
   std::uint64_t archive_reads = 0;
-  std::string page;  ///< The address of its status page. Empty if it has none.
+  std::string page;                     ///< The address of its status page. Empty if it has none.
+  std::vector<std::string> lost_disks;  ///< Why each failed. It serves on with the others.
+  std::string host;
+  std::string rack;
+  bool leaving = false;
 };
 
 struct ClusterStatus {
@@ -131,7 +135,9 @@ struct ClusterStatus {
   std::uint64_t unpersisted_versions = 0;
   std::uint64_t drain_backlog_bytes = 0;
   std::uint64_t versions_awaiting_repair = 0;
-  Activity activity;  ///< Empty without a coordinator.
+  Activity activity;     ///< Empty without a coordinator.
+  std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty without a coordinator.
+  std::vector<std::string> changes;  ///< Nodes that are being retired or replaced, and what each waits for.
 };
 
 }  // namespace cairn

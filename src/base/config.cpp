@@ -43,8 +43,8 @@ std::uint16_t read_port(const ConfigTable& table, std::string_view key, std::uin
 }
 
 NodeConfig read_node(const ConfigTable& table) {
-  table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "folder", "capacity", "disks",
-                    "host", "rack", "retired"});
+  table.allow_only({"address", "catalog_peer_port", "catalog_client_port", "http_port", "folder", "capacity",
+                    "disks", "host", "rack", "retired"});
   NodeConfig node;
   const std::string address = table.text("address");
   try {
@@ -54,6 +54,8 @@ NodeConfig read_node(const ConfigTable& table) {
   }
   node.catalog_peer_port = read_port(table, "catalog_peer_port", node.address.port + 1);
   node.catalog_client_port = read_port(table, "catalog_client_port", node.address.port + 2);
+  if (table.has("http_port"))
+    node.http_port = table.number("http_port") == 0 ? 0 : read_port(table, "http_port", 0);
   node.folder = table.path("folder");
   if (table.has("disks")) node.disks = table.paths("disks");
   node.capacity_bytes = read_size(
@@ -80,6 +82,7 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
     claim("address", node.address.port);
     claim("catalog_peer_port", node.catalog_peer_port);
     claim("catalog_client_port", node.catalog_client_port);
+    if (node.http_port > 0) claim("http_port", *node.http_port);
     if (!folders.emplace(node.address.host, (node.folder / "").lexically_normal()).second) {
       table.reject("folder", "another node on this host has the same folder");
     }
@@ -192,6 +195,17 @@ Address parse_address(std::string_view text, std::uint16_t default_port) {
   return address;
 }
 
+std::uint16_t ClusterConfig::http_port_of(std::size_t node) const {
+  const NodeConfig& own = nodes.at(node);
+  const int usual = own.address.port + 3;
+  const auto takes_it = [&](const NodeConfig& other) {
+    return !other.retired && other.address.host == own.address.host &&
+           (other.address.port == usual || other.catalog_peer_port == usual ||
+            other.catalog_client_port == usual || other.http_port == usual);
+  };
+  return own.http_port.value_or(usual > 65535 || std::ranges::any_of(nodes, takes_it) ? 0 : usual);
+}
+
 ClientConfig ClusterConfig::for_clients() const {
   ClientConfig config = for_nodes();
   config.secret = issue_credential(secret, CredentialId::owner);
@@ -256,6 +270,7 @@ std::string to_toml(const NodeConfig& node) {
   std::string disks;
   for (const auto& disk : node.disks) disks += (disks.empty() ? "" : ", ") + toml_string(disk.string());
   if (!disks.empty()) text += fmt::format("disks = [{}]\n", disks);
+  if (node.http_port) text += fmt::format("http_port = {}\n", *node.http_port);
   if (!node.host.empty()) text += fmt::format("host = {}\n", toml_string(node.host));
   if (!node.rack.empty()) text += fmt::format("rack = {}\n", toml_string(node.rack));
   return text;

@@ -54,6 +54,7 @@ struct NodeConfig {
   std::string host;                          ///< If empty, that of its address.
   std::string rack;
   bool retired = false;
+  std::optional<std::uint16_t> http_port;  ///< See ClusterConfig::http_port_of.
 };
 
 struct ClusterConfig {
@@ -68,6 +69,8 @@ struct ClusterConfig {
 
   /// With the owner's credential.
   ClientConfig for_clients() const;
+  /// As given, or else the third after the node's own if no other node on its host has that. 0 is none.
+  std::uint16_t http_port_of(std::size_t node) const;
   /// With the cluster's secret.
   ClientConfig for_nodes() const;
 };

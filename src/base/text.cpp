@@ -5,9 +5,44 @@
 #include <boost/locale/utf.hpp>
 
 namespace cairn {
+namespace {
+
+namespace utf = boost::locale::utf;
+
+bool is_character(utf::code_point point) { return point != utf::illegal && point != utf::incomplete; }
+
+/// With `as_message`, line breaks and backslashes are left alone.
+std::string escaped(std::string_view text, bool as_message) {
+  std::string out;
+  for (const char* at = text.begin(); at != text.end();) {
+    const char* next = at;
+    const utf::code_point point = utf::utf_traits<char>::decode(next, text.end());
+    const bool control = point < 0x20 || (point >= 0x7f && point < 0xa0);
+    if (!is_character(point) || (control && !(as_message && point == '\n'))) {
+      out += fmt::format("\\x{:02x}", static_cast<unsigned char>(*at++));
+      continue;
+    }
+    if (point == '\\' && !as_message) out += '\\';
+    out.append(at, next);
+    at = next;
+  }
+  return out;
+}
+
+}  // namespace
+
+std::string printable(std::string_view text) { return escaped(text, false); }
+
+std::string printable_lines(std::string_view text) { return escaped(text, true); }
+
+bool is_utf8(std::string_view text) {
+  for (const char* at = text.begin(); at != text.end();) {
+    if (!is_character(utf::utf_traits<char>::decode(at, text.end()))) return false;
+  }
+  return true;
+}
 
 std::string quote(std::string_view text) {
-  namespace utf = boost::locale::utf;
   constexpr std::size_t most = 300;
   const std::string_view shown = text.substr(0, most);
   std::string quoted = "\"";
@@ -15,8 +50,7 @@ std::string quote(std::string_view text) {
     const char* start = next;
     const utf::code_point point = utf::utf_traits<char>::decode(next, shown.end());
     if (point == '"' || point == '\\') quoted += '\\';
-    if (point == utf::illegal || point == utf::incomplete || point < 0x20 ||
-        (point >= 0x7f && point < 0xa0)) {
+    if (!is_character(point) || point < 0x20 || (point >= 0x7f && point < 0xa0)) {
       quoted += fmt::format("\\x{:02x}", static_cast<unsigned char>(*start));
       next = start + 1;
     } else {

@@ -6,11 +6,8 @@
 #include "cli/output.hpp"
 
 namespace cairn::cli {
-namespace {
 
-std::string dump(const Json& value) { return value.dump(-1, ' ', true, Json::error_handler_t::replace); }
-
-}  // namespace
+using monitor::dump;
 
 void print_json(const Json& value) { print_line("{}", dump(value)); }
 
@@ -20,25 +17,6 @@ void JsonArray::add(const Json& element) {
 }
 
 void JsonArray::finish() const { write_out(empty_ ? "[]\n" : "\n]\n"); }
-
-Json json_of(const VersionInfo& info) {
-  return {{"version", info.version},
-          {"state", cairn::name_of(info.state)},
-          {"buffered", info.buffered},
-          {"bytes", info.bytes},
-          {"stored_bytes", info.stored_bytes},
-          {"blocks", info.blocks},
-          {"unfit", info.unfit},
-          {"pinned", info.pinned},
-          {"ranks", info.ranks},
-          {"job", info.job},
-          {"attempt", info.attempt},
-          {"step", info.step ? Json(*info.step) : Json()},
-          {"time", info.time ? Json(*info.time) : Json()},
-          {"base", info.base ? Json(*info.base) : Json()},
-          {"attributes", info.attributes},
-          {"reason", info.reason}};
-}
 
 Json json_of(const BlockInfo& block) {
   Json json = {{"key", block.key},

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cairn/types.hpp>
-#include <nlohmann/json.hpp>
+
+#include "monitor/json.hpp"
 
 namespace cairn::cli {
 
-using Json = nlohmann::ordered_json;
+using monitor::Json;
+using monitor::json_of;
 
 /// Prints one line. Bytes that are not UTF-8 become U+FFFD.
 void print_json(const Json& value);
@@ -22,7 +24,6 @@ class JsonArray {
   bool empty_ = true;
 };
 
-Json json_of(const VersionInfo& info);
 /// A key that is not UTF-8 is also given exactly, as `key_hex`.
 Json json_of(const BlockInfo& block);
 

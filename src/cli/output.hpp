@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/text.hpp"
+
 namespace cairn::cli {
 
 /// These throw IoError if the bytes cannot be written. If the reader of a pipe has gone, they end the
@@ -21,11 +23,7 @@ void print_line(fmt::format_string<Args...> format, Args&&... args) {
 /// Writes a message to standard error. It may have several lines, and may hold users' text.
 void tell(std::string_view message);
 
-/// One line that cannot drive a terminal: control characters and bytes that are not UTF-8 become \xNN,
-/// and a backslash is doubled.
-std::string printable(std::string_view text);
 /// Quoted if need be, for a command that the user is to copy.
 std::string shell_word(std::string_view text);
-bool is_utf8(std::string_view text);
 
 }  // namespace cairn::cli

@@ -16,6 +16,8 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   status.versions_awaiting_repair = health.versions_awaiting_repair;
   const auto map = session.links.map();
   status.coordinator = map->coordinator;
+  status.survives = name_of(map->domains.kind);
+  status.changes = health.changes;
   for (const NodeStatus& node : status.nodes) {
     if (node.serving && !map->up(node.node))
       status.problems.push_back(fmt::format("node {} is not yet back", node.node));
@@ -25,6 +27,19 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   }
   status.healthy = status.problems.empty();
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
+}
+
+// None of this makes the cluster unhealthy.
+void add_details(const Membership& members, ClusterStatus& status) {
+  for (NodeStatus& node : status.nodes) {
+    const NodeRecord& member = members.at(node.node);
+    node.host = member.host;
+    node.rack = member.rack;
+    node.leaving = !member.active();
+    if (!node.serving) continue;
+    for (const std::string& cause : node.lost_disks)
+      status.problems.push_back(fmt::format("node {} has lost a disk: {}", node.node, cause));
+  }
 }
 
 ClusterStatus survey(Session& session, const StatusOptions& options, CredentialId caller) {
@@ -61,7 +76,10 @@ ClusterStatus survey_cluster(Session& session, const StatusOptions& options, Cre
   for (AddressBook& book = session.links.book();;) {
     const std::vector<NodeId> asked = present_nodes(*book.read());
     ClusterStatus status = survey(session, options, caller);
-    if (asked == present_nodes(*book.read())) return status;
+    const auto members = book.read();
+    if (asked != present_nodes(*members)) continue;
+    add_details(*members, status);
+    return status;
   }
 }
 

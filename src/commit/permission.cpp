@@ -57,6 +57,8 @@ Health redact(Health health, const Grant& caller) {
                .activity = std::move(health.activity)};
   if (!health.problems.empty())
     shown.problems.emplace_back("the drain or repair has trouble, which a credential for all runs shows");
+  // What a change waits for may be another's version.
+  if (!health.changes.empty()) shown.changes.emplace_back("a node is being retired or replaced");
   return shown;
 }
 

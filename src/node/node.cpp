@@ -6,6 +6,8 @@
 
 #include "archive/log.hpp"
 #include "base/file.hpp"
+#include "monitor/log.hpp"
+#include "monitor/site.hpp"
 #include "node/gate.hpp"
 #include "node/office.hpp"
 #include "node/recovery.hpp"
@@ -38,6 +40,7 @@ class Node {
   // The duties refer to each other, so every thread ends before any of them is destroyed.
   ~Node() {
     node_.stopping.request_stop();
+    site_.reset();
     server_.stop();
     gate_.stop();
     office_.stop();
@@ -55,6 +58,7 @@ class Node {
   }
 
   void start() {
+    open_site();
     server_.listen(node_.own().address, {.on_message = std::bind_front(&Gate::receive, &gate_),
                                          .on_close =
                                              [this](std::uint64_t peer) {
@@ -68,7 +72,8 @@ class Node {
     keeper_.start();
     relay_.start();
     office_.start();
-    spdlog::info("node {} listens on {}", node_.self, to_string(node_.own().address));
+    monitor::log_event(spdlog::level::info, "start",
+                       {{"address", to_string(node_.own().address)}, {"page", page_}});
   }
 
   /// Sees to its own part in changes of the membership until the stop, and then hands over.
@@ -81,6 +86,20 @@ class Node {
   }
 
  private:
+  // Checkpoints matter more than the page, so the node serves even if another program has the port.
+  void open_site() {
+    page_ = monitor::page_url(node_.config, node_.self);
+    if (page_.empty()) return;
+    try {
+      site_.emplace(
+          node_.config, node_.self, node_.session, office_.metrics(),
+          monitor::Site::Hooks{std::bind_front(&Gate::authenticate, &gate_), [this] { return report(); }});
+    } catch (const IoError& error) {
+      page_.clear();
+      spdlog::error("{}; set this node's http_port", error.what());
+    }
+  }
+
   Done evict(TxnId txn) {
     const auto records = node_.session.ask(commit::query::ByTxn{txn}, {5s, node_.stop()}).records;
     if (records.empty() ||
@@ -104,7 +123,9 @@ class Node {
                       .unpersisted_bytes = usage.pinned_bytes,
                       .archive_bytes_read = counters.bytes_read,
                       .archive_bytes_written = counters.bytes_written,
-                      .archive_reads = counters.reads};
+                      .archive_reads = counters.reads,
+                      .page = page_,
+                      .lost_disks = node_.store.failures()};
     if (!usage.disk_failure.empty()) {
       status.problem = "its disk has failed: " + usage.disk_failure;
     } else {
@@ -139,6 +160,8 @@ class Node {
   Office office_{node_, keeper_, relay_, registry_, router_};
   Pool orders_{4};
   Pool recoveries_{1};
+  std::string page_;
+  std::optional<monitor::Site> site_;
 };
 
 }  // namespace

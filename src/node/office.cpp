@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "commit/timing.hpp"
+#include "monitor/log.hpp"
 #include "node/recovery.hpp"
 
 namespace cairn::node {
@@ -118,7 +119,8 @@ void Office::run(const std::stop_token& stop) {
     {
       const std::lock_guard lock(mutex_);
       if (claimed_)
-        spdlog::info("not coordinator in term {:x}: {}", *claimed_, trouble.empty() ? "stopping" : trouble);
+        monitor::log_event(spdlog::level::info, "resign",
+                           {{"term", *claimed_}, {"reason", trouble.empty() ? "stopping" : trouble}});
       claimed_.reset();
       ended.swap(term_);
       trouble_ = trouble;
@@ -179,7 +181,10 @@ void Office::hold(catalog::Catalog& catalog, const catalog::Office& vacant, cons
     claimed_ = vacant.term + 1;
   }
   const auto [office, records] = catalog.claim(vacant, stop);
-  spdlog::info("coordinator in term {:x}, with {} records", office.term, records.size());
+  monitor::log_event(
+      spdlog::level::info, "failover",
+      {{"term", office.term}, {"previous", monitor::or_null(vacant.node)}, {"records", records.size()}});
+  metrics_.count_term();
   commit::Ledger ledger(records);
   const bool founded = ledger.cluster().founded;
   if (!founded) found_catalog(node_, registry_, catalog, office.incarnation, ledger, stop);
@@ -197,7 +202,7 @@ void Office::hold(catalog::Catalog& catalog, const catalog::Office& vacant, cons
                                   node_.config.lease,
                                   node_.config.replace_after,
                                   random_u64()};
-  const auto held = std::make_shared<TermHost>(settings, std::move(ledger));
+  const auto held = std::make_shared<TermHost>(settings, std::move(ledger), metrics_);
   {
     const std::lock_guard lock(mutex_);
     term_ = held;

@@ -28,6 +28,7 @@ class Office {
   void disconnected(std::uint64_t peer);
   /// Why this node is out of touch with a coordinator, as far as it knows.
   std::string problem() const;
+  const monitor::Metrics& metrics() const { return metrics_; }
 
  private:
   void run(const std::stop_token& stop);
@@ -45,6 +46,7 @@ class Office {
 
   std::atomic<bool> stepped_down_ = false;
   std::atomic<Term> offered_ = 0;  ///< The term whose holder has asked this node to take over.
+  monitor::Metrics metrics_;
 
   mutable std::mutex mutex_;
   std::optional<Term> claimed_;  ///< From just before the claim until the term ends.

@@ -1,5 +1,7 @@
 #include "node/term.hpp"
 
+#include "monitor/event_log.hpp"
+
 namespace cairn::node {
 namespace {
 
@@ -59,6 +61,10 @@ void TermHost::ask(commit::Ask ask, Callback<commit::Answer> reply) {
 void TermHost::send(commit::Output output) {
   for (const auto& [node, ruling] : output.rulings) links_.at(node).peer->notify(net::pack(ruling));
   for (auto& [ticket, answer] : output.answers) askers_.extract(ticket).mapped()(std::move(answer));
+  for (const commit::Event& event : output.events) {
+    monitor::log_event(event);
+    metrics_.count(event);
+  }
 }
 
 void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {

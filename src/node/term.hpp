@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/coordinator.hpp"
+#include "monitor/metrics.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -12,8 +13,8 @@ void flush(catalog::Catalog& catalog, const std::vector<catalog::Change>& change
 
 class TermHost {
  public:
-  TermHost(const commit::Settings& settings, commit::Ledger ledger)
-      : coordinator_(settings, std::move(ledger)) {}
+  TermHost(const commit::Settings& settings, commit::Ledger ledger, monitor::Metrics& metrics)
+      : metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
 
   /// Returns when a stop is requested. Throws why the term has ended otherwise.
   void serve(catalog::Catalog& catalog, const std::stop_token& stop);
@@ -32,6 +33,7 @@ class TermHost {
   void post(std::function<void()> event);
   void send(commit::Output output);
 
+  monitor::Metrics& metrics_;
   std::mutex mutex_;
   std::condition_variable_any posted_;
   std::vector<std::function<void()>> events_;

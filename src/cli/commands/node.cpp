@@ -2,7 +2,6 @@
 
 #include <netdb.h>
 #include <semaphore.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -10,6 +9,7 @@
 
 #include "base/file.hpp"
 #include "cli/command.hpp"
+#include "monitor/log.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -59,8 +59,7 @@ void run_node(const Arguments& arguments) {
   if (config.nodes[self].retired)
     fail(Errc::refused, "node {} has retired; `cairn add` gives its host a new number", self);
 
-  // Made before any thread, since ThreadSanitizer cannot see how the system's spdlog guards its first use.
-  spdlog::default_logger();
+  monitor::start_log(self);
   catch_stop_signals();
   std::stop_source stop;
   const std::jthread listener([&](const std::stop_token& finished) {

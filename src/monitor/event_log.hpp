@@ -1,0 +1,10 @@
+#pragma once
+
+#include "commit/events.hpp"
+
+namespace cairn::monitor {
+
+/// Writes what the coordinator did to the log. docs/monitoring.md lists the events and their fields.
+void log_event(const commit::Event& event);
+
+}  // namespace cairn::monitor

@@ -1,0 +1,81 @@
+"""`cairn status`, `cairn advise` and the log say why a checkpoint is slow."""
+
+from typing import Any
+
+from faults.cluster import Cluster, wait_for
+from monitoring import HOSTILE, events, owner_secret
+from support import (FULL, LARGE, NOT_FOUND, TWO_VERSIONS, KiB, Start, drain_held, put, start_put,
+                     start_rank)
+
+
+def wait_open(cluster: Cluster, **fields: object) -> dict[str, Any]:
+    return cluster.wait_status(f"an open version with {fields}", lambda status: any(
+        fields.items() <= version.items() for version in status["open"]))
+
+
+def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster) -> None:
+    run = HOSTILE + "\x1b[2J\n"
+    early = [start_rank(shared, run, 5, rank, 3) for rank in (0, 2)]
+    (version,) = [one for one in wait_open(shared, run=run, finished=2)["open"] if one["run"] == run]
+    assert version["waiting_for"] == "ranks"
+    assert [(span["first"], span["last"], span["host"]) for span in version["awaited"]] == [(1, 1, None)]
+    text = shared.run("status", run).text
+    assert "with 2 of 3 ranks finished, waits for rank 1 (not arrived)" in text and "\x1b" not in text
+
+    for rank in [start_rank(shared, run, 5, 1, 3), *early]:
+        rank.finish()
+    shared.run("persist", run, 5)
+    status = shared.json("status", run)
+    (entry,) = status["runs"]
+    times = entry["times"]
+    assert (entry["newest_committed"], entry["newest_persisted"], times["last_rank"]) == (5, 5, 1)
+    assert version["age_s"] <= times["arrival_s"] <= times["stall_s"]
+    assert times["opened"] <= times["finished"] <= times["decided"] <= times["persisted"] <= status["now"]
+    assert [entry["times"] for entry in status["timeline"] + shared.json("ls", run)] == [times, times]
+
+    wait_for("the log", lambda: events(shared, "persist", run=run, version=5))
+    assert [event["last_rank"] for event in events(shared, "commit", run=run)] == [1]
+    assert len(events(shared, "open", run=run, ranks=3)) == 1
+    shared.run("status", "no such run", code=NOT_FOUND)
+
+
+def test_a_full_buffer_is_foreseen_and_explained(start: Start) -> None:
+    cluster = start(*TWO_VERSIONS)
+    assert not cluster.json("advise", "run", "1GiB")["fits"]
+    with drain_held(cluster):
+        for version in (1, 2):
+            cluster.run("advise", "run", LARGE, "--within", 0)
+            put(cluster, "run", version, LARGE, "--when-full", "refuse")
+        cluster.run("advise", "run", LARGE, "--within", 0, code=FULL)
+        put(cluster, "run", 3, LARGE, "--when-full", "refuse", code=FULL)
+        third = start_put(cluster, "run", 4, LARGE)
+        wait_open(cluster, version=4, waiting_for="room")
+        status = cluster.wait_status("a stall", lambda status: status["drain"] and status["drain"]["stalled"])
+        assert status["room"]["fullness"] > 0.9 and status["drain"]["time_left_s"] is None
+        assert "the buffer is full and the drain is stalled" in cluster.run("status").text
+        assert cluster.json("advise", "run", LARGE)["wait_s"] is None
+    third.finish()
+    cluster.run("persist", "run", 4)
+    status = cluster.json("status")
+    assert 0 < status["drain"]["bytes_per_s"] < 200e6 and status["drain"]["left_bytes"] == 0
+    assert status["runs"][0]["times"]["room_wait_s"] > 0
+    assert events(cluster, "room_wait", version=4) and events(cluster, "abort", version=3, buffer_full=True)
+
+
+def test_a_lost_coordinator_shows_in_the_status_and_the_log(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "run", 1, 900 * KiB)
+        dead = cluster.coordinator()
+        cluster.wipe(dead)
+        exposed = [{"run": "run", "version": 1, "spare_nodes": 1, "trouble": ""}]
+        cluster.wait_status("less protection", lambda status: status["reduced_protection"] == exposed)
+        assert events(cluster, "failover", previous=dead) and events(cluster, "node_down", peer=dead)
+        cluster.up()
+        cluster.wait_healthy()
+        wait_for("the log", lambda: events(cluster, "repair", version=1, whole=True))
+        assert events(cluster, "node_up", peer=dead)
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/*"))
+    secrets = [line.split('"')[1] for line in (cluster.dir / "cluster.toml").read_text().splitlines()
+               if line.startswith("secret")]
+    assert len(secrets) == 2
+    assert not any(secret in logs + str(cluster.status()) for secret in [*secrets, owner_secret(cluster)])
