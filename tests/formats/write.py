@@ -44,6 +44,8 @@ def fill(cluster: Cluster) -> None:
     make_tree(cluster.dir / "tree")
     cluster.run("save", "files", 1, cluster.dir / "tree")
     cluster.run("persist", "files", 1)
+    cluster.run("credential", "issue", "plots", "--access", "read", "--prefix", "b",
+                "--output", cluster.dir / "plots.toml")
     wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 12)
     assert codecs_in(archive) == {0, 1, 2} and list(archive.glob("log/volumes/*"))
 
@@ -60,7 +62,7 @@ def pack(cluster: Cluster, sample: Path) -> None:
     """Leaves out the secret and what is made from it. The test draws a new one."""
     config = cluster.dir / "cluster.toml"
     config.write_text(re.sub(r"(?m)^secret = .*", 'secret = "SECRET"', config.read_text()))
-    left_out = ["logs", "client.toml", "*.pem", "*.log", "*.pid", "*.tmp", ".Uploads"]
+    left_out = ["logs", "client.toml", "plots.toml", "*.pem", "*.log", "*.pid", "*.tmp", ".Uploads"]
     subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--owner=0", "--group=0",
                     *(f"--exclude={name}" for name in left_out), "--file", sample, "."],
                    cwd=cluster.dir, env={**os.environ, "XZ_OPT": "-9"}, check=True)

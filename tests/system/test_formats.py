@@ -64,11 +64,14 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
     assert codecs_in(stored.dir / "archive") >= {0, 1, 2}
     check_whole(stored, "alone.toml", "persisted.txt")
 
-    # The archive lacks the unpersisted version, and only the catalog has the aborted one and the rule.
+    # The archive lacks the unpersisted version, and only the catalog has the aborted one, the rule and the
+    # credential.
     stored.up()
     assert [(entry["state"], entry["buffered"]) for entry in stored.json("ls", "blocks")] == [
         ("persisted", True), ("aborted", False), ("persisted", False)]
     assert stored.json("retain", "many")["keep_every"] == 50
+    assert [(entry["name"], entry["prefixes"]) for entry in stored.json("credential", "list")] == [
+        ("plots", ["b"])]
     check_whole(stored, "client.toml", "persisted.txt", "unpersisted.txt")
     stored.run("persist", "unpersisted", 7)
     check_whole(stored, "alone.toml", "persisted.txt", "unpersisted.txt")

@@ -62,10 +62,10 @@ void init(const Arguments& arguments) {
   const bool unused = prepare_archive(config.archive, arguments.timeout().value_or(20s));
   write_configs(folder, config);
 
-  print_line("Wrote cluster.toml and client.toml in {}. Both hold the cluster's secret.",
+  print_line("Wrote cluster.toml and client.toml in {}. Keep both from other users.",
              printable(folder.string()));
   print_line("Copy cluster.toml to each host, and run there: cairn node --config cluster.toml");
-  print_line("Give client.toml to users, who name it in CAIRN_CONFIG.");
+  print_line("Name client.toml in your own CAIRN_CONFIG. For each user: cairn credential issue --help");
   if (!unused)
     print_line("The archive holds an earlier cluster's data. When the nodes run: cairn recover --yes");
 }
