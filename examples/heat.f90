@@ -1,5 +1,5 @@
-! Heat spreads through a plate whose columns are shared among MPI ranks. The field is saved as one global array,
-! so a later job goes on from it with any number of ranks.
+! Heat spreads through a plate whose columns are shared among MPI ranks. The field is saved as one global
+! array, so a later job goes on from it with any number of ranks.
 !
 !   mpirun -n 4 heat RUN LAST_STEP
 program heat

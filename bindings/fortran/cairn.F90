@@ -1,8 +1,8 @@
 ! The Fortran interface of the Cairn client library: Fortran 2018 over <cairn/cairn.h>, whose names it keeps.
 ! To use it with any compiler, compile this one file, and link it with -lcairn.
 !
-! Every subroutine ends with the optional arguments `stat` and `errmsg`. As with ALLOCATE, a failure sets them,
-! or stops the program if there is no `stat`. IDs, sizes and limits are integers of any kind.
+! Every subroutine ends with the optional arguments `stat` and `errmsg`. As with ALLOCATE, a failure sets
+! them, or stops the program if there is no `stat`. IDs, sizes and limits are integers of any kind.
 
 #include "parts/constants.f90"
 #include "parts/c_types.f90"
@@ -21,9 +21,9 @@
 
 module cairn
   use cairn_constants
-  use cairn_values, only: cairn_store, cairn_run, cairn_transaction, cairn_version, cairn_array, cairn_close, &
-    cairn_participant, cairn_text, cairn_attribute, cairn_box, cairn_version_info, cairn_block_info, &
-    cairn_array_info
+  use cairn_values, only: cairn_store, cairn_run, cairn_transaction, cairn_version, cairn_array, &
+    cairn_close, cairn_participant, cairn_text, cairn_attribute, cairn_box, cairn_version_info, &
+    cairn_block_info, cairn_array_info
   use cairn_cluster
   use cairn_versions
   use cairn_pruning

@@ -1,5 +1,5 @@
-! For MPI programs. It needs none of MPI's modules or constants, so one compiled copy serves every MPI library,
-! and only the programs that use it link MPI.
+! For MPI programs. It needs none of MPI's modules or constants, so one compiled copy serves every MPI
+! library, and only the programs that use it link MPI.
 module cairn_mpi
   use, intrinsic :: iso_c_binding
   use cairn_c_functions, only: c_agree_on_job
@@ -21,7 +21,8 @@ module cairn_mpi
     module procedure from_integer, from_type
   end interface
 
-  external :: MPI_Initialized, MPI_Finalized, MPI_Comm_rank, MPI_Comm_size, MPI_Type_create_f90_integer, MPI_Bcast
+  external :: MPI_Initialized, MPI_Finalized, MPI_Comm_rank, MPI_Comm_size, MPI_Type_create_f90_integer, &
+    MPI_Bcast
 
 contains
 

@@ -30,7 +30,7 @@ static inline cairn_code cairn_mpi_participant(MPI_Comm comm, cairn_participant*
 
   const cairn_participant found = {sizeof found, (uint32_t)rank, (uint32_t)ranks, "", 0, 0};
   *me = found;
-  return cairn_agree_on_job(me->rank, cairn_mpi_broadcast, &comm, &me->job);
+  return cairn_agree_on_job(me->rank, cairn_mpi_broadcast, (void*)&comm, &me->job);
 }
 
 #endif

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# The installed Fortran source, as a user of another compiler builds it. Set FC and FFLAGS to try one. By default
-# it is gfortran with warnings as errors and its run-time checks on.
+# The installed Fortran source, as a user of another compiler builds it. Set FC and FFLAGS to try one. By
+# default it is gfortran with warnings as errors and its run-time checks on.
 set -euo pipefail
 cp "$SOURCE"/tests/installed/fortran/* .
 if [[ -z ${FC:-} ]]; then
   # gfortran takes the bounds of any unallocated array for uninitialised.
-  export FC=gfortran FFLAGS='-std=f2018 -fcheck=all -Wall -Wextra -Wno-compare-reals -Wno-maybe-uninitialized -Werror'
+  export FC=gfortran
+  export FFLAGS='-std=f2018 -fcheck=all -Wall -Wextra -Wno-compare-reals -Wno-maybe-uninitialized -Werror'
 fi
 
 cat >CMakeLists.txt <<'END'

@@ -70,55 +70,62 @@ module cairn_of_character
 #include "typed.F90"
 end module
 
-#ifdef CAIRN_REAL128
+! These modules exist even where they are empty, as CMake's Makefiles expect each one that they see.
 module cairn_of_real128
+#ifdef CAIRN_REAL128
 #define ELEMENT real(real128)
 #define FAMILY of_reals
 #include "typed.F90"
+#endif
 end module
 
 module cairn_of_complex128
+#ifdef CAIRN_REAL128
 #define ELEMENT complex(real128)
 #define FAMILY of_complex
 #include "typed.F90"
-end module
 #endif
+end module
 
-#ifdef __GFC_REAL_10__
 module cairn_of_real80
+#ifdef __GFC_REAL_10__
 #define ELEMENT real(10)
 #define FAMILY of_reals
 #include "typed.F90"
+#endif
 end module
 
 module cairn_of_complex80
+#ifdef __GFC_REAL_10__
 #define ELEMENT complex(10)
 #define FAMILY of_complex
 #include "typed.F90"
-end module
 #endif
+end module
 
-#ifdef __GFC_INT_16__
 module cairn_of_int128
+#ifdef __GFC_INT_16__
 #define ELEMENT integer(16)
 #define FAMILY of_integers
 #include "typed.F90"
-end module
 #endif
+end module
 
-#ifdef __GFORTRAN__
 module cairn_of_logical16
+#ifdef __GFORTRAN__
 #define ELEMENT logical(2)
 #define FAMILY of_integers
 #include "typed.F90"
+#endif
 end module
 
 module cairn_of_logical64
+#ifdef __GFORTRAN__
 #define ELEMENT logical(8)
 #define FAMILY of_integers
 #include "typed.F90"
-end module
 #endif
+end module
 
 module cairn_kinds
   use cairn_of_int8
@@ -132,21 +139,13 @@ module cairn_kinds
   use cairn_of_logical
   use cairn_of_bool
   use cairn_of_character
-#ifdef CAIRN_REAL128
   use cairn_of_real128
   use cairn_of_complex128
-#endif
-#ifdef __GFC_REAL_10__
   use cairn_of_real80
   use cairn_of_complex80
-#endif
-#ifdef __GFC_INT_16__
   use cairn_of_int128
-#endif
-#ifdef __GFORTRAN__
   use cairn_of_logical16
   use cairn_of_logical64
-#endif
   implicit none
   public
 end module

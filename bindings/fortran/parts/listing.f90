@@ -82,7 +82,8 @@ contains
     type(collector), target :: found
 
     found%visit => visit
-    call finish(c_list_blocks(version%handle, c_text(prefix), c_funloc(take_block), c_loc(found)), stat, errmsg)
+    call finish(c_list_blocks(version%handle, c_text(prefix), c_funloc(take_block), c_loc(found)), stat, &
+      errmsg)
   end subroutine
 
   integer(c_int) function take_block(key, bytes, layout, user) bind(c, name='')

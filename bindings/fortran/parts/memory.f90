@@ -49,8 +49,8 @@ contains
     place%strides(1) = part
   end subroutine
 
-  !> gfortran passes a pointer to one component of an array of structures with wrong addresses. The only sign is
-  !> the fifth word of its descriptor, which then holds the size of the structure instead of the element's.
+  !> gfortran passes a pointer to one component of an array of structures with wrong addresses. The only sign
+  !> is the fifth word of its descriptor, which then holds the size of the structure instead of the element's.
   integer(int64) function gfortran_span(descriptor)
     integer(c_intptr_t), intent(in) :: descriptor(5)
     gfortran_span = descriptor(5)

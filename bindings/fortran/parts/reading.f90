@@ -30,8 +30,8 @@ module cairn_reading
 
 contains
 
-  !> Claims the run and opens its newest fit version, the same for all ranks. Not found only if there surely is
-  !> none.
+  !> Claims the run and opens its newest fit version, the same for all ranks. Not found only if there surely
+  !> is none.
   subroutine cairn_restart(run, version, found, me, stat, errmsg)
     type(cairn_run), intent(in) :: run
     type(cairn_version), intent(inout) :: version
@@ -165,7 +165,8 @@ contains
       call move_alloc(requests, reads%requests)
       call lengthen(reads%starts, 2 * reads%count + 1)
     end if
-    if (reads%used + words > size(reads%words, kind=int64)) call lengthen(reads%words, 2 * (reads%used + words))
+    if (reads%used + words > size(reads%words, kind=int64)) &
+      call lengthen(reads%words, 2 * (reads%used + words))
   end subroutine
 
   subroutine lengthen(numbers, length)
@@ -218,7 +219,8 @@ contains
     holder%sink => sink
     skipped = natural_from(offset, 'offset', code)
     if (present(size)) bytes = natural_from(size, 'size', code)
-    if (code == cairn_ok) code = c_stream(version%handle, c_text(key), skipped, bytes, c_funloc(pour), c_loc(holder))
+    if (code == cairn_ok) &
+      code = c_stream(version%handle, c_text(key), skipped, bytes, c_funloc(pour), c_loc(holder))
     call finish(code, stat, errmsg)
   end subroutine
 

@@ -105,7 +105,8 @@ contains
     theirs%struct_size = c_sizeof(theirs)
     if (code == cairn_ok) code = c_advise(run%handle, wanted, theirs)
     if (code == cairn_ok) &
-      advice = cairn_advice(logical(theirs%fits), logical(theirs%must_wait), theirs%wait_ms, theirs%free_bytes)
+      advice = cairn_advice(logical(theirs%fits), logical(theirs%must_wait), theirs%wait_ms, &
+        theirs%free_bytes)
     call finish(code, stat, errmsg)
   end subroutine
 

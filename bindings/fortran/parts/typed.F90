@@ -1,5 +1,5 @@
-! The calls that take a Fortran array, for one type and kind. kinds.F90 includes this in a module for each, with
-! ELEMENT (the type) and FAMILY (see memory.f90) defined.
+! The calls that take a Fortran array, for one type and kind. kinds.F90 includes this in a module for each,
+! with ELEMENT (the type) and FAMILY (see memory.f90) defined.
   use, intrinsic :: iso_fortran_env
   use cairn_memory
   use cairn_reading
@@ -49,7 +49,8 @@
 
 contains
 
-  ! Memory that is used after a call is taken as a pointer, so that the compiler demands TARGET and makes no copy.
+  ! Memory that is used after a call is taken as a pointer, so that the compiler demands TARGET and makes no
+  ! copy.
 
   subroutine put(transaction, key, values, stat, errmsg)
     type(cairn_transaction), intent(in) :: transaction

@@ -186,7 +186,8 @@ contains
     if (me%rank < 0 .or. me%ranks < 1 .or. me%attempt < 0) &
       code = failure(cairn_invalid, 'a participant needs rank >= 0, ranks >= 1 and attempt >= 0')
     job = c_text(me%job)
-    theirs = c_participant(c_sizeof(theirs), me%rank, me%ranks, c_loc(job), me%attempt, merge(1, 0, me%take_over))
+    theirs = c_participant(c_sizeof(theirs), me%rank, me%ranks, c_loc(job), me%attempt, &
+      merge(1, 0, me%take_over))
   end function
 
   subroutine read_texts(list, texts)

@@ -127,10 +127,13 @@ contains
     integer :: code
 
     call read_id(id, version, code)
-    if (.not. (present(unfit) .or. present(pinned))) code = failure(cairn_invalid, 'give unfit, pinned or both')
+    if (.not. (present(unfit) .or. present(pinned))) &
+      code = failure(cairn_invalid, 'give unfit, pinned or both')
     ! The pin goes first, so that no prune can come between the two.
-    if (code == cairn_ok .and. present(pinned)) code = c_mark_pinned(run%handle, version, logical(pinned, c_bool))
-    if (code == cairn_ok .and. present(unfit)) code = c_mark_unfit(run%handle, version, logical(unfit, c_bool))
+    if (code == cairn_ok .and. present(pinned)) &
+      code = c_mark_pinned(run%handle, version, logical(pinned, c_bool))
+    if (code == cairn_ok .and. present(unfit)) &
+      code = c_mark_unfit(run%handle, version, logical(unfit, c_bool))
     call finish(code, stat, errmsg)
   end subroutine
 

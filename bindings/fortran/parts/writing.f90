@@ -97,7 +97,8 @@ contains
 
     call check_memory(place, code)
     if (code == cairn_ok) &
-      code = c_put_section(transaction%handle, c_text(key), section_of(place, numbers), logical(borrow, c_bool))
+      code = c_put_section(transaction%handle, c_text(key), section_of(place, numbers), &
+        logical(borrow, c_bool))
     call finish(code, stat, errmsg)
   end subroutine
 

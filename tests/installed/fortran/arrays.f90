@@ -55,7 +55,8 @@ contains
 
     call cairn_open_array(version, 'rho', array)
     call check(array%info%name == 'rho' .and. array%info%type == cairn_f64, 'the name and type')
-    call check(all(array%info%bounds%lower == [-2, 1]) .and. all(array%info%bounds%upper == [5, 9]), 'the bounds')
+    call check(all(array%info%bounds%lower == [-2, 1]) .and. all(array%info%bounds%upper == [5, 9]), &
+      'the bounds')
     call check(array%info%order == cairn_order_fortran, 'the order')
     expected = -1
     call fill(expected(-2:5, 1:9), [-2, 1])
@@ -66,7 +67,8 @@ contains
     u = -1
     call cairn_read(array, u, lbound(u), gaps=boxes)
     call check(all(u == expected), 'a region with gaps')
-    call check(sum([(product(boxes(i)%upper - boxes(i)%lower + 1), i=1, size(boxes))]) == 110 - 72, 'the gaps')
+    call check(sum([(product(boxes(i)%upper - boxes(i)%lower + 1), i=1, size(boxes))]) == 110 - 72, &
+      'the gaps')
     call cairn_read(array, u, lbound(u), stat=stat, errmsg=message)
     call failed(cairn_not_found, 'no box of the array')
     call cairn_read(array, single, [1, 1], stat=stat, errmsg=message)
@@ -114,7 +116,8 @@ contains
     call check(size(samples) == 2 .and. samples(1)%value == 305, 'a history')
     call check(samples(1)%covered .and. .not. samples(2)%covered, 'an erased box')
     call cairn_history(run, 'rho', [3, 7], samples, first=2)
-    call check(size(samples) == 1 .and. samples(1)%value == 307 .and. samples(1)%version%time == 1.5d0, 'a base')
+    call check(size(samples) == 1 .and. samples(1)%value == 307 .and. samples(1)%version%time == 1.5d0, &
+      'a base')
   end subroutine
 
 end program

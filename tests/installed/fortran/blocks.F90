@@ -112,7 +112,8 @@ contains
   end subroutine
 
   subroutine ranks()
-    integer :: eight(2, 1, 2, 1, 2, 1, 2, 3), fifteen(3, 1, 1, 1, 1, 1, 1, 2, 1, 1, 1, 1, 1, 1, 0:3), flat(48), i
+    integer :: eight(2, 1, 2, 1, 2, 1, 2, 3), fifteen(3, 1, 1, 1, 1, 1, 1, 2, 1, 1, 1, 1, 1, 1, 0:3), &
+      flat(48), i
 
     eight = reshape([(i, i=1, 48)], shape(eight))
     fifteen = reshape([(i, i=1, 24)], shape(fifteen))

@@ -24,7 +24,8 @@ contains
   subroutine failed(code, words)
     integer, intent(in) :: code
     character(*), intent(in) :: words
-    call check(stat == code .and. index(message, words) > 0, 'expected "'//words//'", got "'//trim(message)//'"')
+    call check(stat == code .and. index(message, words) > 0, &
+      'expected "'//words//'", got "'//trim(message)//'"')
     message = ''
   end subroutine
 

@@ -1,5 +1,5 @@
-! Two blocks of more than 2**31 elements from one rank, one of them a section. They are mostly zeros, which cost
-! the cluster almost nothing. The process must never hold a second copy.
+! Two blocks of more than 2**31 elements from one rank, one of them a section. They are mostly zeros, which
+! cost the cluster almost nothing. The process must never hold a second copy.
 program large
   use checks
   implicit none

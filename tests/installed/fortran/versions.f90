@@ -42,7 +42,8 @@ contains
     associate (info => version%info)
       call check(found .and. info%id == 1 .and. info%ranks == 2 .and. info%job == 'job-1', 'the restart')
       call check(info%bytes == 12 .and. info%blocks == 1 .and. info%stored_bytes > 0, 'its sizes')
-      call check(info%step == -7 .and. info%time == 0.5d0 .and. .not. allocated(info%base), 'its step and time')
+      call check(info%step == -7 .and. info%time == 0.5d0 .and. .not. allocated(info%base), &
+        'its step and time')
       call check(size(info%attributes) == 2 .and. info%attributes(2)%name == 'solver', 'its attributes')
       call check(info%attributes(2)%value//'.' == 'ppm.', 'an attribute without its padding')
     end associate
@@ -121,7 +122,8 @@ contains
     call cairn_evict(run, 1)
     call cairn_list_versions(run, listed)
     call check(found .and. listed(1)%state == cairn_state_persisted .and. .not. listed(1)%buffered, 'evicted')
-    call check(all(listed%pinned .eqv. [.true., .false.]) .and. all(listed%unfit .neqv. listed%pinned), 'marks')
+    call check(all(listed%pinned .eqv. [.true., .false.]) .and. all(listed%unfit .neqv. listed%pinned), &
+      'marks')
     call cairn_stage(run, 1)
     call cairn_list_versions(run, listed)
     call cairn_verify(run, 1, report)
