@@ -23,7 +23,7 @@ module cairn
   use cairn_constants
   use cairn_values, only: cairn_store, cairn_run, cairn_transaction, cairn_version, cairn_array, &
     cairn_close, cairn_participant, cairn_text, cairn_attribute, cairn_box, cairn_version_info, &
-    cairn_block_info, cairn_array_info
+    cairn_version_times, cairn_block_info, cairn_array_info
   use cairn_cluster
   use cairn_versions
   use cairn_pruning

@@ -123,6 +123,18 @@ typedef struct cairn_attribute {
   const char* value;
 } cairn_attribute;
 
+/// How a version's time went. Moments are since 1970 on the coordinator's clock, and 0 until they come.
+typedef struct cairn_version_times {
+  int64_t opened_ms;
+  int64_t arrived_ms;   ///< Its last rank began.
+  int64_t finished_ms;  ///< Its last rank's shards were durable.
+  int64_t decided_ms;   ///< It committed or was aborted.
+  int64_t persisted_ms;
+  int64_t room_wait_ms;  ///< How long it was held back for room, in all.
+  int64_t last_rank;     ///< To finish. -1 if that is not known.
+  const char* last_host;
+} cairn_version_times;
+
 typedef struct cairn_version_info {
   uint64_t version;
   cairn_state state;
@@ -141,6 +153,7 @@ typedef struct cairn_version_info {
   const int64_t* step;                ///< NULL if it has none, as are the next two.
   const double* time;
   const uint64_t* base;
+  const cairn_version_times* times;
 } cairn_version_info;
 
 typedef struct cairn_store cairn_store;
@@ -442,6 +455,7 @@ typedef struct cairn_node_status {
   uint64_t archive_bytes_read;
   uint64_t archive_bytes_written;
   uint64_t archive_reads;
+  const char* page;  ///< The address of its status page. Empty if it has none.
 } cairn_node_status;
 
 typedef struct cairn_cluster_status {

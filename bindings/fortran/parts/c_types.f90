@@ -43,6 +43,12 @@ module cairn_c_types
     type(c_ptr) :: name, value
   end type
 
+  type, bind(c) :: c_version_times
+    integer(c_int64_t) :: opened_ms, arrived_ms, finished_ms, decided_ms, persisted_ms
+    integer(c_int64_t) :: room_wait_ms, last_rank
+    type(c_ptr) :: last_host
+  end type
+
   type, bind(c) :: c_version_info
     integer(c_int64_t) :: version
     integer(c_int32_t) :: state
@@ -51,7 +57,7 @@ module cairn_c_types
     integer(c_int32_t) :: ranks, attempt
     type(c_ptr) :: job, reason
     integer(c_size_t) :: attribute_count
-    type(c_ptr) :: attributes, step, time, base
+    type(c_ptr) :: attributes, step, time, base, times
   end type
 
   type, bind(c) :: c_store_options
@@ -129,6 +135,7 @@ module cairn_c_types
     type(c_ptr) :: address, problem
     integer(c_int64_t) :: capacity_bytes, used_bytes, unpersisted_bytes
     integer(c_int64_t) :: archive_bytes_read, archive_bytes_written, archive_reads
+    type(c_ptr) :: page
   end type
 
   type, bind(c) :: c_cluster_status

@@ -8,7 +8,7 @@ module cairn_cluster
   type, public :: cairn_node_status
     integer :: node = 0
     logical :: reachable = .false., serving = .false., needs_operator = .false., catalog_member = .false.
-    character(:), allocatable :: address, problem
+    character(:), allocatable :: address, problem, page
     integer(int64) :: capacity_bytes = 0, used_bytes = 0, unpersisted_bytes = 0
     integer(int64) :: archive_bytes_read = 0, archive_bytes_written = 0, archive_reads = 0
   end type
@@ -147,6 +147,7 @@ contains
     node%catalog_member = theirs%catalog_member
     node%address = text_at(theirs%address)
     node%problem = text_at(theirs%problem)
+    node%page = text_at(theirs%page)
     node%capacity_bytes = theirs%capacity_bytes
     node%used_bytes = theirs%used_bytes
     node%unpersisted_bytes = theirs%unpersisted_bytes

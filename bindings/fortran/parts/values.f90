@@ -28,6 +28,14 @@ module cairn_values
     integer(int64), allocatable :: lower(:), upper(:)
   end type
 
+  !> Moments are since 1970 on the coordinator's clock, and 0 until they come.
+  type :: cairn_version_times
+    integer(int64) :: opened_ms = 0, arrived_ms = 0, finished_ms = 0, decided_ms = 0, persisted_ms = 0
+    integer(int64) :: room_wait_ms = 0  !< How long the version was held back for room, in all.
+    integer(int64) :: last_rank = -1  !< To finish, if that is known.
+    character(:), allocatable :: last_host
+  end type
+
   type :: cairn_version_info
     integer(int64) :: id = 0
     integer :: state = cairn_state_open
@@ -39,6 +47,7 @@ module cairn_values
     type(cairn_attribute), allocatable :: attributes(:)  !< Sorted by name.
     integer(int64), allocatable :: step, base  !< Allocated if the version has one, as is `time`.
     real(real64), allocatable :: time
+    type(cairn_version_times) :: times
   end type
 
   type :: cairn_block_info
@@ -208,6 +217,7 @@ contains
     type(cairn_version_info), intent(out) :: info
     type(c_version_info), pointer :: theirs
     type(c_attribute), pointer :: attributes(:)
+    type(c_version_times), pointer :: times
     integer(int64), pointer :: step, base
     real(real64), pointer :: time
     integer :: i
@@ -237,6 +247,10 @@ contains
     if (c_associated(theirs%step)) info%step = step
     if (c_associated(theirs%time)) info%time = time
     if (c_associated(theirs%base)) info%base = base
+    call c_f_pointer(theirs%times, times)
+    info%times = cairn_version_times(times%opened_ms, times%arrived_ms, times%finished_ms, times%decided_ms, &
+      times%persisted_ms, times%room_wait_ms, times%last_rank)
+    info%times%last_host = text_at(times%last_host)
   end subroutine
 
   subroutine read_array_info(address, info)

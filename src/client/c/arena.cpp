@@ -1,6 +1,20 @@
 #include "client/c/arena.hpp"
 
 namespace cairn::c {
+namespace {
+
+cairn_version_times times_of(const VersionTimes& times) {
+  return {times.opened.count(),
+          times.arrived.count(),
+          times.finished.count(),
+          times.decided.count(),
+          times.persisted.count(),
+          times.room_wait.count(),
+          times.last_rank ? std::int64_t{*times.last_rank} : -1,
+          times.last_host.c_str()};
+}
+
+}  // namespace
 
 const cairn_version_info* Arena::view(const VersionInfo& info) {
   const auto attribute = [](const auto& pair) {
@@ -22,7 +36,8 @@ const cairn_version_info* Arena::view(const VersionInfo& info) {
                                   .attributes = array(info.attributes, attribute),
                                   .step = pointer_to(info.step),
                                   .time = pointer_to(info.time),
-                                  .base = pointer_to(info.base)});
+                                  .base = pointer_to(info.base),
+                                  .times = &keep(times_of(info.times))});
 }
 
 cairn_name_list Arena::view(const std::vector<std::string>& names) {

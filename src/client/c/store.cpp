@@ -44,7 +44,8 @@ cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** s
                                              .unpersisted_bytes = node.unpersisted_bytes,
                                              .archive_bytes_read = node.archive_bytes_read,
                                              .archive_bytes_written = node.archive_bytes_written,
-                                             .archive_reads = node.archive_reads});
+                                             .archive_reads = node.archive_reads,
+                                             .page = node.page.c_str()});
       };
       const ClusterStatus& cluster = arena.keep(of(store).status());
       return cairn_cluster_status{.healthy = cluster.healthy,

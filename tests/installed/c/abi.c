@@ -24,12 +24,18 @@ _Static_assert(AT(data, 0, 8) && AT(type, 8, 4) && AT(order, 12, 4) && AT(held, 
 #define T cairn_attribute
 _Static_assert(AT(name, 0, 8) && AT(value, 8, 8) && sizeof(T) == 16, "");
 #undef T
+#define T cairn_version_times
+_Static_assert(AT(opened_ms, 0, 8) && AT(arrived_ms, 8, 8) && AT(finished_ms, 16, 8) &&
+                   AT(decided_ms, 24, 8) && AT(persisted_ms, 32, 8) && AT(room_wait_ms, 40, 8) &&
+                   AT(last_rank, 48, 8) && AT(last_host, 56, 8),
+               "");
+#undef T
 #define T cairn_version_info
 _Static_assert(AT(version, 0, 8) && AT(state, 8, 4) && AT(buffered, 12, 1) && AT(unfit, 13, 1) &&
                    AT(pinned, 14, 1) && AT(bytes, 16, 8) && AT(stored_bytes, 24, 8) && AT(blocks, 32, 8) &&
                    AT(ranks, 40, 4) && AT(attempt, 44, 4) && AT(job, 48, 8) && AT(reason, 56, 8) &&
                    AT(attribute_count, 64, 8) && AT(attributes, 72, 8) && AT(step, 80, 8) &&
-                   AT(time, 88, 8) && AT(base, 96, 8),
+                   AT(time, 88, 8) && AT(base, 96, 8) && AT(times, 104, 8),
                "");
 #undef T
 #define T cairn_store_options
@@ -107,7 +113,7 @@ _Static_assert(AT(node, 0, 4) && AT(reachable, 4, 1) && AT(serving, 5, 1) && AT(
                    AT(catalog_member, 7, 1) && AT(address, 8, 8) && AT(problem, 16, 8) &&
                    AT(capacity_bytes, 24, 8) && AT(used_bytes, 32, 8) && AT(unpersisted_bytes, 40, 8) &&
                    AT(archive_bytes_read, 48, 8) && AT(archive_bytes_written, 56, 8) &&
-                   AT(archive_reads, 64, 8),
+                   AT(archive_reads, 64, 8) && AT(page, 72, 8),
                "");
 #undef T
 #define T cairn_cluster_status

@@ -80,6 +80,7 @@ static void marks_and_tiers(const cairn_run* run) {
   OK(cairn_list_versions(run, &list));
   const cairn_version_info* first = list->versions[0];
   CHECK(list->count == 2 && first->state == CAIRN_STATE_PERSISTED && first->pinned && !first->buffered);
+  CHECK(first->times->opened_ms > 0 && first->times->persisted_ms >= first->times->decided_ms);
   CHECK(!first->unfit && list->versions[1]->unfit);
   cairn_free(list);
   OK(cairn_stage(run, 1));

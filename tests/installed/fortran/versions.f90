@@ -124,6 +124,9 @@ contains
     call check(found .and. listed(1)%state == cairn_state_persisted .and. .not. listed(1)%buffered, 'evicted')
     call check(all(listed%pinned .eqv. [.true., .false.]) .and. all(listed%unfit .neqv. listed%pinned), &
       'marks')
+    associate (times => listed(1)%times)
+      call check(times%opened_ms > 0 .and. times%persisted_ms >= times%decided_ms, 'its times')
+    end associate
     call cairn_stage(run, 1)
     call cairn_list_versions(run, listed)
     call cairn_verify(run, 1, report)
