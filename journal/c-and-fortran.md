@@ -1,0 +1,68 @@
+# C and Fortran: getting at a native array
+
+Fortran codes keep fields with ghost cells, and pass sections of them. A checkpoint may fill most of memory, so
+the module must reach a section where it is. That needs its strides, which standard Fortran does not tell.
+
+## Three ways to take any array
+
+| Option | Outcome |
+|---|---|
+| `type(*)` and a C function that reads the descriptor | Not built. The descriptor's layout differs between compilers, so it could not be in `libcairn.so`, and other compilers' users would have had to compile C against their own header |
+| One `class(*), dimension(..)` procedure for each call | Tried first, as the least code. See below |
+| One procedure for each type and kind, from one template; strides from the addresses of neighbouring elements | Chosen. 18 kinds compile in 10 s |
+
+I expected `class(*)` to work. A probe passed 20 kinds of argument through it with gfortran 12, and printed the first
+elements. Six were wrong, with no error: a whole array and an allocatable with lower bounds other than 1, a
+component of an array of structures, a pointer to one, a vector subscript, and a section that came through an
+assumed-shape dummy. For the first two, `lbound` says 1 outside `select rank` while the real bounds hold inside.
+With typed arguments, and the bounds taken inside, all of these were right.
+
+`class(*)` stays for scalars, so that an ID may be an integer of any kind.
+
+## A compiler bug that would have saved wrong data
+
+`cairn_add` and `cairn_put_borrowed` use memory after they return, so a temporary would be fatal. They take
+pointers, which makes the compiler demand `target`. The test that passes `particles%x` then failed:
+
+| Passed to | gfortran 12 | flang 19 |
+|---|---|---|
+| A plain argument | A copy, with the right values | In place |
+| A pointer argument | The structure's address instead of the component's, and a stride of 8 for 24 | In place |
+| A plain argument, from a pointer dummy | The right address, and a stride of 8 for 24 | In place |
+
+`is_contiguous` says true and `sizeof` sees nothing. The structure's size does survive in the descriptor, so under
+gfortran the module reads that one word and refuses. It cannot repair the address: the second and third rows look
+alike, and only one has the right start.
+
+## Checking the type and size of a read
+
+C reads bytes. In Fortran, reading a `real32` block into `real64` values, or half a block, is a mistake that should
+be caught. The best of 200 passes over 4,000 cached blocks of 256 bytes, three times, on a busy machine:
+
+| One read | ns |
+|---|---|
+| `cairn_get` from C, unchecked | 619 to 633 |
+| `cairn_stat`, then `cairn_get` | 1,054 to 1,074 |
+| `cairn_get` from Fortran, checked where the library finds the block anyway | 761 to 771 |
+
+So `ReadRequest` gained `type` and `whole`. Noting a read with `cairn_add` takes 69 ns.
+
+## Strided blocks
+
+A put gathers straight into the library's buffers. For reads there were three options: a request for each row,
+whose keys would outweigh the data when a row is one number; a stream for each block, which is a round trip each;
+or a buffer. Large sections stream, and small ones share a buffer of 8 MiB. Only that was built.
+
+## MPI without MPI
+
+A compiled module that said `use mpi` would fit one MPI library only. `cairn_mpi` declares its own `MPI_Comm`,
+which Fortran takes for the same type because both are `bind(c)`, and gets a datatype from
+`MPI_Type_create_f90_integer` instead of from a constant. The job token moved from `mpi.hpp` into the library,
+since a program that restarts in C++ and writes in Fortran would otherwise have been two jobs.
+
+## Structs that grow
+
+Setter functions would have added two or three calls to every `begin`. Instead each struct starts with its size, and
+zero is every member's default, so a designated initialiser is enough. A member added later could land in an old
+struct's padding, which is undefined; a static assertion keeps padding out of the structs that callers fill in.
+The first growth, a version's times, changed no existing offset.
