@@ -28,6 +28,8 @@ static void connecting(void) {
         "timeout_ms");
   FAILS(cairn_connect(&(cairn_store_options){sizeof options, .memory_bytes = 1}, &store), CAIRN_INVALID,
         "memory");
+  FAILS(cairn_connect(&(cairn_store_options){sizeof options, .archive = "missing-archive.toml"}, &store),
+        CAIRN_INVALID, "missing-archive.toml");
   cairn_close_store(NULL);
   cairn_free(NULL);
 }

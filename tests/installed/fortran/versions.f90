@@ -62,6 +62,8 @@ contains
     call failed(cairn_invalid, 'memory')
     call cairn_connect(other, config='missing.toml', stat=stat, errmsg=message)
     call check(stat /= cairn_ok .and. index(message, 'missing.toml') > 0, 'a missing configuration')
+    call cairn_connect(other, archive='missing-archive.toml', stat=stat, errmsg=message)
+    call failed(cairn_invalid, 'missing-archive.toml')
     call cairn_get(version, 'absent', values, stat=stat, errmsg=message)
     call failed(cairn_not_found, 'absent')
     call cairn_stat(version, 'absent', block, found)
