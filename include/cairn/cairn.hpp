@@ -36,6 +36,13 @@ struct StoreOptions {
   std::string archive;
 };
 
+/// One read of Version::get_blocks. A block that was put with no shape has one dimension.
+struct BlockRequest {
+  std::string key;
+  Point shape;
+  Target into;
+};
+
 /// A committed version. Reads return exactly its bytes, from whichever tier has them.
 class CAIRN_API Version {
  public:
@@ -59,6 +66,9 @@ class CAIRN_API Version {
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
   void get_many(const std::vector<ReadRequest>& requests) const;
+  /// The same for whole blocks, into memory with any strides. Throws Invalid unless each has exactly the
+  /// request's shape and type, of which bytes and u8 count as one.
+  void get_blocks(const std::vector<BlockRequest>& requests) const;
   /// Passes a range to `sink` in order, in bounded memory. No `size` means up to the block's end.
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const std::function<void(const void*, std::size_t)>& sink) const;

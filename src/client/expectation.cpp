@@ -1,5 +1,10 @@
 #include "client/expectation.hpp"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
 #include "base/result.hpp"
 #include "base/text.hpp"
 
@@ -24,6 +29,18 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
     fail(Errc::invalid, "the block {} has {} bytes, but the read is of {}", quote(request.key), size,
          request.offset + request.size);
   }
+}
+
+void check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size) {
+  const std::uint64_t flat = size / size_of(layout.type);
+  const auto shape = layout.shape.empty() ? std::span(&flat, 1) : std::span(layout.shape);
+  const auto plain = [](Type type) { return type == Type::bytes ? Type::u8 : type; };
+  if (plain(layout.type) == plain(request.into.type) &&
+      std::ranges::equal(shape, request.shape,
+                         [](auto one, auto other) { return std::cmp_equal(one, other); }))
+    return;
+  fail(Errc::invalid, "the block {} is {} of shape {}, but the place for it is {} of shape {}",
+       quote(request.key), name_of(layout.type), shape, name_of(request.into.type), request.shape);
 }
 
 }  // namespace cairn::client

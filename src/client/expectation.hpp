@@ -1,11 +1,13 @@
 // What a read may expect of its block.
 #pragma once
 
-#include <cairn/types.hpp>
+#include <cairn/cairn.hpp>
 
 namespace cairn::client {
 
 /// Throws Invalid unless a block of this type and size meets the request's `type` and `whole`.
 void check_expectation(const ReadRequest& request, Type type, std::uint64_t size);
+/// Throws Invalid unless the block has the request's type and shape.
+void check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size);
 
 }  // namespace cairn::client

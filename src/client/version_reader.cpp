@@ -61,29 +61,58 @@ void VersionReader::check_range(std::string_view key, std::uint64_t block_size, 
   }
 }
 
+template <class Visit>
+void VersionReader::for_each_extent(std::string_view key, const format::BlockEntry& entry,
+                                    std::uint64_t offset, std::uint64_t size, const Visit& visit) const {
+  const std::uint64_t end = offset + size;
+  std::uint64_t at = offset;
+  const auto take = [&](const format::Extent& extent, std::uint64_t extent_end) {
+    const std::uint64_t start = extent_end - extent.length;
+    if (extent.length > extent_end || start > at) fail(Errc::corrupt, "the index of {} has a gap", name_);
+    const std::uint64_t part = std::min(end, extent_end) - at;
+    visit(extent, at - start, part, at);
+    at += part;
+  };
+  if (at < end && at < entry.first->length) take(*entry.first, entry.first->length);
+  if (at == end) return;
+  const auto extents = index_.scan(format::extent_key(key, at + 1), format::extent_key(key, entry.size + 1));
+  while (at < end) {
+    if (!extents->next()) fail(Errc::corrupt, "the index of {} lacks the end of {}", name_, quote(key));
+    take(format::parse_extent(extents->value()), format::extent_end(extents->key()));
+  }
+}
+
 void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
                          FrameReads& reads) const {
   auto* const into = static_cast<std::byte*>(request.into);
   check_expectation(request, entry.layout.type, entry.size);
   check_range(request.key, entry.size, request.offset, request.size);
-  const std::uint64_t end = request.offset + request.size;
-  std::uint64_t at = request.offset;
-  const auto take = [&](const format::Extent& extent, std::uint64_t extent_end) {
-    const std::uint64_t start = extent_end - extent.length;
-    if (extent.length > extent_end || start > at) fail(Errc::corrupt, "the index of {} has a gap", name_);
-    const std::uint64_t size = std::min(end, extent_end) - at;
-    reads.add(extent, at - start, size, into != nullptr ? into + (at - request.offset) : nullptr);
-    at += size;
-  };
-  if (at < end && at < entry.first->length) take(*entry.first, entry.first->length);
-  if (at == end) return;
-  const auto extents =
-      index_.scan(format::extent_key(request.key, at + 1), format::extent_key(request.key, entry.size + 1));
-  while (at < end) {
-    if (!extents->next())
-      fail(Errc::corrupt, "the index of {} lacks the end of {}", name_, quote(request.key));
-    take(format::parse_extent(extents->value()), format::extent_end(extents->key()));
-  }
+  for_each_extent(
+      request.key, entry, request.offset, request.size,
+      [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
+        reads.add(extent, within, size, into != nullptr ? into + (at - request.offset) : nullptr);
+      });
+}
+
+void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& entry,
+                         FrameReads& reads) const {
+  const auto& [key, shape, into] = request;
+  check_expectation(request, entry.layout, entry.size);
+  if (entry.size == 0) return;
+  if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
+  if (into.strides.empty()) return plan(ReadRequest{key, 0, into.data, entry.size}, entry, reads);
+
+  const CellMap& cells = reads.keep(whole_in_c_order(shape, into));
+  for_each_extent(
+      key, entry, 0, entry.size,
+      [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
+        for (std::uint64_t done = 0, part = 0; done < size; done += part) {
+          part = size - done;
+          if (extent.frame_bytes > 0)
+            part = std::min(part, extent.frame_bytes - (extent.skip + within + done) % extent.frame_bytes);
+          reads.add(extent, within + done, part, cells, at + done);
+        }
+      });
 }
 
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
@@ -92,23 +121,29 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
                      std::min(context_->options.memory_bytes / 3, 32 * MiB)});
 }
 
-void VersionReader::read(std::span<const ReadRequest> requests) {
+template <class Request>
+void VersionReader::read_all(std::span<const Request> requests) {
   // In key order, each page of the index is needed once, however few of them the cache holds.
-  std::vector<const ReadRequest*> sorted;
+  std::vector<const Request*> sorted;
   sorted.reserve(requests.size());
-  for (const ReadRequest& request : requests) {
-    if (request.into == nullptr && request.size > 0)
-      fail(Errc::invalid, "the place for {} is a null pointer", quote(request.key));
-    sorted.push_back(&request);
-  }
-  if (!std::ranges::is_sorted(sorted, {}, &ReadRequest::key))
-    std::ranges::sort(sorted, {}, &ReadRequest::key);
+  for (const Request& request : requests) sorted.push_back(&request);
+  if (!std::ranges::is_sorted(sorted, {}, &Request::key)) std::ranges::sort(sorted, {}, &Request::key);
 
   FrameReads reads = new_reads();
   format::IndexReader::Finger finger;
-  for (const ReadRequest* request : sorted) plan(*request, block(request->key, finger), reads);
+  for (const Request* request : sorted) plan(*request, block(request->key, finger), reads);
   reads.fill();
 }
+
+void VersionReader::read(std::span<const ReadRequest> requests) {
+  for (const ReadRequest& request : requests) {
+    if (request.into == nullptr && request.size > 0)
+      fail(Errc::invalid, "the place for {} is a null pointer", quote(request.key));
+  }
+  read_all(requests);
+}
+
+void VersionReader::read(std::span<const BlockRequest> requests) { read_all(requests); }
 
 void VersionReader::stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
                            const FrameReads::Sink& sink) {

@@ -19,6 +19,7 @@ class VersionReader {
   void list(std::string_view prefix, std::string_view after,
             const std::function<bool(BlockInfo)>& visit) const;
   void read(std::span<const ReadRequest> requests);
+  void read(std::span<const BlockRequest> requests);
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const FrameReads::Sink& sink);
 
@@ -31,6 +32,13 @@ class VersionReader {
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
+  /// Calls `visit(extent, offset in it, size, offset in the block)` for each part of a range.
+  template <class Visit>
+  void for_each_extent(std::string_view key, const format::BlockEntry& entry, std::uint64_t offset,
+                       std::uint64_t size, const Visit& visit) const;
+  void plan(const BlockRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  template <class Request>
+  void read_all(std::span<const Request> requests);
   void plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
 
   const std::shared_ptr<Context> context_;

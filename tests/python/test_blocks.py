@@ -133,7 +133,8 @@ def test_bad_reads_name_their_cause(run: cairn.Run) -> None:
     for odd in ([0, 1], np.array([0, 1]), None, True, 1.5):
         pytest.raises(TypeError, grid.read, odd)
     for out in (np.empty((5, 4)), np.empty((4, 5), "f4"), np.broadcast_to(0.0, (4, 5))):
-        pytest.raises(cairn.Invalid, version.get, "grid", out).match("out is")
+        pytest.raises(cairn.Invalid, grid.read, ..., out).match("out is")
+        pytest.raises(ValueError, version.get, "grid", out).match("shape|read-only")
     for offset, size in ((161, None), (0, 161), (1, 2 ** 64 - 1), (-1, 1), (0, -1)):
         pytest.raises(cairn.Invalid, version.read, "grid", offset, size)
         pytest.raises(cairn.Invalid, version.stream, "grid", offset, size)

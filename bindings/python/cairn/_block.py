@@ -40,24 +40,16 @@ class Block:
 
     def read(self, index: Index = ..., out: Values | None = None) -> Values:
         """The same as indexing. `out` must have the result's type and shape, and may have any strides."""
-        chosen = None if index is ... else self._chosen(index)
-        shape = self.shape if chosen is None else shape_of(chosen)
+        chosen = list(map(_choose, per_axis(index, self.ndim), self.shape))
+        shape = shape_of(chosen)
         out = np.empty(shape, self.dtype) if out is None else check_out(out, shape, self.dtype)
-        if chosen is None and out.flags.c_contiguous:
-            self._version.read_into(((self.key, 0, out),))
-        else:
-            self._fill(*ascending(chosen or self._chosen(index), np.asarray(out)))
+        axes, view = ascending(chosen, np.asarray(out))
+        strides = dense_strides(self.shape, self.dtype.itemsize)
+        for piece, in_place in pieces(axes, strides, view):
+            self._fill(piece, in_place, strides, view[piece.where])
         return out
 
-    def _chosen(self, index: Index) -> list[int | range]:
-        return list(map(_choose, per_axis(index, self.ndim), self.shape))
-
-    def _fill(self, axes: list[range], out: Values) -> None:
-        strides = dense_strides(self.shape, self.dtype.itemsize)
-        for piece, in_place in pieces(axes, strides, out):
-            self._fill_piece(piece, in_place, strides, out[piece.where])
-
-    def _fill_piece(self, piece: Piece, in_place: bool, strides: list[int], out: Values) -> None:
+    def _fill(self, piece: Piece, in_place: bool, strides: list[int], out: Values) -> None:
         first = sum(axis[0] * stride for axis, stride in zip(piece.axes, strides))
         if in_place and not out.flags.c_contiguous:
             return self._version.read_strided(self.key, first, out)

@@ -10,7 +10,7 @@ from ._array import Array
 from ._block import Block
 from ._errors import Invalid, NotFound
 from ._family import Family
-from ._values import ArrayInfo, Name, Values, array_info, check_out, version_info
+from ._values import DTYPES, ArrayInfo, Name, Values, array_info, version_info
 
 Key = TypeVar("Key", bound=Name)
 _PAGE_BLOCKS = 4096
@@ -46,28 +46,22 @@ class Version:
 
     def get(self, key: Name, out: Values | None = None) -> Values:
         """A whole block, with its type and shape. `out` must have the same, and may have any strides."""
-        return self[key].read(out=out)
+        if out is None:
+            out = self._place_for(key, *self._native.stat((key,)))
+        self._native.read_blocks({key: out})
+        return out
 
     def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
         """Whole blocks, read at once, which is much faster than a loop. A mapping gives each key's `out`."""
         if isinstance(keys, (str, bytes)):
             raise TypeError("get_many takes several keys; use get for one")
-        outs: Mapping[Key, Values] = keys if isinstance(keys, Mapping) else {}
-        names = list(keys)
-        results = {}
-        reads = []
-        for key, found in zip(names, self._native.stat(names)):
-            if found is None:
-                raise self._missing(key)
-            block = Block(self._native, *found)
-            layout = block.shape, block.dtype
-            out = results[key] = check_out(outs[key], *layout) if outs else np.empty(*layout)
-            if out.flags.c_contiguous:
-                reads.append((key, 0, out))
-            else:
-                block.read(out=out)
-        self._native.read_into(reads)
-        return results
+        if isinstance(keys, Mapping):
+            outs = dict(keys)
+        else:
+            names = list(keys)
+            outs = dict(zip(names, map(self._place_for, names, self._native.stat(names))))
+        self._native.read_blocks(outs)
+        return outs
 
     def read(self, key: Name, offset: int = 0, size: int | None = None) -> bytes:
         """A range of a block's bytes, by default up to its end. Raises Invalid if it passes that."""
@@ -101,6 +95,12 @@ class Version:
 
     def _missing(self, key: Name) -> NotFound:
         return NotFound(f"{self._name} has no key {key!r}")
+
+    def _place_for(self, key: Name, found: tuple[str, int, int, tuple[int, ...]] | None) -> Values:
+        if found is None:
+            raise self._missing(key)
+        _, nbytes, kind, shape = found
+        return np.empty(shape or nbytes // DTYPES[kind].itemsize, DTYPES[kind])
 
     def __getitem__(self, key: Name) -> Block:
         if (block := self.stat(key)) is None:

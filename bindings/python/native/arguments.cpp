@@ -11,6 +11,9 @@ void wrong_type(py::handle value, const char* what, const char* wanted) {
 std::string to_text(py::handle value, const char* what) {
   if (py::isinstance<py::bytes>(value)) return py::reinterpret_borrow<py::bytes>(value);
   if (PyUnicode_Check(value.ptr()) == 0) wrong_type(value, what, "a str or bytes");
+  if (PyUnicode_IS_COMPACT_ASCII(value.ptr()))
+    return {static_cast<const char*>(PyUnicode_DATA(value.ptr())),
+            static_cast<std::size_t>(PyUnicode_GET_LENGTH(value.ptr()))};
   PyObject* const bytes = PyUnicode_AsEncodedString(value.ptr(), "utf-8", "surrogateescape");
   if (bytes == nullptr) throw py::error_already_set();
   return py::reinterpret_steal<py::bytes>(bytes);

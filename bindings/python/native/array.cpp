@@ -25,7 +25,7 @@ py::object read_into(const Self& self, const py::iterable& reads) {
   for (const py::handle given : reads) {
     const auto [start, into] = given.cast<std::pair<py::object, py::object>>();
     const View& view = views.emplace_back(into, View::write);
-    requests.push_back({{to_point(start), view.count()}, {view.data(), view.type(), view.strides()}});
+    requests.push_back({{to_point(start), view.count()}, view.cells()});
   }
   return to_python(self.use([&](const Array& array) {
     // NumPy has one type for both.

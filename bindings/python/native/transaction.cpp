@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "classes.hpp"
+#include "client/array/cell_map.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -31,7 +32,8 @@ class Turns {
 
 /// Passes on the elements of a strided view in C order, as a source for Transaction::put_stream.
 auto gather(const View& view) {
-  return [map = view.in_c_order(), done = std::uint64_t{0}](void* into, std::size_t capacity) mutable {
+  return [map = client::whole_in_c_order(view.count(), view.cells()), done = std::uint64_t{0}](
+             void* into, std::size_t capacity) mutable {
     const std::size_t size = std::min(capacity, map.end() - done);
     if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
     return size;
@@ -126,7 +128,8 @@ class Writing {
     const std::string name = to_text(array, "the array's name");
     const View view(values, View::read);
     const Box box{to_point(start), view.count()};
-    const Source cells{view.data(), view.type(), view.strides()};
+    auto [data, type, strides] = view.cells();
+    const Source cells{data, type, std::move(strides)};
     in_turn([&](Transaction& tx) { tx.put_box(name, box, cells); });
   }
 

@@ -2,6 +2,7 @@
 #include <span>
 
 #include "classes.hpp"
+#include "client/array/cell_map.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -59,6 +60,17 @@ void read_into(const Self& self, const py::iterable& reads) {
   self.use([&](const Version& version) { version.get_many(requests); });
 }
 
+void read_blocks(const Self& self, const py::dict& outs) {
+  std::deque<View> views;
+  std::vector<BlockRequest> requests;
+  requests.reserve(outs.size());
+  for (const auto& [key, out] : outs) {
+    const View& view = views.emplace_back(out, View::write);
+    requests.push_back({to_text(key, "a key"), view.count(), view.cells()});
+  }
+  self.use([&](const Version& version) { version.get_blocks(requests); });
+}
+
 // Fills equal parts of `into`, one from each offset.
 void read_spans(const Self& self, py::handle name, py::handle starts, py::handle into) {
   const std::string key = to_text(name, "the key");
@@ -82,7 +94,8 @@ void read_spans(const Self& self, py::handle name, py::handle starts, py::handle
 void read_strided(const Self& self, py::handle name, py::handle from, py::handle into) {
   const std::string key = to_text(name, "the key");
   const View view(into, View::write);
-  self.use([&, offset = to_offset(from), map = view.in_c_order()](const Version& version) {
+  self.use([&, offset = to_offset(from),
+            map = client::whole_in_c_order(view.count(), view.cells())](const Version& version) {
     std::uint64_t done = 0;
     version.stream(key, offset, map.end(), [&](const void* data, std::size_t size) {
       map.scatter(std::exchange(done, done + size), {static_cast<const std::byte*>(data), size});
@@ -112,6 +125,7 @@ void define_version(py::module_& module) {
       .def("list_page", list_page)
       .def("read", read)
       .def("read_into", read_into)
+      .def("read_blocks", read_blocks)
       .def("read_spans", read_spans)
       .def("read_strided", read_strided)
       .def("array", array)

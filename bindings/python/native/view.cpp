@@ -44,19 +44,9 @@ Layout View::layout() const {
   return layout;
 }
 
-Point View::strides() const {
-  if (buffer_.strides == nullptr) return {};
-  return {buffer_.strides, buffer_.strides + buffer_.ndim};
-}
-
-client::CellMap View::in_c_order() const {
-  const format::Region all = format::region_of({Point(buffer_.ndim), count()});
-  return {all,
-          Order::c,
-          size_of(type()),
-          all,
-          static_cast<std::byte*>(data()),
-          client::checked_strides(all, data(), type(), strides())};
+Target View::cells() const {
+  if (dense()) return {data(), type(), {}};
+  return {data(), type(), {buffer_.strides, buffer_.strides + buffer_.ndim}};
 }
 
 }  // namespace cairn::python

@@ -5,7 +5,6 @@
 #include <cairn/array.hpp>
 
 #include "call.hpp"
-#include "client/array/cell_map.hpp"
 
 namespace cairn::python {
 
@@ -29,10 +28,7 @@ class View {
   Type type() const;
   Layout layout() const;
   Point count() const { return {buffer_.shape, buffer_.shape + buffer_.ndim}; }
-  /// Empty means dense, in C order.
-  Point strides() const;
-  /// Pairs the elements, of which there must be some, with the bytes of a block.
-  client::CellMap in_c_order() const;
+  Target cells() const;
 
  private:
   Py_buffer buffer_{};

@@ -37,6 +37,8 @@ std::vector<std::byte> Version::get(std::string_view key) const {
 
 void Version::get_many(const std::vector<ReadRequest>& requests) const { reader_->read(requests); }
 
+void Version::get_blocks(const std::vector<BlockRequest>& requests) const { reader_->read(requests); }
+
 void Version::stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
                      const std::function<void(const void*, std::size_t)>& sink) const {
   reader_->stream(key, offset, size, sink);

@@ -185,4 +185,14 @@ void CellMap::scatter(std::uint64_t offset, ByteView stored) const {
   });
 }
 
+CellMap whole_in_c_order(const Point& shape, const Target& cells) {
+  const format::Region all = format::region_of({Point(shape.size()), shape});
+  return {all,
+          Order::c,
+          size_of(cells.type),
+          all,
+          static_cast<std::byte*>(cells.data),
+          checked_strides(all, cells.data, cells.type, cells.strides)};
+}
+
 }  // namespace cairn::client

@@ -60,4 +60,7 @@ class CellMap {
   std::uint64_t end_ = 0;
 };
 
+/// Pairs all of a block, which is not empty, with memory. Throws Invalid if the cells cannot be in memory.
+CellMap whole_in_c_order(const Point& shape, const Target& cells);
+
 }  // namespace cairn::client
