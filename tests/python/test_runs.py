@@ -2,6 +2,7 @@
 
 import gc
 import os
+import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -146,7 +147,15 @@ def test_tiers(run: cairn.Run) -> None:
 
 
 def test_status_and_advice(store: cairn.Store, run: cairn.Run) -> None:
-    status = store.status()
+    run.begin(1, cairn.Participant(job="job")).commit()
+    with run.begin(2, cairn.Participant(0, 3, "job")) as tx:
+        status = store.status(run.name, timeline=5)
+        tx.abort()
+    waiting, = status.activity.open
+    assert (waiting.version, waiting.waiting_for, waiting.ranks) == (2, "ranks", 3)
+    assert (1, 2) in [(ranks.first, ranks.last) for ranks in waiting.awaited if not ranks.arrived]
+    assert [(name, info.version) for name, info in status.activity.timeline] == [(run.name, 1), (run.name, 2)]
+    assert abs(status.activity.runs[0].times.decided - time.time()) < PATIENCE_S
     assert [node.node for node in status.nodes if node.reachable] == [0, 1, 2, 3]
     assert run.advise(1).fits and not run.advise(1 << 60).fits
     assert store.recover().lost == []

@@ -13,17 +13,20 @@ from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Los
                       Refused, Unavailable)
 from ._native import VERSION as __version__
 from ._run import Run
+from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposure, NodeStatus, OpenStatus,
+                      RoomStatus, RunStatus)
 from ._store import Store, connect, open_archive
 from ._transaction import Commit, Transaction
-from ._values import (Advice, ArrayInfo, Box, ClusterStatus, NodeStatus, Participant, PruneReport,
-                      RecoverReport, Retention, Sample, VerifyReport, VersionInfo, WriteStats)
+from ._values import (Advice, ArrayInfo, Box, Participant, PruneReport, RecoverReport, Retention, Sample,
+                      VerifyReport, VersionInfo, VersionTimes, WriteStats)
 from ._version import Version
 
 __all__ = [
-    "Aborted", "Advice", "Array", "ArrayInfo", "Block", "Box", "BufferFull", "ClusterStatus", "Commit",
-    "Corrupt", "Error", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OutcomeUnknown",
-    "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention", "Run", "Sample", "Store",
-    "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo", "WriteStats", "__version__",
+    "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "AwaitedRanks", "Block", "Box", "BufferFull",
+    "ClusterStatus", "Commit", "Corrupt", "DrainStatus", "Error", "Exposure", "Invalid", "IoError", "Lost",
+    "NodeStatus", "NotFound", "OpenStatus", "OutcomeUnknown", "Participant", "PruneReport", "RecoverReport",
+    "Refused", "Region", "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Store", "Transaction",
+    "Unavailable", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__",
     "connect", "mpi", "open_archive",
 ]
 

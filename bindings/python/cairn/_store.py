@@ -7,7 +7,8 @@ from . import _native
 from ._errors import Invalid
 from ._family import Family
 from ._run import Run
-from ._values import ClusterStatus, Name, NodeStatus, RecoverReport
+from ._status import ClusterStatus, cluster_status
+from ._values import Name, RecoverReport
 
 DEFAULT_MEMORY_BYTES = 64 << 20
 
@@ -26,10 +27,12 @@ class Store:
     def runs(self) -> list[str]:
         return self._native.runs()
 
-    def status(self) -> ClusterStatus:
-        """Asks every node once. Those that do not answer within a second or two are unreachable."""
-        fields = self._native.status()
-        return ClusterStatus(nodes=[NodeStatus(**node) for node in fields.pop("nodes")], **fields)
+    def status(self, run: Name = "", *, runs: int = 1000, timeline: int = 0) -> ClusterStatus:
+        """Asks every node once. Those that do not answer within a second or two are unreachable.
+
+        Its activity lists `run` or else the `runs` most lately active ones, and `timeline` recent attempts.
+        """
+        return cluster_status(self._native.status(run, runs, timeline))
 
     def recover(self) -> RecoverReport:
         """Accepts a loss beyond what the buffer survives, and continues from what is left and the archive."""

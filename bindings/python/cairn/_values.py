@@ -78,6 +78,24 @@ class ArrayInfo:
 
 
 @dataclass(frozen=True, slots=True)
+class VersionTimes:
+    """Moments are as time.time() counts on the coordinator, and 0 until they come."""
+
+    opened: float
+    arrived: float
+    """Its last rank began."""
+    finished: float
+    """Its last rank's shards were durable."""
+    decided: float
+    """It committed or was aborted."""
+    persisted: float
+    room_wait: float
+    last_rank: int | None
+    """To finish."""
+    last_host: str
+
+
+@dataclass(frozen=True, slots=True)
 class VersionInfo:
     version: int
     state: Literal["open", "finished", "committed", "persisted", "aborted", "lost", "pruned"]
@@ -98,6 +116,7 @@ class VersionInfo:
     step: int | None
     time: float | None
     base: int | None
+    times: VersionTimes
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,36 +177,6 @@ class VerifyReport:
 
 
 @dataclass(frozen=True, slots=True)
-class NodeStatus:
-    node: int
-    address: str
-    reachable: bool
-    serving: bool
-    problem: str
-    needs_operator: bool
-    catalog_member: bool
-    capacity_bytes: int
-    used_bytes: int
-    unpersisted_bytes: int
-    archive_bytes_read: int
-    archive_bytes_written: int
-    archive_reads: int
-
-
-@dataclass(frozen=True, slots=True)
-class ClusterStatus:
-    healthy: bool
-    """Every node serves, the catalog is at full strength, and nothing awaits repair."""
-    coordinator: int | None
-    nodes: list[NodeStatus]
-    problems: list[str]
-    open_versions: int
-    unpersisted_versions: int
-    drain_backlog_bytes: int
-    versions_awaiting_repair: int
-
-
-@dataclass(frozen=True, slots=True)
 class RecoverReport:
     rebuilt_catalog: bool
     kept_versions: int
@@ -196,7 +185,8 @@ class RecoverReport:
 
 
 def version_info(fields: dict[str, Any]) -> VersionInfo:
-    return VersionInfo(attributes=dict(fields.pop("attributes")), **fields)
+    return VersionInfo(attributes=dict(fields.pop("attributes")), times=VersionTimes(**fields.pop("times")),
+                       **fields)
 
 
 def array_info(name: str, kind: int, bounds: tuple[Iterable[int], Iterable[int]],

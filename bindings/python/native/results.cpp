@@ -3,20 +3,6 @@
 namespace cairn::python {
 namespace {
 
-struct Field {
-  template <class Value>
-  Field(const char* field, const Value& given) : name(field), value(to_python(given)) {}
-
-  const char* name;
-  py::object value;
-};
-
-py::object record(std::initializer_list<Field> fields) {
-  py::dict dict;
-  for (const Field& field : fields) dict[field.name] = field.value;
-  return std::move(dict);
-}
-
 template <class Number>
 py::tuple tuple_of(const std::vector<Number>& numbers) {
   py::tuple tuple(numbers.size());
@@ -54,6 +40,17 @@ py::object to_python(const Sample& sample) {
                         sample.covered ? py::object(value) : py::none());
 }
 
+py::object to_python(const VersionTimes& times) {
+  return record({{"opened", times.opened},
+                 {"arrived", times.arrived},
+                 {"finished", times.finished},
+                 {"decided", times.decided},
+                 {"persisted", times.persisted},
+                 {"room_wait", times.room_wait},
+                 {"last_rank", times.last_rank},
+                 {"last_host", times.last_host}});
+}
+
 py::object to_python(const VersionInfo& info) {
   return record({{"version", info.version},
                  {"state", std::string(name_of(info.state))},
@@ -70,7 +67,8 @@ py::object to_python(const VersionInfo& info) {
                  {"reason", info.reason},
                  {"step", info.step},
                  {"time", info.time},
-                 {"base", info.base}});
+                 {"base", info.base},
+                 {"times", info.times}});
 }
 
 py::object to_python(const WriteStats& stats) {
@@ -100,33 +98,6 @@ py::object to_python(const VerifyReport& report) {
                  {"bad_shards", report.bad_shards},
                  {"bad_archive_segments", report.bad_archive_segments},
                  {"unreadable_segments", report.unreadable_segments}});
-}
-
-py::object to_python(const NodeStatus& node) {
-  return record({{"node", node.node},
-                 {"address", node.address},
-                 {"reachable", node.reachable},
-                 {"serving", node.serving},
-                 {"problem", node.problem},
-                 {"needs_operator", node.needs_operator},
-                 {"catalog_member", node.catalog_member},
-                 {"capacity_bytes", node.capacity_bytes},
-                 {"used_bytes", node.used_bytes},
-                 {"unpersisted_bytes", node.unpersisted_bytes},
-                 {"archive_bytes_read", node.archive_bytes_read},
-                 {"archive_bytes_written", node.archive_bytes_written},
-                 {"archive_reads", node.archive_reads}});
-}
-
-py::object to_python(const ClusterStatus& status) {
-  return record({{"healthy", status.healthy},
-                 {"coordinator", status.coordinator},
-                 {"nodes", status.nodes},
-                 {"problems", status.problems},
-                 {"open_versions", status.open_versions},
-                 {"unpersisted_versions", status.unpersisted_versions},
-                 {"drain_backlog_bytes", status.drain_backlog_bytes},
-                 {"versions_awaiting_repair", status.versions_awaiting_repair}});
 }
 
 py::object to_python(const RecoverReport& report) {

@@ -22,6 +22,12 @@ Handle<Run> run(const Self& self, py::handle given) {
   return Handle(self.use([&](const Store& store) { return store.run(name); }));
 }
 
+py::object status(const Self& self, py::handle only, py::handle runs, py::handle timeline) {
+  const StatusOptions options{to_text(only, "the run's name"), to_whole<std::uint32_t>(runs, "runs"),
+                              to_whole<std::uint32_t>(timeline, "timeline")};
+  return to_python(self.use([&](const Store& store) { return store.status(options); }));
+}
+
 }  // namespace
 
 void define_store(py::module_& module) {
@@ -29,7 +35,7 @@ void define_store(py::module_& module) {
   define_class<Self>(module, "Store")
       .def("run", run)
       .def("runs", getter<&Store::runs, Store>)
-      .def("status", getter<&Store::status, Store>)
+      .def("status", status)
       .def("recover", getter<&Store::recover, Store>);
 }
 
