@@ -28,8 +28,13 @@ static void connecting(void) {
         "timeout_ms");
   FAILS(cairn_connect(&(cairn_store_options){sizeof options, .memory_bytes = 1}, &store), CAIRN_INVALID,
         "memory");
-  FAILS(cairn_connect(&(cairn_store_options){sizeof options, .archive = "missing-archive.toml"}, &store),
-        CAIRN_INVALID, "missing-archive.toml");
+  cairn_run* run;
+  cairn_transaction* transaction;
+  OK(cairn_connect(&(cairn_store_options){sizeof options, .archive = "."}, &store));
+  OK(cairn_open_run(store, "c-archive", &run));
+  FAILS(cairn_begin(run, 1, NULL, NULL, &transaction), CAIRN_REFUSED, "archive");
+  cairn_close_run(run);
+  cairn_close_store(store);
   cairn_close_store(NULL);
   cairn_free(NULL);
 }

@@ -53,6 +53,7 @@ contains
 
   subroutine errors()
     type(cairn_store) :: other
+    type(cairn_run) :: archived
     type(cairn_block_info) :: block
     type(cairn_version_info) :: info
     real :: reals(3)
@@ -62,8 +63,10 @@ contains
     call failed(cairn_invalid, 'memory')
     call cairn_connect(other, config='missing.toml', stat=stat, errmsg=message)
     call check(stat /= cairn_ok .and. index(message, 'missing.toml') > 0, 'a missing configuration')
-    call cairn_connect(other, archive='missing-archive.toml', stat=stat, errmsg=message)
-    call failed(cairn_invalid, 'missing-archive.toml')
+    call cairn_connect(other, archive='.')
+    call cairn_open_run(other, 'fortran-archive', archived)
+    call cairn_begin(archived, 1, tx, stat=stat, errmsg=message)
+    call failed(cairn_refused, 'archive')
     call cairn_get(version, 'absent', values, stat=stat, errmsg=message)
     call failed(cairn_not_found, 'absent')
     call cairn_stat(version, 'absent', block, found)
