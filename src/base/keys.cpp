@@ -58,6 +58,8 @@ SigningKey::SigningKey(std::string public_half, const BIGNUM* private_half)
   OSSL_PARAM_BLD_push_utf8_string(draft.get(), OSSL_PKEY_PARAM_GROUP_NAME, SN_X9_62_prime256v1, 0);
   OSSL_PARAM_BLD_push_octet_string(draft.get(), OSSL_PKEY_PARAM_PUB_KEY, public_half_.data(),
                                    public_half_.size());
+  // Certificates then carry the whole point, as browsers demand.
+  OSSL_PARAM_BLD_push_utf8_string(draft.get(), OSSL_PKEY_PARAM_EC_POINT_CONVERSION_FORMAT, "uncompressed", 0);
   if (private_half != nullptr) OSSL_PARAM_BLD_push_BN(draft.get(), OSSL_PKEY_PARAM_PRIV_KEY, private_half);
   const auto parameters = owned(OSSL_PARAM_BLD_to_param(draft.get()), OSSL_PARAM_free);
   const auto maker = owned(EVP_PKEY_CTX_new_from_name(nullptr, "EC", nullptr), EVP_PKEY_CTX_free);

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/result.hpp"
-#include "base/text.hpp"
 
 namespace cairn {
 
@@ -15,7 +14,7 @@ Tls parse_tls(std::string_view text) {
   for (const Tls setting : {Tls::on, Tls::off, Tls::always}) {
     if (text == name_of(setting)) return setting;
   }
-  fail(Errc::invalid, R"(the TLS setting is "on", "off" or "always", not {})", quote(text));
+  fail(Errc::invalid, R"(the TLS setting is "on", "off" or "always")");
 }
 
 }  // namespace cairn

@@ -142,7 +142,8 @@ Buffer SegmentReader::finish(Pending pending) {
     }
     const Status why = definite(buffered) ? archived.failure() : buffered.failure();
     retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
-    (void)attempt([&] { return session_.ask(commit::query::ByTxn{txn}, {0ms, patience_.stop}); });
+    auto asked = attempt([&] { return session_.ask(commit::query::ByTxn{txn}, {0ms, patience_.stop}); });
+    if (asked.code() == Errc::refused) raise(asked.failure());  // The credential has ended.
   }
 }
 

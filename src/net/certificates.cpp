@@ -56,9 +56,10 @@ bool is_ip_address(const std::string& host) {
 
 SSL_CTX* new_context(const SSL_METHOD* method) {
   SSL_CTX* context = SSL_CTX_new(method);
+  // A job opens thousands of connections at once, and the larger curves take four times as long for each.
   check(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") == 1 &&
-        SSL_CTX_set_num_tickets(context, 0) == 1);
+        SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Most of a node's thousands of connections are idle.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);

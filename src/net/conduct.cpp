@@ -2,13 +2,15 @@
 
 #include <sys/resource.h>
 
+#include "base/result.hpp"
+
 namespace cairn::net {
 namespace {
 
-std::size_t share_of_descriptors() {
+std::size_t most_descriptors() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  return std::min<std::size_t>(files.rlim_cur / 4, tuning::most_strangers);
+  return files.rlim_cur;
 }
 
 }  // namespace
@@ -36,18 +38,33 @@ bool Presence::doubt(const Lapses& lapses, Millis now) {
   return true;
 }
 
-Strangers::Strangers(std::size_t most) : most_(most > 0 ? most : share_of_descriptors()) {}
+Seats::Seats(std::size_t descriptors) : descriptors_(descriptors > 0 ? descriptors : most_descriptors()) {}
 
-std::uint64_t Strangers::enter(std::function<void()> expel) {
+std::uint64_t Seats::enter(std::function<void()> expel) {
   const std::lock_guard lock(mutex_);
-  present_.emplace(++last_ticket_, std::move(expel));
-  if (present_.size() > most_) present_.extract(present_.begin()).mapped()();
+  strangers_.emplace(++last_ticket_, std::move(expel));
+  if (strangers_.size() > std::min(descriptors_ / 8, tuning::most_strangers))
+    strangers_.extract(strangers_.begin()).mapped()();
   return last_ticket_;
 }
 
-void Strangers::leave(std::uint64_t ticket) {
+void Seats::prove(std::uint64_t ticket, Owner client) {
   const std::lock_guard lock(mutex_);
-  present_.erase(ticket);
+  if (client != Owner::none) {
+    if (proved_[client] >= descriptors_ / 4 * 3) {
+      fail(Errc::unavailable,
+           "this host has {} connections with this credential; raise the node's limit of {} open files",
+           proved_[client], descriptors_);
+    }
+    ++proved_[client];
+  }
+  strangers_.erase(ticket);
+}
+
+void Seats::leave(std::uint64_t ticket, Owner client) {
+  const std::lock_guard lock(mutex_);
+  strangers_.erase(ticket);
+  if (client != Owner::none && --proved_[client] == 0) proved_.erase(client);
 }
 
 }  // namespace cairn::net

@@ -66,22 +66,26 @@ class Presence {
   bool awaited_ = false;
 };
 
-/// The connections that have proved nothing yet. When there are too many, the oldest makes way, so a flood
-/// of silent ones cannot use up the descriptors. Safe on many threads.
-class Strangers {
+/// Keeps connections from using up the descriptors. An eighth are for those that have proved nothing yet, of
+/// which the oldest makes way, and no client gets more than three quarters. Safe on many threads.
+class Seats {
  public:
-  /// Zero is a quarter of the descriptors that the process may have.
-  explicit Strangers(std::size_t most);
+  /// Zero is as many as the process may have.
+  explicit Seats(std::size_t descriptors);
 
-  /// `expel` is called on any thread, unless `leave` comes first.
+  /// For a new connection. `expel` is called on any thread, unless it proves itself or leaves first.
   std::uint64_t enter(std::function<void()> expel);
-  void leave(std::uint64_t ticket);
+  /// Throws Unavailable if the client has its share.
+  void prove(std::uint64_t ticket, Owner client);
+  /// `client` is none unless prove has returned.
+  void leave(std::uint64_t ticket, Owner client);
 
  private:
-  const std::size_t most_;
+  const std::size_t descriptors_;
   std::mutex mutex_;
   std::uint64_t last_ticket_ = 0;
-  std::map<std::uint64_t, std::function<void()>> present_;
+  std::map<std::uint64_t, std::function<void()>> strangers_;
+  std::map<Owner, std::size_t> proved_;
 };
 
 }  // namespace cairn::net

@@ -68,8 +68,8 @@ struct ServerHooks {
   std::function<void(CredentialId)> admit;
   /// Whether replies are waiting for memory. Those that a stopped client has left unsent then fail.
   std::function<bool()> short_of_memory;
-  /// How many connections may be unproved at once. Zero is a quarter of the process's descriptors.
-  std::size_t most_strangers = 0;
+  /// How many to share among connections. Zero is as many as the process may have.
+  std::size_t descriptors = 0;
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last

@@ -2,7 +2,7 @@
 
 namespace cairn::node {
 
-void FetchCache::get(const format::FrameRef& range, Pool& pool, std::function<Buffer()> load,
+void FetchCache::get(const format::FrameRef& range, Pool& pool, Owner client, std::function<Buffer()> load,
                      Callback<Buffer> done) {
   std::unique_lock lock(mutex_);
   if (const auto bytes = loaded_.find(range)) {
@@ -12,14 +12,16 @@ void FetchCache::get(const format::FrameRef& range, Pool& pool, std::function<Bu
   auto& waiters = waiting_[range];
   waiters.push_back(std::move(done));
   if (waiters.size() > 1) return;
-  pool.run([this, range, load = std::move(load)] {
-    Result<Buffer> bytes = attempt(load);
-    std::unique_lock loaded(mutex_);
-    if (bytes.ok()) loaded_.insert(range, bytes.value(), round_up(range.length, page_bytes));
-    const auto served = std::move(waiting_.extract(range).mapped());
-    loaded.unlock();
-    for (const Callback<Buffer>& waiter : served) waiter(bytes);
-  });
+  pool.run(
+      [this, range, load = std::move(load)] {
+        Result<Buffer> bytes = attempt(load);
+        std::unique_lock loaded(mutex_);
+        if (bytes.ok()) loaded_.insert(range, bytes.value(), round_up(range.length, page_bytes));
+        const auto served = std::move(waiting_.extract(range).mapped());
+        loaded.unlock();
+        for (const Callback<Buffer>& waiter : served) waiter(bytes);
+      },
+      client);
 }
 
 bool FetchCache::knows(const format::FrameRef& range) {

@@ -13,7 +13,8 @@ class FetchCache {
   explicit FetchCache(std::size_t bytes) : loaded_(bytes) {}
 
   /// Runs `load` on the pool, unless the range is remembered or already being loaded.
-  void get(const format::FrameRef& range, Pool& pool, std::function<Buffer()> load, Callback<Buffer> done);
+  void get(const format::FrameRef& range, Pool& pool, Owner client, std::function<Buffer()> load,
+           Callback<Buffer> done);
   /// Whether get would start no load.
   bool knows(const format::FrameRef& range);
   void forget(TxnId txn);

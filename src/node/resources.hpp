@@ -50,9 +50,9 @@ using client::object_name;
 template <class Request, class Work>
 void serve_on(Pool& pool, net::Router& router, Work work) {
   router.on_call<Request>([&pool, work](Request request, net::Call<Request> call) {
-    pool.run([work, request = std::move(request), reply = std::move(call.reply)] {
-      reply(attempt([&] { return work(request); }));
-    });
+    pool.run([work, request = std::move(request),
+              reply = std::move(call.reply)] { reply(attempt([&] { return work(request); })); },
+             call.client);
   });
 }
 

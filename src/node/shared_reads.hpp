@@ -17,7 +17,7 @@ class SharedReads {
         return client::SegmentReader(node.session, {request.patience, node.stop()})
             .read(request.range, {request.priority, false, client::ReadMode::Sharing::never});
       };
-      cache_.get(request.range, loads_, load, std::move(call.reply));
+      cache_.get(request.range, loads_, call.client, load, std::move(call.reply));
     });
   }
 

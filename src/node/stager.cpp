@@ -24,10 +24,12 @@ template <class Order, class Work>
 void Stager::take_orders(net::Router& router, Work work) {
   router.on_call<Order>([this, work](const Order& order, net::Call<Order> call) {
     const Millis patience = std::max(order.patience, shortest_patience);
-    orders_.run([this, work, segment = order.segment, patience, due = after(patience),
-                 reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
-      reply(attempt([&] { return check_due(due), work(segment, patience), Done{}; }));
-    });
+    orders_.run(
+        [this, work, segment = order.segment, patience, due = after(patience),
+         reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
+          reply(attempt([&] { return check_due(due), work(segment, patience), Done{}; }));
+        },
+        call.client);
   });
 }
 
@@ -36,7 +38,7 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
     check(request.range);
     const bool hot =
         request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
-    hot ? call.reply(Buffer()) : read(request, call.reply);
+    hot ? call.reply(Buffer()) : read(request, call.client, call.reply);
   });
   take_orders<StageSegment>(
       router, [this](const format::SegmentRef& segment, Millis patience) { stage(segment, patience); });
@@ -51,22 +53,25 @@ void Stager::stop() {
   orders_.stop();
 }
 
-void Stager::read(const ReadArchived& request, const Callback<Buffer>& done) {
+void Stager::read(const ReadArchived& request, Owner client, const Callback<Buffer>& done) {
   const format::FrameRef& range = request.range;
   const format::ShardId copy{range.segment.id, format::staged_copy};
-  if (!node_.store.holds(copy)) return read_archive(request, done);
+  if (!node_.store.holds(copy)) return read_archive(request, client, done);
   const Priority priority = request.priority;
-  shards_.read(copy, range.offset, range.length, false, priority, [=, this](Result<Buffer> bytes) {
-    const auto good =
-        attempt([&] { return format::check_frames(bytes.value(), copy.segment, range.offset), Done{}; });
-    if (good.ok()) return done(std::move(bytes));
-    // Checking the whole copy makes the store forget it if it is damaged.
-    shards_.read(copy, 0, 1, true, priority,
-                 [=, this](const Result<Buffer>&) { read_archive(request, done); });
-  });
+  shards_.read(
+      copy, range.offset, range.length, false, priority,
+      [=, this](Result<Buffer> bytes) {
+        const auto good =
+            attempt([&] { return format::check_frames(bytes.value(), copy.segment, range.offset), Done{}; });
+        if (good.ok()) return done(std::move(bytes));
+        // Checking the whole copy makes the store forget it if it is damaged.
+        shards_.read(copy, 0, 1, true, priority,
+                     [=, this](const Result<Buffer>&) { read_archive(request, client, done); });
+      },
+      client);
 }
 
-void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
+void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Buffer> done) {
   const format::FrameRef& range = request.range;
   const format::FrameRef all = whole(range.segment);
   const format::FrameRef fetched =
@@ -82,7 +87,7 @@ void Stager::read_archive(const ReadArchived& request, Callback<Buffer> done) {
   };
   cache_.get(
       fetched, request.priority == Priority::small_read && fetched == range ? small_fetches_ : bulk_fetches_,
-      load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+      client, load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
         bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
       });
 }
@@ -95,7 +100,7 @@ void Stager::stage(const format::SegmentRef& segment, Millis patience) {
     fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
   const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
   auto future = fetched->get_future();
-  read_archive({whole(segment), true, patience},
+  read_archive({whole(segment), true, patience}, Owner::none,
                [fetched](Result<Buffer> bytes) { fetched->set_value(std::move(bytes)); });
   while (future.wait_for(100ms) != std::future_status::ready) check_stop(node_.stop());
   const Buffer bytes = future.get().value();

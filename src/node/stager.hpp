@@ -16,8 +16,8 @@ class Stager {
   void stop();
 
  private:
-  void read(const protocol::ReadArchived& request, const Callback<Buffer>& done);
-  void read_archive(const protocol::ReadArchived& request, Callback<Buffer> done);
+  void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
+  void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   template <class Order, class Work>
   void take_orders(net::Router& router, Work work);
   void stage(const format::SegmentRef& segment, Millis patience);

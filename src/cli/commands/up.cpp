@@ -83,7 +83,10 @@ void create_cluster(const Folder& folder, const Request& request, Instant deadli
   stop(folder.recorded_nodes());
   stop({folder.object_service()});
   try {
-    if (settings.throttle) make_folder(folder.objects() / bucket);
+    if (settings.throttle) {
+      make_folder(folder.objects());
+      make_folder(folder.objects() / bucket);
+    }
     Starter(folder, settings, deadline).start_object_service();
     prepare_archive(settings.config.archive, until(deadline));
     save_settings(folder, settings);

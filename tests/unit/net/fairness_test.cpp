@@ -109,9 +109,20 @@ TEST_F(Fairness, AFloodOfNoticesIsSlowedAndLosesNone) {
   EXPECT_GT(Clock::now() - start, (ticks - 1) * tuning::tick);
 }
 
+TEST_F(Fairness, OneClientCannotTakeAllTheDescriptors) {
+  ServerHooks hooks = server_hooks();
+  hooks.descriptors = 16;
+  const Address door = loopback(server.listen(loopback(0), hooks));
+  for (int i = 0; i < 12; ++i) crowd.emplace_back().join(door, other);
+  expect_failure(ask(*guest.connect(door), {echo}), Errc::unavailable, "has 12 connections");
+  EXPECT_TRUE(ask(*connect(door), {echo}).ok());
+  crowd.pop_back();
+  EXPECT_TRUE(eventually([&] { return ask(*guest.connect(door), {echo}).ok(); }));
+}
+
 TEST_F(Fairness, TheOldestStrangersMakeWayAndAProvedClientNever) {
   ServerHooks hooks = server_hooks();
-  hooks.most_strangers = 8;
+  hooks.descriptors = 64;
   const Address door = loopback(server.listen(loopback(0), hooks));
   const auto early = connect(door);
   early->notify({keep});

@@ -1,5 +1,0 @@
-if(CAIRN_TESTS)
-  add_executable(fairness_bench bench/fairness.cpp)
-  target_include_directories(fairness_bench PRIVATE tests)
-  target_link_libraries(fairness_bench PRIVATE cairn_net GTest::gmock GTest::gtest_main)
-endif()

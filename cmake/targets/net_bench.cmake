@@ -1,0 +1,5 @@
+if(CAIRN_TESTS)
+  add_executable(net_bench bench/fairness.cpp bench/tls.cpp)
+  target_include_directories(net_bench PRIVATE tests)
+  target_link_libraries(net_bench PRIVATE cairn_net GTest::gmock GTest::gtest_main)
+endif()

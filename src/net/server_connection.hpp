@@ -1,0 +1,135 @@
+// The end that answers: one connection for each accepted stream. server.cpp has its messages and its life,
+// and server_turns.cpp its share of the link and of memory.
+#pragma once
+
+#include "base/budget.hpp"
+#include "net/conduct.hpp"
+#include "net/connection.hpp"
+#include "net/paced_replies.hpp"
+
+namespace cairn::net {
+
+struct Server {
+  const std::shared_ptr<const Identity> identity;
+  const TlsContext tls;
+  const ServerHooks hooks;
+  Budget budget{hooks.body_budget_bytes};
+  const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
+  Lapses lapses;
+  Seats seats{hooks.descriptors};
+};
+
+class ServerConnection;
+
+/// Reaches a connection from any thread, without keeping it alive.
+class Handle final : public Peer {
+ public:
+  Handle(std::shared_ptr<Loop> loop, std::weak_ptr<ServerConnection> connection)
+      : loop_(std::move(loop)), connection_(std::move(connection)) {}
+
+  std::uint64_t id() const override { return id_; }
+  CredentialId credential() const override { return credential_; }
+  Owner client() const override { return client_; }
+  void notify(Outgoing notice) override;
+  void resume(std::function<void()> work) override;
+  /// Comes before any other thread sees the handle.
+  void trust(CredentialId credential, Owner client) {
+    credential_ = credential;
+    client_ = client;
+  }
+  void answer(std::uint64_t call, std::size_t head_bytes, Result<Outgoing> result) const;
+  void grant(std::size_t bytes, Budget::Share share) const;
+
+  template <class Work>
+  void post(Work work) const {
+    const auto loop = loop_;  // The work may drop this handle before post returns.
+    loop->post([weak = connection_, work = std::move(work)]() mutable {
+      if (const auto connection = weak.lock()) work(*connection);
+    });
+  }
+
+ private:
+  static inline std::atomic<std::uint64_t> last_id = 0;
+  const std::uint64_t id_ = ++last_id;
+  const std::shared_ptr<Loop> loop_;
+  const std::weak_ptr<ServerConnection> connection_;
+  CredentialId credential_{};
+  Owner client_ = Owner::none;
+};
+
+class ServerConnection final : public Connection {
+ public:
+  ServerConnection(std::shared_ptr<Loop> loop, const std::shared_ptr<Server>& server)
+      : Connection(std::move(loop), Role::server, server->identity), server_(server) {}
+
+  void start(std::unique_ptr<Stream> stream);
+  void answer(std::uint64_t call, std::size_t head_bytes, Result<Outgoing> result);
+  /// Whether a grant that comes now comes from inside this connection's own request for it.
+  bool asking() const { return asking_; }
+
+  void grant(std::size_t bytes, Budget::Share share);
+
+ private:
+  void on_trusted(CredentialId credential) override;
+  void on_closed() override;
+  void on_message(Message message) override;
+  void send_failure(std::uint64_t call, const char* why);
+
+  using Use = void (ServerConnection::*)(std::shared_ptr<Window::Turn>);
+
+  /// `use` gets no turn if the client has meanwhile gone silent or begun to lag, and must then ask again.
+  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use);
+  bool lagging() const { return server_->lapses.lagging(handle_->client()); }
+  bool absent() const { return presence_.absent(loop()->awake()); }
+
+  void offer_reply();
+  void send_reply(std::shared_ptr<Window::Turn> turn);
+  void confirm_reply();
+  void on_body_needed(std::size_t bytes, Priority priority) override;
+  void queue_body();
+  void take_body_turn(std::shared_ptr<Window::Turn> turn);
+  void ask_for_memory(std::size_t bytes);
+  void on_bytes_heard(std::size_t bytes) override;
+  bool listening() const override { return presence_.awaited(); }
+
+  std::size_t unhurried_bytes() const override;
+  void on_message_queued() override;
+  bool backlogged() const override;
+  bool on_tick() override;
+  void watch_body(Millis now);
+  void watch_replies(Millis now);
+  /// What the client has failed to do for too long, if anything.
+  const char* stalled();
+  void on_ended(const Status&) override;
+
+  const std::shared_ptr<Server> server_;
+  std::shared_ptr<Handle> handle_;
+  std::uint64_t seat_ = 0;
+  std::size_t unanswered_ = 0;
+  std::size_t unanswered_head_bytes_ = 0;
+  std::size_t recent_notices_ = 0;
+  std::uint64_t heard_bytes_ = 0;
+  bool owes_sign_of_life_ = false;
+  bool asking_ = false;
+  Millis spoke_at_{};
+
+  struct Offer {
+    std::size_t bytes;
+    Priority priority;
+    bool queued = false;
+  };
+  std::optional<Offer> offer_;       ///< A paced body that has no turn yet.
+  std::optional<Millis> queued_at_;  ///< While a paced body waits for its turn and its memory.
+  std::optional<Instant> invited_;   ///< From then until its first byte.
+  std::shared_ptr<Window::Turn> body_turn_;
+  std::optional<Millis> body_began_;  ///< While a body has its memory, and is not whole.
+  Headway body_;
+  bool body_lapsed_ = false;
+
+  PacedReplies replies_;
+  std::optional<Headway> reply_;  ///< Of the oldest that is unconfirmed.
+  bool reply_lapsed_ = false;
+  Presence presence_;
+};
+
+}  // namespace cairn::net

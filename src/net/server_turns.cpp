@@ -1,0 +1,140 @@
+// A server connection's share of the link and of memory.
+#include "net/server_connection.hpp"
+
+namespace cairn::net {
+
+void ServerConnection::grant(std::size_t bytes, Budget::Share share) {
+  if (!open()) return;
+  auto body = attempt([&] { return Buffer::allocate(bytes).holding(std::move(share)); });
+  if (!body.ok()) return reject(body.failure());
+  if (std::exchange(queued_at_, {})) {
+    send(Kind::go, 0, {});
+    invited_ = Clock::now();
+  }
+  body_began_ = loop()->awake();
+  body_.start(*body_began_, heard_bytes_);
+  give_body(std::move(body.value()));
+}
+
+void ServerConnection::ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use) {
+  const bool lagged = lagging();
+  const auto granted = [handle = handle_, use, lagged](std::shared_ptr<Window::Turn> turn) {
+    handle->post([use, lagged, turn = std::move(turn)](ServerConnection& to) {
+      if (to.open()) (to.*use)(to.absent() || (!lagged && to.lagging()) ? nullptr : turn);
+    });
+  };
+  window.acquire(bytes, priority, granted, lagged);
+}
+
+void ServerConnection::offer_reply() {
+  const Outgoing* next = replies_.waiting() && !absent() ? replies_.next_to_offer() : nullptr;
+  if (next != nullptr)
+    ask_for_turn(*server_->outflow, body_bytes_of(*next), next->priority, &ServerConnection::send_reply);
+}
+
+void ServerConnection::send_reply(std::shared_ptr<Window::Turn> turn) {
+  if (turn && replies_.waiting()) {
+    auto [call, message] = replies_.take(std::move(turn), loop()->awake());
+    --unanswered_;
+    send(Kind::reply, call, std::move(message));
+  } else {
+    replies_.withdraw_offer();
+  }
+  offer_reply();
+}
+
+void ServerConnection::confirm_reply() {
+  const Stream::RoundTrip trip = round_trip();
+  server_->outflow->note_delay(trip.recent - trip.least);
+  replies_.confirm();
+  reply_.reset();
+  reply_lapsed_ = false;
+  offer_reply();
+}
+
+void ServerConnection::on_body_needed(std::size_t bytes, Priority priority) {
+  if (priority == Priority::small_read) return ask_for_memory(bytes);
+  queued_at_ = loop()->awake();
+  offer_ = {bytes, priority};
+  queue_body();
+}
+
+void ServerConnection::queue_body() {
+  if (!offer_ || offer_->queued || absent()) return;
+  offer_->queued = true;
+  ask_for_turn(*server_->hooks.inflow, offer_->bytes, offer_->priority, &ServerConnection::take_body_turn);
+}
+
+void ServerConnection::take_body_turn(std::shared_ptr<Window::Turn> turn) {
+  offer_->queued = false;
+  if (!turn) return queue_body();
+  body_turn_ = std::move(turn);
+  ask_for_memory(std::exchange(offer_, {})->bytes);
+}
+
+void ServerConnection::ask_for_memory(std::size_t bytes) {
+  asking_ = true;
+  server_->budget.acquire(
+      round_up(bytes, page_bytes),
+      [handle = handle_, bytes](Budget::Share share) { handle->grant(bytes, std::move(share)); },
+      handle_->client());
+  asking_ = false;
+}
+
+void ServerConnection::on_bytes_heard(std::size_t bytes) {
+  owes_sign_of_life_ = trusted();
+  if (const auto invited = std::exchange(invited_, {})) {
+    server_->hooks.inflow->note_delay(std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited) -
+                                      round_trip().least);
+  }
+  if (body_turn_) body_turn_->moved(bytes);
+  heard_bytes_ += bytes;
+  const bool awaited = presence_.awaited();
+  presence_.heard(server_->lapses);
+  if (!awaited) return;
+  queue_body();
+  offer_reply();
+}
+
+// The window must see the first byte of a body, and its progress often enough to start the next in time.
+std::size_t ServerConnection::unhurried_bytes() const {
+  if (invited_) return 1;
+  return body_turn_ ? server_->hooks.inflow->size() / 2 : Connection::unhurried_bytes();
+}
+
+void ServerConnection::watch_body(Millis now) {
+  if (!body_began_) {
+    // It waits for memory, which may be the client's own doing.
+    if (body_turn_ && lagging()) body_turn_.reset();
+    return;
+  }
+  if (holding_back()) body_.start(now, heard_bytes_);
+  const Millis stopped = body_.stalled(now, heard_bytes_);
+  if (stopped >= tuning::turn_patience || now - *body_began_ >= tuning::longest_turn) {
+    if (!std::exchange(body_lapsed_, true)) server_->lapses.note(handle_->client());
+    body_turn_.reset();
+  }
+  if (stopped >= tuning::memory_patience && server_->budget.contended())
+    reject({Errc::unavailable, "the client left a message unfinished while others waited for its memory"});
+}
+
+void ServerConnection::watch_replies(Millis now) {
+  Millis stopped = presence_.silence(now);
+  if (const auto unconfirmed = replies_.unconfirmed_for(now)) {
+    const std::uint64_t total = delivered();
+    if (!reply_) reply_.emplace().start(now - std::min(*unconfirmed, tuning::tick), total);
+    const Millis stalled = reply_->stalled(now, total);
+    if (stalled >= tuning::turn_patience && !std::exchange(reply_lapsed_, true))
+      server_->lapses.note(handle_->client());
+    stopped = std::max(stopped, stalled);
+  }
+  replies_.expire_turns(now);
+  const auto& short_of_memory = server_->hooks.short_of_memory;
+  if (stopped < tuning::memory_patience || !short_of_memory || !short_of_memory()) return;
+  for (const std::uint64_t call : replies_.shed()) {
+    --unanswered_;
+    send_failure(call, "the client stopped reading while others waited for its replies' memory");
+  }
+}
+
+}  // namespace cairn::net

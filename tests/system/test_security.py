@@ -1,0 +1,200 @@
+"""Credentials as users meet them, strangers on every port, and where secrets can be seen."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import random
+import re
+import resource
+import socket
+import ssl
+import stat
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from faults.client import Client, Job
+from faults.cluster import Cluster, wait_for
+from support import INVALID, NOT_FOUND, REFUSED, KiB, MiB, Start, block, check, commit, content, put, succeed
+
+
+def issue(cluster: Cluster, name: str, *flags: object) -> tuple[str, Path]:
+    """The flag that uses the new credential."""
+    file = cluster.dir / f"{name}.toml"
+    cluster.run("credential", "issue", name, "--output", file, *flags)
+    return "--config", file
+
+
+def processes(cluster: Cluster) -> list[Path]:
+    groups = {int(file.read_text()) for file in cluster.dir.glob("*.pid")}
+    found = []
+    for entry in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(int(entry.name)) in groups:
+                found.append(entry)
+    return found
+
+
+def listening_ports(cluster: Cluster) -> list[int]:
+    """Those of the cluster's own processes, which must all be on loopback."""
+    owned = set()
+    for process in processes(cluster):
+        for descriptor in process.glob("fd/*"):
+            with contextlib.suppress(FileNotFoundError):
+                owned.add(os.readlink(descriptor))
+    rows = [line.split() for table in ("tcp", "tcp6")
+            for line in Path("/proc/net", table).read_text().splitlines()[1:]]
+    addresses = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in owned]
+    assert {host for host, _ in addresses} == {"0100007F"}
+    return sorted(int(port, 16) for _, port in addresses)
+
+
+def status_for_stranger(port: int, encrypted: bool, method: str, path: str) -> int | None:
+    """None if there was no answer in HTTP."""
+    trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trusting.check_hostname = False
+    trusting.verify_mode = ssl.CERT_NONE
+    connection = (http.client.HTTPSConnection("127.0.0.1", port, context=trusting, timeout=60) if encrypted
+                  else http.client.HTTPConnection("127.0.0.1", port, timeout=60))
+    every_key = base64.b64encode(b"\0").decode()
+    body = json.dumps({"key": every_key, "range_end": every_key}) if method != "GET" else None
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request(method, path, body)
+        return connection.getresponse().status
+    return None
+
+
+def test_a_writer_does_the_whole_job_in_its_own_runs_and_nothing_elsewhere(shared: Cluster, run: str) -> None:
+    own, other = f"{run}/ada/a", f"{run}/bob"
+    put(shared, other, 1, KiB)
+    ada = issue(shared, "ada", "--access", "write", "--prefix", f"{run}/ada/", "--run", f"{run}/extra")
+    assert stat.S_IMODE(ada[1].stat().st_mode) == 0o600
+    put(shared, own, 1, 3 * MiB, *ada)
+    put(shared, f"{run}/extra", 1, KiB, *ada)
+    shared.run("put", own, 2, block(shared, "more", b"more"), "--base", 1, *ada)
+    for words in (["persist", own, 2], ["evict", own, 1], ["verify", own, 2], ["mark", own, 2, "pinned"],
+                  ["prune", own, "--keep-last", 1], ["advise", own, "1MiB"], ["status"]):
+        shared.run(*words, *ada)
+    assert shared.run("get", own, 2, "data", *ada).out == content(own, 1, 3 * MiB)
+    assert shared.run("ls", *ada).text.split() == [own, f"{run}/extra"]
+
+    for words in (["put", other, 2], ["put", f"{run}/extra2", 1], ["get", other, 1, "data"], ["ls", other],
+                  ["newest", f"{run}/absent"], ["recover", "--yes"], ["credential", "list"]):
+        assert "ada" in shared.run(*words, *ada, code=REFUSED).err
+
+
+def test_a_reader_reads_until_its_credential_expires(shared: Cluster, run: str) -> None:
+    put(shared, run, 1, KiB)
+    reader = issue(shared, "reader", "--access", "read", "--run", run, "--expires", "1h")
+    assert shared.run("get", run, 1, "data", *reader).out == content(run, 1, KiB)
+    assert "may not write" in put(shared, run, 2, KiB, *reader, code=REFUSED).err
+
+    brief = issue(shared, "brief", "--access", "read", "--run", run, "--expires", "1s")
+    wait_for("it to expire", lambda: shared.run("newest", run, *brief, code=None).code != 0)
+    assert "expired" in shared.run("newest", run, *brief, code=REFUSED).err
+    states = {entry["name"]: entry["state"] for entry in shared.json("credential", "list")}
+    assert (states["reader"], states["brief"]) == ("valid", "expired")
+
+
+def test_a_revocation_stops_open_handles_and_outlasts_a_restart(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB", "--tls", "always")
+    admin = issue(cluster, "admin", "--access", "administer")
+    kept = issue(cluster, "kept", "--access", "read", "--all-runs", *admin)
+    ada = issue(cluster, "ada", "--access", "write", "--run", "r")
+    put(cluster, "r", 1, 3 * MiB, *ada)
+    with contextlib.closing(Job("r", "next", [Client(ada[1], timeout_s=60)])) as job:
+        succeed(job.step("open", version=1) + job.step("begin", version=2))
+        cluster.run("credential", "revoke", "ada", *admin)
+        for call in job.step("read") + commit(job, 2):
+            assert not call.ok and "revoked" in call.message, call
+
+    cluster.down()
+    cluster.up()
+    assert "revoked" in cluster.run("newest", "r", *ada, code=REFUSED).err
+    assert cluster.run("get", "r", "newest", "data", *kept).out == content("r", 1, 3 * MiB)
+    cluster.run("credential", "revoke", "ada")
+    cluster.run("credential", "revoke", "nobody", code=NOT_FOUND)
+
+    plain = cluster.dir / "plain.toml"
+    plain.write_text(kept[1].read_text().replace('tls = "always"', "tls = false"))
+    assert "requires TLS" in cluster.run("newest", "r", "--config", plain, code=REFUSED).err
+    authority = ssl.create_default_context(cadata=cluster.run("credential", "authority").text)
+    host, port = tomllib.loads(plain.read_text())["nodes"][0].split(":")
+    with authority.wrap_socket(socket.create_connection((host, port)), server_hostname=host) as connection:
+        assert connection.version() == "TLSv1.3"
+
+
+@pytest.mark.parametrize("flags, words", [
+    (["--access", "write"], "--all-runs"),
+    (["--access", "write", "--prefix", ""], "--prefix"),
+    (["--access", "own", "--run", "r"], "read, write or administer"),
+    (["--access", "administer", "--run", "r"], "cannot be limited"),
+    (["--run", "r"], "--access"),
+])
+def test_a_doubtful_credential_is_not_issued(shared: Cluster, tmp_path: Path, flags: list[str],
+                                             words: str) -> None:
+    file = tmp_path / "new.toml"
+    assert words in shared.run("credential", "issue", "new", "--output", file, *flags, code=INVALID).err
+    assert not file.exists()
+
+
+def test_a_configuration_that_everyone_can_read_is_refused(shared: Cluster) -> None:
+    for name in ("client.toml", "cluster.toml"):
+        with tempfile.NamedTemporaryFile(dir="/tmp", suffix=".toml") as file:
+            Path(file.name).write_text((shared.dir / name).read_text())
+            shared.run("ls", "--config", file.name)
+            os.chmod(file.name, 0o644)
+            assert f"chmod 600 {file.name}" in shared.run("ls", "--config", file.name, code=REFUSED).err
+
+
+def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    put(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    ports = listening_ports(cluster)
+    assert len(ports) > 3 * 4
+    for port in ports:
+        for request in ("GET /", "GET /metrics", "GET /status.json", "GET /health", "GET /debug/vars",
+                        "POST /v3/kv/range", "POST /v3/kv/deleterange", "GET /members", "GET /cairn",
+                        "PUT /cairn/new", "DELETE /cairn/log/0", "PUT /_control/fault?outage=1"):
+            for encrypted in (False, True):
+                status = status_for_stranger(port, encrypted, *request.split())
+                assert status in (None, 400, 401, 403, 405), f"{request} on {port}"
+        with socket.create_connection(("127.0.0.1", port)) as noise, contextlib.suppress(OSError):
+            noise.sendall(random.Random(port).randbytes(MiB))
+
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))
+    with contextlib.ExitStack() as silent:
+        for port in ports * 100:
+            silent.enter_context(socket.create_connection(("127.0.0.1", port)))
+        put(cluster, "r", 2, MiB)
+        cluster.run("persist", "r", 2)
+    cluster.run("evict", "r", 1)
+    check(cluster, "r", 1, MiB)
+    cluster.wait_healthy()
+
+    ada = issue(cluster, "ada", "--access", "read", "--run", "r")
+    broken = cluster.dir / "broken.toml"
+    commands = [cluster.run("status"), cluster.run("status", "--json"), cluster.run("credential", "list"),
+                cluster.up(), put(cluster, "r", 3, KiB, *ada, code=REFUSED)]
+    for old, new in (('secret = "', "secret = "), ('secret = "', 'secret = "0'), ('secret = "', 'tls = "')):
+        broken.write_text(re.sub(r"(?m)^tls.*", "", ada[1].read_text()).replace(old, new) +
+                          ('secret = "s"' if "tls" in new else ""))
+        commands.append(cluster.run("ls", "--config", broken, code=None))
+        assert commands[-1].code in (INVALID, REFUSED)
+    broken.unlink()
+    seen = [command.text + command.err for command in commands]
+    seen += [(process / "cmdline").read_text() for process in processes(cluster)]
+    seen += [log.read_text(errors="replace") for log in cluster.dir.rglob("*.log")]
+    configs = [tomllib.loads(file.read_text()) for file in
+               (cluster.dir / "cluster.toml", cluster.dir / "client.toml", ada[1])]
+    secrets = [config["secret"][-32:] for config in configs] + [configs[0]["archive"]["secret_key"]]
+    assert len(set(secrets)) == 4
+    assert not [text for text in seen for secret in secrets if secret in text]
+
+    private = [cluster.dir, *cluster.dir.iterdir(), *cluster.dir.rglob("*.pem")]
+    assert not [path for path in private if path.stat().st_mode & 0o077]
