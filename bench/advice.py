@@ -22,7 +22,7 @@ def data(draw: random.Random, size: int, compressible: bool) -> bytes:
 
 
 def measure(cluster: Cluster, draw: random.Random, versions: int, largest: int) -> None:
-    errors, wrong = [], 0
+    errors, wrong, total = [], 0, 0.0
     file = cluster.dir / "input"
     print("run      MiB  forecast_s  waited_s  put_s")
     for version in range(1, versions + 1):
@@ -39,9 +39,10 @@ def measure(cluster: Cluster, draw: random.Random, versions: int, largest: int) 
         print(f"{run:<6} {size // MiB:5}  {shown:>10}  {waited:8.2f}  {took:5.2f}", flush=True)
         # Asking for room takes a round trip even when there is some.
         wrong += (waited > 0.3) != (forecast is None or forecast > 0.3)
+        total += waited
         if forecast:
             errors.append(abs(forecast - waited))
-    print(f"wrong about a wait of over 0.3 s: {wrong} of {versions}")
+    print(f"waited {total:.1f} s in all; wrong about a wait of over 0.3 s: {wrong} of {versions}")
     if errors:
         print(f"error of {len(errors)} forecast waits: median {statistics.median(errors):.2f} s, "
               f"worst {max(errors):.2f} s")

@@ -4,11 +4,13 @@ namespace cairn::commit {
 namespace {
 
 constexpr Millis window = 20s;
-constexpr Millis sample_period = 500ms;
+constexpr Millis sample_period = 250ms;
 // A spell this long speaks for itself. Earlier ones may have been of small versions, which go slower.
 constexpr Millis telling_spell = 2s;
 // Nodes report every 100 ms, so less than this is mostly noise.
 constexpr Millis shortest_measure = 300ms;
+// From a drain's start to its first byte on the link.
+constexpr Millis start_up = 250ms;
 constexpr Millis stall = 10s;
 constexpr double longest_forecast_ms = 1e12;
 
@@ -58,6 +60,13 @@ DrainPace DrainMeter::pace() const {
   if (const Millis time = now_.at - from.at; time >= shortest_measure)
     pace.bytes_per_s = (now_.sent - from.sent) * 1000 / time.count();
   return pace;
+}
+
+bool DrainMeter::link_is_full(std::uint64_t stored_bytes) const {
+  const DrainPace usual = pace();
+  if (samples_.size() < 2 || usual.time_for(stored_bytes) < start_up) return false;
+  const Sample& lately = samples_.rbegin()[1];
+  return (now_.sent - lately.sent) * 1000 / (now_.at - lately.at).count() > usual.bytes_per_s / 2;
 }
 
 }  // namespace cairn::commit

@@ -28,6 +28,9 @@ class DrainMeter {
 
   /// Its sent_bytes are those of versions that have not wholly drained.
   DrainPace pace() const;
+  /// Whether the one version under way, of that size, still keeps the archive's link full, and will for a
+  /// while.
+  bool link_is_full(std::uint64_t stored_bytes) const;
 
  private:
   struct Sample {

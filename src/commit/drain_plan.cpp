@@ -56,7 +56,8 @@ void DrainPlan::drain_data() {
       meter_.settle(record.totals.stored_bytes);
     } else if (spread.trouble().code != Errc::lost) {
       lane.places -= lane.places > 0 ? 1 : 0;
-      lane.open &= is_small || spread.mostly_done() || !spread.trouble().ok();
+      const bool winding_down = spread.mostly_done() && !meter_.link_is_full(record.totals.stored_bytes);
+      lane.open &= is_small || winding_down || !spread.trouble().ok();
     }
   }
 }

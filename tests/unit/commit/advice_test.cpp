@@ -115,5 +115,22 @@ TEST_F(Advising, WithANodeDownALargeVersionWaitsForIt) {
   EXPECT_TRUE(advice.fits && advice.must_wait && !advice.wait);
 }
 
+TEST(DrainMeter, TheLinkIsFullUntilTheRateFallsOrTheEndIsNear) {
+  DrainMeter meter;
+  std::uint64_t sent = 0;
+  const auto drain_for = [&](Millis time, std::uint64_t bytes_per_s) {
+    for (; time > 0ms; time -= 100ms) {
+      meter.hear(0, sent += bytes_per_s / 10, false);
+      meter.pass(100ms, true);
+    }
+  };
+  EXPECT_FALSE(meter.link_is_full(GiB));
+  drain_for(5s, 100 * MiB);
+  EXPECT_TRUE(meter.link_is_full(GiB));
+  EXPECT_FALSE(meter.link_is_full(510 * MiB));
+  drain_for(600ms, 25 * MiB);
+  EXPECT_FALSE(meter.link_is_full(GiB));
+}
+
 }  // namespace
 }  // namespace cairn::commit
