@@ -68,8 +68,9 @@ std::string when_room_returns(const Ledger& ledger, const DrainPace& pace) {
   if (ledger.unpersisted().empty()) return "other open versions hold it, or too few nodes are up";
   if (pace.stalled) return "the buffer is full and the drain is stalled";
   const auto time = pace.time_for(ledger.at(ledger.unpersisted().begin()->second).totals.stored_bytes);
-  return time ? fmt::format("the buffer is full, and the drain frees more in about {}", format_roughly(*time))
-              : "the buffer is full, and the drain is under way";
+  return time > 100ms
+             ? fmt::format("the buffer is full, and the drain frees more in about {}", format_roughly(*time))
+             : "the buffer is full, and the drain is under way";
 }
 
 std::pair<Cause, std::string> cause_of(const CoordinatorState& state, const OpenVersion& version,

@@ -201,6 +201,7 @@ void Office::step() {
   held_->step_due = false;
   commit::Coordinator& coordinator = *held_->coordinator;
   const Incarnation incarnation = held_->vacant.incarnation;
+  coordinator.set_wall_clock(world_.now());
   coordinator.step();
   if (auto changes = coordinator.outbox().begin_flush()) {
     world_.oracle.decided(*changes, held_->heard, std::exchange(held_->flushed, held_->clock));

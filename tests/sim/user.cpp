@@ -43,6 +43,25 @@ void ask_for(World& world, const commit::Query& query, const commit::Record& kno
       });
 }
 
+// The status may lag no more than any other answer, and must add up.
+void ask_for_status(World& world, const commit::Record& newest) {
+  ask(world, world.user, query::Health{{.run = newest.run, .timeline = 5}},
+      [&world, newest, asked_in = world.oracle.incarnation()](const Answer& answer, Incarnation in) {
+        if (!answer.status.ok() || in != asked_in || !world.oracle.readable(in, newest.txn)) return;
+        ++world.counts["statuses checked"];
+        const Activity& activity = answer.health.activity;
+        demand(activity.runs.size() == 1 && activity.runs[0].newest_committed >= newest.version,
+               "P3: the status lacks {}", name_of(newest));
+        demand(newest.state != State::persisted || activity.runs[0].newest_persisted >= newest.version,
+               "the status does not show {} as persisted", name_of(newest));
+        for (const OpenStatus& open : activity.open) {
+          demand((open.finished == open.ranks) == open.awaited.empty(),
+                 "version {} waits for {}, with {} of {} finished", open.version, open.why, open.finished,
+                 open.ranks);
+        }
+      });
+}
+
 }  // namespace
 
 void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply) {
@@ -115,6 +134,7 @@ void browse(World& world) {
       }
       return ask(world, world.user, query::Versions{any.run}, ignore);
     default:
+      if (random.percent(30)) ask_for_status(world, newest);
       if (random.percent(40)) seek_advice(world, any.run, false);
       return ask_for(world, query::Newest{any.run}, newest);
   }

@@ -11,8 +11,9 @@ import pytest
 
 from faults.cluster import BIN, Cluster
 
-release_only = pytest.mark.skipif("CAIRN_SANITIZE:STRING=\n" not in (BIN.parent / "CMakeCache.txt").read_text(),
-                                  reason="it tests another program's view, which a sanitizer does not change")
+release_only = pytest.mark.skipif(
+    "CAIRN_SANITIZE:STRING=\n" not in (BIN.parent / "CMakeCache.txt").read_text(),
+    reason="it tests another program's view, which a sanitizer does not change")
 HOSTILE = '<img src=x onerror="document.title=1">&amp;\'"</script>{{7}}\\'
 
 
@@ -41,8 +42,8 @@ def get(url: str, secret: str | None = None) -> tuple[int, str]:
 def events(cluster: Cluster, name: str, **fields: object) -> list[dict[str, Any]]:
     """From all nodes' logs, every whole line of which must be JSON."""
     lines = [line for log in cluster.dir.glob("logs/node-*.log") for line in log.read_text().split("\n")[:-1]]
-    wanted = {"event": name, **fields}.items()
-    return [event for event in map(json.loads, lines) if wanted <= event.items()]
+    fields["event"] = name
+    return [event for event in map(json.loads, lines) if fields.items() <= event.items()]
 
 
 def issue(cluster: Cluster, name: str, *scope: str) -> str:

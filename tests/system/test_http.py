@@ -5,6 +5,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import urllib.parse
 from pathlib import Path
 from typing import Any
@@ -21,7 +22,7 @@ def test_a_credential_shows_its_own_runs_and_nothing_shows_without_one(shared: C
     for run in ("mine/a", "hidden"):
         put(shared, run, 1, KiB)
     waiting = start_rank(shared, "hidden", 2, 0, 2)
-    shared.wait_status("an open version", lambda status: any(one["run"] == "hidden" for one in status["open"]))
+    wait_for("an open version", lambda: len(shared.json("status", "hidden")["open"]))
     scoped = issue(shared, "scoped", "--prefix", "mine/")
     coordinator = shared.coordinator()
     page = pages(shared)[coordinator]
@@ -38,6 +39,12 @@ def test_a_credential_shows_its_own_runs_and_nothing_shows_without_one(shared: C
     shared.run("credential", "revoke", "scoped")
     wait_for("the revocation", lambda: get(page + "status.json", scoped)[0] == 401)
     waiting.kill()
+
+
+def test_another_host_is_asked_for_a_secret_only_over_tls(tmp_path: Path) -> None:
+    argv = ["unshare", "--net", "--map-root-user", "env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable,
+            str(Path(__file__).with_name("from_afar.py")), str(tmp_path / "cluster")]
+    assert subprocess.check_output(argv, text=True).split() == ["401", "403", "401"]
 
 
 def test_a_node_serves_though_its_http_port_is_taken(start: Start) -> None:
@@ -76,8 +83,9 @@ def test_prometheus_scrapes_with_the_example_configuration(start: Start, tmp_pat
 
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
-    cluster.start_process("prometheus", ["prometheus", f"--config.file={config}", f"--web.listen-address={address}",
-                                         f"--storage.tsdb.path={folder / 'data'}"])
+    cluster.start_process("prometheus", [
+        "prometheus", f"--config.file={config}", f"--web.listen-address={address}",
+        f"--storage.tsdb.path={folder / 'data'}"])
 
     def values(query: str) -> list[Any]:
         try:

@@ -25,8 +25,9 @@ def browser() -> Iterator[WebDriver]:
                  "--disable-background-networking", "--disable-component-update", "--disable-sync",
                  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1280,1000",
                  *(["--no-sandbox"] if os.geteuid() == 0 else [])):
-        options.add_argument(flag)
-    with WebDriver(options=options, service=Service(shutil.which("chromedriver") or "chromedriver")) as driver:
+        options.add_argument(flag)  # type: ignore[no-untyped-call]
+    service = Service(shutil.which("chromedriver") or "chromedriver")
+    with WebDriver(options=options, service=service) as driver:
         yield driver
 
 
