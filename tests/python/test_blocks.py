@@ -153,6 +153,18 @@ def test_raw_ranges(run: cairn.Run) -> None:
     assert some.tolist() == waves[2:5].tolist() and head == raw[:4]
 
 
+def test_many_blocks_in_one_call(run: cairn.Run) -> None:
+    blocks = {str(number): noise(4, 6, seed=number)[:, ::1 + number % 2] for number in range(600)}
+    with run.begin(1) as tx:
+        tx.put_many(blocks)
+        tx.put_many({b"list": [1, 2]})
+    for key, got in run.open(1).get_many(list(blocks)).items():
+        assert_same(got, blocks[key])
+    assert run.open(1).get("list").tolist() == [1, 2]
+    with pytest.raises(cairn.Aborted), run.begin(2) as tx:
+        pytest.raises(cairn.Invalid, tx.put_many, blocks | {"odd": np.zeros(1, bool)})
+
+
 def test_streams(run: cairn.Run) -> None:
     values = noise(300, 1000, dtype="f4")
     with run.begin(1) as tx:

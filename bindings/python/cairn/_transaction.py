@@ -2,7 +2,7 @@
 
 import threading
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import BinaryIO, Self, TypeAlias
 
@@ -12,10 +12,9 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _native
 from ._errors import Error, Invalid
 from ._family import Family
-from ._values import Box, Name, Values, WriteStats
+from ._values import Box, Key, Name, Values, WriteStats
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
-_BUFFERS = (np.ndarray, bytes, bytearray, memoryview)
 _FILE_CHUNK_BYTES = 1 << 20
 
 
@@ -86,7 +85,15 @@ class Transaction:
         With copy=False, values that are contiguous in C order are read where they are. They must then stay
         unchanged until the commit has ended or abort has returned.
         """
-        self._native.put(key, values if isinstance(values, _BUFFERS) else np.asarray(values), copy)
+        self._native.put(key, values, copy)
+
+    def put_many(self, blocks: Mapping[Key, ArrayLike | Buffer]) -> None:
+        """The same as a put for each, but faster for small blocks. If one is refused, the version aborts."""
+        try:
+            self._native.put_many(dict(blocks))
+        except BaseException as error:
+            self._native.abandon(_reason(error))  # The caller cannot tell which were put.
+            raise
 
     def put_stream(self, key: Name, source: Iterable[Buffer] | BinaryIO, dtype: DTypeLike = None,
                    shape: Iterable[int] = ()) -> None:
@@ -94,7 +101,7 @@ class Transaction:
 
         An exception from the source aborts the version.
         """
-        if isinstance(source, (str, *_BUFFERS)):
+        if isinstance(source, (str, bytes, bytearray, memoryview, np.ndarray)):
             raise TypeError("put_stream takes a file or an iterable of chunks; use put for one buffer")
         chunks = iter(partial(source.read, _FILE_CHUNK_BYTES), b"") if hasattr(source, "read") else source
         self._native.put_stream(key, chunks, b"" if dtype is None else np.empty(0, dtype), shape)

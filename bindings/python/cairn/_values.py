@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from operator import index
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,7 @@ from ._errors import Invalid
 Name: TypeAlias = str | bytes
 """Names come back as str. Bytes that are not UTF-8 are lone surrogates there, as in os.listdir."""
 
+Key = TypeVar("Key", bound=Name)
 Values: TypeAlias = NDArray[Any]
 
 DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8".split())

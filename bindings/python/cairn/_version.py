@@ -1,7 +1,7 @@
 """Reading a version."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Self, TypeVar
+from typing import Self
 
 import numpy as np
 
@@ -10,9 +10,8 @@ from ._array import Array
 from ._block import Block
 from ._errors import Invalid, NotFound
 from ._family import Family
-from ._values import DTYPES, ArrayInfo, Name, Values, array_info, version_info
+from ._values import DTYPES, ArrayInfo, Key, Name, Values, array_info, version_info
 
-Key = TypeVar("Key", bound=Name)
 _PAGE_BLOCKS = 4096
 
 

@@ -1,4 +1,5 @@
 #include <cstring>
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -38,6 +39,15 @@ auto gather(const View& view) {
     if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
     return size;
   };
+}
+
+py::object as_buffer(py::handle values) {
+  if (PyObject_CheckBuffer(values.ptr()) != 0) return py::reinterpret_borrow<py::object>(values);
+  return py::module_::import("numpy").attr("asarray")(values);
+}
+
+void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {
+  view.dense() ? tx.put(key, view.data(), view.size(), layout) : tx.put_stream(key, gather(view), layout);
 }
 
 /// Passes on the buffers of a Python iterator, as a source for Transaction::put_stream.
@@ -100,16 +110,41 @@ class Writing {
     transaction_.close();
   }
 
-  void put(py::handle name, py::handle values, bool copy) {
+  void put(py::handle name, py::handle given, bool copy) {
     const std::string key = to_text(name, "the key");
+    const py::object values = as_buffer(given);
     const View view(values, View::read);
     const Layout layout = view.layout();
-    if (!view.dense()) return in_turn([&](Transaction& tx) { tx.put_stream(key, gather(view), layout); });
-    if (copy) return in_turn([&](Transaction& tx) { tx.put(key, view.data(), view.size(), layout); });
+    if (copy || !view.dense()) return in_turn([&](Transaction& tx) { put_copy(tx, key, view, layout); });
     const View& kept = *borrowed_.emplace_back(std::make_unique<View>(values, View::read));
     in_turn([&, data = kept.data(), size = kept.size()](Transaction& tx) {
       tx.put_borrowed(key, data, size, layout);
     });
+  }
+
+  void put_many(const py::dict& given) {
+    // Batches are small, so that the library packs one while the next is converted.
+    constexpr std::size_t batch = 256;
+    struct Block {
+      Block(py::handle name, py::handle values) : key(to_text(name, "a key")), view(values, View::read) {}
+
+      std::string key;
+      View view;
+      Layout layout = view.layout();
+    };
+    std::deque<Block> blocks;
+    const auto flush = [&] {
+      in_turn([&](Transaction& tx) {
+        for (const Block& block : blocks) put_copy(tx, block.key, block.view, block.layout);
+      });
+      blocks.clear();
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    };
+    for (const auto& [name, values] : given) {
+      blocks.emplace_back(name, as_buffer(values));
+      if (blocks.size() == batch) flush();
+    }
+    flush();
   }
 
   void put_stream(py::handle name, const py::iterable& given, py::handle element, py::handle shape) {
@@ -205,6 +240,7 @@ py::object wrap(Transaction transaction) {
 void define_transaction(py::module_& module) {
   define_class<Writing>(module, "Transaction")
       .def("put", &Writing::put)
+      .def("put_many", &Writing::put_many)
       .def("put_stream", &Writing::put_stream)
       .def("put_box", &Writing::put_box)
       .def("erase", &Writing::erase)
