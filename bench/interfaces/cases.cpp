@@ -1,4 +1,4 @@
-// The cases of compare.py in C++, which the other languages are measured against.
+// The cases of languages.py in C++, which the other languages are measured against.
 #include <cairn/cairn.hpp>
 
 #include <algorithm>
@@ -84,7 +84,7 @@ struct Cases {
     get_each("small_read_each", 3, small_blocks, small_values);
   }
 
-  /// C++ has no strided blocks, so it copies as an application would.
+  /// C++ has no strided put, so it copies as an application would.
   void sections() {
     Values dense(side * side * side);
     write("section_write", 4, boxes, [&](auto& transaction, std::size_t i) {
@@ -93,15 +93,14 @@ struct Cases {
       transaction.put(keys[i], dense, {side, side, side});
     });
     timed("section_read", [&] {
-      Values all(boxes * dense.size());
-      std::vector<cairn::ReadRequest> requests;
+      std::vector<cairn::BlockRequest> requests;
       requests.reserve(boxes);
-      for (std::int64_t i = 0; i < boxes; ++i)
-        requests.push_back({keys[i], 0, &all[i * dense.size()], dense.size() * 8});
-      run.open(4).get_many(requests);
-      const double* from = all.data();
-      for (std::int64_t i = 0; i < boxes; ++i)
-        for_rows(i, [&](std::int64_t at) { std::copy_n(std::exchange(from, from + side), side, &back[at]); });
+      for (std::int64_t i = 0; i < boxes; ++i) {
+        double* first = &back[i * held_values + (held + 1) * held + 1];
+        requests.push_back(
+            {keys[i], {side, side, side}, {first, cairn::Type::f64, {held * held * 8, held * 8, 8}}});
+      }
+      run.open(4).get_blocks(requests);
     });
     check_interiors();
   }

@@ -1,4 +1,4 @@
-! The cases of compare.py in Fortran.
+! The cases of languages.py in Fortran.
 program cases
   use, intrinsic :: iso_fortran_env
   use cairn

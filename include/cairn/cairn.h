@@ -92,7 +92,8 @@ typedef struct cairn_layout {
 } cairn_layout;
 
 /// A block's elements where they need not be adjacent, as in the interior of a field with ghost cells. They
-/// are taken with the last dimension varying fastest. No dimensions mean one element.
+/// are taken with the last dimension varying fastest. No dimensions mean one element. At most
+/// CAIRN_DIMENSIONS of them may have a stride that does not follow from the next one's.
 typedef struct cairn_section {
   void* data;  ///< The first element. A put only reads.
   cairn_type type;
@@ -292,7 +293,7 @@ CAIRN_API cairn_code cairn_get_many(const cairn_version* version, const cairn_re
 
 typedef struct cairn_section_request {
   const char* key;
-  uint64_t offset;  ///< In bytes.
+  uint64_t offset;  ///< In bytes. For a section that is not dense, it must fall between elements.
   cairn_section into;
   bool whole;  ///< Fails unless the read ends where the block ends.
 } cairn_section_request;

@@ -41,6 +41,10 @@ struct BlockRequest {
   std::string key;
   Point shape;
   Target into;
+  /// What must be the block's: the shape, only the size, or neither. With the last two, types are matched as
+  /// for a ReadRequest.
+  enum class Match : std::uint8_t { shape, size, part } match = Match::shape;
+  std::uint64_t offset = 0;  ///< Where a part starts, in bytes. It must fall between two elements.
 };
 
 /// A committed version. Reads return exactly its bytes, from whichever tier has them.
@@ -66,8 +70,8 @@ class CAIRN_API Version {
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
   void get_many(const std::vector<ReadRequest>& requests) const;
-  /// The same for whole blocks, into memory with any strides. Throws Invalid unless each has exactly the
-  /// request's shape and type, of which bytes and u8 count as one.
+  /// The same for whole blocks, into memory with any strides. Throws Invalid unless each matches its
+  /// request: by default in shape and type, of which bytes and u8 count as one.
   void get_blocks(const std::vector<BlockRequest>& requests) const;
   /// Passes a range to `sink` in order, in bounded memory. No `size` means up to the block's end.
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,

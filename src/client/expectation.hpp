@@ -7,7 +7,7 @@ namespace cairn::client {
 
 /// Throws Invalid unless a block of this type and size meets the request's `type` and `whole`.
 void check_expectation(const ReadRequest& request, Type type, std::uint64_t size);
-/// Throws Invalid unless the block has the request's type and shape.
-void check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size);
+/// Throws Invalid unless the block matches as the request asks. Returns the bytes to read.
+std::uint64_t check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size);
 
 }  // namespace cairn::client

@@ -96,21 +96,22 @@ void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& e
 
 void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& entry,
                          FrameReads& reads) const {
-  const auto& [key, shape, into] = request;
-  check_expectation(request, entry.layout, entry.size);
-  if (entry.size == 0) return;
+  const auto& [key, shape, into, match, offset] = request;
+  const std::uint64_t wanted = check_expectation(request, entry.layout, entry.size);
+  check_range(key, entry.size, offset, wanted);
+  if (wanted == 0) return;
   if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
-  if (into.strides.empty()) return plan(ReadRequest{key, 0, into.data, entry.size}, entry, reads);
+  if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data, wanted}, entry, reads);
 
   const CellMap& cells = reads.keep(whole_in_c_order(shape, into));
   for_each_extent(
-      key, entry, 0, entry.size,
+      key, entry, offset, wanted,
       [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
         for (std::uint64_t done = 0, part = 0; done < size; done += part) {
           part = size - done;
           if (extent.frame_bytes > 0)
             part = std::min(part, extent.frame_bytes - (extent.skip + within + done) % extent.frame_bytes);
-          reads.add(extent, within + done, part, cells, at + done);
+          reads.add(extent, within + done, part, cells, at - request.offset + done);
         }
       });
 }

@@ -1,3 +1,4 @@
+#include "client/array/cell_map.hpp"
 #include "client/c/handles.hpp"
 #include "client/c/section.hpp"
 
@@ -24,6 +25,17 @@ Layout layout_from(const cairn_layout* layout) {
   if (layout == nullptr) return {};
   check_dimensions(layout->dimensions);
   return {type_from(layout->type), {layout->shape, layout->shape + layout->dimensions}};
+}
+
+void gather(Transaction& transaction, std::string_view key, const Section& section, const Layout& layout) {
+  const client::CellMap cells = client::whole_in_c_order(section.shape, section.cells);
+  std::size_t done = 0;
+  const auto source = [&](void* into, std::size_t capacity) {
+    const std::size_t size = std::min(capacity, section.size - done);
+    if (size > 0) cells.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
+    return size;
+  };
+  transaction.put_stream(key, source, layout);
 }
 
 const Commit& start_commit(cairn_transaction* handle) {
@@ -59,17 +71,16 @@ cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, co
                              bool borrow) {
   return guarded([&] {
     const std::string_view name = text(key, "the key");
-    Section elements(given(section, "the section"), name);
+    const Section elements(given(section, "the section"), name);
     Layout layout{type_from(section->type)};
     if (section->dimensions <= CAIRN_DIMENSIONS)
       layout.shape.assign(section->shape, section->shape + section->dimensions);
     if (!elements.dense()) {
-      of(transaction)
-          .put_stream(name, [&](void* into, size_t room) { return elements.gather(into, room); }, layout);
+      gather(of(transaction), name, elements, layout);
     } else if (borrow) {
-      of(transaction).put_borrowed(name, section->data, elements.size(), layout);
+      of(transaction).put_borrowed(name, section->data, elements.size, layout);
     } else {
-      of(transaction).put(name, section->data, elements.size(), layout);
+      of(transaction).put(name, section->data, elements.size, layout);
     }
   });
 }

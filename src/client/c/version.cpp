@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "client/c/handles.hpp"
+#include "client/c/section.hpp"
 
 using namespace cairn;
 using namespace cairn::c;
@@ -71,6 +72,26 @@ cairn_code cairn_get_many(const cairn_version* version, const cairn_read_request
     for (const cairn_read_request& request : given(requests, count, "the list of requests"))
       ours.push_back({std::string(text(request.key, "a key")), request.offset, request.into, request.size});
     of(version).get_many(ours);
+  });
+}
+
+cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,
+                              size_t count) {
+  return guarded([&] {
+    std::vector<ReadRequest> dense;
+    std::vector<BlockRequest> strided;
+    dense.reserve(count);
+    for (const auto& [key, offset, into, whole] : given(requests, count, "the list of requests")) {
+      Section section(into, text(key, "a key"));
+      if (section.dense()) {
+        dense.push_back({key, offset, into.data, section.size, section.cells.type, whole});
+      } else {
+        strided.push_back({key, std::move(section.shape), std::move(section.cells),
+                           whole ? BlockRequest::Match::size : BlockRequest::Match::part, offset});
+      }
+    }
+    if (!strided.empty()) of(version).get_blocks(strided);
+    of(version).get_many(dense);
   });
 }
 

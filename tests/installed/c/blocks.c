@@ -115,6 +115,8 @@ static void section(const cairn_run* run, uint64_t id, int64_t planes, int64_t w
   requests[0].into.shape = (int64_t[]){planes - 1, 3, width};
   FAILS(cairn_get_sections(version, requests, 1), CAIRN_INVALID, "but the read is of");
   requests[0].whole = false;
+  requests[0].offset = 1;
+  FAILS(cairn_get_sections(version, requests, 1), CAIRN_INVALID, "inside an element");
   requests[0].offset = 3 * width * 4;
   OK(cairn_get_sections(version, requests, 1));
   CHECK(field[3 * row + 1] == 8 * row + 2);
@@ -129,7 +131,7 @@ int main(void) {
   bases(run);
   section(run, 10, 2, 1, 1);
   section(run, 11, 7, 13, 2);
-  section(run, 12, 900, 1001, 1);  // Streamed, with rows that straddle frames.
+  section(run, 12, 900, 1001, 1);  // With rows that straddle frames.
   section(run, 13, 900, 1001, 2);
   cairn_close_run(run);
 }

@@ -236,7 +236,6 @@ contains
     call check(all(back == ['abc', 'f  ']), 'strings')
   end subroutine
 
-  !> Enough ghosted boxes to refill the buffer that small strided reads share.
   subroutine many()
     integer, parameter :: n = 700
     integer, allocatable, target :: boxes(:, :, :)

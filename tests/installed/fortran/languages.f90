@@ -16,8 +16,8 @@ program languages
 
   call cairn_open_version(run, 2, version)
   call cairn_get(version, 'unsigned', unsigned)
-  call cairn_get(version, 'untyped', untyped)
+  call cairn_get(version, 'untyped', untyped(3:1:-1, :))
   call cairn_open_array(version, 'array', array)
   call cairn_read(array, cells, [1, 1])
-  call check(all(unsigned == a) .and. all(untyped == a) .and. all(cells == a), 'what C wrote')
+  call check(all(unsigned == a) .and. all(untyped(3:1:-1, :) == a) .and. all(cells == a), 'from C')
 end program

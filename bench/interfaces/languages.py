@@ -1,6 +1,6 @@
 """Times the same work through each language's interface: see docs/performance-interfaces.md.
 
-    make install wheel PREFIX=DIR && /usr/bin/python3 bench/interfaces/compare.py DIR
+    make install wheel PREFIX=DIR && /usr/bin/python3 bench/interfaces/languages.py DIR
 
 Each entry is a program that takes the data's path, uses the cluster in CAIRN_CONFIG, checks what it reads,
 and prints a line "CASE SECONDS" for each case that it has.
