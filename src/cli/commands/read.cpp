@@ -118,7 +118,7 @@ Command read_command() {
        {"ARRAY", "The array's name"},
        {"[REGION]",
         "For each dimension a coordinate, or FROM:TO without TO, or : for all [the array's bounds]"},
-       {"--format FORM", "text: a line for each covered cell; raw: bytes in C order; npy: for NumPy [text]"},
+       {"--format text|raw|npy", "text: a line for each covered cell; raw: bytes in C order; npy: for NumPy [text]"},
        {"--fill VALUE", "The value of cells that no box covers"},
        archive_parameter},
       {"cairn read supernova newest level/2/density 17,40,3",
