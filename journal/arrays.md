@@ -1,0 +1,82 @@
+# Finding an array's boxes, and their overlaps
+
+## The problem
+
+An array may have hundreds of millions of boxes of any shapes. A reader must find those of a region without listing
+them, and the index build must notice two that overlap, though they come from different ranks, fall into different key
+ranges, or one is the base's. No process may hold them all. What we have to build on is one sorted map, built in ranges.
+
+## Options
+
+The first idea was to list each box in the dyadic cubes of its own size, in Morton order, and find overlaps in one sweep.
+Before building anything we thought of two more ways to do it by keys alone. Each has one quantity that must stay small,
+so `array_bench tree` counts that for six decompositions of about a million boxes. These three were counted, not built.
+
+| Boxes | Dyadic cubes: most boxes in one | A grid for each rounded shape: grids to ask | Sweep by start: most boxes open | Tree: pages for a cell, mean |
+|---|---|---|---|---|
+| Cubes of 32 | 1 | 1 | 1 | 8.0 |
+| Cubes of 25 | 27 | 1 | 20,496 | 8.3 |
+| Pencils | 1,000,000 | 1 | 262,144 | 6.8 |
+| Slabs | 1,000,000 | 1 | 524,288 | 5.1 |
+| Sides of 16 to 128 | 64 | 64 | 64 | 9.1 |
+| Random cuts | 8,254 | 8,741 | 23,118 | 43.2 |
+
+- **Dyadic cubes** are perfect for aligned cubes, but put all pencils or slabs into one list, and those are what every
+  FFT code has. Listing by the shortest side instead would give a slab a million million entries.
+- **A grid for each shape** copes with those, but an ordinary AMR level costs 64 lookups a cell, and overlaps between
+  grids need a second pass anyway.
+- **A sweep** needs memory for the boxes that straddle its front, which for pencils is a quarter of them, and those at a
+  range's end must reach later ranges.
+- **A packed tree of bounds** over the boxes in Morton order of their starts assumes nothing about shapes. It has one
+  entry a box, so replacing or erasing a box on a base is the same as for a block. We built this.
+
+The tree's price is depth: 8 pages for a first cell among a million boxes, where a block's key takes 2 or 3. With the upper
+pages cached, a random cell among 110,592 boxes took 0.41 to 0.50 ms. And it needs a second step in the build, which reads
+pages back, though only for an array that is split between ranges or has more boxes than one node of height 2.
+
+Nodes are stored among the boxes, not in a table after them. A range can then write them as it goes and hand on one link
+an array. A table would have sent one link for every 32 boxes to a single node.
+
+## What did not work
+
+Ordering boxes by their middle cell rather than their start is the usual advice for such trees, and we expected it to
+fix the random cuts. The mean went from 43.2 pages to 45.2, though the worst of 1,000 searches fell from 125 to 80; for the
+others the mean moved by 0.3 at most. (The random boxes differ from run to run.) The trouble there is long thin boxes in
+all directions, whose bounds are wide wherever they sort. We kept the start, which is simpler.
+
+## Frames: planes or bricks
+
+A large box is cut into frames of whole rows or planes, as a block is. Cutting it into bricks would make slices alike in
+all directions. Putting a cube of 256 as boxes of 32, one frame each, shows what that would give:
+
+| Frames touched by | One box | Bricks of 32 |
+|---|---|---|
+| A slice across the slowest dimension | 2 | 64 |
+| Across the middle one | 256 | 64 |
+| Across the fastest | 512 | 64 |
+| Bulk read into one allocation (453 MB, ms) | 180 (boxes of 192, each read in place) | 196 |
+
+Bricks win for two slices in three, at about 9% of bulk speed, since no frame is then decoded in place. Restarts come before
+analysis in the design's order, mesh codes' boxes are brick-sized already, and a writer that wants bricks can put them, so
+a box stays whole. For codes with one huge box a rank and much slicing, this is the decision to look at again.
+
+Staging was the trap in "at most twice the frames". A block read of more than two frames stages its whole 8 MiB segment,
+which for three frames is ten times too much. Regions first staged at half a segment: that fetched up to 100 frames for 64,
+and could pass twice with the index. They now stage at three quarters; `docs/arrays.md` has the result.
+
+## Small boxes
+
+Reading 110,592 boxes of 4 KiB took 1.37 to 1.40 times as long as the same blocks (three runs, idle machine). In a profile the
+largest cost that blocks do not have was testing each region against all 32 children of each node, then allocation. Sifting
+regions through groups of children, and two allocations fewer a box, gave 1.16, 1.20 and 1.46: probably better, but
+within the noise, and still short of blocks. Boxes of 256 KiB read in 1.01 to 1.10 times the blocks' time.
+
+Reading into the other order costs 1.4 times for boxes of 32³, and 2.2 to 2.4 for 192³. A frame of the latter holds less than a
+plane, so no two of its cells are neighbours in the target; only decoding several frames before copying could help.
+
+## AMReX's nodal boxes
+
+Neighbouring nodal boxes share faces, which an array forbids, and their copies need not agree. Giving each shared node one
+owner makes the array readable by coordinates, but a restart would then differ from the run that went on. So each box's
+upper faces are also kept with its ghost cells, in a second array with a row a box. The row's order is defined by plain
+loops, not by AMReX's box subtraction, whose order a later AMReX may change.
