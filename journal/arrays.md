@@ -71,7 +71,7 @@ largest cost that blocks do not have was testing each region against all 32 chil
 regions through groups of children, and two allocations fewer a box, gave 1.16, 1.20 and 1.46: probably better, but
 within the noise, and still short of blocks. Boxes of 256 KiB read in 1.01 to 1.10 times the blocks' time.
 
-Reading into the other order costs 1.4 times for boxes of 32³, and 2.2 to 2.4 for 192³. A frame of the latter holds less than a
+Reading into the other order costs 1.4 times for boxes of 32³, and 2.1 to 2.4 for 192³. A frame of the latter holds less than a
 plane, so no two of its cells are neighbours in the target; only decoding several frames before copying could help.
 
 ## AMReX's nodal boxes
