@@ -49,9 +49,13 @@ So `ReadRequest` gained `type` and `whole`. Noting a read with `cairn_add` takes
 
 ## Strided blocks
 
-A put gathers straight into the library's buffers. For reads there were three options: a request for each row,
-whose keys would outweigh the data when a row is one number; a stream for each block, which is a round trip each;
-or a buffer. Large sections stream, and small ones share a buffer of 8 MiB. Only that was built.
+A put gathers straight into the library's buffers. For reads, a request for each row was ruled out, as its keys
+would outweigh the data when a row is one number, and so was a stream for each block, which is a round trip each.
+The first design, still in a5e48f8, streamed large sections and had small ones share a buffer of 8 MiB. Once
+`get_blocks` could scatter from each frame with the arrays' code, that replaced it: one copy of the logic, and no
+buffer. The two were not timed against each other. The price is that a section may have only 8 dimensions that
+cannot be merged. The change also brought a wrong "corrupt", for a block of bytes whose frames end inside the
+reader's elements; such a read now goes byte by byte.
 
 ## MPI without MPI
 

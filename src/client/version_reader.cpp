@@ -5,12 +5,19 @@
 #include "base/text.hpp"
 #include "client/expectation.hpp"
 #include "commit/validate.hpp"
+#include "format/frame.hpp"
 
 namespace cairn::client {
 namespace {
 
 // Bounds the memory of a stream's plan, and the wait for its first byte.
 constexpr std::uint64_t most_planned_bytes = 2 * GiB;
+
+CellMap whole_as_bytes(Point shape, Target cells) {
+  shape.push_back(static_cast<std::int64_t>(size_of(std::exchange(cells.type, Type::bytes))));
+  cells.strides.push_back(1);
+  return whole_in_c_order(shape, cells);
+}
 
 }  // namespace
 
@@ -103,7 +110,9 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
   if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
   if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data, wanted}, entry, reads);
 
-  const CellMap& cells = reads.keep(whole_in_c_order(shape, into));
+  // The frames of a block of bytes hold whole rows, so they may end inside one of the caller's elements.
+  const bool bytewise = format::plan_frames(entry.layout).frame_bytes % cairn::size_of(into.type) != 0;
+  const CellMap& cells = reads.keep(bytewise ? whole_as_bytes(shape, into) : whole_in_c_order(shape, into));
   for_each_extent(
       key, entry, offset, wanted,
       [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {

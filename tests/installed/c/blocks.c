@@ -125,6 +125,23 @@ static void section(const cairn_run* run, uint64_t id, int64_t planes, int64_t w
   free(dense);
 }
 
+/// Rows of 3 bytes make frames that end inside the reader's elements.
+static void bytes_into_a_section(const cairn_run* run) {
+  enum { count = 120000 };
+  static uint64_t saved[count], back[count];
+  for (size_t i = 0; i < count; ++i) saved[i] = i * UINT64_C(0x0101010101010101);
+  cairn_transaction* transaction = begin(run, 20);
+  OK(cairn_put(transaction, "k", saved, sizeof saved,
+               &(cairn_layout){CAIRN_BYTES, 2, {sizeof saved / 3, 3}}));
+  commit(transaction);
+
+  cairn_version* version = open_version(run, 20);
+  const cairn_section backwards = {&back[count - 1], CAIRN_U64, 1, (int64_t[]){count}, (int64_t[]){-8}};
+  OK(cairn_get_sections(version, &(cairn_section_request){"k", 0, backwards, true}, 1));
+  for (size_t i = 0; i < count; ++i) CHECK(back[count - 1 - i] == saved[i]);
+  cairn_close_version(version);
+}
+
 int main(void) {
   cairn_run* run = open_run("c-blocks");
   plain_blocks(run);
@@ -133,5 +150,6 @@ int main(void) {
   section(run, 11, 7, 13, 2);
   section(run, 12, 900, 1001, 1);  // With rows that straddle frames.
   section(run, 13, 900, 1001, 2);
+  bytes_into_a_section(run);
   cairn_close_run(run);
 }
