@@ -133,6 +133,7 @@ void measure_bulk(std::int64_t edge, int rounds) {
     Patches ghosted(boxes, Order::fortran, 2);
     Patches whole({cube(edge)}, Order::c, 0);
     std::vector<ReadRequest> blocks;
+    blocks.reserve(boxes.size());
     for (const auto& [box, cells] : dense.requests) {
       blocks.push_back({fmt::format("field/{:05}/{:05}/{:05}", box.start[0], box.start[1], box.start[2]), 0,
                         cells.data, *bytes_in(format::region_of(box), 8)});

@@ -1,8 +1,8 @@
 // Any key or node of an array is refused cleanly or makes sense, and a search of a damaged tree ends.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "unit/format/array_index.hpp"
-#include "unit/format/boxes.hpp"
+#include "../unit/format/array_index.hpp"
+#include "../unit/format/boxes.hpp"
 
 using namespace cairn;
 using namespace cairn::format;

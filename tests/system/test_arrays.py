@@ -42,11 +42,11 @@ def test_arrays_are_listed_and_read(shared: Cluster, run: str) -> None:
     file.write_bytes(shared.run("read", run, 1, "field", "1:,1:", "--format", "npy").out)
     assert numpy.load(file).tolist() == [[value(1, x, y) for y in (1, 2, 3)] for x in (1, 2)]
 
-    for code, *words in [(3, "field", "2,0"), (3, "other"), (3, "field", "--format", "raw"), (2, "field", "1"),
-                         (2, "field", "1,x"), (2, "field", "3:1,0"), (2, "field", "0:2:1,0"),
-                         (2, "field", "--fill", "nan"), (2, "field", "--format", "png"),
-                         (2, "field", f"0:{2**61},0:{2**61}"), (2, "field", f"{2**63},0")]:
-        assert shared.run("read", run, 1, *words, code=int(str(code))).out == b""
+    for absent in ["field 2,0", "other", "field --format raw"]:
+        assert shared.run("read", run, 1, *absent.split(), code=3).out == b""
+    for bad in ["1", "1,x", "3:1,0", "0:2:1,0", "--fill nan", "--format png", f"0:{2**61},0:{2**61}",
+                f"{2**63},0"]:
+        assert shared.run("read", run, 1, "field", *bad.split(), code=2).out == b""
 
 
 def test_a_cell_has_a_history(shared: Cluster, run: str) -> None:

@@ -60,6 +60,7 @@ using Model = std::vector<std::pair<Region, std::uint64_t>>;
 void expect_reads(const Array& array, const Model& model, const std::vector<Region>& regions, Dice& dice) {
   std::vector<Patch> patches;
   std::vector<RegionRequest> requests;
+  requests.reserve(regions.size());
   for (const Region& region : regions)
     requests.push_back(
         {box_of(region), patches.emplace_back(region, any_order(dice), roll(dice, 0, 1)).cells});
@@ -112,6 +113,7 @@ class Arrays : public Api {
   void write(VersionId version, std::uint32_t ranks,
              const std::function<void(Transaction&, std::uint32_t)>& work, const WriteOptions& options = {}) {
     std::vector<Transaction> parts;
+    parts.reserve(ranks);
     for (std::uint32_t rank = 0; rank < ranks; ++rank)
       parts.push_back(run.begin(version, {rank, ranks, "job"}, options));
     std::optional<Commit> last;

@@ -5,7 +5,7 @@
 
 #include "format/array/array_table.hpp"
 #include "format/entry.hpp"
-#include "unit/format/memory_index.hpp"
+#include "memory_index.hpp"
 
 namespace cairn::format {
 
