@@ -23,13 +23,18 @@ def timed(name: str) -> Iterator[None]:
     print(name, time.perf_counter() - start)
 
 
-@contextmanager
-def timed_read(name: str, data: Values, back: Values) -> Iterator[None]:
-    back[...] = 0
-    with timed(name):
-        yield
+def check(data: Values, back: Values) -> None:
+    """Clears what it has checked."""
     if not np.array_equal(data, back):
         sys.exit("wrong values")
+    back[...] = 0
+
+
+@contextmanager
+def timed_read(name: str, data: Values, back: Values) -> Iterator[None]:
+    with timed(name):
+        yield
+    check(data, back)
 
 
 def write(name: str, run: cairn.Run, version: int, data: Values) -> None:
@@ -37,6 +42,12 @@ def write(name: str, run: cairn.Run, version: int, data: Values) -> None:
     with timed(name), run.begin(version) as tx:
         for key, values in zip(KEYS, blocks):
             tx.put(key, values)
+
+
+def put_many(name: str, run: cairn.Run, version: int, data: Values) -> None:
+    blocks = dict(zip(KEYS, data))
+    with timed(name), run.begin(version) as tx:
+        tx.put_many(blocks)
 
 
 def get_each(name: str, run: cairn.Run, data: Values, back: Values) -> None:
@@ -65,7 +76,7 @@ def arrays(run: cairn.Run, data: Values, back: Values) -> None:
 
 def main() -> None:
     data = np.fromfile(sys.argv[1])
-    both = data, np.empty_like(data)
+    both = data, np.full_like(data, 0)
     run = cairn.connect().run("interfaces")
     run.begin(1).commit()
 
@@ -84,6 +95,11 @@ def main() -> None:
     write("section_write", run, 4, data)
     get_many("section_read", run, data, back)
     arrays(run, data, back)
+
+    data, back = (values.reshape(-1, 32)[:SMALL_BLOCKS] for values in both)
+    put_many("small_write_many", run, 6, data)
+    run.open(6).get_many(dict(zip(KEYS, back)))
+    check(data, back)
 
 
 if __name__ == "__main__":

@@ -68,11 +68,14 @@ def time_entry(argv: list[object], work: Path, env: dict[str, str]) -> dict[str,
 def print_table(times: dict[str, dict[str, list[float]]], names: list[str]) -> None:
     print("| Case |", " | ".join(names), "|\n|---|" + "---|" * len(names))
     for case, entries in times.items():
+        # Where C++ has no call for many at once, its loop is the measure.
+        baseline = entries.get(BASELINE) or times[case.removesuffix("_many")][BASELINE]
+
         def cell(name: str) -> str:
             if name not in entries:
                 return ""
             ms = [1000 * seconds for seconds in entries[name]]
-            ratio = statistics.median(entries[name]) / statistics.median(entries[BASELINE])
+            ratio = statistics.median(entries[name]) / statistics.median(baseline)
             share = "" if name == BASELINE else f"**{ratio:.2f}**: "
             return f"{share}{statistics.median(ms):.0f} ({min(ms):.0f}-{max(ms):.0f})"
         print(f"| {case} |", " | ".join(map(cell, names)), "|")

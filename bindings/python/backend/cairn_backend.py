@@ -31,8 +31,8 @@ def give_up(cause: str) -> NoReturn:
 def compile_module(build: Path) -> Path:
     if missing := [program for program in PROGRAMS if shutil.which(program) is None]:
         give_up(f"the PATH has no {', '.join(missing)}")
-    configure = ["cmake", "--preset", "release", "-B", str(build), "--log-level=WARNING", "-DCAIRN_TESTS=OFF",
-                 "-DCAIRN_FORTRAN=OFF", f"-DCAIRN_PYTHON={sys.executable}", "-DCMAKE_MODULE_LINKER_FLAGS=-s"]
+    configure = ["cmake", "--preset", "release", "-B", str(build), "-DCAIRN_TESTS=OFF", "-DCAIRN_FORTRAN=OFF",
+                 f"-DCAIRN_PYTHON={sys.executable}", "-DCMAKE_MODULE_LINKER_FLAGS=-s"]
     if subprocess.run(configure, cwd=ROOT).returncode != 0:
         give_up("CMake lacks what it names above")
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL") or str(len(os.sched_getaffinity(0)))
