@@ -6,7 +6,7 @@
 |---|---|
 | Depend on `etcd-server` | Debian starts a package's service, and this one is an etcd that any local user can write to |
 | The same, and mask that service | Too late: it has started before our scripts run. It would also stop a site's own etcd |
-| Carry a copy in `/usr/lib/cairn` | Chosen. It costs 9 MB of package in all, and a rebuild for etcd's updates. It also fixes the version against which the catalog's guard was checked |
+| Carry a copy in `/usr/lib/cairn` | Chosen. It costs a rebuild for etcd's updates. It also fixes the version against which the catalog's guard was checked |
 
 The package neither enables, starts nor restarts the node. Debian's default, a restart on upgrade, would take down all
 nodes of a cluster at once. With that turned off, debhelper also stopped generating the stop on removal, so `prerm` has it.
@@ -23,13 +23,18 @@ runs `chown` first. The folder stays root's, so the service cannot swap the file
 
 - In a minimal debootstrap root, the bundle ran the main job as `nobody` before anything was installed. Then apt installed
   the package, which brought in no etcd, and it ran the main job as `cairn`.
-- VMRESULT
+- Under a real systemd, in an emulated VM: the unit is skipped without a configuration, starts from a file that root owns,
+  serves with three other nodes, drains to a directory, and comes back after `kill -9`. Four nodes were too much for the
+  emulator on a busy host: `cairn bench` timed out there, health did not return within a minute of a restart, and an upgrade
+  of the package had not ended when the VM was stopped. With one node, an upgrade left it running and a removal stopped it.
+- The manual's path, with the bundle and the trial archive, on six network namespaces. It showed that `cairn init` still said
+  to give users `client.toml`, which by then held an administrator's credential.
 
 ## The sample of stored formats
 
 A catalog remembers its members' addresses, so the sample's cluster cannot take free ports as other tests do. It uses its own
 loopback addresses, under a lock. Its secret is left out and drawn anew, which works because the certificates are derived at
-each start. etcd's four logs are 64 MB each, nearly all zeros; the whole sample is about 220 kB as a sparse tar in xz.
+each start. etcd's four logs are 64 MB each, nearly all zeros; the whole sample is about 230 kB as a sparse tar in xz.
 
 The expected digests come from the writer's memory and are stored in the sample. So a fault that was already there when it was
 written shows, and the writing program may change.
