@@ -52,5 +52,6 @@ name need not be UTF-8, so labels are escaped in a way that keeps different name
 
 ## What looking at it found
 
-With a node dead, the first screenshots said that the drain would free room "in about 0.0s" for seconds on end. That
-was the overlap of drains described in [advice](advice.md).
+With a node dead, the first screenshots said that the drain would free room "in about 0.0s" for seconds on end. The
+failed portion had let the next version start, and its bytes were counted towards the first. When its estimate has run
+out, the status now says only that the drain is under way.

@@ -6,3 +6,5 @@ foreach(name index.html page.css page.js)
 endforeach()
 configure_file(src/monitor/page.cpp.in generated/page.cpp @ONLY)
 target_sources(cairn_monitor PRIVATE ${CMAKE_BINARY_DIR}/generated/page.cpp)
+
+install(DIRECTORY examples/prometheus DESTINATION share/cairn)

@@ -245,7 +245,7 @@ class HttpServer::Inner {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const Address& address, Tls tls, net::TlsContext context, Handler handler)
+HttpServer::HttpServer(const Address& address, Tls tls, const net::TlsContext& context, Handler handler)
     : inner_(std::make_unique<Inner>(address, tls, context, std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;

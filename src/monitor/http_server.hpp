@@ -28,7 +28,7 @@ class HttpServer {
   using Handler = std::function<void(HttpRequest, std::function<void(HttpReply)>)>;
 
   /// Listens until destroyed. Throws IoError if it cannot.
-  HttpServer(const Address& address, Tls tls, net::TlsContext context, Handler handler);
+  HttpServer(const Address& address, Tls tls, const net::TlsContext& context, Handler handler);
   ~HttpServer();
 
   std::uint16_t port() const;

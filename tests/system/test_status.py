@@ -55,10 +55,11 @@ def test_a_full_buffer_is_foreseen_and_explained(start: Start) -> None:
         assert "the buffer is full and the drain is stalled" in cluster.run("status").text
         assert cluster.json("advise", "run", LARGE)["wait_s"] is None
     third.finish()
-    cluster.run("persist", "run", 4)
-    status = cluster.json("status")
-    assert 0 < status["drain"]["bytes_per_s"] < 200e6 and status["drain"]["left_bytes"] == 0
-    assert status["runs"][0]["times"]["room_wait_s"] > 0
+    assert cluster.json("status")["runs"][0]["times"]["room_wait_s"] > 0
+    put(cluster, "run", 5, LARGE)
+    cluster.run("persist", "run", 5)
+    drain = cluster.json("status")["drain"]
+    assert drain["bytes_per_s"] > 0 and drain["left_bytes"] == 0 and not drain["stalled"]
     assert events(cluster, "room_wait", version=4) and events(cluster, "abort", version=3, buffer_full=True)
 
 
