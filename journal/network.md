@@ -69,4 +69,4 @@ These were reasoned and then tested, not measured.
   advances at most 150 ms between ticks. A starved thread is slow to accuse, which is the safe direction.
 - Paused senders are found only once they hold a share of the budget. If more of them wait than the budget
   has room for, each budgetful delays the others by another 5 s. A shorter wait would also close live
-  connections that are in TCP's retransmission back-off.
+  connections that are in TCP's retransmission back-off. [Fairness](fairness.md) later removed this.

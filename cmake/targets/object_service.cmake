@@ -1,7 +1,7 @@
 # The stand-in for S3 that the tests and `cairn up` use.
 file(GLOB object_service_sources CONFIGURE_DEPENDS tools/object_service/*.cpp)
 add_executable(cairn-object-service ${object_service_sources})
-target_link_libraries(cairn-object-service PRIVATE cairn_archive CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(cairn-object-service PRIVATE cairn_archive cairn_net CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 if(TARGET archive_test)
   add_dependencies(archive_test cairn-object-service)

@@ -40,8 +40,10 @@ struct Budget::Pool : std::enable_shared_from_this<Pool> {
   void release(std::size_t bytes, Owner owner) {
     std::unique_lock lock(mutex);
     free += bytes;
-    if (const auto found = held.find(owner); found != held.end() && (found->second -= bytes) == 0)
-      held.erase(found);
+    if (const auto found = held.find(owner); found != held.end()) {
+      found->second -= bytes;
+      if (found->second == 0) held.erase(found);
+    }
     if (granting) return;
     granting = true;
     while (next_fits()) {

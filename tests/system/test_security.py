@@ -12,6 +12,7 @@ import socket
 import ssl
 import stat
 import tempfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -75,14 +76,15 @@ def test_a_writer_does_the_whole_job_in_its_own_runs_and_nothing_elsewhere(share
     put(shared, own, 1, 3 * MiB, *ada)
     put(shared, f"{run}/extra", 1, KiB, *ada)
     shared.run("put", own, 2, block(shared, "more", b"more"), "--base", 1, *ada)
-    for words in (["persist", own, 2], ["evict", own, 1], ["verify", own, 2], ["mark", own, 2, "pinned"],
-                  ["prune", own, "--keep-last", 1], ["advise", own, "1MiB"], ["status"]):
+    for words in (["persist", own, "2"], ["evict", own, "1"], ["verify", own, "2"],
+                  ["mark", own, "2", "pinned"], ["prune", own, "--keep-last", "1"],
+                  ["advise", own, "1MiB"], ["status"]):
         shared.run(*words, *ada)
     assert shared.run("get", own, 2, "data", *ada).out == content(own, 1, 3 * MiB)
     assert shared.run("ls", *ada).text.split() == [own, f"{run}/extra"]
 
-    for words in (["put", other, 2], ["put", f"{run}/extra2", 1], ["get", other, 1, "data"], ["ls", other],
-                  ["newest", f"{run}/absent"], ["recover", "--yes"], ["credential", "list"]):
+    for words in (["put", other, "2"], ["put", f"{run}/extra2", "1"], ["get", other, "1", "data"],
+                  ["ls", other], ["newest", f"{run}/absent"], ["recover", "--yes"], ["credential", "list"]):
         assert "ada" in shared.run(*words, *ada, code=REFUSED).err
 
 
@@ -150,6 +152,20 @@ def test_a_configuration_that_everyone_can_read_is_refused(shared: Cluster) -> N
             assert f"chmod 600 {file.name}" in shared.run("ls", "--config", file.name, code=REFUSED).err
 
 
+def test_changing_the_secret_ends_every_credential_and_keeps_the_data(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    put(cluster, "r", 1, MiB)
+    ada = issue(cluster, "ada", "--access", "read", "--run", "r")
+    cluster.down()
+    file, leaked = cluster.dir / "cluster.toml", (cluster.dir / "client.toml").rename(cluster.dir / "leaked")
+    file.write_text(file.read_text().replace(tomllib.loads(file.read_text())["secret"], "new" * 10))
+    cluster.up()
+    for old in (ada[1], leaked):
+        cluster.run("newest", "r", "--config", old, code=REFUSED)
+    admin = issue(cluster, "admin", "--access", "administer", "--config", file)
+    assert cluster.run("get", "r", 1, "data", *admin).out == content("r", 1, MiB)
+
+
 def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     put(cluster, "r", 1, MiB)
@@ -166,11 +182,21 @@ def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:
         with socket.create_connection(("127.0.0.1", port)) as noise, contextlib.suppress(OSError):
             noise.sendall(random.Random(port).randbytes(MiB))
 
+    assert not any(cluster.set_archive("latency_ms=0")["faults"].values())
+
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 8192)), hard))
     with contextlib.ExitStack() as silent:
         for port in ports * 100:
             silent.enter_context(socket.create_connection(("127.0.0.1", port)))
+        archive = tomllib.loads((cluster.dir / "cluster.toml").read_text())["archive"]["endpoint"]
+        for _ in range(4200):  # More than it may have threads.
+            silent.enter_context(socket.create_connection(("127.0.0.1", int(archive.split(":")[-1]))))
+        newcomer = cluster.spawn("stats", "--endpoint", archive, program="cairn-object-service")
+        while newcomer.running:
+            assert len(os.listdir(f"/proc/{cluster.group('archive')}/task")) < 3000
+            time.sleep(0.05)
+        newcomer.finish()
         put(cluster, "r", 2, MiB)
         cluster.run("persist", "r", 2)
     cluster.run("evict", "r", 1)

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "archive/http.hpp"
+#include "net/conduct.hpp"
 
 namespace cairn::object_service {
 namespace {
@@ -65,6 +66,7 @@ void serve_for_ever(Service& service, const std::string& address) {
 
   const Descriptor listener = listen_on(address);
   std::counting_semaphore<> free_places(most_connections);
+  net::Seats seats(2 * most_connections);  // So strangers get a quarter of the places.
   for (;;) {
     free_places.acquire();
     try {
@@ -72,7 +74,10 @@ void serve_for_ever(Service& service, const std::string& address) {
       if (!socket) fail_errno("cannot accept a connection");
       tune(socket, service.conditions.link.rate());
       std::thread([&, socket = std::move(socket)]() mutable {
-        service.serve(Connection(std::move(socket)));
+        const auto seat = seats.enter([number = socket.get()] { ::shutdown(number, SHUT_RDWR); });
+        Connection connection(std::move(socket));
+        service.serve(connection, [&] { seats.prove(seat, Owner::none); });
+        seats.leave(seat, Owner::none);
         free_places.release();
       }).detach();
     } catch (const std::exception& error) {

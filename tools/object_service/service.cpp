@@ -51,14 +51,14 @@ Service::Service(std::filesystem::path folder, archive::Credentials credentials)
   }
 }
 
-void Service::serve(Connection connection) {
+void Service::serve(Connection& connection, const std::function<void()>& proved) {
   ++conditions.counters.connections;
   try {
     for (bool trusted = false;;) {
       try {
         const Request request = connection.read_request(trusted ? idle_limit : first_request_limit);
         authenticate(request, credentials_);
-        trusted = true;
+        if (!std::exchange(trusted, true)) proved();
         handle(connection, request);
       } catch (const S3Error& error) {
         if (error.status == 403) ++conditions.counters.denied;

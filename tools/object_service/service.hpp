@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "conditions.hpp"
 #include "connection.hpp"
@@ -17,7 +18,8 @@ class Service {
   Service(std::filesystem::path folder, archive::Credentials credentials);
 
   /// Returns when the connection is over. Safe on many threads.
-  void serve(Connection connection);
+  /// Calls `proved` after its first signed request.
+  void serve(Connection& connection, const std::function<void()>& proved);
 
   Conditions conditions;
 

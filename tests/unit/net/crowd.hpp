@@ -18,7 +18,8 @@ class Crowd : public NetworkTest {
   /// They join the line for the link, and then do nothing.
   void queue_writers(int count, const Identity& as = own) {
     Mailbox<std::shared_ptr<Window::Turn>> turns;
-    inflow->acquire(tuning::most_window_bytes, Priority::checkpoint, [&](auto turn) { turns.put(turn); });
+    inflow->acquire(tuning::most_window_bytes, Priority::checkpoint,
+                    [&](auto turn) { turns.put(std::move(turn)); });
     const auto link = turns.take();
     for (int i = 0; i < count; ++i) {
       crowd.emplace_back().join(address, as);

@@ -1,0 +1,41 @@
+# Clients that stall
+
+## The problem
+
+A node lets one or two shards onto its link at a time, and a turn that is not used lapses after 200 ms. So each frozen
+client in the line cost everyone behind it that long. A sender that trickled never lost its turn or its memory at all.
+`bench/fairness.cpp` times eight shards on loopback beside 100 such connections. Three runs each, on a busy machine:
+
+| Beside | Before, s | After, s |
+|---|---|---|
+| Frozen writers | 22.3, 24.1, 21.2 | 0.51, 0.51, 0.51 |
+| Frozen readers | 21.3, 21.3, 21.3 | 0.46, 0.46, 0.51 |
+| Writers that show life but send nothing | 23.9, 23.9, 23.3 | 0.31, 0.31, 0.21 |
+
+Frozen readers were known to hold memory. That they held the outgoing link just as long was not.
+
+## Options
+
+Only the last two were built.
+
+| Option | Verdict |
+|---|---|
+| A shorter patience | Still a cost for each frozen client, and a lost packet would end a turn |
+| Hosts take turns | A frozen turn lasts 200 ms and a live one a few, so half of the turns is nearly all of the time |
+| Widen the window with each lapse | Ends in a few rounds, but overloaded writers also lapse. They would then flood the link and lose the heartbeats, which the window exists to prevent |
+| After a lapse, ask all who wait for a sign of life | Chosen. It costs nothing until a turn is wasted, and never widens the window |
+| A separate line for a client that wasted a turn | Chosen too, for those who answer and still send nothing |
+
+A waiting writer has sent a header and owes the body, so it cannot send another message. Its sign of life is the body's next
+byte. A nudged waiter keeps its place for 100 ms: passing over all at once would empty the line and shuffle it.
+
+A reader counts as stopped by the bytes that TCP has delivered, not by how long its confirmation takes. An 8 MiB reply on a
+shared link can rightly take seconds.
+
+## Memory
+
+Budgets and thread pools were first come, first served, so one client's thousand reads stood before everyone's next. They now
+serve clients in turn, and one client gets at most three quarters of a budget. Nodes are exempt.
+
+Calls over a connection's bound fail instead of being left unread. Confirmations share the connection, so leaving it unread
+would stop the very replies that make room.
