@@ -61,7 +61,7 @@ At first a typed read looked each key up twice, once to check `out` and once to 
 Strided blocks were read one after the other, with a round trip each. `get_blocks` checks the type and shape in the
 one lookup, and scatters from the frames with the arrays' code.
 
-What is left is 0.5 to 1 µs a block, for the call and for NumPy's export of a buffer. Reading NumPy's structs
+What is left is 0.5 to 1.5 µs a block, for the call and for NumPy's export of a buffer. Reading NumPy's structs
 directly might save part of it, but ties the wheel to that ABI, and was not tried.
 
 ## Slices
