@@ -74,7 +74,7 @@ class HostedCluster(Cluster):
         """On a new host. Returns when it serves."""
         node = len(self.holders)
         self.add_host(node)
-        self.administer(*(["add"] if replaces is None else ["replace", replaces]), address_of(node))
+        self.administer(*(["add"] if replaces is None else ["replace", str(replaces)]), address_of(node))
         self.start_node(node)
         self.members.append(node)
         self.wait_status("the new node", lambda status: status["nodes"][-1]["serving"])
