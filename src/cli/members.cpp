@@ -32,6 +32,7 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
                              arguments.size("--capacity").value_or(like.capacity_bytes));
   for (const fs::path& disk : like.disks) node.disks.push_back(renumbered(disk, model, number));
   set_folders(arguments, number, node);
+  if (like.http_port == 0) node.http_port = 0;
   node.host = arguments.text("--host").value_or("");
   node.rack = arguments.text("--rack").value_or(replaces ? like.rack : "");
   if (node.rack.empty() && !like.rack.empty() && config.nodes.back().address != node.address)

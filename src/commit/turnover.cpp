@@ -153,11 +153,15 @@ void Turnover::begin_replacements() {
   }
 }
 
-std::string Turnover::obstacle() const {
-  if (!awaited_.empty()) return name_of(state_.ledger.at(*awaited_.begin())) + " to commit";
-  if (const auto txn = repair_.first_due())
-    return name_of(state_.ledger.at(*txn)) + " to be persisted, or whole on other nodes";
-  return {};
+bool Turnover::may_need(TxnId open, NodeId leaving) const {
+  // A writer may have chosen the node's slot and sent nothing yet. That is harmless if another holds it now.
+  for (const Group& group : state_.ledger.groups()) {
+    if (std::ranges::any_of(group,
+                            [&](const Slot& slot) { return !slot.empty() && slot.front() == leaving; }))
+      return true;
+  }
+  return state_.roster.map().up(leaving) &&
+         std::ranges::count(state_.roster.facts(leaving).unsettled, open) > 0;
 }
 
 std::string Turnover::obstacle(NodeId leaving) const {
@@ -167,7 +171,12 @@ std::string Turnover::obstacle(NodeId leaving) const {
       std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::full_members);
   if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
     return "the catalog to reach its strength on other nodes";
-  return obstacle();
+  for (const auto& [txn, version] : versions_.all()) {
+    if (awaited_.contains(txn) && may_need(txn, leaving))
+      return name_of(version.record) + (version.blocked ? " to get room and commit" : " to commit");
+  }
+  const auto due = repair_.first_due();
+  return due ? name_of(state_.ledger.at(*due)) + " to be persisted, or whole on other nodes" : "";
 }
 
 void Turnover::retire_those_done() {
@@ -184,7 +193,7 @@ void Turnover::regroup_nodes() {
   const auto long_dead = [&](NodeId node) {
     return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
   };
-  const bool moved = obstacle().empty();
+  const bool moved = awaited_.empty() && !repair_.first_due();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved);
   if (seen == at_rest_) return;
   const std::vector<Group> groups = regroup(roster.map(), long_dead, moved);

@@ -1,5 +1,5 @@
-// Nodes joining, leaving and standing in for each other. A node retires only when no open version can have
-// used it, every unpersisted version is whole without it, and the catalog has settled on other members.
+// Nodes joining, leaving and standing in for each other. A node retires only when no open version may need
+// it, every unpersisted version is whole without it, and the catalog has settled on other members.
 #pragma once
 
 #include "commit/open_versions.hpp"
@@ -27,8 +27,8 @@ class Turnover {
   void regroup_nodes();
   /// From now on, waits for the versions that are open, whose writers may have an older map.
   void await_open_versions();
-  /// Why earlier holders may still be needed, or the leaving node itself. Empty if they are not.
-  std::string obstacle() const;
+  bool may_need(TxnId open, NodeId leaving) const;
+  /// What its retirement waits for, or nothing.
   std::string obstacle(NodeId leaving) const;
 
   CoordinatorState& state_;

@@ -171,7 +171,11 @@ void Keeper::change_seats() {
   using enum catalog::SeatChange::Kind;
   const auto change = decide_seats(view_, world_.plan.replace_after);
   if (!change || world_.raft.serve(node_.id) != node_.id) return;
-  if (change->kind == hand_lead) return world_.raft.stand(change->seat.node);
+  if (change->kind == hand_lead) {
+    const Member& heir = world_.raft.members[change->seat.node];
+    if (heir.running && heir.data.token == change->seat.token) world_.raft.stand(change->seat.node);
+    return;
+  }
   std::vector<Seat> seats = *member_.data.last->seats;
   const auto seat = std::ranges::find(seats, change->seat.token, &Seat::token);
   if (change->kind == add_learner) {

@@ -71,6 +71,11 @@ class Nemesis:
             if kind == "replace-dead":
                 self.cluster.kill(node)
             self.cluster.add(replaces=node)
+            # Only a version that is half written on a live node, in a full buffer, may need the archive.
+            status = self.cluster.wait_status("the successor to take over", lambda status: all(
+                kind == "replace" and "to get room" in change for change in status["changes"]))
+            if status["changes"]:
+                self.cluster.set_archive("damage_upload=0")
             self.cluster.retire(node)
 
     def inflict(self, kind: str, node: int, seconds: float) -> None:

@@ -1,0 +1,83 @@
+# Changing the nodes of a running cluster
+
+Node numbers were positions in `cluster.toml`, and indexed vectors in every part. A coordinator refused a catalog whose
+groups did not fit the file's count. The nodes had to change under running jobs, whose `client.toml` nobody can update.
+
+Only the design below was built. The alternatives were dropped by argument, and have no numbers.
+
+## A number is never used again
+
+| Option | Why not, or why |
+|---|---|
+| A replacement keeps the number and changes its address | etcd stores addresses, so each member would need an update while it may be down. The old machine could return as a second node 3. Every old file would be wrong rather than short |
+| Files hold only seeds, and the map gives all addresses | A writer picks its home before it has a map, and would have to be renumbered. A client that knows the nodes by other names would lose them |
+| **A new number; the old one retires** | An old file is always the start of the list. Replacing is adding and retiring, with a hint on who gets the slots |
+
+The cost is a limit of 1,024 numbers in a cluster's life. An address can be used again, so a keeper's question names the
+node that it is meant for.
+
+The list is in the catalog, yet a node needs it to find the catalog. So each node keeps the last map on disk, and asks others
+for a later one while it has no coordinator. With that asking taken out, simulated nodes stayed out of touch for good.
+
+## When a node may go
+
+With 16 nodes or fewer a large segment is on every node, and the leaving node's shard has nowhere to go. Putting it beside
+another shard of its segment would let the command return at once, but one failure would then cost two shards. The command
+waits for the drain instead, and `replace` exists for when that is too long.
+
+The state behind the decision is soft: the versions that were open, and repair's list of versions not known to be whole. A new
+coordinator starts both again, which only delays. Each condition was taken out in turn, on 4,000 seeds:
+
+| Taken out | Seeds that fail |
+|---|---|
+| The wait for repair | 597 |
+| Shards on a leaving node do not count as safe | 502 |
+| A stand-in must keep the racks apart | 167 |
+| The wait for the catalog seat | 60 |
+| The wait for open versions | 9 |
+
+I had kept the last only for the leaving node's shards. Its first failure was another: two shards in one rack, which is what
+a writer with an old map gets if an emptied slot has gone to another rack.
+
+## What the tests found
+
+- Successors were kept out of the groups until they had their predecessors' slots. Where racks forbade that, writers were left
+  with two domains, and the retirement waited for their versions: 4 seeds of 8,000. A successor is now free once its
+  predecessor leaves, and if no group can be written a new one is made.
+- A catalog of four, beside a fifth node that waited for the drain, never counted as at full strength: 6 seeds of 600.
+- With a node down, the best stripe can be narrower and fill more room, so the live capacity exceeded the full one. Advice
+  then contradicted itself: 4 seeds of 20,000.
+- In the fault harness, a replacement waited 180 s for a version that itself waited for room, while the archive refused
+  uploads. Once a node holds no slot, it now waits only for open versions of which it has shards. For those the wait is right,
+  so the harness accepts it when status gives that reason.
+
+## Stripes across racks
+
+Groups could have been made to hold one node of each rack. Then every change of racks would rebuild them. Instead a group holds
+any nodes, and the writer takes one slot from each domain.
+
+The widest stripe is not the best. With eight racks of eight and a ninth of one, 7+2 fills only nine nodes' worth of room, and
+6+2 fills all 65. So the width is the one that stores the most, and the slots are drawn by systematic sampling, which loads
+each node equally wherever the domains allow it. Racks count only if half the room can be filled: otherwise the first node of a
+fourth rack would shrink 24 nodes' room to that of four.
+
+The catalog's seats had been on the lowest nodes, which are usually one rack. They now spread too.
+
+## What a change costs
+
+The worst stall of 100 versions of 4 MiB from 4 ranks, on a local cluster of six, with the change made to the coordinator. Runs
+alternated. The machine was very busy (load 70 to 90 on 32 cores), so only the difference from a kill is beyond the noise.
+
+| Change | Worst stall in each run, s | The command took, s |
+|---|---|---|
+| None | 0.18, 0.25, 0.35 | |
+| SIGKILL | 0.62, 0.66, 0.67 | |
+| SIGTERM, with the handover | 0.23, 0.29, 0.35 | 0.2 to 0.3 |
+| A node is added | 0.09, 0.42 | 0.2, 0.4 |
+| It retires | 0.25, 0.35 | 1.3, 1.7 |
+
+## Disks
+
+One store for each disk, behind the same interface, left the write path as it was. The disk is drawn by a hash of the shard,
+weighted by free room. Always taking the emptiest would send a burst to one disk, and every staged copy too, since those pin
+no room. A failed disk counts as damage, which already made the coordinator survey and repair.

@@ -1,0 +1,214 @@
+"""Nodes come, go and restart while checkpoints are written. No version may be aborted or lost."""
+
+import contextlib
+import itertools
+import re
+import shutil
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from faults.cluster import Cluster, wait_for
+from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
+                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed)
+
+
+@contextlib.contextmanager
+def checkpoints(cluster: Cluster) -> Iterator[Callable[[], None]]:
+    """One job writes throughout, and all its versions are read at the end. The function awaits two more."""
+    sent: list[Any] = []
+    done = threading.Event()
+
+    def write() -> None:
+        with job_of(cluster, "live", 2) as job:
+            while not done.is_set():
+                parts = begin_and_put(job, len(sent) + 1)
+                done.wait(0.3)
+                succeed(commit(job, len(sent) + 1))
+                sent.append(parts)
+
+    with ThreadPoolExecutor(1) as pool:
+        writer = pool.submit(write)
+
+        def await_more() -> None:
+            target = len(sent) + 2
+            wait_for("two more checkpoints", lambda: len(sent) >= target or writer.done() and writer.result())
+
+        try:
+            await_more()
+            yield await_more
+            await_more()
+        finally:
+            done.set()
+        writer.result()
+    with job_of(cluster, "live", 1) as reader:
+        for version, parts in enumerate(sent, 1):
+            assert succeed(reader.step("open", version=version) + reader.step("read"))[1] == parts
+
+
+def admin(cluster: Cluster, *args: object, code: int = 0) -> str:
+    command = cluster.run(*args, "--config", cluster.dir / "cluster.toml", code=code)
+    return command.text + command.err
+
+
+def numbers(cluster: Cluster) -> list[int]:
+    return [node["node"] for node in cluster.json("status")["nodes"]]
+
+
+def other_address(cluster: Cluster, node: int) -> str:
+    """The ports of that node, on a loopback address of their own."""
+    address = next(entry["address"] for entry in cluster.json("status")["nodes"] if entry["node"] == node)
+    return str(address).replace("127.0.0.1", f"127.0.1.{node + 1}")
+
+
+def restart_with(cluster: Cluster, extra: Callable[[int], str]) -> None:
+    """Adds lines to each node's table."""
+    cluster.down()
+    file, node = cluster.dir / "cluster.toml", itertools.count()
+    text = re.sub(r"(?m)^\[\[node]]\n", lambda match: match[0] + extra(next(node)), file.read_text())
+    file.write_text(text)
+    cluster.up()
+    cluster.run("wait")
+
+
+def test_a_cluster_grows_and_shrinks_under_clients_with_the_old_file(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
+    cluster.env["CAIRN_CONFIG"] = str(shutil.copy(cluster.dir / "client.toml", tmp_path / "old.toml"))
+    assert "a cluster needs 4 nodes" in admin(cluster, "retire", 0, code=REFUSED)
+    admin(cluster, "retire", 9, code=NOT_FOUND)
+    with checkpoints(cluster) as await_more:
+        cluster.up("--nodes", 7)
+        cluster.run("wait")
+        assert cluster.json("status")["buffer"]["capacity_bytes"] == 7 * 128 * MiB
+        await_more()
+        assert all(shard_files(cluster, node) for node in range(7)) and len(members(cluster)) == 5
+        going = [cluster.coordinator() or 1, 0]
+        admin(cluster, "retire", *going)
+        assert not set(going) & {*members(cluster), cluster.coordinator()}
+        cluster.wipe(*going)
+        await_more()
+        cluster.up("--nodes", 4)
+    assert numbers(cluster) == [node for node in range(6) if node not in going]
+    cluster.down()
+    cluster.up()
+    put(cluster, "r", 1, MiB)
+    assert len(list(cluster.dir.glob("node-*.pid"))) == 4
+
+
+def test_a_node_is_not_let_go_while_unpersisted_data_needs_it(start: Start) -> None:
+    cluster = start(*TWO_VERSIONS)
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        put(cluster, "r", 2, LARGE)
+        assert "not yet persisted" in admin(cluster, "retire", 4, 5, code=REFUSED)
+        admin(cluster, "retire", 5, "--timeout", "2s", code=UNAVAILABLE)
+        cluster.wait_status("its reason", lambda status: "to be persisted" in "".join(status["changes"]))
+        cluster.run("wait", "--timeout", "1s", code=UNAVAILABLE)
+    admin(cluster, "retire", 5)
+    cluster.wipe(5)
+    check(cluster, "r", 1, LARGE)
+    check(cluster, "r", 2, LARGE)
+
+
+def test_replacing_moves_unpersisted_shards_and_recover_finds_them(start: Start) -> None:
+    """Node 3 is alive and node 0 is dead. In the end only their successors have any shards."""
+    cluster = start("--nodes", 4, "--capacity", "768MiB")
+    old_file = (cluster.dir / "cluster.toml").read_text()
+    addresses = {node: other_address(cluster, node) for node in (3, 0)}
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        with checkpoints(cluster):
+            assert "just start it" in admin(cluster, "replace", 3, addresses[3].replace("1.4", "0.1"),
+                                            code=REFUSED)
+            for successor, (node, address) in enumerate(addresses.items(), 4):
+                if node == 0:
+                    cluster.wipe(0)
+                admin(cluster, "replace", node, address)
+                cluster.start_node(successor)
+                cluster.wait_status("its successor", lambda status: status["nodes"][-1]["serving"])
+                admin(cluster, "retire", node)
+                if node == 3:
+                    cluster.wipe(3)
+        assert numbers(cluster) == members(cluster) == [1, 2, 4, 5]
+
+        cluster.kill(1, 2, 4, 5)
+        for node in (1, 2, 4, 5):
+            shutil.rmtree(cluster.node_dir(node) / "catalog")
+        for node in (1, 2):
+            shutil.rmtree(cluster.node_dir(node))
+        (old := cluster.dir / "old.toml").touch(0o600)
+        old.write_text(old_file)
+        cluster.start_node(1, config=old)
+        cluster.start_node(2)
+        cluster.start_node(4)
+        cluster.start_node(5)
+    cluster.run("recover", "--yes")
+    check(cluster, "r", 1, LARGE)
+    cluster.run("wait")
+    assert numbers(cluster) == [1, 2, 4, 5]
+
+
+def test_all_nodes_restart_in_turn(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
+    with drain_held(cluster), checkpoints(cluster), job_of(cluster, "slow", 1) as slow:
+        sent = begin_and_put(slow, 1, 20 * MiB, deadline_ms=600_000)
+        first = cluster.coordinator()
+        for node in sorted(range(4), key=lambda node: node != first):
+            cluster.run("wait")
+            cluster.stop(node)
+            cluster.start_node(node)
+        succeed(commit(slow, 1))
+    assert digests(cluster, "slow", 1) == sent
+    assert "handing the coordinator's role" in (cluster.dir / "logs" / f"node-{first}.log").read_text()
+
+
+def test_an_old_copy_of_the_configuration_cannot_add_a_node(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "64MiB")
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text() + "# A remark.\n")
+    old = Path(shutil.copy(file, cluster.dir / "old.toml"))
+    before = old.read_text()
+    for _ in range(2):
+        assert "Node 4 is" in admin(cluster, "add", other_address(cluster, 0))
+    assert file.read_text().startswith(before) and numbers(cluster) == [0, 1, 2, 3, 4]
+    refusal = cluster.run("add", other_address(cluster, 1), "--config", old, code=REFUSED)
+    assert "has had 5 nodes" in refusal.err and old.read_text() == before
+    admin(cluster, "add", "no host", code=INVALID)
+    cluster.run("add", other_address(cluster, 1), code=INVALID)
+    admin(cluster, "retire", 4)
+    cluster.run("wait")
+
+
+def test_a_lost_disk_costs_only_its_shards(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "1GiB")
+    restart_with(cluster, lambda node: f'disks = ["node-{node}", "node-{node}/a", "node-{node}/b"]\n')
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        assert len({file.parent for file in shard_files(cluster, 0)}) == 3
+        with checkpoints(cluster):
+            shutil.rmtree(cluster.node_dir(0) / "a")
+            cluster.wait_status("the loss", lambda status: status["nodes"][0]["lost_disks"])
+            cluster.run("wait")
+        cluster.run("verify", "r", 1)
+        cluster.kill(1, 2)
+        for file in shard_files(cluster, 1) + shard_files(cluster, 2):
+            file.unlink()
+        cluster.up()
+        check(cluster, "r", 1, LARGE)
+
+
+def test_a_rack_can_be_lost_with_its_catalog_seats(start: Start) -> None:
+    cluster = start("--nodes", 9, "--capacity", "2GiB")
+    assert cluster.json("status")["survives"] == "node"
+    racks = "aaabbccdd"
+    restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')
+    assert cluster.json("status")["survives"] == "rack"
+    wait_for("seats in every rack", lambda: {racks[node] for node in members(cluster)} == set(racks))
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        with checkpoints(cluster):
+            cluster.run("wait")
+            cluster.wipe(0, 1, 2)
+        check(cluster, "r", 1, LARGE)
