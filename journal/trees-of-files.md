@@ -1,0 +1,60 @@
+# Trees of files, by ranks that cannot talk
+
+`mpirun cairn save` starts processes that know their rank and nothing else: the program links no MPI, and `srun`
+gives no channel. Three things had to be settled without one. The options under the first two were reasoned, and only
+the chosen ones built.
+
+## Knowing that all ranks divided the same tree
+
+Each rank scans the folder and takes its share by a fixed rule. If two scans differ, because a file came in between or
+the folders are node-local, the shares miss files, and the commit would not notice.
+
+| Option | Against it |
+|---|---|
+| Each rank stores a digest of its scan, and they are compared after the commit | For a moment, or for good after a kill, a bad version is the newest |
+| Neighbours put a key for each bit of their digests, so that a difference is a duplicate key | Needs no new code in the store, but leaves hundreds of junk keys a rank and a message that explains nothing |
+| Rank 0 scans and publishes the list in a helper run | A second commit in every stall, and node-local folders are silently left out |
+| **The coordinator compares named values in the ranks' reports** | Chosen: `WriteOptions::agreed`, a few lines of soft state. The abort comes at `begin` |
+
+The digest has inode numbers, since two hosts' files can have the same name, size and time. The price is that every
+rank scans everything. It was not measured on a parallel file system.
+
+A change after the scan is caught by a second look at each file once it is read, and at each folder at the end.
+
+## Knowing that a restore is complete
+
+Hard links and the modes of read-only folders come last, so someone must know that all ranks have finished.
+
+| Option | Against it |
+|---|---|
+| Each rank exits after its share, and the last completes the tree | With node-local folders every rank exits 0, and no folder is whole |
+| Each rank waits for all | Ranks that start minutes apart, or one after another, fail |
+| **Each rank waits 2 s, and then takes the shares that nobody has** | Chosen. Exit code 0 always means a whole tree; a very late rank repeats the work |
+
+Building the tree in a folder of its own inside the target gave the meeting place, the mark of an unfinished restore,
+and safety from the target's links at once. In 90 trials of 8 ranks, six of them timed to arrive as the others were
+finishing, every rank exited 0 and every tree was exact.
+
+## Cutting large files
+
+The first rule looked at one file at a time, and left it whole if it was within an eighth of the mean share, so that
+a file for each rank would stay one block. A test with 33 equal files on 32 ranks gave one rank 2 GiB against a mean
+of 1.03. The rule is now to deal whole files first, and to cut only if some rank would get over 1.25 of the mean.
+
+## Finding changes
+
+Sizes and times would spare the reading, but a restored tree has new inodes and change times, and modification times
+alone can be kept by a program that rewrites a file. So `--base` reads everything and compares XXH3 digests.
+
+## Speed
+
+The first build saved 100,000 small files 3.9 and 4.0 times as fast as `cp -r` with `sync` (one round, a busy machine).
+In a profile the packing thread had 29% of all CPU time, more than any other, and half of that was the codec's survey of
+each 4 KiB frame: only the frames of one large block were shared among threads. Now any waiting frames are.
+
+The same round restored one file of 512 MiB in 1.33 s against the library's 0.38 s, but eight files in 0.36 s against
+0.54 s, so a lone file is now cut among four streams. In three later rounds `restore` had a median of 1.05 s against
+3.02 s, with ranges that overlap.
+
+The gain for small files is not measured. A comparison of both commits on a quiet machine was given 150 s a run, which
+a round exceeds, and gave no figure. `docs/performance-interfaces.md` has what there is.
