@@ -80,6 +80,10 @@ Request transaction(const Json& condition, const Json& then, const Json& otherwi
 
 Request read(std::string_view key) { return {"/v3/kv/range", key_only(key).dump()}; }
 
+Request read_through_log(std::string_view key) {
+  return {"/v3/kv/txn", Json{{"success", Json::array({get(key), erase(unused_key)})}}.dump()};
+}
+
 Request read_locally(std::string_view key) {
   return {"/v3/kv/range", Json{{"key", to_base64(key)}, {"serializable", true}}.dump()};
 }

@@ -41,8 +41,11 @@ Json erase(std::string_view key);
 Json get(std::string_view key);
 Request transaction(const Json& condition, const Json& then, const Json& otherwise);
 
-/// A linearizable read of one key.
+/// A linearizable read of one key. Before 3.4.42, a leader that was paused and deposed may still answer
+/// such reads from its old state.
 Request read(std::string_view key);
+/// A read of one key that is an entry in the log, and so is never stale. It is the reply's first response.
+Request read_through_log(std::string_view key);
 /// A read of one key as the member has applied it, which needs no leader.
 Request read_locally(std::string_view key);
 /// A linearizable read of up to `limit` keys in [from, to).

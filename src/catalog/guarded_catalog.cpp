@@ -43,6 +43,10 @@ std::optional<Head> head_in(const Json& range) {
   return head;
 }
 
+std::optional<Head> head_in_response(const Json& transaction) {
+  return head_in(transaction.at("responses").at(0).at("response_range"));
+}
+
 [[noreturn]] void refuse(const std::optional<Head>& head) {
   if (!head) fail(Errc::refused, "the catalog has no such term");
   fail(Errc::refused, "node {} has taken term {} of the catalog", head->node, head->term);
@@ -76,7 +80,7 @@ class GuardedCatalog final : public Catalog {
       fail(Errc::unavailable, "the catalog is unavailable: too few of its members have been heard");
     if (!quorum_ || quorum_->catalog() != roster.catalog)
       quorum_ = std::make_unique<Quorum>(config_, book_, self_, roster.catalog, bulletin_);
-    const auto head = read_head(stop);
+    const auto head = head_in(quorum_->ask(etcd::read(head_key), usual_request, stop));
     if (!head) return {Term{roster.incarnation} << 32, std::nullopt, roster.incarnation};
     return {head->term, head->node, roster.incarnation};
   }
@@ -118,7 +122,7 @@ class GuardedCatalog final : public Catalog {
 
   void confirm(std::stop_token stop) override {
     require_term();
-    const auto head = read_head(stop);
+    const auto head = head_in_response(quorum_->ask(etcd::read_through_log(head_key), usual_request, stop));
     if (!head || head->term != head_.term || head->claimant != claimant_) refuse(head);
   }
 
@@ -133,10 +137,6 @@ class GuardedCatalog final : public Catalog {
     if (head_.term == 0) fail(Errc::refused, "this node has claimed no term of the catalog");
   }
 
-  std::optional<Head> read_head(const std::stop_token& stop) {
-    return head_in(quorum_->ask(etcd::read(head_key), usual_request, stop));
-  }
-
   /// Applies the operations and sets the head, unless an earlier copy of this request has, and guards that.
   void advance(const Json& condition, Json operations, const Head& next, const std::stop_token& stop) {
     operations.push_back(etcd::put(head_key, serial::encode(next)));
@@ -144,7 +144,7 @@ class GuardedCatalog final : public Catalog {
     const Json reply =
         quorum_->ask(request, usual_request + Millis(request.body.size() / usual_bytes_per_ms), stop);
     if (!reply.value("succeeded", false)) {
-      const auto found = head_in(reply.at("responses").at(0).at("response_range"));
+      const auto found = head_in_response(reply);
       if (found != next) refuse(found);
     }
     const auto shows_next = [&](const Json& range) {

@@ -8,6 +8,7 @@
 
 #include "base/file.hpp"
 #include "catalog/catalog.hpp"
+#include "catalog/etcd_release.hpp"
 
 namespace cairn::catalog {
 namespace {
@@ -98,7 +99,8 @@ Member::Member(const ClusterConfig& config, const AddressBook& book, const Folde
       log_(folder.file("etcd.log")),
       log_start_(exists(log_) ? file_size(log_) : 0),
       gateway_(config, book, seat.node, roster.catalog),
-      child_(find_program("etcd"), prepare(config, book, folder, roster, seat), {"GOMAXPROCS=4"}, log_) {}
+      child_(checked_etcd(find_program("etcd")), prepare(config, book, folder, roster, seat),
+             {"GOMAXPROCS=4"}, log_) {}
 
 Result<etcd::Json> Member::call(const etcd::Request& request) {
   return gateway_.call(self_, request, call_timeout);

@@ -35,6 +35,26 @@ TEST(Catalog, ANewTermFencesTheOldOneAndLoadsItsRecords) {
   EXPECT_EQ(cluster.records(2), records);
 }
 
+TEST(Catalog, AConfirmationIsAnEntryInTheLogThatChangesNothing) {
+  Cluster cluster(4);
+  cluster.found();
+  const auto catalog = cluster.claim(0).first;
+  Gateway gateway(cluster.config, cluster.book(), 0, cluster.memory(0).roster.catalog);
+  const auto status = [&] {
+    etcd::Json reply;
+    persevere([&] {
+      gateway.call(0, etcd::write_nothing(), 5s).value();  // This member has then caught up.
+      reply = gateway.call(0, etcd::status(), 5s).value();
+    });
+    return reply;
+  };
+  const etcd::Json before = status();
+  for (int i = 0; i < 50; ++i) persevere([&] { catalog->confirm({}); });
+  const etcd::Json now = status();
+  EXPECT_GE(etcd::number_field(now, "raftIndex"), etcd::number_field(before, "raftIndex") + 50);
+  EXPECT_EQ(etcd::revision_of(now), etcd::revision_of(before));
+}
+
 TEST(Catalog, LongListsAndLargeValuesSurviveAndReachANewMember) {
   Cluster cluster(4);
   cluster.found();
