@@ -49,7 +49,8 @@ a writer with an old map gets if an emptied slot has gone to another rack.
   then contradicted itself: 4 seeds of 20,000.
 - In the fault harness, a replacement waited 180 s for a version that itself waited for room, while the archive refused
   uploads. Once a node holds no slot, it now waits only for open versions of which it has shards. For those the wait is right,
-  so the harness accepts it when status gives that reason.
+  so the harness accepts it when status gives that reason. The same seed then failed again, with ranks held back by one full
+  node rather than by the coordinator, a reason that status had not given.
 
 ## Stripes across racks
 
