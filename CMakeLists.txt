@@ -26,10 +26,10 @@ include(cmake/dependencies.cmake)
 include(cmake/parts.cmake)
 
 # Each part uses only those above it.
-cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::tomlplusplus Threads::Threads)
+cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal PkgConfig::tomlplusplus Threads::Threads)
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
-cairn_part(net cairn_base OpenSSL::SSL PkgConfig::isal)
-cairn_part(archive cairn_base CURL::libcurl pugixml::pugixml PkgConfig::isal)
+cairn_part(net cairn_base OpenSSL::SSL)
+cairn_part(archive cairn_base CURL::libcurl pugixml::pugixml)
 cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net CURL::libcurl nlohmann_json::nlohmann_json spdlog::spdlog)
 cairn_part(commit cairn_format)

@@ -1,24 +1,12 @@
 #include "archive/digest.hpp"
 
-#include <isa-l/crc.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <boost/endian/conversion.hpp>
 
-#include "base/limits.hpp"
 #include "base/result.hpp"
 
 namespace cairn::archive {
-
-std::uint32_t extend_crc32c(std::uint32_t crc, ByteView bytes) {
-  while (!bytes.empty()) {
-    const std::size_t size = std::min(bytes.size(), GiB);  // ISA-L takes an int.
-    auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-    crc = ~crc32_iscsi(data, static_cast<int>(size), ~crc);
-    bytes = bytes.subspan(size);
-  }
-  return crc;
-}
 
 std::string crc32c_header(std::uint32_t crc) {
   unsigned char bytes[4];

@@ -1,4 +1,4 @@
-// The checksums and hashes that S3 and the log use.
+// Checksums and hashes as S3 wants them.
 #pragma once
 
 #include <openssl/types.h>
@@ -10,8 +10,6 @@
 
 namespace cairn::archive {
 
-/// The standard CRC32C. To continue one, pass the result for the bytes before.
-std::uint32_t extend_crc32c(std::uint32_t crc, ByteView bytes);
 /// As the header x-amz-checksum-crc32c spells it.
 std::string crc32c_header(std::uint32_t crc);
 

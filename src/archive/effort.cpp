@@ -1,9 +1,7 @@
 #include "archive/effort.hpp"
 
-#include <condition_variable>
-#include <mutex>
-
 #include "base/ids.hpp"
+#include "base/threads.hpp"
 
 namespace cairn::archive {
 
@@ -40,10 +38,7 @@ bool Effort::pause(const Unavailable& error) {
   // Random, so that the nodes do not all come back at once.
   const Millis wait(random_u64() % longest_pause_.count() + 1);
   longest_pause_ = std::min<Millis>(2 * longest_pause_, 1s);
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, patience_.stop, std::min(deadline_, after(wait)),
-                                           [] { return false; });
+  sleep_for(std::min(wait, until(deadline_)), patience_.stop);
   try_bytes_ = 0;
   try_deadline_ = deadline_;
   return Clock::now() < deadline_;

@@ -6,6 +6,7 @@
 
 #include "archive/digest.hpp"
 #include "archive/names.hpp"
+#include "base/crc32c.hpp"
 #include "base/result.hpp"
 
 namespace cairn::archive {
@@ -37,7 +38,7 @@ std::string encode_log_entry(std::uint64_t position, const LogEntry& entry) {
   append<little_uint32_t>(bytes, entry.incarnation);
   append<little_uint64_t>(bytes, position);
   bytes += entry.payload;
-  append<little_uint32_t>(bytes, extend_crc32c(0, bytes_of(bytes)));
+  append<little_uint32_t>(bytes, crc32c(bytes_of(bytes)));
   return bytes;
 }
 
@@ -50,7 +51,7 @@ LogEntry decode_log_entry(std::uint64_t position, std::string_view bytes) {
   expect(bytes.size() >= magic.size() + 2 * sizeof(little_uint32_t), "it is cut short");
   std::string_view checksum = bytes.substr(bytes.size() - sizeof(little_uint32_t));
   bytes.remove_suffix(checksum.size());
-  expect(take<little_uint32_t>(checksum) == extend_crc32c(0, bytes_of(bytes)), "its checksum is wrong");
+  expect(take<little_uint32_t>(checksum) == crc32c(bytes_of(bytes)), "its checksum is wrong");
   bytes.remove_prefix(magic.size());
   const std::uint32_t version = take<little_uint32_t>(bytes);
   if (version > log_format_version) {

@@ -5,6 +5,7 @@
 #include "archive/digest.hpp"
 #include "archive/names.hpp"
 #include "archive/s3_bucket.hpp"
+#include "base/crc32c.hpp"
 
 namespace cairn::archive {
 namespace {
@@ -169,7 +170,7 @@ class S3Archive final : public Archive {
     S3Request request{.method = "PUT", .name = name, .body = body};
     if (checks_crc_) {
       std::uint32_t crc = 0;
-      for (const ByteView part : body) crc = extend_crc32c(crc, part);
+      for (const ByteView part : body) crc = crc32c(part, crc);
       request.headers = {{payload_hash_header, unsigned_payload}, {checksum_header, crc32c_header(crc)}};
       const HttpReply reply = bucket_.send(request, effort);
       if (is_object(reply) && reply.header(checksum_header) == crc32c_header(crc)) return;

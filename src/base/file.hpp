@@ -24,6 +24,8 @@ class Descriptor {
   ~Descriptor();
 
   int get() const { return number_; }
+  /// Leaves it open, for a new owner.
+  void release() { number_ = -1; }
   explicit operator bool() const { return number_ >= 0; }
 
  private:

@@ -3,23 +3,15 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <condition_variable>
 #include <cstdio>
 
+#include "base/threads.hpp"
 #include "base/units.hpp"
 #include "cli/command.hpp"
 #include "cli/output.hpp"
 
 namespace cairn::cli {
 namespace {
-
-/// Whether the whole time passed without a stop.
-bool sleep_for(Millis duration, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  return !std::condition_variable_any().wait_until(lock, stop, after(duration),
-                                                   [&] { return stop.stop_requested(); });
-}
 
 /// Replaces the current line. It is cut to the terminal's width, as a wrapped line cannot be replaced.
 void paint(std::string line) {

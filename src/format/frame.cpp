@@ -1,6 +1,6 @@
 #include "format/frame.hpp"
 
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 #include "format/codec/predicted.hpp"
 #include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
@@ -105,14 +105,14 @@ std::size_t FrameEncoder::encode(ByteView raw, const FrameHint& hint, Effort eff
   body.run(hint, effort);
   const auto stored = static_cast<std::uint32_t>(header_bytes + body.size());
   store_fields(&out[checksum_bytes], stored, static_cast<std::uint32_t>(raw.size()), version, body.codec());
-  store(out.data(), checksum(out.first(stored).subspan(checksum_bytes), seed));
+  store(out.data(), crc32c(out.first(stored).subspan(checksum_bytes), seed));
   return stored;
 }
 
 void move_frame(ByteView frame, std::uint32_t seed, ByteSpan out) {
   require(out.size() >= frame.size(), "there is room for a frame");
   std::memcpy(out.data(), frame.data(), frame.size());
-  store(out.data(), checksum(frame.subspan(checksum_bytes), seed));
+  store(out.data(), crc32c(frame.subspan(checksum_bytes), seed));
 }
 
 FrameSizes frame_sizes(ByteView bytes) {
@@ -129,8 +129,7 @@ FrameSizes frame_sizes(ByteView bytes) {
 
 FrameSizes check_frame(ByteView bytes, std::uint32_t seed) {
   const FrameSizes sizes = frame_sizes(bytes);
-  if (checksum(bytes.first(sizes.stored).subspan(checksum_bytes), seed) !=
-      load<std::uint32_t>(bytes.data())) {
+  if (crc32c(bytes.first(sizes.stored).subspan(checksum_bytes), seed) != load<std::uint32_t>(bytes.data())) {
     fail(Errc::corrupt, "a frame fails its checksum");
   }
   return sizes;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/crc32c.hpp"
 #include "base/result.hpp"
-#include "format/checksum.hpp"
 #include "format/fixed.hpp"
 
 namespace cairn::format {
@@ -21,7 +21,7 @@ constexpr std::size_t length_at = id_at + segment_id_bytes;
 constexpr std::size_t header_checksum_at = shard_header_bytes - 4;
 
 std::uint32_t checksum_of(const ShardId& id, ByteView bytes) {
-  return checksum(bytes, static_cast<std::uint32_t>(mix(hash_of(id.segment) + id.index)));
+  return crc32c(bytes, static_cast<std::uint32_t>(mix(hash_of(id.segment) + id.index)));
 }
 
 }  // namespace
@@ -33,13 +33,13 @@ void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out) {
   store_fields(out.data(), magic, version, id.index);
   store_id(&out[id_at], id.segment);
   store_fields(&out[length_at], static_cast<std::uint32_t>(bytes.size()), checksum_of(id, bytes));
-  store(&out[header_checksum_at], checksum(out.first(header_checksum_at)));
+  store(&out[header_checksum_at], crc32c(out.first(header_checksum_at)));
 }
 
 ShardHeader read_shard_header(ByteView record) {
   if (record.size() < shard_header_bytes) fail(Errc::corrupt, "a shard's header is cut short");
   if (load<std::uint32_t>(record.data()) != magic ||
-      load<std::uint32_t>(&record[header_checksum_at]) != checksum(record.first(header_checksum_at))) {
+      load<std::uint32_t>(&record[header_checksum_at]) != crc32c(record.first(header_checksum_at))) {
     fail(Errc::corrupt, "a shard's header fails its checksum");
   }
   check_version("a shard", load<std::uint8_t>(&record[version_at]), version);

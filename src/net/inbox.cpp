@@ -1,5 +1,7 @@
 #include "net/inbox.hpp"
 
+#include "base/crc32c.hpp"
+
 namespace cairn::net {
 
 ByteSpan Inbox::gap() {
@@ -41,7 +43,7 @@ void Inbox::finish_header() {
 }
 
 void Inbox::finish_head() {
-  if (wire_checksum(bytes_of(content_.head)) != header_.head_checksum)
+  if (crc32c(bytes_of(content_.head)) != header_.head_checksum)
     fail(Errc::invalid, "a message's head failed its checksum");
   stage_ = header_.body_bytes == 0 ? Stage::complete : Stage::needs_body;
 }

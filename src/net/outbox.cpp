@@ -1,5 +1,6 @@
 #include "net/outbox.hpp"
 
+#include "base/crc32c.hpp"
 #include "net/tuning.hpp"
 
 namespace cairn::net {
@@ -25,7 +26,7 @@ void Outbox::push(Kind kind, std::uint64_t call, Outgoing message) {
                       .call = call,
                       .head_bytes = static_cast<std::uint32_t>(message.head.size()),
                       .body_bytes = static_cast<std::uint32_t>(body_bytes_of(message)),
-                      .head_checksum = wire_checksum(bytes_of(message.head)),
+                      .head_checksum = crc32c(bytes_of(message.head)),
                       .priority = paced ? message.priority : Priority::small_read};
   const std::size_t bytes = sizeof(HeaderBytes) + header.head_bytes + header.body_bytes;
   const std::size_t sendable = kind == Kind::call && paced ? bytes - header.body_bytes : bytes;

@@ -7,6 +7,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 
+#include "base/file.hpp"
+
 namespace cairn::net {
 namespace {
 
@@ -32,33 +34,21 @@ tcp::endpoint unmapped(const tcp::endpoint& endpoint) {
   return {address, endpoint.port()};
 }
 
-/// A socket that Asio does not own yet.
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  /// With SO_REUSEADDR on both, a node can restart even if an outgoing socket has taken its port.
-  explicit Descriptor(const tcp& protocol)
-      : number_(::socket(protocol.family(), SOCK_STREAM | socket_flags, 0)) {
-    if (number_ >= 0) set_option(number_, SOL_SOCKET, SO_REUSEADDR, 1);
-  }
-  Descriptor(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (number_ >= 0) ::close(number_);
-  }
+/// With SO_REUSEADDR on both kinds, a node can restart even if an outgoing socket has taken its port.
+Descriptor open_socket(const tcp& protocol) {
+  Descriptor opened(::socket(protocol.family(), SOCK_STREAM | socket_flags, 0));
+  if (opened) set_option(opened.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return opened;
+}
 
-  int number() const { return number_; }
-
-  template <class Socket>
-  error_code hand_to(Socket& socket, const tcp& protocol) {
-    if (number_ < 0) return last_error();
-    error_code error;
-    if (!socket.assign(protocol, number_, error)) number_ = -1;
-    return error;
-  }
-
- private:
-  int number_;
-};
+/// Asio owns the descriptor afterwards, unless this fails.
+template <class Socket>
+error_code assign(Socket& socket, const tcp& protocol, Descriptor opened) {
+  if (!opened) return last_error();
+  error_code error;
+  if (!socket.assign(protocol, opened.get(), error)) opened.release();
+  return error;
+}
 
 class TcpStream final : public Stream {
  public:
@@ -199,7 +189,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
       self->done_(std::unique_ptr<Stream>(std::make_unique<TcpStream>(std::move(self->socket_))));
     };
     socket_ = tcp::socket(socket_.get_executor());
-    if (const error_code error = Descriptor(endpoint.protocol()).hand_to(socket_, endpoint.protocol()))
+    if (const error_code error = assign(socket_, endpoint.protocol(), open_socket(endpoint.protocol())))
       return asio::post(socket_.get_executor(), [tried, error] { tried(error); });
     socket_.async_connect(endpoint, tried);
   }
@@ -215,8 +205,8 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   Listener(Loop& loop, Loops& loops, const tcp& protocol, OnAccept on_accept)
       : loop_(loop), loops_(loops), protocol_(protocol), on_accept_(std::move(on_accept)) {}
 
-  void start(Descriptor& listening) {
-    require(!listening.hand_to(acceptor_.emplace(loop_.context()), protocol_),
+  void start(Descriptor listening) {
+    require(!assign(acceptor_.emplace(loop_.context()), protocol_, std::move(listening)),
             "epoll takes a listening socket");
     loop_.adopt(shared_from_this());
     accept();
@@ -245,11 +235,11 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
 
   void hand_over(const std::shared_ptr<Descriptor>& accepted) {
     // Only servers set this: a client that is held back may rightly see no room for longer.
-    set_option(accepted->number(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
+    set_option(accepted->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
     const auto& target = loops_.next();
     target->post([target, accepted, protocol = protocol_, on_accept = on_accept_] {
       tcp::socket socket(target->context());
-      if (!accepted->hand_to(socket, protocol))
+      if (!assign(socket, protocol, std::move(*accepted)))
         on_accept(target, std::make_unique<TcpStream>(std::move(socket)));
     });
   }
@@ -282,8 +272,8 @@ std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept
   constexpr int backlog = 65535;  // The kernel lowers it to net.core.somaxconn.
   const std::string what = "cannot listen on " + to_string(address);
   tcp::endpoint endpoint = resolve_now(address);
-  const auto listening = std::make_shared<Descriptor>(endpoint.protocol());
-  const int number = listening->number();
+  const auto listening = std::make_shared<Descriptor>(open_socket(endpoint.protocol()));
+  const int number = listening->get();
   auto size = static_cast<socklen_t>(endpoint.size());
   if (number < 0 || ::bind(number, endpoint.data(), size) != 0 || ::listen(number, backlog) != 0 ||
       ::getsockname(number, endpoint.data(), &size) != 0)
@@ -291,7 +281,7 @@ std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept
 
   Loop& loop = *loops.next();
   const auto listener = std::make_shared<Listener>(loop, loops, endpoint.protocol(), std::move(on_accept));
-  if (!loop.post([listener, listening] { listener->start(*listening); }))
+  if (!loop.post([listener, listening] { listener->start(std::move(*listening)); }))
     fail(Errc::io, "{}: the network has stopped", what);
   return endpoint.port();
 }

@@ -1,9 +1,8 @@
 #include "net/wire.hpp"
 
-#include <isa-l/crc.h>
-
 #include <bit>
 
+#include "base/crc32c.hpp"
 #include "base/limits.hpp"
 
 namespace cairn::net {
@@ -25,18 +24,12 @@ struct Layout {
 static_assert(std::endian::native == std::endian::little && std::has_unique_object_representations_v<Layout>);
 
 std::uint32_t checksum_of(const Layout& layout) {
-  return wire_checksum(std::as_bytes(std::span(&layout, 1)).first(offsetof(Layout, checksum)));
+  return crc32c(std::as_bytes(std::span(&layout, 1)).first(offsetof(Layout, checksum)));
 }
 
 bool may_have_body(Kind kind) { return kind == Kind::call || kind == Kind::reply || kind == Kind::notice; }
 
 }  // namespace
-
-std::uint32_t wire_checksum(ByteView bytes) {
-  // ISA-L only reads through this pointer.
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);
-}
 
 Status check_sizes(std::size_t head_bytes, std::size_t body_bytes) {
   if (head_bytes > limits::message_head_bytes)

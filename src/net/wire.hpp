@@ -41,8 +41,6 @@ using HeaderBytes = std::array<std::byte, 32>;
 /// The largest head that may come from a peer that has not yet proved the secret.
 constexpr std::size_t stranger_head_bytes = 512;
 
-std::uint32_t wire_checksum(ByteView bytes);
-
 /// Invalid if a message of these sizes may not be sent.
 Status check_sizes(std::size_t head_bytes, std::size_t body_bytes);
 

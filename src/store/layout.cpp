@@ -7,7 +7,7 @@
 #include <charconv>
 #include <cstring>
 
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 
 namespace cairn::store {
 namespace {
@@ -26,7 +26,7 @@ struct Trailer {
 std::uint64_t table_tag(const FileName& file, std::uint64_t offset) { return mix(mix(~file.salt) + offset); }
 
 std::uint32_t table_checksum(ByteView table) {
-  return format::checksum(table.first(table.size() - sizeof(Trailer::checksum)));
+  return crc32c(table.first(table.size() - sizeof(Trailer::checksum)));
 }
 
 Trailer trailer_of(ByteView pages) {

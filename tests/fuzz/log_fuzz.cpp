@@ -1,6 +1,7 @@
 // Any bytes are either refused, or are exactly the encoding of the entry that they decode to.
 #include "archive/digest.hpp"
 #include "archive/log_format.hpp"
+#include "base/crc32c.hpp"
 #include "base/result.hpp"
 
 namespace {
@@ -25,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   // With a true checksum, the input reaches the fields behind it.
   std::string sealed = "CAIRNLOG" + input;
-  const std::uint32_t crc = extend_crc32c(0, bytes_of(sealed));
+  const std::uint32_t crc = crc32c(bytes_of(sealed));
   for (int shift = 0; shift < 32; shift += 8) sealed += static_cast<char>(crc >> shift);
   check(sealed);
   return 0;

@@ -1,7 +1,7 @@
 // Any bytes are a shard or a clean error, and a shard that passes has the header that would be written.
 #include <vector>
 
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 #include "format/fixed.hpp"
 #include "format/shard.hpp"
 
@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::vector<std::byte> record(input.begin(), input.end());
   // A fuzzer cannot guess a checksum, so the header gets a right one.
   constexpr std::size_t checked = shard_header_bytes - 4;
-  if (size >= shard_header_bytes) store(&record[checked], checksum(input.first(checked)));
+  if (size >= shard_header_bytes) store(&record[checked], crc32c(input.first(checked)));
   ShardHeader header;
   auto read = attempt([&] { return header = read_shard_header(record); });
   const auto whole = attempt([&] { return check_shard(record); });

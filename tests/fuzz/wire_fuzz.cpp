@@ -1,6 +1,7 @@
 // Any bytes give Invalid, or messages that encode to those same bytes; and none completes a handshake.
 #include <cstring>
 
+#include "base/crc32c.hpp"
 #include "net/handshake.hpp"
 #include "net/inbox.hpp"
 #include "net/outbox.hpp"
@@ -18,7 +19,7 @@ void seal(ByteSpan stream) {
     return std::size_t{value};
   };
   const auto put_checksum = [&](std::size_t offset, ByteView covered) {
-    const std::uint32_t checksum = wire_checksum(covered);
+    const std::uint32_t checksum = crc32c(covered);
     std::memcpy(&stream[offset], &checksum, sizeof checksum);
   };
   while (stream.size() >= sizeof(HeaderBytes)) {

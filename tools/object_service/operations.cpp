@@ -9,6 +9,7 @@
 
 #include "archive/digest.hpp"
 #include "archive/http.hpp"
+#include "base/crc32c.hpp"
 
 namespace cairn::object_service {
 namespace {
@@ -65,7 +66,7 @@ std::string receive_object(const Call& call, FileTree::Upload& upload) {
     call.conditions.counters.bytes_written += size;
     if (damage && done == 0) piece[0] ^= std::byte{1};
     if (hashed) sha256.add(piece);
-    crc = archive::extend_crc32c(crc, piece);
+    crc = crc32c(piece, crc);
     upload.write(piece);
   });
 

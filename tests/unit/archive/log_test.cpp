@@ -8,6 +8,7 @@
 #include "archive/log_format.hpp"
 #include "archive/log_volume.hpp"
 #include "archive/names.hpp"
+#include "base/crc32c.hpp"
 #include "servers.hpp"
 
 namespace cairn::archive::test {
@@ -16,13 +17,12 @@ namespace {
 using namespace std::string_literals;
 
 std::string with_checksum(std::string bytes) {
-  const std::uint32_t crc = extend_crc32c(0, bytes_of(bytes));
+  const std::uint32_t crc = crc32c(bytes_of(bytes));
   for (int shift = 0; shift < 32; shift += 8) bytes += static_cast<char>(crc >> shift);
   return bytes;
 }
 
 TEST(LogFormat, IsAsDocumented) {
-  EXPECT_EQ(extend_crc32c(0, bytes_of("123456789")), 0xe3069283);
   EXPECT_EQ(encode_log_entry(0x0102, {7, "hi"}),
             with_checksum("CAIRNLOG\1\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
 }

@@ -6,6 +6,7 @@
 
 #include "archive/digest.hpp"
 #include "archive/s3_bucket.hpp"
+#include "base/crc32c.hpp"
 #include "servers.hpp"
 
 namespace cairn::archive::test {
@@ -158,7 +159,7 @@ TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
          .body = body},
         effort);
   };
-  const std::uint32_t crc = extend_crc32c(extend_crc32c(0, bytes_of("1234")), bytes_of("56789"));
+  const std::uint32_t crc = crc32c(bytes_of("123456789"));
   EXPECT_EQ(put_with(crc).header(checksum_header), crc32c_header(crc));
   EXPECT_EQ(error_code(put_with(crc + 1)), "XAmzContentChecksumMismatch");
 }

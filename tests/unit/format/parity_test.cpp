@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <cairn/error.hpp>
 
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 #include "unit/format/bytes.hpp"
 #include "unit/format/samples.hpp"
 
@@ -59,7 +59,7 @@ TEST(Parity, TooFewOrUnequalShardsAreAnError) {
 TEST(Parity, KeepsItsStoredForm) {
   std::uint32_t sum = 0;
   for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
-    for (const Buffer& shard : shards_of(samples::noise(2000).bytes, k)) sum = checksum(shard, sum);
+    for (const Buffer& shard : shards_of(samples::noise(2000).bytes, k)) sum = crc32c(shard, sum);
   }
   EXPECT_EQ(sum, 679999069);
 }

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 #include "format/fixed.hpp"
 #include "unit/format/bytes.hpp"
 #include "unit/format/samples.hpp"
@@ -19,15 +19,15 @@ std::string record_of(const ShardId& id, const std::string& bytes) {
 }
 
 TEST(Checksum, IsCrc32c) {
-  EXPECT_EQ(checksum(bytes_of("123456789")), 0xe3069283);
-  EXPECT_EQ(checksum({}, 77), 77);
+  EXPECT_EQ(crc32c(bytes_of("123456789")), 0xe3069283);
+  EXPECT_EQ(crc32c({}, 77), 77);
 }
 
 TEST(Checksum, ChainsAtAnySplit) {
   const std::string bytes = samples::noise(700).bytes;
   for (std::size_t split = 0; split <= bytes.size(); ++split) {
-    const std::uint32_t first = checksum(bytes_of(bytes).first(split), 5);
-    EXPECT_EQ(checksum(bytes_of(bytes).subspan(split), first), checksum(bytes_of(bytes), 5));
+    const std::uint32_t first = crc32c(bytes_of(bytes).first(split), 5);
+    EXPECT_EQ(crc32c(bytes_of(bytes).subspan(split), first), crc32c(bytes_of(bytes), 5));
   }
 }
 
@@ -65,7 +65,7 @@ TEST(Shard, ItsIdSeedsItsChecksum) {
 TEST(Shard, ANewerFormatIsRefused) {
   std::string record = record_of(some_id, "shard");
   record[4] = 2;
-  store(&span_of(record)[60], checksum(bytes_of(record).first(60)));
+  store(&span_of(record)[60], crc32c(bytes_of(record).first(60)));
   EXPECT_THROW(read_shard_header(bytes_of(record)), Refused);
 }
 

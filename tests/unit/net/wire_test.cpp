@@ -7,11 +7,6 @@ namespace {
 
 const Header sample{Kind::call, 0x0102, 0x0304, 5, 6, 0x0708090a};
 
-TEST(Wire, TheChecksumIsCrc32c) {
-  EXPECT_EQ(wire_checksum(bytes_of("123456789")), 0xe3069283U);
-  EXPECT_EQ(wire_checksum({}), 0U);
-}
-
 TEST(Wire, AHeaderIsLaidOutAsDocumented) {
   using namespace std::string_view_literals;
   EXPECT_EQ(encoded(sample).substr(0, 28), "CRNW\4\0\2\1\4\3\0\0\0\0\0\0\5\0\0\0\6\0\0\0\x0a\x09\x08\x07"sv);

@@ -1,4 +1,4 @@
-#include "format/checksum.hpp"
+#include "base/crc32c.hpp"
 
 #include <isa-l/crc.h>
 
@@ -6,9 +6,9 @@
 
 #include "base/limits.hpp"
 
-namespace cairn::format {
+namespace cairn {
 
-std::uint32_t checksum(ByteView bytes, std::uint32_t seed) {
+std::uint32_t crc32c(ByteView bytes, std::uint32_t seed) {
   std::uint32_t state = ~seed;
   while (!bytes.empty()) {
     // ISA-L takes an int for the length, and only reads through its pointer.
@@ -20,4 +20,4 @@ std::uint32_t checksum(ByteView bytes, std::uint32_t seed) {
   return ~state;
 }
 
-}  // namespace cairn::format
+}  // namespace cairn
