@@ -64,8 +64,9 @@ class Bench:
         return subprocess.run(list(map(str, words)), env=environment, check=True, text=True,
                               stdout=subprocess.PIPE).stdout
 
-    def timed(self, name: str, *commands: list[object]) -> None:
-        self.run("sync", "-f", self.folder)
+    def timed(self, name: str, *commands: list[object], settled: bool = True) -> None:
+        if settled:
+            self.run("sync", "-f", self.folder)
         began = time.monotonic()
         outputs = [self.run(*command) for command in commands]
         own_clock = commands[0][0] == "files_library"
@@ -77,16 +78,25 @@ class Bench:
         self.timed(name, [*program, "bench", self.version, *words])
         self.run("cairn", "persist", "bench", self.version)
 
+    def discard(self, tree: Path) -> None:
+        """Small files stay until the end: for minutes after many are removed, ext4 without a journal creates
+        new ones many times more slowly, which would count against cp."""
+        if any(path.is_dir() for path in tree.iterdir()):
+            tree.rename(tempfile.mkdtemp(dir=self.folder))
+        else:
+            shutil.rmtree(tree)
+
     @contextlib.contextmanager
     def checked_copy(self) -> Iterator[None]:
         yield
         self.run("diff", "-r", self.source, self.copy)
-        shutil.rmtree(self.copy)
+        self.discard(self.copy)
 
     def save_and_restore(self) -> None:
         self.write("save", ["cairn", "save"], self.source)
         with self.checked_copy():
             self.timed("restore", ["cairn", "restore", "bench", self.version, self.copy])
+            self.timed("sync after restore", ["sync", "-f", self.copy], settled=False)
         self.write("save --base, unchanged", ["cairn", "save"], self.source, "--base", self.version)
 
     def library(self) -> None:
@@ -109,7 +119,7 @@ class Bench:
             make(self.source)
             for contender in (self.save_and_restore, rival)[::1 if number % 2 == 0 else -1]:
                 contender()
-            shutil.rmtree(self.source)
+            self.discard(self.source)
             self.run("cairn", "prune", "bench", "--keep-last", 1)
         print(name)
         for what, times in self.times.items():
