@@ -11,13 +11,13 @@ PYTHON ?= /usr/bin/python3
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 
-.PHONY: build all demo test lint install bundle deb wheel clean packages configure
+.PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure
 .NOTPARALLEL:
 
 build: configure
 	$(COMPILE) --target cairn cairn-object-service cairn_shared cairn_fortran
 
-all: configure
+all: test-packages configure
 	$(COMPILE)
 
 demo: build
@@ -26,7 +26,7 @@ demo: build
 test: all
 	scripts/test.sh $(JOBS) $(PRESET)
 
-lint: configure
+lint: test-packages configure
 	scripts/lint.sh
 	scripts/tidy.sh $(JOBS)
 
@@ -48,6 +48,9 @@ clean:
 	rm -rf build build-asan build-tsan
 
 packages:
+	@scripts/install-packages.sh build
+
+test-packages:
 	@scripts/install-packages.sh
 
 configure: packages

@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # Installs the Debian packages in packages.txt that are missing. With none missing, it needs no root.
+# That file's paragraphs are for: the library alone, as pip builds it; the rest of a build; the tests and lint.
+# The argument `build` leaves out the last.
 set -euo pipefail
 
 if ! command -v dpkg-query >/dev/null; then
@@ -8,7 +10,8 @@ if ! command -v dpkg-query >/dev/null; then
 fi
 
 installed=$(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p')
-mapfile -t missing < <(grep -vxF -e "$installed" -e '' "$(dirname "$0")/packages.txt")
+[[ ${1:-} == build ]] && paragraphs=2 || paragraphs=3
+mapfile -t missing < <(awk -v RS= "NR <= $paragraphs" "$(dirname "$0")/packages.txt" | grep -vxF -e "$installed")
 ((${#missing[@]} > 0)) || exit 0
 
 echo "Installing: ${missing[*]}" >&2
