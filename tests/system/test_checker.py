@@ -11,13 +11,15 @@ from faults.history import Call, Recorder
 
 
 def call(start: float, op: str, version: int = 0, result: Any = None, error: str | None = None,
-         **args: Any) -> Call:
+         message: str = "", **args: Any) -> Call:
     names = {"run": "r", "version": version, "job": "a", "attempt": 0, "rank": 0, "ranks": 2}
-    return Call(op, {**names, **args}, start, start + 0.5, result, error)
+    return Call(op, {**names, **args}, start, start + 0.5, result, error, message)
 
 
-def info(version: int, state: str = "committed", job: str = "a", attempt: int = 0) -> dict[str, Any]:
-    return {"version": version, "state": state, "job": job, "attempt": attempt}
+def info(version: int, state: str = "committed", job: str = "a", attempt: int = 0,
+         **labels: Any) -> dict[str, Any]:
+    return {"version": version, "state": state, "job": job, "attempt": attempt, "step": 10 * version,
+            "base": 0, "unfit": False, "pinned": False, **labels}
 
 
 def blocks(version: int) -> dict[str, list[int]]:
@@ -32,6 +34,8 @@ def saved(start: float, version: int, **names: Any) -> list[Call]:
             call(1000, "read", version, blocks(version), final=True, **names)]
 
 
+HEIRS = {2: info(2, pinned=True), 3: info(3, base=2), 4: info(4, unfit=True)}
+
 # Versions 1 and 3 commit. Version 2 is aborted on purpose after all ranks finished; 4 stays unfinished.
 GOOD = [
     call(0, "restart"), call(0, "restart", rank=1), *saved(10, 1),
@@ -42,18 +46,25 @@ GOOD = [
     call(44, "evict", 3, error="refused"), call(45, "evict", 1),
     call(46, "versions", 1, [info(1, "persisted")]),
     call(50, "restart", result=info(3), job="b"),
-    # In run h, version 2 is pinned. Version 3 inherits row 0 and erases k. Versions 1 and 3 may be pruned.
+    # In run h, version 2 is pinned. Version 3 inherits row 0 and erases k. Version 1 is pruned, and 3 may be.
     *(each for version in (1, 2, 3, 4) for each in saved(10 * version, version, run="h")[:-1]),
     call(19, "put", 2, {"grid/0": [8, 1, 1, 7]}, run="h"), call(23, "mark", 2, mark="pinned", run="h"),
     call(29, "begin", 3, base=2, run="h"), call(29, "erase", 3, ["k"], run="h"),
-    call(43, "mark", 4, mark="unfit", run="h"), call(44, "restart", result=info(3), run="h", job="b"),
+    call(43, "mark", 4, mark="unfit", run="h"),
+    call(44, "restart", result=HEIRS[3], run="h", job="b"),
     call(45, "read", 3, {"grid/0": [8, 1, 1, 7], **blocks(3)}, run="h"),
-    call(46, "history", 2, [{**info(version), "cell": cell} for version, cell in ((2, 7), (3, 7), (4, None))],
-         row=0, run="h"),
+    call(46, "history", 2, row=0, run="h",
+         result=[{**HEIRS[version], "cell": cell} for version, cell in ((2, 7), (3, 7), (4, None))]),
     call(50, "prune", result=[1], keep_last=1, keep_every=10, run="h"), call(51, "next", 0, 2, run="h"),
     call(52, "advise", result=True, bytes=1, run="h"),
     call(1000, "read", 2, {"grid/0": [8, 1, 1, 7], **blocks(2)}, final=True, run="h"),
+    call(1000, "read", 3, {"grid/0": [8, 1, 1, 7], **blocks(3)}, final=True, run="h"),
     call(1000, "read", 4, blocks(4), final=True, run="h"),
+    call(47, "archive_open", 1, info(1, "persisted")), call(47, "archive_open", 3, error="not_found"),
+    call(53, "forbidden_open", 1, error="refused"),
+    call(1001, "versions", 1, [info(1, "persisted")], settled=True),
+    call(1002, "read", 1, blocks(1), final_alone=True),
+    call(1003, "census", result={"indexes": 1, "remains": []}),
 ]
 
 BAD = {
@@ -94,6 +105,27 @@ BAD = {
     "a restart from the unfit": ("newest_never_goes_back",
                                  [call(60, "restart", result=info(4), run="h", job="c")]),
     "an exabyte fits": ("advice_knows_what_fits", [call(60, "advise", result=True, bytes=1 << 60)]),
+    "gone, but never said to be pruned": ("saved_stays_saved", [call(60, "versions", 3, [], run="h")]),
+    "denied as pruned": ("prunes_keep_to_the_rule",
+                         [call(60, "open", 1, error="not_found", message="pruned")]),
+    "an uncommitted version counts as kept": (
+        "prunes_keep_to_the_rule", [*saved(60, 5, run="h")[:3], call(70, "prune", result=[4], run="h")]),
+    "a fenced job marks its commit": ("restart_agrees_and_fences",
+                                      [*saved(60, 5), call(70, "mark", 5, mark="unfit")]),
+    "a pin forgotten": ("labels_are_exact", [call(60, "open", 2, info(2), run="h")]),
+    "a mark invented": ("labels_are_exact", [call(60, "open", 3, info(3, unfit=True))]),
+    "a base forgotten": ("labels_are_exact", [call(60, "open", 3, info(3), run="h")]),
+    "the archive omits a version": ("archive_shows_the_persisted", [call(60, "archive_versions", 1, [])]),
+    "denied by archive": ("archive_shows_the_persisted", [call(60, "archive_open", 1, error="not_found")]),
+    "the archive shows an aborted one": ("one_outcome", [call(60, "archive_open", 2, info(2, "persisted"))]),
+    "kept, but not in the archive": ("kept_is_read_from_the_archive",
+                                     [call(1002, "versions", 3, [info(3, "persisted")], settled=True)]),
+    "a prune does nothing": ("prunes_take_what_they_should",
+                             [call(1002, "versions", 1, [info(1), *HEIRS.values()], settled=True, run="h")]),
+    "a pack is left": ("archive_holds_just_what_is_needed",
+                       [call(1004, "census", result={"indexes": 1, "remains": [[0]]})]),
+    "a stranger is answered": ("credentials_hold", [call(60, "forbidden_newest", result=3)]),
+    "a stranger is told more": ("credentials_hold", [call(60, "forbidden_open", 2, error="not_found")]),
     "a hang": ("every_call_ends", [call(60, "wait", 4, error="hung")]),
     "a committed version denied": ("absence_is_true", [call(60, "open", 1, error="not_found")]),
     "a committed attempt denied": ("absence_is_true", [call(60, "outcome", 1, error="not_found")]),

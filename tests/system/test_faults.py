@@ -19,7 +19,8 @@ def test_the_promises_hold_under_faults(tmp_path: Path, seed: int, kinds: str) -
 
 def test_load_and_checker_work_apart_from_the_faults(cluster: Cluster, tmp_path: Path) -> None:
     histories = {name: str(tmp_path / f"{name}.jsonl") for name in ("a", "b")}
-    loads = [subprocess.Popen([*HARNESS, "load", str(cluster.dir / "client.toml"), history, "--name", name,
+    configs = [str(cluster.dir / name) for name in ("client.toml", "cluster.toml")]
+    loads = [subprocess.Popen([*HARNESS, "load", *configs, history, "--name", name,
                                "--peers", "a", "b", "--seconds", "8"], cwd=ROOT)
              for name, history in histories.items()]
     assert [load.wait() for load in loads] == [0, 0]

@@ -6,17 +6,24 @@ import sys
 import time
 from pathlib import Path
 
-from . import campaign, checker, history, planted
+from . import campaign, checker, history, planted, tiers
 from .load import Load
-from .nemesis import WEIGHTS
+from .nemesis import USUAL, WEIGHTS
 
 
 def load(args: argparse.Namespace) -> bool:
-    generator = Load(args.config, history.Recorder(args.history), args.name, args.timeout)
+    generator = Load(args.config, args.archive, history.Recorder(args.history), args.name, args.timeout)
     if args.command == "load":
         with generator.running(args.seed, args.version_bytes, args.peers):
             time.sleep(args.seconds)
     generator.read_everything()
+    if args.command == "settle":
+        generator.settle()
+    return True
+
+
+def census(args: argparse.Namespace) -> bool:
+    tiers.record_census(args.bucket, history.Recorder(args.history))
     return True
 
 
@@ -33,7 +40,7 @@ def parser() -> argparse.ArgumentParser:
     run.add_argument("--faults", type=int, default=20, help="for each instance")
     run.add_argument("--instances", type=int, default=1, help="side by side, with rising seeds")
     run.add_argument("--nodes", type=int, help="by default, 4 to 8 as the seed says")
-    run.add_argument("--kinds", nargs="+", choices=WEIGHTS, default=list(WEIGHTS))
+    run.add_argument("--kinds", nargs="+", choices=WEIGHTS, default=list(USUAL))
     run.add_argument("--dir", type=Path, help="for data, histories and logs; by default a temporary folder")
     run.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
 
@@ -46,15 +53,22 @@ def parser() -> argparse.ArgumentParser:
     write.add_argument("--seconds", type=float, default=60)
     write.add_argument("--peers", nargs="*", default=[], help="other generators' names, whose runs to read")
     read = commands.add_parser("read", help="only read every version of an earlier load")
-    for command in (write, read):
+    settle = commands.add_parser("settle", help="read, persist and prune, and read from the archive alone")
+    for command in (write, read, settle):
         command.set_defaults(action=load)
         command.add_argument("config", type=Path, help="the cluster's client.toml")
+        command.add_argument("archive", type=Path, help="a file with its [archive], such as cluster.toml")
         command.add_argument("history", type=Path, help="a new file")
-        command.add_argument("--name", default=socket.gethostname(), help="the runs are NAME-0 to NAME-2")
+        command.add_argument("--name", default=socket.gethostname(), help="the runs start with NAME-")
         command.add_argument("--timeout", type=int, default=60, help="seconds for which a call keeps trying")
     for command in (run, write):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--version-bytes", type=int, default=512 << 10, help="of a typical version")
+
+    count = commands.add_parser("census", help="record what the archive holds, after every load has settled")
+    count.set_defaults(action=census)
+    count.add_argument("bucket", type=Path, help="the archive's folder, which holds data/")
+    count.add_argument("history", type=Path, help="a new file")
 
     judge = commands.add_parser("check", help="test histories against the promises")
     judge.set_defaults(action=check)

@@ -1,6 +1,7 @@
 """Whole runs of the harness. Each instance has its own network and process namespaces, which end with it."""
 
 import contextlib
+import os
 import random
 import shutil
 import subprocess
@@ -11,18 +12,21 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import checker, history
-from .cluster import ROOT
+from . import checker, history, tiers
+from .archive_rules import expected_census
+from .cluster import ROOT, wait_for
+from .facts import Facts
 from .hosts import HostedCluster
 from .load import Load
-from .nemesis import Nemesis
+from .nemesis import IN_RACKS, Nemesis
 
 ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 
 
 def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace) -> None:
     """The final read is made even if the cluster failed to heal, to tell that apart from a loss."""
-    load = Load(cluster.dir / "client.toml", recorder, "load", timeout_s=90)
+    os.environ.update(cluster.env)  # The archive's keys.
+    load = Load(cluster.dir / "client.toml", cluster.dir / "cluster.toml", recorder, "load", timeout_s=90)
     nemesis = Nemesis(cluster, recorder, args.seed, args.kinds)
     with contextlib.ExitStack() as ending:
         ending.callback(load.read_everything)
@@ -33,17 +37,24 @@ def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace
             cluster.set_archive(f"damage_upload={int(number % 10 < 6)}")
             nemesis.strike()
     cluster.wait_healthy()
+    load.settle()
+    bucket = cluster.dir / "archive" / "cairn"
+    expected = expected_census(Facts(history.load([args.dir / "history.jsonl"]), 0))
+    with contextlib.suppress(TimeoutError):  # The checker says what differs.
+        wait_for("the sweeps", lambda: tiers.census(bucket) == expected, 60)
+    tiers.record_census(bucket, recorder)
 
 
 def instance(args: Namespace) -> bool:
     """The seed picks the cluster too."""
     draw = random.Random(args.seed)
     nodes = draw.choice([4, 5, 6, 6, 7, 8])
+    in_racks = any(kind in IN_RACKS for kind in args.kinds)
     recorder = history.Recorder(args.dir / "history.jsonl")
     problems = []
-    with contextlib.closing(HostedCluster(args.dir, args.nodes or nodes)) as cluster:
+    with contextlib.closing(HostedCluster(args.dir, args.nodes or (8 if in_racks else nodes))) as cluster:
         try:
-            cluster.create(node_capacity=32 * args.version_bytes, replace_after_s=draw.choice([5, 30]))
+            cluster.create(32 * args.version_bytes, replace_after_s=draw.choice([5, 30]), in_racks=in_racks)
             cluster.set_archive(f"rate={draw.choice([8, 40]) * args.version_bytes}")
             exercise(cluster, recorder, args)
         except TimeoutError as error:

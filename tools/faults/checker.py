@@ -3,13 +3,12 @@
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import NamedTuple
 
-from .facts import SAVED, WRITES, Facts, described, version_given
+from . import archive_rules
+from .facts import SAVED, WRITES, Facts, Findings, described, infos, said_pruned, version_given
 from .history import Call, Txn
-
-Findings = Iterator[tuple[str, Call]]
 
 
 class Violation(NamedTuple):
@@ -23,7 +22,7 @@ def acknowledged_is_read_at_the_end(facts: Facts) -> Findings:
     read = {call.txn for call in facts.of("read") if call.ok and call.args.get("final")}
     last = max(facts.calls, key=lambda call: call.start, default=None)
     for txn, call in facts.acknowledged.items():
-        if txn not in read and not facts.may_be_pruned(txn.run, txn.version, last or call):
+        if txn not in read and not facts.is_pruned(txn.run, txn.version, last or call):
             yield "the final read did not get this version", call
 
 
@@ -43,7 +42,7 @@ def saved_stays_saved(facts: Facts) -> Findings:
             for txn, known in committed[call.run].items():
                 asked = call.args.get("version", txn.version) == txn.version
                 if (asked and states.get(txn) not in SAVED and facts.before(known, call)
-                        and not facts.may_be_pruned(txn.run, txn.version, call)):
+                        and not facts.is_pruned(txn.run, txn.version, call)):
                     yield f"version {txn.version} had committed, yet is not listed so", call
 
 
@@ -76,22 +75,40 @@ def history_is_exact(facts: Facts) -> Findings:
                 yield f"version {txn.version} holds {row}", call
         given, first = {sample["version"] for sample in call.result}, call.args["version"]
         for version in set(range(first, min(first + 10, facts.newest_before(call)) + 1)) - given:
-            if version in facts.visible[call.run] and not facts.may_be_pruned(call.run, version, call):
+            if version in facts.visible[call.run] and not facts.is_pruned(call.run, version, call):
                 yield f"version {version} is left out", call
 
 
 def prunes_keep_to_the_rule(facts: Facts) -> Findings:
     pruned: dict[tuple[str, int], Call] = {}
     for call in sorted(facts.calls, key=lambda call: call.end):
-        named = list(described(call))
-        gone = [txn.version for txn, state in named if state == "pruned"]
-        for version in call.result if call.op == "prune" and call.ok else gone:
+        for version in said_pruned(call):
             pruned.setdefault((call.run, version), call)
             if not facts.may_be_pruned(call.run, version, call):
                 yield f"version {version} had to be kept", call
-        for txn, state in named:
+        for txn, state in described(call):
             if state in SAVED and txn[:2] in pruned and facts.before(pruned[txn[:2]], call):
                 yield f"version {txn.version} was pruned, yet is {state}", call
+
+
+def labels_are_exact(facts: Facts) -> Findings:
+    for call in facts.calls:
+        for txn, info in infos(call):
+            if info["state"] not in SAVED:
+                continue
+            if (info["step"], info["base"]) != (10 * txn.version, facts.bases.get(txn, 0)):
+                yield f"version {txn.version} has the wrong step or base", call
+            for name in ("unfit", "pinned"):
+                mark = facts.marks.get((txn.run, txn.version, name))
+                if (not facts.may_be_marked(txn.run, txn.version, name, call) if info[name]
+                        else mark and mark.ok and facts.before(mark, call)):
+                    yield f"version {txn.version} has {name} = {info[name]}", call
+
+
+def credentials_hold(facts: Facts) -> Findings:
+    for call in facts.calls:
+        if call.op.startswith("forbidden_") and call.error not in ("refused", "unavailable"):
+            yield "its credential does not allow this", call
 
 
 def advice_knows_what_fits(facts: Facts) -> Findings:
@@ -137,7 +154,7 @@ def visible_in_order(facts: Facts) -> Findings:
         if call.result:
             above = ids[call.run][bisect.bisect_right(ids[call.run], call.args["version"]):]
             due = next((version for version in above
-                        if version == call.result or not facts.may_be_pruned(call.run, version, call)), None)
+                        if version == call.result or not facts.is_pruned(call.run, version, call)), None)
             if due != call.result:
                 yield f"the next committed version is {due}", call
         elif call.ok and facts.newest_before(call) > call.args["version"]:
@@ -151,13 +168,15 @@ def restart_agrees_and_fences(facts: Facts) -> Findings:
             other = first[call.run].setdefault(call.args["job"], call)
             if version_given(other) != version_given(call):
                 yield f"another rank got version {version_given(other)}", call
-    top = {(txn.run, txn.job): txn.version for txn in sorted(facts.committed)
-           if (txn.run, txn.version, "unfit") not in facts.marks}
+    written: dict[tuple[str, str], list[int]] = defaultdict(list)
+    for txn in facts.committed:
+        written[txn.run, txn.job].append(txn.version)
     for run, jobs in first.items():
         for new in jobs.values():
-            for job, old in jobs.items():
-                if facts.before(old, new) and top.get((run, job), 0) > version_given(new):
-                    yield f"the older {job} committed version {top[run, job]}", new
+            for job in (job for job, old in jobs.items() if facts.before(old, new)):
+                for version in written[run, job]:
+                    if version > version_given(new) and not facts.may_be_marked(run, version, "unfit", new):
+                        yield f"the older {job} committed version {version}", new
 
 
 def only_persisted_is_evicted(facts: Facts) -> Findings:
@@ -181,7 +200,7 @@ def absence_is_true(facts: Facts) -> Findings:
     for call in facts.calls:
         if call.error in ("lost", "corrupt"):
             yield "data was lost", call
-        elif call.error != "not_found":
+        elif call.error != "not_found" or call.op.startswith(("archive_", "forbidden_")):
             continue
         elif "pruned" in call.message and facts.may_be_pruned(call.run, call.args["version"], call):
             continue
@@ -199,6 +218,10 @@ def absence_is_true(facts: Facts) -> Findings:
 
 
 def excused(facts: Facts, call: Call) -> bool:
+    if call.op.startswith("forbidden_"):
+        return call.error == "refused"
+    if call.op.startswith("archive_"):  # archive_shows_the_persisted judges these.
+        return call.error == "not_found"
     if call.op in WRITES:
         return call.txn in facts.doomed and call.error in ("aborted", "refused")
     if call.op == "next":  # The caller's own limit may be shorter than a failover.
@@ -219,7 +242,10 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P1", saved_stays_saved),
     ("P1", one_outcome),
     ("P1", prunes_keep_to_the_rule),
+    ("P1", archive_rules.archive_shows_the_persisted),
+    ("P1", archive_rules.kept_is_read_from_the_archive),
     ("P2", exact_bytes),
+    ("P2", labels_are_exact),
     ("P2", history_is_exact),
     ("P2", nothing_unfinished_is_seen),
     ("P3", newest_never_goes_back),
@@ -230,6 +256,9 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P5", every_call_ends),
     ("P6", absence_is_true),
     ("P6", one_failure_costs_only_time),
+    ("Pruning", archive_rules.prunes_take_what_they_should),
+    ("Pruning", archive_rules.archive_holds_just_what_is_needed),
+    ("Security", credentials_hold),
 ]
 
 
@@ -248,7 +277,9 @@ def tally(calls: list[Call]) -> dict[str, int]:
     return {"faults": done["fault"], "acknowledged": len(facts.acknowledged), "aborted": len(facts.aborted),
             "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
             "evictions": done["evict"], "on_a_base": len(facts.bases.keys() & facts.acknowledged.keys()),
-            "pruned": sum(len(call.result) for call in facts.of("prune") if call.ok),
+            "pruned": len(facts.pruned), "opened_alone": done["archive_open"],
+            "folders": sum(txn.run.endswith("-folders") for txn in facts.acknowledged),
+            "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
             "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
 
 

@@ -28,8 +28,10 @@ Json describe(std::string_view block) {
 }
 
 Json describe(const cairn::VersionInfo& info) {
-  return {{"version", info.version}, {"job", info.job},           {"attempt", info.attempt},
-          {"reason", info.reason},   {"buffered", info.buffered}, {"state", cairn::name_of(info.state)}};
+  return {{"version", info.version},      {"job", info.job},           {"attempt", info.attempt},
+          {"reason", info.reason},        {"buffered", info.buffered}, {"state", cairn::name_of(info.state)},
+          {"unfit", info.unfit},          {"pinned", info.pinned},     {"base", info.base.value_or(0)},
+          {"step", info.step.value_or(0)}};
 }
 
 Json describe(std::optional<cairn::VersionId> version) { return version ? Json(*version) : Json(); }
@@ -69,8 +71,9 @@ const char* name_of(cairn::Errc code) {
 class Client {
  public:
   /// With this much memory, a test's put returns even while the buffer has no room for it.
-  explicit Client(cairn::Millis timeout)
-      : store_(cairn::Store::connect({.timeout = timeout, .memory_bytes = std::size_t{128} << 20})) {}
+  Client(cairn::Millis timeout, const std::string& archive)
+      : store_(cairn::Store::connect(
+            {.timeout = timeout, .memory_bytes = std::size_t{128} << 20, .archive = archive})) {}
 
   Json call(const Json& request) {
     const std::string op = request.at("op");
@@ -107,6 +110,8 @@ class Client {
       run.set_retention(request.at("on") ? std::optional(rule(request)) : std::nullopt);
     } else if (op == "evict") {
       run.evict(version);
+    } else if (op == "persist") {
+      run.persist(version);
     } else if (op == "stage") {
       run.stage(version);
     } else {
@@ -128,6 +133,7 @@ class Client {
     options.deadline = cairn::Millis(request.value("deadline_ms", options.deadline.count()));
     options.room_wait = cairn::Millis(request.value("room_wait_ms", options.room_wait.count()));
     if (request.contains("base")) options.base = request.at("base");
+    options.step = 10 * request.at("version").get<std::int64_t>();
     return options;
   }
 
@@ -234,11 +240,11 @@ class Client {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 2) {
-    std::cerr << "usage: cairn-load-client TIMEOUT_SECONDS, with CAIRN_CONFIG set\n";
+  if (argc != 2 && argc != 3) {
+    std::cerr << "usage: cairn-load-client TIMEOUT_SECONDS [ARCHIVE], with CAIRN_CONFIG set\n";
     return 2;
   }
-  Client client{std::chrono::seconds(std::stoi(argv[1]))};
+  Client client{std::chrono::seconds(std::stoi(argv[1])), argc == 3 ? argv[2] : ""};
   for (std::string line; std::getline(std::cin, line);) {
     Json reply;
     try {

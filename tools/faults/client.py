@@ -15,13 +15,17 @@ from .history import Call, Recorder
 
 
 class Client:
-    """Every call ends: besides the library's errors there are "killed", "crashed" and "hung"."""
+    """Every call ends: besides the library's errors there are "killed", "crashed" and "hung".
 
-    def __init__(self, config: Path, recorder: Recorder | None = None, timeout_s: int = 60):
+    The ops "archive_X" and "forbidden_X" are X. They tell the checker what kind of client made the call.
+    """
+
+    def __init__(self, config: Path, recorder: Recorder | None = None, timeout_s: int = 60,
+                 archive: Path | None = None):
         self.recorder = recorder or Recorder()
         self.process = subprocess.Popen(
-            [BIN / "cairn-load-client", str(timeout_s)], env={**os.environ, "CAIRN_CONFIG": str(config)},
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+            [BIN / "cairn-load-client", str(timeout_s), *([archive] if archive else [])], bufsize=0,
+            env={**os.environ, "CAIRN_CONFIG": str(config)}, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.limit_s = timeout_s + PATIENCE_S
         self.cause_of_death = "crashed"
         self.requests: queue.SimpleQueue[tuple[str, dict[str, Any], Future[Call]] | None]
@@ -37,7 +41,7 @@ class Client:
                 op, args, future = request
                 number, call = self.recorder.sent(op, args)
                 with contextlib.suppress(BrokenPipeError):
-                    requests.write(json.dumps({"op": op, **args}).encode() + b"\n")
+                    requests.write(json.dumps({"op": op.rpartition("_")[2], **args}).encode() + b"\n")
                 line = replies.readline()
                 reply = json.loads(line) if line.endswith(b"\n") else {"error": self.cause_of_death}
                 self.recorder.got(number, call, reply)

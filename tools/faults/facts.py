@@ -12,12 +12,27 @@ from .history import Call, Txn
 WRITES = ("begin", "put", "erase", "finish", "wait", "abort")
 SAVED = ("committed", "persisted")
 
+Findings = Iterator[tuple[str, Call]]
 
-def described(call: Call) -> Iterator[tuple[Txn, str]]:
-    """The transactions that an answer names, with their states."""
-    if call.op in ("open", "restart", "outcome", "versions", "history") and call.result:
-        for info in call.result if call.op in ("versions", "history") else [call.result]:
-            yield Txn(call.run, info["version"], info["job"], info["attempt"]), info["state"]
+
+def infos(call: Call, archive_too: bool = False) -> Iterator[tuple[Txn, dict[str, Any]]]:
+    """The transactions that an answer names. The archive may be ahead of the cluster, or behind."""
+    op = call.op.removeprefix("archive_") if archive_too else call.op
+    if op in ("open", "restart", "outcome", "versions", "history") and call.result:
+        for info in call.result if op in ("versions", "history") else [call.result]:
+            yield Txn(call.run, info["version"], info["job"], info["attempt"]), info
+
+
+def described(call: Call, archive_too: bool = False) -> Iterator[tuple[Txn, str]]:
+    return ((txn, info["state"]) for txn, info in infos(call, archive_too))
+
+
+def said_pruned(call: Call) -> list[int]:
+    if call.op == "prune" and call.ok:
+        return list(call.result)
+    if call.op in ("open", "read", "cell") and call.error == "not_found" and "pruned" in call.message:
+        return [call.args["version"]]
+    return [txn.version for txn, state in described(call) if state == "pruned"]
 
 
 def version_given(call: Call) -> int:
@@ -31,12 +46,14 @@ class Facts:
     def __init__(self, calls: list[Call], skew_s: float):
         self.calls = calls
         self.skew_s = skew_s
-        self.sent: dict[Txn, dict[str, Any]] = defaultdict(dict)
+        self.puts: dict[Txn, dict[str, Call]] = defaultdict(dict)
         self.erased: dict[Txn, set[str]] = defaultdict(set)
         self.bases = {call.txn: call.args["base"] for call in self.of("begin") if "base" in call.args}
         self.marks = {(call.run, call.args["version"], call.args["mark"]): call for call in self.of("mark")}
         # Every prune of a run has the same rule, so only the first matters.
-        self.first_prune = {call.run: call for call in reversed(list(self.of("prune", "retain")))}
+        self.first_prune = {call.run: call for call in reversed(list(self.of("prune", "retain")))
+                            if call.op == "prune" or call.args["on"]}
+        self.pruned = {(call.run, version) for call in calls for version in said_pruned(call)}
         self.finishes: dict[Txn, dict[int, Call]] = defaultdict(dict)
         self.doomed = {call.txn for call in self.of("doom")}
         # Each of these keeps the call that said so first.
@@ -46,17 +63,24 @@ class Facts:
         self.visible: dict[str, dict[int, Call]] = defaultdict(dict)
         for call in sorted(calls, key=lambda call: call.end):
             self.learn(call)
-        self.contents = self.inherit()
-        self.possible: dict[str, list[Txn]] = defaultdict(list)  # Those that may have committed, in ID order.
+        self.origins = self.inherit()
+        self.contents = {txn: {key: put.result[key] for key, put in origins.items()}
+                         for txn, origins in self.origins.items()}
+        # The IDs that did commit, each with the earliest time at which it can have.
+        self.earliest: dict[str, dict[int, float]] = defaultdict(dict)
+        winners = {txn[:2] for txn in self.committed}
         for txn in sorted(self.finishes.keys() - self.aborted.keys()):
-            self.possible[txn.run].append(txn)
+            if txn in self.committed or txn[:2] in self.pruned and txn[:2] not in winners:
+                times = self.earliest[txn.run]
+                times[txn.version] = min(times.get(txn.version, math.inf), self.earliest_commit(txn))
+        self.ids = {run: list(times) for run, times in self.earliest.items()}
         self.ends = {run: [call.end for call in seen.values()] for run, seen in self.visible.items()}
         self.highest: dict[str, list[int]] = {
             run: list(itertools.accumulate(seen, max)) for run, seen in self.visible.items()}
 
     def learn(self, call: Call) -> None:
         if call.op == "put" and call.ok:
-            self.sent[call.txn].update(call.result)
+            self.puts[call.txn].update(dict.fromkeys(call.result, call))
         if call.op == "erase" and call.ok:
             self.erased[call.txn].update(call.result)
         if call.op == "finish":
@@ -68,7 +92,7 @@ class Facts:
             self.aborted.setdefault(call.txn, call)
         if call.op in ("newest", "next") and call.result:
             self.visible[call.run].setdefault(call.result, call)
-        for txn, state in described(call):
+        for txn, state in described(call, archive_too=True):
             if state in (*SAVED, "pruned") or call.op in ("open", "restart"):
                 self.learn_committed(txn, call)
             elif state == "aborted":
@@ -78,15 +102,15 @@ class Facts:
         self.committed.setdefault(txn, call)
         self.visible[txn.run].setdefault(txn.version, call)
 
-    def inherit(self) -> dict[Txn, dict[str, Any]]:
-        """What each committed transaction holds."""
-        by_id: dict[tuple[str, int], dict[str, Any]] = {}
-        contents = {}
+    def inherit(self) -> dict[Txn, dict[str, Call]]:
+        """The keys that each committed transaction holds, with the put that wrote each."""
+        by_id: dict[tuple[str, int], dict[str, Call]] = {}
+        origins = {}
         for txn in sorted(self.committed):
             base = by_id.get((txn.run, self.bases[txn]), {}) if txn in self.bases else {}
-            kept = {key: block for key, block in base.items() if key not in self.erased[txn]}
-            contents[txn] = by_id[txn.run, txn.version] = {**kept, **self.sent[txn]}
-        return contents
+            kept = {key: put for key, put in base.items() if key not in self.erased[txn]}
+            origins[txn] = by_id[txn.run, txn.version] = {**kept, **self.puts[txn]}
+        return origins
 
     def may_be_marked(self, run: str, version: int, mark: str, by: Call) -> bool:
         return (call := self.marks.get((run, version, mark))) is not None and not self.before(by, call)
@@ -96,10 +120,14 @@ class Facts:
         prune, pin = self.first_prune.get(run), self.marks.get((run, version, "pinned"))
         if not prune or self.before(by, prune) or version % prune.args["keep_every"] == 0 or pin and pin.ok:
             return False
-        possible = self.possible[run]
-        later = possible[bisect.bisect_right(possible, version, key=lambda txn: txn.version):]
-        in_time = (txn for txn in later if self.earliest_commit(txn) < by.end)
+        ids = self.ids.get(run, [])
+        in_time = (later for later in ids[bisect.bisect_right(ids, version):]
+                   if self.earliest[run][later] < by.end)
         return len(list(itertools.islice(in_time, prune.args["keep_last"]))) == int(prune.args["keep_last"])
+
+    def is_pruned(self, run: str, version: int, by: Call) -> bool:
+        """The one excuse for an absence: the rule allowed a prune, and the store says that it made one."""
+        return (run, version) in self.pruned and self.may_be_pruned(run, version, by)
 
     def newest_fit_before(self, call: Call) -> int:
         """As newest_before, passing over those that may have been marked unfit."""

@@ -51,7 +51,8 @@ class HostedCluster(Cluster):
         configure([*self.on_host(node), "ip", "-batch", "-"],
                   f"link set lo up\nlink set eth0 up\naddress add {address_of(node)}/24 dev eth0\n")
 
-    def create(self, node_capacity: int, replace_after_s: int) -> None:
+    def create(self, node_capacity: int, replace_after_s: int, in_racks: bool) -> None:
+        """If `in_racks`, each two nodes share a rack, and each has two disks inside its folder."""
         (self.dir / "archive" / "cairn").mkdir(parents=True)
         (self.dir / "logs").mkdir()
         self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
@@ -63,9 +64,18 @@ class HostedCluster(Cluster):
                  "--archive", "s3://cairn", "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}",
                  "--archive-region", "us-east-1", "--archive-tls", "off",
                  "--replace-after", f"{replace_after_s}s")
+        if in_racks:
+            config = self.dir / "cluster.toml"
+            head, *tables = config.read_text().split("\n[[node]]\n")
+            config.write_text(head + "".join(
+                f'\n[[node]]\nrack = "r{node // 2}"\ndisks = {list(map(str, self.disks(node)))}\n{table}'
+                for node, table in enumerate(tables)))
         for node in self.members:
             self.start_node(node)
         self.wait_healthy()
+
+    def disks(self, node: int) -> list[Path]:
+        return [self.node_dir(node) / "disk-a", self.node_dir(node) / "disk-b"]
 
     def administer(self, *args: object) -> None:
         self.run(*args, "--config", self.dir / "cluster.toml", "--timeout", f"{PATIENCE_S}s")

@@ -1,20 +1,27 @@
 """The load generator. It needs only a client.toml, and knows nothing of faults."""
 
 import contextlib
+import tempfile
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
+from . import credentials
 from .client import Client
+from .folders import Folders
 from .history import Recorder
-from .lineage import Heirs, tend
-from .readers import Reader, read_everything
+from .lineage import KEEP, Heirs, tend
+from .readers import Look, Reader, read_versions, saved_versions
+from .tiers import browse
 from .writers import Writers
 
 RUNS_EACH = 3
 LOOKS = (Reader.watch, Reader.watch, Reader.follow, Reader.analyse, Reader.analyse, Reader.move)
 LINEAGE_LOOKS = (tend, Reader.follow, Reader.analyse, Reader.move)
+
+Worker = Callable[[threading.Event], None]
 
 
 def runs_of(names: list[str]) -> list[str]:
@@ -22,43 +29,99 @@ def runs_of(names: list[str]) -> list[str]:
 
 
 class Load:
-    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, which must be new."""
+    """Writes the runs NAME-0, NAME-1 and so on, NAME-lineage and NAME-folders, which must be new.
 
-    def __init__(self, config: Path, recorder: Recorder, name: str, timeout_s: int):
+    `config` must be an administrator's. `archive` is a file with the cluster's [archive].
+    """
+
+    def __init__(self, config: Path, archive: Path, recorder: Recorder, name: str, timeout_s: int):
         self.config = config
+        self.archive = archive
         self.recorder = recorder
         self.name = name
         self.lineage = f"{name}-lineage"
+        self.folders = Folders(f"{name}-folders", config, recorder, timeout_s)
+        self.runs = [*runs_of([name]), self.lineage, self.folders.run]
         self.timeout_s = timeout_s
 
-    def connect(self) -> Client:
-        return Client(self.config, self.recorder, self.timeout_s)
+    def connect(self, config: Path | None = None) -> Client:
+        return Client(config or self.config, self.recorder, self.timeout_s)
+
+    def connect_to_archive(self) -> Client:
+        return Client(self.config, self.recorder, self.timeout_s, archive=self.archive)
+
+    def workers(self, seed: int, version_bytes: int, peers: list[str],
+                issued: credentials.Credentials) -> Iterator[Worker]:
+        def reader(look: Look, runs: list[str], name: str, connect: Callable[[], Client]) -> Worker:
+            return partial(Reader(runs, f"{seed} {name}", connect).work, look)
+
+        for run in runs_of([self.name]):
+            yield Writers(run, f"{seed} {run}", version_bytes, self.connect, self.recorder).work
+        for number, look in enumerate(LOOKS):
+            yield reader(look, runs_of([self.name, *peers]), f"{self.name} {number}", self.connect)
+
+        scoped = partial(self.connect, issued.writer)
+        yield Heirs(self.lineage, f"{seed} {self.lineage}", version_bytes, scoped, self.recorder).work
+        for number, tending in enumerate(LINEAGE_LOOKS):
+            yield reader(tending, [self.lineage], f"{self.lineage} {number}", scoped)
+
+        folders = Folders(self.folders.run, issued.writer, self.recorder, self.timeout_s)
+        yield partial(folders.keep_saving, f"{seed} {folders.run}", version_bytes)
+        yield partial(folders.keep_restoring, f"{seed} {folders.run} 0", self.archive)
+        yield reader(browse, [self.runs[0], self.lineage, self.lineage], "archive", self.connect_to_archive)
+        for config, trying in ((issued.reader, credentials.meddle), (issued.stranger, credentials.pry),
+                               (issued.revoked, credentials.pry)):
+            yield reader(trying, runs_of([self.name]), config.name, partial(self.connect, config))
 
     @contextlib.contextmanager
     def running(self, seed: int, version_bytes: int, peers: list[str]) -> Iterator[None]:
         """The readers also read the runs of the generators named in `peers`."""
         stop = threading.Event()
-        with ThreadPoolExecutor(RUNS_EACH + len(LOOKS) + 1 + len(LINEAGE_LOOKS)) as pool:
-            workers = []
-            for run in runs_of([self.name]):
-                writers = Writers(run, f"{seed} {run}", version_bytes, self.connect, self.recorder)
-                workers.append(pool.submit(writers.work, stop))
-            for number, look in enumerate(LOOKS):
-                reader = Reader(runs_of([self.name, *peers]), f"{seed} {self.name} {number}", self.connect)
-                workers.append(pool.submit(reader.work, look, stop))
-            heirs = Heirs(self.lineage, f"{seed} {self.lineage}", version_bytes, self.connect, self.recorder)
-            workers.append(pool.submit(heirs.work, stop))
-            for number, tending in enumerate(LINEAGE_LOOKS):
-                reader = Reader([self.lineage], f"{seed} {self.lineage} {number}", self.connect)
-                workers.append(pool.submit(reader.work, tending, stop))
-            try:
-                yield
-            finally:
-                stop.set()
-        for worker in workers:
-            worker.result()
+        with tempfile.TemporaryDirectory(prefix="cairn-credentials-") as folder:
+            issued = credentials.issue(self.config, self.name, Path(folder))
+            workers = list(self.workers(seed, version_bytes, peers, issued))
+            with ThreadPoolExecutor(len(workers)) as pool:
+                futures = [pool.submit(worker, stop) for worker in workers]
+                try:
+                    yield
+                finally:
+                    stop.set()
+        for future in futures:
+            future.result()
+
+    def read(self, run: str, versions: list[int], alone: bool) -> None:
+        notes = {"final_alone" if alone else "final": True}
+        if run == self.folders.run:
+            with ThreadPoolExecutor(3) as pool:
+                archive = self.archive if alone else None
+                list(pool.map(lambda version: self.folders.restore(version, 1, archive, **notes), versions))
+        elif alone:
+            read_versions(self.connect_to_archive, run, versions, "archive_open", notes)
+        else:
+            read_versions(self.connect, run, versions, "open", notes)
 
     def read_everything(self) -> None:
+        """The final read, by new clients. Of a run that is pruned, it asks for the IDs between as well."""
+        def read_run(run: str) -> None:
+            with contextlib.closing(self.connect()) as client:
+                saved = saved_versions(client, run)
+            self.read(run, list(range(1, saved[-1] + 1)) if saved and run == self.lineage else saved, False)
+
         with ThreadPoolExecutor() as pool:
-            runs = [*runs_of([self.name]), self.lineage]
-            list(pool.map(lambda run: read_everything(self.connect, run), runs))
+            list(pool.map(read_run, self.runs))
+
+    def settle(self) -> None:
+        """Persists everything and prunes once more. Then reads what is kept from the archive alone."""
+        def settle_run(run: str) -> None:
+            with contextlib.closing(self.connect()) as client:
+                if run == self.lineage:
+                    client.call("retain", run=run, on=False, **KEEP)
+                for version in saved_versions(client, run, states=("committed",)):
+                    client.call("persist", run=run, version=version)
+                if run == self.lineage:
+                    client.call("prune", run=run, **KEEP)
+                kept = saved_versions(client, run, settled=True)
+            self.read(run, kept, True)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(settle_run, self.runs))

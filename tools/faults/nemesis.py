@@ -1,7 +1,10 @@
 """Breaks or changes one node at a time, mends it, and demands that the cluster heals by itself."""
 
+import contextlib
 import random
+import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -15,9 +18,12 @@ CUTS = {  # Whose packets are dropped on their way in, and on their way out.
     "cut-from-nodes": ("nodes", "nodes"),
     "cut-from-clients": ("clients", "clients"),
 }
-DESTRUCTIVE = ("wipe", "roll-back")
+DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk")
 CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
-WEIGHTS = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
+USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
+DURING_CHANGE = ("kill-during-change", "pause-during-change")
+IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
+WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS], 3)}
 
 
 class Nemesis:
@@ -42,11 +48,15 @@ class Nemesis:
         if kind == "roll-back" and node not in self.snapshots:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
-        if kind in DESTRUCTIVE or kind in CHANGES:
+        if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
             self.cluster.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
         if kind in CHANGES:
             self.change(kind, node)
+        elif kind in DURING_CHANGE:
+            self.disturb_change(kind.partition("-")[0], node, seconds)
+        elif kind in IN_RACKS:
+            self.inflict_in_rack(kind, node, seconds)
         else:
             self.inflict(kind, node, seconds)
         self.recorder.got(*record, {})
@@ -77,6 +87,37 @@ class Nemesis:
             if status["changes"]:
                 self.cluster.set_archive("damage_upload=0")
             self.cluster.retire(node)
+
+    def disturb_change(self, kind: str, node: int, seconds: float) -> None:
+        """The node fails while another is replaced or retired."""
+        leaver = self.random.choice([member for member in self.cluster.members if member != node])
+        change = self.random.choice(["replace", "retire"]) if len(self.cluster.members) > 5 else "replace"
+        delay_s = self.random.uniform(0, 1)
+        with ThreadPoolExecutor() as pool:
+            changing = pool.submit(self.change, change, leaver)
+            time.sleep(delay_s)
+            self.inflict(kind, node, seconds)
+            changing.result()
+
+    def inflict_in_rack(self, kind: str, node: int, seconds: float) -> None:
+        rack = (node, node ^ 1)
+        if kind == "isolate-rack":
+            with contextlib.ExitStack() as cuts:
+                for member in rack:
+                    cuts.enter_context(self.cluster.cut(member, "all", "all"))
+                time.sleep(seconds)
+        elif kind == "lose-disk":
+            disk = self.cluster.disks(node)[0]
+            shutil.rmtree(disk.rename(self.cluster.dir / "lost-disk"))
+            self.cluster.wait_status("the loss of a disk", lambda status: status["nodes"][node]["lost_disks"])
+            self.cluster.administer("wait")
+            self.cluster.stop(node)
+            self.cluster.start_node(node)
+        else:
+            (self.cluster.kill if kind == "kill-rack" else self.cluster.wipe)(*rack)
+            time.sleep(seconds)
+            for member in rack:
+                self.cluster.start_node(member)
 
     def inflict(self, kind: str, node: int, seconds: float) -> None:
         hold = partial(time.sleep, seconds)

@@ -8,32 +8,37 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from .client import Client
+from .facts import SAVED
 from .writers import KEYS
 
+Look = Callable[["Reader", Client, str], None]
 
-def open_version(client: Client, run: str, version: int) -> dict[str, Any] | None:
+
+def open_version(client: Client, run: str, version: int, op: str = "open") -> dict[str, Any] | None:
     """The arguments that name what was opened, for the reads that follow."""
-    call = client.call("open", run=run, version=version)
+    call = client.call(op, run=run, version=version)
     if not call.ok:
         return None
     return {"run": run, "version": version, "job": call.result["job"], "attempt": call.result["attempt"]}
 
 
-def read_everything(connect: Callable[[], Client], run: str) -> None:
-    """The final read: every block of every version that the store lists, by new clients."""
-    def read_some(versions: list[int]) -> None:
+def saved_versions(client: Client, run: str, states: tuple[str, ...] = SAVED, **notes: bool) -> list[int]:
+    listed = client.call("versions", run=run, **notes).result or []
+    return [info["version"] for info in listed if info["state"] in states]
+
+
+def read_versions(connect: Callable[[], Client], run: str, versions: list[int], op: str,
+                  notes: dict[str, bool]) -> None:
+    """Every block of each that `op` opens, by new clients."""
+    def read_some(some: list[int]) -> None:
         client = connect()
-        for version in versions:
-            if held := open_version(client, run, version):
-                client.call("read", final=True, **held)
+        for version in some:
+            if held := open_version(client, run, version, op):
+                client.call("read", **notes, **held)
         client.close()
 
-    lister = connect()
-    listed = lister.call("versions", run=run).result or []
-    lister.close()
-    saved = [info["version"] for info in listed if info["state"] in ("committed", "persisted")]
     with ThreadPoolExecutor() as pool:
-        list(pool.map(read_some, [saved[first::3] for first in range(3)]))
+        list(pool.map(read_some, [versions[first::3] for first in range(3)]))
 
 
 class Reader:
@@ -45,7 +50,7 @@ class Reader:
         self.connect = connect
         self.followed = dict.fromkeys(runs, 0)
 
-    def work(self, look: Callable[["Reader", Client, str], None], stop: threading.Event) -> None:
+    def work(self, look: Look, stop: threading.Event) -> None:
         while not stop.is_set():
             client = self.connect()
             for _ in range(self.random.randint(1, 200)):

@@ -1,0 +1,70 @@
+"""The checker's rules for what the archive holds, and shows without a cluster."""
+
+from collections import defaultdict
+from typing import Any
+
+from .facts import SAVED, Facts, Findings, described
+from .history import Call, Txn
+
+
+def archive_shows_the_persisted(facts: Facts) -> Findings:
+    persisted: dict[str, dict[int, Call]] = defaultdict(dict)
+    for call in sorted(facts.calls, key=lambda call: call.end):
+        for txn, state in described(call, archive_too=True):
+            if state == "persisted":
+                persisted[txn.run].setdefault(txn.version, call)
+    for call in facts.of("archive_versions", "archive_open"):
+        shown = {txn.version: state for txn, state in described(call, archive_too=True)}
+        if set(shown.values()) - {"persisted"}:
+            yield "the archive shows what is not persisted", call
+        if not call.ok and call.error != "not_found":
+            continue
+        told = call.op == "archive_versions" or "pruned" in call.message
+        for version, known in persisted[call.run].items():
+            if (call.args.get("version", version) == version and version not in shown
+                    and facts.before(known, call)
+                    and not (told and facts.is_pruned(call.run, version, call))):
+                yield f"version {version} had been persisted, yet the archive lacks it", call
+
+
+def kept_at_the_end(facts: Facts) -> dict[Txn, Call]:
+    """What each run's last listing showed once everything was persisted."""
+    last = {call.run: call for call in facts.of("versions") if call.args.get("settled")}
+    return {txn: call for call in last.values() for txn, state in described(call) if state in SAVED}
+
+
+def kept_is_read_from_the_archive(facts: Facts) -> Findings:
+    read = {call.txn for call in facts.of("read") if call.ok and call.args.get("final_alone")}
+    for txn, call in kept_at_the_end(facts).items():
+        if txn not in read:
+            yield f"version {txn.version} was not read from the archive alone", call
+
+
+def prunes_take_what_they_should(facts: Facts) -> Findings:
+    kept = kept_at_the_end(facts)
+    for run, prune in facts.first_prune.items():
+        ids = sorted(txn.version for txn in kept if txn.run == run)
+        picks = [call.result["version"] for call in facts.of("restart") if call.result and call.run == run]
+        fit = [version for version in ids if (run, version, "unfit") not in facts.marks]
+        spared = {*ids[-prune.args["keep_last"]:], *fit[-1:], *picks[-1:]}
+        for txn, call in kept.items():
+            if (txn.run == run and txn.version not in spared and txn.version % prune.args["keep_every"]
+                    and (run, txn.version, "pinned") not in facts.marks):
+                yield f"nothing keeps version {txn.version}", call
+
+
+def expected_census(facts: Facts) -> dict[str, Any]:
+    """An index for each kept version. Of a pruned one, the packs of the ranks whose bytes are inherited."""
+    kept = kept_at_the_end(facts)
+    lenders: dict[Txn, set[int]] = defaultdict(set)
+    for txn in kept:
+        for key, put in facts.origins[txn].items():
+            if put.txn not in kept and put.result[key][0] > 0:
+                lenders[put.txn].add(put.args["rank"])
+    return {"indexes": len(kept), "remains": sorted(sorted(ranks) for ranks in lenders.values())}
+
+
+def archive_holds_just_what_is_needed(facts: Facts) -> Findings:
+    for call in facts.of("census"):
+        if call.result != (expected := expected_census(facts)):
+            yield f"it should hold {expected}", call
