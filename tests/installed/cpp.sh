@@ -14,7 +14,7 @@ cp "$SOURCE/examples/minimal.cpp" "$SOURCE/tests/installed/catch.cpp" .
 cat >CMakeLists.txt <<'END'
 cmake_minimum_required(VERSION 3.16)
 project(user CXX)
-find_package(cairn 0.1 REQUIRED)
+find_package(cairn 0.2 REQUIRED)
 add_executable(minimal minimal.cpp)
 target_link_libraries(minimal cairn::cairn)
 END
