@@ -6,6 +6,7 @@
 #   PREFIX         the installation, which PATH, PKG_CONFIG_PATH and CMAKE_PREFIX_PATH also lead to
 #   CAIRN_CONFIG   the cluster's client.toml
 #   SOURCE         the checkout, to copy sources from
+# One that cannot run here prints why, and exits 77.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work=$(mktemp -d)
@@ -20,16 +21,21 @@ export PATH=$PREFIX/bin:$PATH PKG_CONFIG_PATH=$PREFIX/lib/pkgconfig CMAKE_PREFIX
 cairn up "$work/cluster" --nodes 4 --capacity 2GiB
 
 run_test() {
-  local name=$1 start=$SECONDS
+  local name=$1 start=$SECONDS code=0
   mkdir -p "$work/tests/$name"
-  if env -C "$work/tests/$name" timeout 900 "$SOURCE/tests/installed/$name" >"$work/$name.log" 2>&1; then
+  env -C "$work/tests/$name" timeout 900 "$SOURCE/tests/installed/$name" >"$work/$name.log" 2>&1 || code=$?
+  if ((code == 0)); then
     echo "ok      installed/$name ($((SECONDS - start)) s)"
+    echo "$name" >>"$work/passed"
+  elif ((code == 77)); then
+    echo "SKIPPED installed/$name: $(tail -n 1 "$work/$name.log")"
   else
     echo "FAILED  installed/$name ($((SECONDS - start)) s)"
     echo "$name" >>"$work/failed"
   fi
 }
 
+: >"$work/passed"
 for name in "${names[@]}"; do run_test "$name" & done
 wait
 
@@ -40,4 +46,4 @@ if [[ -e $work/failed ]]; then
   done <"$work/failed"
   exit 1
 fi
-echo "All ${#names[@]} tests of the installation passed."
+echo "All $(wc -l <"$work/passed") tests of the installation that ran passed."

@@ -4,8 +4,8 @@ set -euo pipefail
 
 amrex=$("$SOURCE/scripts/install-amrex.sh")
 if [[ -z $amrex ]]; then
-  echo "Skipped: there is no AMReX. Set CAIRN_AMREX to its prefix, or install micromamba."
-  exit 0
+  echo "There is no AMReX. Set CAIRN_AMREX to its prefix, or install micromamba."
+  exit 77
 fi
 
 # The package's CMake files need a newer CMake than Debian's.
