@@ -44,4 +44,5 @@ a profile. Sealing records ourselves would save at most those, so OpenSSL keeps 
 The first runs started a version every 5 and 7 s, before the last had drained, and stalls ran from 3.0 to 5.9 s in every build.
 With versions of half the size, they were mostly within 15% of their median. With uncapped links they never settled: 36 versions each
 put `"off"` 7% above the old build and TLS 4% below it. Two of the stalls with `"off"` took 1.5 s, which no later run repeated and
-nothing explains. [Security](../docs/security.md#what-it-costs) has the figures.
+nothing explains. [Security](../docs/security.md#what-it-costs) has the figures. In its three rows, the build with neither TLS nor
+credentials took 1.66 (worst 1.86), 0.65 (1.02) and 0.257 (0.45) s. So `"off"` is no slower in two, and 7% slower in the noisiest.
