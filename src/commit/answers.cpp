@@ -1,9 +1,9 @@
 #include "commit/answers.hpp"
 
-#include <ranges>
-
 #include "base/text.hpp"
 #include "commit/advice.hpp"
+#include "commit/lookups.hpp"
+#include "commit/loss.hpp"
 #include "commit/overview.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
@@ -12,52 +12,28 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t page_size = 1000;
+/// Adds what an open version waits for, which its record does not say.
+void show_progress(const OpenVersion& version, Record& record) {
+  if (version.finished()) {
+    record.state = State::finished;
+    record.ending.message = version.trouble.message;
+  } else {
+    record.ending.message =
+        version.blocked ? "waiting for room" : "waiting for " + version.ranks.overdue(0ms);
+  }
+}
 
-struct Answerer {
+struct Answerer : Lookups {
   CoordinatorState& state;
   OpenVersions& versions;
   const Plans& plans;
-  const Grant caller;
-  Ledger& ledger = state.ledger;
 
-  /// The record as users see it: an open one says what it waits for.
-  Record shown(TxnId txn) const {
-    Record record = ledger.at(txn);
-    if (record.state != State::open) return record;
-    const OpenVersion& version = versions.all().at(txn);
-    if (version.finished()) {
-      record.state = State::finished;
-      record.ending.message = version.trouble.message;
-    } else {
-      record.ending.message =
-          version.blocked ? "waiting for room" : "waiting for " + version.ranks.overdue(0ms);
-    }
-    return record;
-  }
-
-  Answer found(TxnId txn) const { return txn == TxnId::none ? Answer{} : Answer{.records = {shown(txn)}}; }
-
-  TxnId newest(const std::string& run, bool fit) const {
-    const auto& readable = ledger.run(run).readable;
-    for (auto entry = readable.rbegin(); entry != readable.rend(); ++entry) {
-      if (!fit || !ledger.at(entry->second).unfit) return entry->second;
-    }
-    return TxnId::none;
-  }
+  using Lookups::operator();
 
   Record known(TxnId txn) const {
     const Record* record = ledger.find(txn);
     if (record == nullptr) fail(Errc::lost, "the version was lost with the catalog that knew it");
     return *record;
-  }
-
-  Answer operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
-
-  Answer operator()(const query::Next& query) const {
-    const auto& readable = ledger.run(query.run).readable;
-    const auto next = query.after ? readable.upper_bound(*query.after) : readable.begin();
-    return next == readable.end() ? Answer{} : found(next->second);
   }
 
   Answer operator()(const query::Restart& query) {
@@ -67,68 +43,9 @@ struct Answerer {
     }
     if (!run.pick || run.pick->round < query.round) {
       run.pick = {query.round, newest(query.run, true)};
-      ledger.save(query.run, run);
+      state.ledger.save(query.run, run);
     }
     return found(run.pick->txn);
-  }
-
-  Answer operator()(const query::Open& query) const {
-    const Ledger::Run& run = ledger.run(query.run);
-    if (const auto entry = run.readable.find(query.version); entry != run.readable.end())
-      return found(entry->second);
-    const auto attempts = run.attempts.find(query.version);
-    if (attempts == run.attempts.end()) {
-      fail(Errc::not_found, "run {} has no version {}", quote(query.run), query.version);
-    }
-    const Record& latest = ledger.at(attempts->second.back());
-    if (latest.state == State::lost) raise(latest.ending);
-    if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned", name_of(latest));
-    fail(Errc::not_found, "{} is {}, not committed", name_of(latest), name_of(latest.state));
-  }
-
-  Answer operator()(const query::Outcome& query) const {
-    const Record* record = ledger.find(query.run, query.version, query.job, query.attempt);
-    if (record == nullptr) {
-      fail(Errc::not_found, "the store has no record of that attempt by job {} at version {} of run {}",
-           quote(query.job), query.version, quote(query.run));
-    }
-    return found(record->txn);
-  }
-
-  Answer operator()(const query::ByTxn& query) const {
-    return ledger.find(query.txn) == nullptr ? Answer{} : found(query.txn);
-  }
-
-  Answer operator()(const query::Versions& query) const {
-    const Ledger::Run& run = ledger.run(query.run);
-    if (run.attempts.empty()) fail(Errc::not_found, "there is no run {}", quote(query.run));
-    Answer page;
-    auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
-    for (; entry != run.attempts.end() && page.records.size() < page_size; ++entry) {
-      const auto readable = run.readable.find(entry->first);
-      const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
-      if (ledger.at(txn).state != State::pruned) page.records.push_back(shown(txn));
-    }
-    return page;
-  }
-
-  Answer operator()(const query::Runs& query) const {
-    Answer page;
-    const auto& runs = ledger.runs();
-    for (auto run = runs.upper_bound(query.after); run != runs.end() && page.runs.size() < page_size; ++run) {
-      if (!run->second.attempts.empty() && caller.allows(Access::read, run->first))
-        page.runs.push_back(run->first);
-    }
-    return page;
-  }
-
-  Answer operator()(const query::Unpersisted& query) const {
-    Answer page;
-    auto entry = ledger.unpersisted().upper_bound(query.after_order);
-    for (; entry != ledger.unpersisted().end() && page.records.size() < page_size; ++entry) {
-      page.records.push_back(ledger.at(entry->second));
-    }
-    return page;
   }
 
   Answer operator()(const query::Abort& query) {
@@ -154,35 +71,12 @@ struct Answerer {
     return found(query.txn);
   }
 
-  void lose(Record record, std::string_view reason) {
-    if (const RunRecord& run = ledger.run(record.run).record; run.pick && run.pick->txn == record.txn)
-      ledger.save(record.run, RunRecord{run.owner});
-    record.state = State::lost;
-    record.ending =
-        failure(Errc::lost, "{} is lost: {}", name_of(record), reason.substr(0, limits::reason_bytes));
-    ++record.revision;
-    state.announce(record);
-  }
-
   Answer operator()(const query::Lose& query) {
-    const Record base = known(query.txn);
-    if (base.state != State::committed && base.state != State::lost) return found(query.txn);
-    std::vector<TxnId> line{query.txn};
-    for (std::size_t next = 0; next < line.size(); ++next) {
-      const auto [first, end] = ledger.run(base.run).heirs.equal_range(line[next]);
-      for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
-    }
-    // Heirs go first, so that a crash leaves none without its base.
-    const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);
-    Answer lost;
-    for (const TxnId txn : std::views::reverse(line)) {
-      const Record& record = ledger.at(txn);
-      if (record.state == State::open) versions.abort(txn, Errc::aborted, inherited);
-      if (record.state == State::committed) lose(record, txn == query.txn ? query.reason : inherited);
-      if (record.state == State::lost && (lost.records.size() < page_size || txn == query.txn))
-        lost.records.push_back(record);
-    }
-    return lost;
+    const Record record = known(query.txn);
+    if (record.state != State::committed && record.state != State::lost) return found(query.txn);
+    std::vector<Record> lost = lose_with_heirs(state, versions, query.txn, query.reason);
+    if (lost.size() > page_size) lost.erase(lost.begin() + page_size, lost.end() - 1);
+    return {.records = std::move(lost)};
   }
 
   Answer operator()(const query::PlanPrune& query) const {
@@ -190,25 +84,14 @@ struct Answerer {
     return {.prune = plan_prune(ledger, query.run, query.rule)};
   }
 
-  Answer operator()(const query::Prune& query) {
-    PruneReport report = plan_prune(ledger, query.run, query.rule);
-    const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
-    const auto& attempts = ledger.run(query.run).attempts;
-    for (const VersionId version : std::set(query.planned.begin(), query.planned.end())) {
-      if (std::ranges::binary_search(allowed, version)) prune(state, query.run, version);
-      const auto tried = attempts.find(version);
-      if (tried != attempts.end() && ledger.at(tried->second.back()).state == State::pruned)
-        report.pruned.push_back(version);
-    }
-    return {.prune = std::move(report)};
-  }
-
+  Answer operator()(const query::Prune& query) { return {.prune = prune_planned(state, query)}; }
   Answer operator()(const query::GetRule& query) const { return {.rule = ledger.run(query.run).rule}; }
 
   Answer operator()(const query::SetRule& query) {
     check_run_name(query.run);
     if (query.rule.keep) check(*query.rule.keep);
-    if (query.rule.revision == ledger.run(query.run).rule.revision + 1) ledger.save(query.run, query.rule);
+    if (query.rule.revision == ledger.run(query.run).rule.revision + 1)
+      state.ledger.save(query.run, query.rule);
     return {.rule = ledger.run(query.run).rule};
   }
 
@@ -233,16 +116,8 @@ struct Answerer {
   }
 
   Answer operator()(const query::Vouch& query) const { return vouch(ledger, query); }
-  Answer operator()(const query::SaveGrant& query) { return save_grant(ledger, query.grant), Answer{}; }
-  Answer operator()(const query::Revoke& query) { return revoke(ledger, query.id), Answer{}; }
-
-  Answer operator()(const query::Grants& query) const {
-    Answer page;
-    auto entry = ledger.grants().upper_bound(query.after);
-    for (; entry != ledger.grants().end() && page.grants.size() < page_size / 2; ++entry)
-      page.grants.push_back(entry->second);
-    return page;
-  }
+  Answer operator()(const query::SaveGrant& query) { return save_grant(state.ledger, query.grant), Answer{}; }
+  Answer operator()(const query::Revoke& query) { return revoke(state.ledger, query.id), Answer{}; }
 };
 
 }  // namespace
@@ -252,8 +127,12 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     return {.status = {Errc::unavailable, halted}};
   }
   try {
-    return std::visit(Answerer{state, versions, plans, permit(state.ledger, ask.caller, ask.query)},
-                      ask.query);
+    const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
+    Answer given = std::visit(Answerer{lookups, state, versions, plans}, ask.query);
+    for (Record& record : given.records) {
+      if (record.state == State::open) show_progress(versions.all().at(record.txn), record);
+    }
+    return given;
   } catch (const Error&) {
     return {.status = current_failure()};
   }

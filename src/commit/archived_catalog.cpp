@@ -1,6 +1,6 @@
 #include "commit/archived_catalog.hpp"
 
-#include "commit/answers.hpp"
+#include "commit/lookups.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -19,7 +19,7 @@ bool is_one_of(const Query& query) {
 
 }  // namespace
 
-ArchivedCatalog::ArchivedCatalog(const Remains& remains) : state_({}, fold(remains)) {}
+ArchivedCatalog::ArchivedCatalog(const Remains& remains) : ledger_(fold(remains)) {}
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
@@ -27,15 +27,15 @@ void ArchivedCatalog::check_answerable(const Query& query) {
   refuse_without_cluster(is_one_of<Outcome>(query) ? "telling how an attempt ended" : "this request");
 }
 
-Answer ArchivedCatalog::answer(const Query& query) {
-  RepairPlan repair(state_);
-  Answer given = commit::answer(
-      state_, open_, {DrainPlan(state_), repair, SweepPlan(state_), Turnover(state_, open_, repair)},
-      {query});
-  if (given.status.code == Errc::not_found)
-    given.status.message += " (in the archive, which has only what was persisted)";
-  if (!given.status.ok()) raise(given.status);
-  return given;
+Answer ArchivedCatalog::answer(const Query& query) const try {
+  const Lookups lookups{ledger_, Grant::unlimited(CredentialId::owner)};
+  const auto look_up = [&](const auto& question) -> Answer {
+    if constexpr (requires { lookups(question); }) return lookups(question);
+    refuse_without_cluster("this request");
+  };
+  return std::visit(look_up, query);
+} catch (const NotFound& absent) {
+  fail(Errc::not_found, "{} (in the archive, which has only what was persisted)", absent.what());
 }
 
 void refuse_without_cluster(std::string_view deed) {

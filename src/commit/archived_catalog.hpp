@@ -2,7 +2,6 @@
 #pragma once
 
 #include "commit/founding.hpp"
-#include "commit/open_versions.hpp"
 #include "commit/queries.hpp"
 
 namespace cairn::commit {
@@ -10,17 +9,14 @@ namespace cairn::commit {
 class ArchivedCatalog {
  public:
   explicit ArchivedCatalog(const Remains& remains);
-  ArchivedCatalog(const ArchivedCatalog&) = delete;
-  ArchivedCatalog& operator=(const ArchivedCatalog&) = delete;
 
   /// Throws Refused for a query that changes something, or that only a cluster can answer truly.
   static void check_answerable(const Query& query);
   /// Throws the answer's failure.
-  Answer answer(const Query& query);
+  Answer answer(const Query& query) const;
 
  private:
-  CoordinatorState state_;
-  OpenVersions open_{state_};
+  const Ledger ledger_;
 };
 
 /// Throws Refused. `deed` is like "writing a version".

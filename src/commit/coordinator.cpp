@@ -98,7 +98,7 @@ bool Coordinator::may_serve() const {
 }
 
 void Coordinator::step() {
-  drain_.advance();
+  drain_.collect();
   if (!serving_ && may_serve()) {
     serving_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.
@@ -121,9 +121,9 @@ void Coordinator::step() {
     repair_.advance();
     apply_rules(state_);
     sweep_.advance();
-    drain_.advance();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
+  drain_.advance();
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
   tell_events();

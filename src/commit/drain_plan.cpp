@@ -12,12 +12,14 @@ constexpr std::size_t most_published = 64;
 
 }  // namespace
 
+void DrainPlan::collect() {
+  if (!publishing_ || !publishing_->result()) return;
+  const TaskResult result = *publishing_->result();
+  publishing_.reset();
+  finish_publishing(result);
+}
+
 void DrainPlan::advance() {
-  if (publishing_ && publishing_->result()) {
-    const TaskResult result = *publishing_->result();
-    publishing_.reset();
-    finish_publishing(result);
-  }
   if (!state_.ledger.cluster().halted.empty()) return draining_.clear();
   if (checked_) drain_data();
   if (!publishing_ && state_.now >= publish_at_) start_publishing();

@@ -10,6 +10,9 @@ class DrainPlan {
  public:
   explicit DrainPlan(CoordinatorState& state) : state_(state) {}
 
+  /// Records what has reached the archive's log. Call it before room is shared out.
+  void collect();
+  /// Starts drains and publications. Call it after commits are decided, and also before serving.
   void advance();
   void hear(NodeId node, const NodeFacts& facts, bool new_session) {
     meter_.hear(node, facts.sent_bytes, new_session);

@@ -39,6 +39,16 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   return reasons;
 }
 
+void prune(CoordinatorState& state, const std::string& run, VersionId version) {
+  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
+  require(record.state == State::persisted, "only a persisted version is pruned");
+  record.state = State::pruned;
+  record.attributes.clear();
+  ++record.revision;
+  // It needs no announcing: the nodes already know that they may evict it.
+  state.change(record);
+}
+
 }  // namespace
 
 void check(const Retention& rule) {
@@ -63,14 +73,17 @@ PruneReport plan_prune(const Ledger& ledger, const std::string& name, const Rete
   return report;
 }
 
-void prune(CoordinatorState& state, const std::string& run, VersionId version) {
-  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
-  require(record.state == State::persisted, "only a persisted version is pruned");
-  record.state = State::pruned;
-  record.attributes.clear();
-  ++record.revision;
-  // The nodes already know that they may evict it.
-  state.ledger.save(record);
+PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
+  PruneReport report = plan_prune(state.ledger, order.run, order.rule);
+  const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
+  const auto& attempts = state.ledger.run(order.run).attempts;
+  for (const VersionId version : std::set(order.planned.begin(), order.planned.end())) {
+    if (std::ranges::binary_search(allowed, version)) prune(state, order.run, version);
+    const auto tried = attempts.find(version);
+    if (tried != attempts.end() && state.ledger.at(tried->second.back()).state == State::pruned)
+      report.pruned.push_back(version);
+  }
+  return report;
 }
 
 void apply_rules(CoordinatorState& state) {

@@ -1,6 +1,7 @@
 // Decides which versions of a run are pruned.
 #pragma once
 
+#include "commit/queries.hpp"
 #include "commit/state.hpp"
 
 namespace cairn::commit {
@@ -10,8 +11,8 @@ void check(const Retention& rule);
 
 /// What pruning the run by that rule would do now.
 PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule);
-/// The version must be in such a plan.
-void prune(CoordinatorState& state, const std::string& run, VersionId version);
+/// Reports those of the planned versions that are pruned, now or from before.
+PruneReport prune_planned(CoordinatorState& state, const query::Prune& order);
 /// Prunes the runs that have a rule and have changed since the last call.
 void apply_rules(CoordinatorState& state);
 

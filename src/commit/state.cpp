@@ -2,9 +2,13 @@
 
 namespace cairn::commit {
 
-void CoordinatorState::announce(const Record& record) {
+void CoordinatorState::change(const Record& record) {
   if (ledger.at(record.txn).state != record.state) events.emplace_back(event::Changed{record});
   ledger.save(record);
+}
+
+void CoordinatorState::announce(const Record& record) {
+  change(record);
   const std::optional<Fate> fate = fate_of(record.txn);
   for (NodeId node = 0; node < roster.size(); ++node) {
     if (fate) {

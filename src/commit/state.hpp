@@ -31,7 +31,9 @@ struct CoordinatorState {
         parties(roster, given.lease),
         random(given.seed) {}
 
-  /// Saves a record that has left the open state or changed since, and tells every node.
+  /// Saves a record that has left the open state or changed since. A new state is an event.
+  void change(const Record& record);
+  /// The same, and tells every node.
   void announce(const Record& record);
   /// What a node may do with a transaction's shards, if that is settled.
   std::optional<Fate> fate_of(TxnId txn) const;

@@ -39,6 +39,15 @@ def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster
     shared.run("status", "no such run", code=NOT_FOUND)
 
 
+def test_a_prune_shows_in_the_log(shared: Cluster) -> None:
+    for version in (1, 2):
+        put(shared, "pruned", version, 1000)
+    shared.run("persist", "pruned", 2)
+    shared.run("prune", "pruned", "--keep-last", 1)
+    wait_for("the log", lambda: events(shared, "prune", run="pruned"))
+    assert [event["version"] for event in events(shared, "prune", run="pruned")] == [1]
+
+
 def test_a_full_buffer_is_foreseen_and_explained(start: Start) -> None:
     cluster = start(*TWO_VERSIONS)
     assert not cluster.json("advise", "run", "1GiB")["fits"]

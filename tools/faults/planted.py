@@ -36,7 +36,7 @@ BUGS = {
                    "task.portion.covers(pack) && pack.rank != 1")],
                  "--faults 3 --kinds kill", "archive_holds_just_what_is_needed"),
     "P2": Bug("opening an aborted ID gives the newest version",
-              [("commit/answers.cpp", "if (latest.state == State::lost) raise(latest.ending);",
+              [("commit/lookups.cpp", "if (latest.state == State::lost) raise(latest.ending);",
                 "if (latest.state == State::aborted && !run.readable.empty())"
                 " return found(run.readable.rbegin()->second);")],
               "--faults 4 --kinds kill", "exact_bytes"),

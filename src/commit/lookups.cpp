@@ -1,0 +1,94 @@
+#include "commit/lookups.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+
+Answer Lookups::found(TxnId txn) const {
+  return txn == TxnId::none ? Answer{} : Answer{.records = {ledger.at(txn)}};
+}
+
+TxnId Lookups::newest(const std::string& run, bool fit) const {
+  const auto& readable = ledger.run(run).readable;
+  for (auto entry = readable.rbegin(); entry != readable.rend(); ++entry) {
+    if (!fit || !ledger.at(entry->second).unfit) return entry->second;
+  }
+  return TxnId::none;
+}
+
+Answer Lookups::operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
+
+Answer Lookups::operator()(const query::Next& query) const {
+  const auto& readable = ledger.run(query.run).readable;
+  const auto next = query.after ? readable.upper_bound(*query.after) : readable.begin();
+  return next == readable.end() ? Answer{} : found(next->second);
+}
+
+Answer Lookups::operator()(const query::Open& query) const {
+  const Ledger::Run& run = ledger.run(query.run);
+  if (const auto entry = run.readable.find(query.version); entry != run.readable.end())
+    return found(entry->second);
+  const auto attempts = run.attempts.find(query.version);
+  if (attempts == run.attempts.end()) {
+    fail(Errc::not_found, "run {} has no version {}", quote(query.run), query.version);
+  }
+  const Record& latest = ledger.at(attempts->second.back());
+  if (latest.state == State::lost) raise(latest.ending);
+  if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned", name_of(latest));
+  fail(Errc::not_found, "{} is {}, not committed", name_of(latest), name_of(latest.state));
+}
+
+Answer Lookups::operator()(const query::Outcome& query) const {
+  const Record* record = ledger.find(query.run, query.version, query.job, query.attempt);
+  if (record == nullptr) {
+    fail(Errc::not_found, "the store has no record of that attempt by job {} at version {} of run {}",
+         quote(query.job), query.version, quote(query.run));
+  }
+  return found(record->txn);
+}
+
+Answer Lookups::operator()(const query::ByTxn& query) const {
+  return ledger.find(query.txn) == nullptr ? Answer{} : found(query.txn);
+}
+
+Answer Lookups::operator()(const query::Versions& query) const {
+  const Ledger::Run& run = ledger.run(query.run);
+  if (run.attempts.empty()) fail(Errc::not_found, "there is no run {}", quote(query.run));
+  Answer page;
+  auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
+  for (; entry != run.attempts.end() && page.records.size() < page_size; ++entry) {
+    const auto readable = run.readable.find(entry->first);
+    const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
+    if (ledger.at(txn).state != State::pruned) page.records.push_back(ledger.at(txn));
+  }
+  return page;
+}
+
+Answer Lookups::operator()(const query::Runs& query) const {
+  Answer page;
+  const auto& runs = ledger.runs();
+  for (auto run = runs.upper_bound(query.after); run != runs.end() && page.runs.size() < page_size; ++run) {
+    if (!run->second.attempts.empty() && caller.allows(Access::read, run->first))
+      page.runs.push_back(run->first);
+  }
+  return page;
+}
+
+Answer Lookups::operator()(const query::Unpersisted& query) const {
+  Answer page;
+  auto entry = ledger.unpersisted().upper_bound(query.after_order);
+  for (; entry != ledger.unpersisted().end() && page.records.size() < page_size; ++entry) {
+    page.records.push_back(ledger.at(entry->second));
+  }
+  return page;
+}
+
+Answer Lookups::operator()(const query::Grants& query) const {
+  Answer page;
+  auto entry = ledger.grants().upper_bound(query.after);
+  for (; entry != ledger.grants().end() && page.grants.size() < page_size / 2; ++entry)
+    page.grants.push_back(entry->second);
+  return page;
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,32 @@
+// The queries that the records alone answer, for a coordinator and for an archive with no cluster.
+#pragma once
+
+#include "commit/ledger.hpp"
+#include "commit/queries.hpp"
+
+namespace cairn::commit {
+
+/// The most items in one answer.
+constexpr std::size_t page_size = 1000;
+
+/// A visitor of queries. Each call throws the query's failure.
+struct Lookups {
+  const Ledger& ledger;
+  const Grant caller;  ///< It only filters the list of runs: see permit.
+
+  /// An answer with that record, or with none for TxnId::none.
+  Answer found(TxnId txn) const;
+  TxnId newest(const std::string& run, bool fit) const;
+
+  Answer operator()(const query::Newest& query) const;
+  Answer operator()(const query::Next& query) const;
+  Answer operator()(const query::Open& query) const;
+  Answer operator()(const query::Outcome& query) const;
+  Answer operator()(const query::ByTxn& query) const;
+  Answer operator()(const query::Versions& query) const;
+  Answer operator()(const query::Runs& query) const;
+  Answer operator()(const query::Unpersisted& query) const;
+  Answer operator()(const query::Grants& query) const;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,40 @@
+#include "commit/loss.hpp"
+
+#include <ranges>
+
+namespace cairn::commit {
+namespace {
+
+void lose(CoordinatorState& state, Record record, std::string_view reason) {
+  if (const RunRecord& run = state.ledger.run(record.run).record; run.pick && run.pick->txn == record.txn)
+    state.ledger.save(record.run, RunRecord{run.owner});
+  record.state = State::lost;
+  record.ending =
+      failure(Errc::lost, "{} is lost: {}", name_of(record), reason.substr(0, limits::reason_bytes));
+  ++record.revision;
+  state.announce(record);
+}
+
+}  // namespace
+
+std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
+                                    std::string_view reason) {
+  const Record& base = state.ledger.at(txn);
+  std::vector<TxnId> line{txn};
+  for (std::size_t next = 0; next < line.size(); ++next) {
+    const auto [first, end] = state.ledger.run(base.run).heirs.equal_range(line[next]);
+    for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
+  }
+  // Heirs go first, so that a crash leaves none without its base.
+  const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);
+  std::vector<Record> lost;
+  for (const TxnId one : std::views::reverse(line)) {
+    const Record& record = state.ledger.at(one);
+    if (record.state == State::open) versions.abort(one, Errc::aborted, inherited);
+    if (record.state == State::committed) lose(state, record, one == txn ? reason : inherited);
+    if (record.state == State::lost) lost.push_back(record);
+  }
+  return lost;
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,13 @@
+// Gives up committed versions that can no longer be read.
+#pragma once
+
+#include "commit/open_versions.hpp"
+
+namespace cairn::commit {
+
+/// Marks a committed version and all that inherit from it as lost, and aborts its open heirs. Returns the
+/// records of those that are lost, now or from before, with the version's own last.
+std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
+                                    std::string_view reason);
+
+}  // namespace cairn::commit
