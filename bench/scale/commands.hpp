@@ -15,7 +15,7 @@ struct MeshOptions {
 
 /// Writes one version with many keys to the cluster that `cairn up` made in `cluster`.
 void run_keys(const std::filesystem::path& cluster, const MeshOptions& mesh, unsigned threads);
-/// Builds an index of the lab's entries in this process, one step after another. `folder` takes spilled keys.
+/// Builds a large mesh's index in this process, one step after another. `folder` takes spilled keys.
 void run_index(const std::filesystem::path& folder, const MeshOptions& mesh, std::uint32_t nodes);
 
 struct SoakOptions {

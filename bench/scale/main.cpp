@@ -34,7 +34,7 @@ int main(int argc, char** argv) try {
   keys->add_option("--threads", threads, "Ranks that put at once")->check(CLI::PositiveNumber);
   keys->callback([&] { run_keys(folder, mesh, threads); });
 
-  CLI::App* index = command("index", "Build the lab's index without a cluster", "For temporary files");
+  CLI::App* index = command("index", "Build a large index without a cluster", "For temporary files");
   add_mesh(index);
   index->add_option("--nodes", nodes)->check(CLI::Range(4, 1024));
   index->callback([&] { run_index(folder, mesh, nodes); });

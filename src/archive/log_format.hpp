@@ -1,4 +1,4 @@
-// The bytes of one entry of the log. docs/archive.md gives the layout.
+// The bytes of one entry of the log. docs/formats/log.md gives the layout.
 #pragma once
 
 #include "archive/log.hpp"

@@ -8,7 +8,7 @@
 
 namespace cairn::object_service {
 
-/// docs/archive.md describes each.
+/// docs/object-service.md describes each.
 enum class Fault : std::uint8_t {
   outage,
   error,
