@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks that each relative link and image in the given Markdown files leads to a file, and to its heading."""
+"""Checks that each relative link and image in these Markdown files leads to a file, and to its heading."""
 
 import re
 import sys

@@ -16,7 +16,7 @@ check() {
 check '*.cpp *.hpp *.c *.h' clang-format-19 --dry-run --Werror
 check '*.py' /usr/bin/flake8 --max-line-length 110
 MYPYPATH=tools check '*.py' /usr/bin/mypy --strict
-check '*.sh .ci/run' shellcheck
+check '*.sh .ci/run' shellcheck -x
 check '*.md' scripts/check-links.py
 
 if ((${#failed[@]} > 0)); then

@@ -167,7 +167,8 @@ def test_put_and_save_build_on_each_other(shared: Cluster, run: str, tmp_path: P
     tree = write(tmp_path / "tree", {"kept": b"1", "replaced": b"2", "erased": b"3", "cut": 9 * MiB})
     together(shared, 2, "save", run, 1, tree)
     shared.run("put", run, 2, block(shared, "replaced", b"X"), block(shared, "sub/added", b"4"),
-               block(shared, "cut", b"5"), "--base", "newest", "--erase", "erased", "--step", -7, "--time", "2.5e-3")
+               block(shared, "cut", b"5"), "--base", "newest", "--erase", "erased",
+               "--step", -7, "--time", "2.5e-3")
     assert [info(shared, run, 2)[name] for name in ("base", "step", "time")] == [1, -7, 0.0025]
     cairn(shared, "restore", run, 2, tmp_path / "mixed")
     expected = write(tmp_path / "expected",

@@ -110,20 +110,20 @@ void read(const Arguments& arguments) {
 }  // namespace
 
 Command read_command() {
-  return {
-      "read",
-      "Write a cell or a region of an array to standard output",
-      {run_parameter,
-       version_parameter,
-       {"ARRAY", "The array's name"},
-       {"[REGION]",
-        "For each dimension a coordinate, or FROM:TO without TO, or : for all [the array's bounds]"},
-       {"--format text|raw|npy", "text: a line for each covered cell; raw: bytes in C order; npy: for NumPy [text]"},
-       {"--fill VALUE", "The value of cells that no box covers"},
-       archive_parameter},
-      {"cairn read supernova newest level/2/density 17,40,3",
-       "cairn read supernova 7 level/2/density :,:,64 --format npy --fill nan > slice.npy"},
-      read};
+  return {"read",
+          "Write a cell or a region of an array to standard output",
+          {run_parameter,
+           version_parameter,
+           {"ARRAY", "The array's name"},
+           {"[REGION]",
+            "For each dimension a coordinate, or FROM:TO without TO, or : for all [the array's bounds]"},
+           {"--format text|raw|npy",
+            "text: a line for each covered cell; raw: bytes in C order; npy: for NumPy [text]"},
+           {"--fill VALUE", "The value of cells that no box covers"},
+           archive_parameter},
+          {"cairn read supernova newest level/2/density 17,40,3",
+           "cairn read supernova 7 level/2/density :,:,64 --format npy --fill nan > slice.npy"},
+          read};
 }
 
 }  // namespace cairn::cli
