@@ -3,7 +3,8 @@
 #include "client/key_list.hpp"
 #include "format/frame.hpp"
 #include "mesh.hpp"
-#include "node/indexer.hpp"
+#include "node/index/key_shelf.hpp"
+#include "node/index/ranges.hpp"
 #include "probes.hpp"
 
 namespace cairn::scale {

@@ -6,17 +6,13 @@ namespace cairn::node {
 
 std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader) {
   std::vector<format::SegmentRef> segments;
-  format::visit_segments(client::open_index(reader, portion.root, nullptr),
-                         [&](const format::SegmentRef& segment) {
-                           // The table comes from writers, and must not have another version's packs written
-                           // again.
-                           if (segment.id.pack.txn != portion.root.segment.id.pack.txn)
-                             fail(Errc::corrupt, "the segment table names another version's segment");
-                           // A writer's entries could name any pack, and the drain would then overwrite it.
-                           const format::PackId& pack = segment.id.pack;
-                           if (pack.txn == portion.root.segment.id.pack.txn && portion.covers(pack))
-                             segments.push_back(segment);
-                         });
+  const auto note = [&](const format::SegmentRef& segment) {
+    // The table comes from writers. If it named another version's pack, the drain would overwrite that.
+    if (segment.id.pack.txn != portion.root.segment.id.pack.txn)
+      fail(Errc::corrupt, "the segment table names another version's segment");
+    if (portion.covers(segment.id.pack)) segments.push_back(segment);
+  };
+  format::visit_segments(client::open_index(reader, portion.root, nullptr), note);
   return segments;
 }
 

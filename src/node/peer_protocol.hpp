@@ -94,4 +94,18 @@ struct GetTestimonies {
   using Reply = std::vector<commit::Testimony>;
 };
 
+/// The map that the node has kept, or an empty one unless it is later than `known`.
+struct GetKeptMap {
+  static constexpr std::uint16_t type = 107;
+  using Reply = commit::ClusterMap;
+  commit::MapStamp known;
+};
+
+/// The coordinator asks a node to claim the next term at once.
+struct TakeOver {
+  static constexpr std::uint16_t type = 150;
+  using Reply = Done;
+  Term term = 0;
+};
+
 }  // namespace cairn::protocol

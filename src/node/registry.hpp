@@ -2,26 +2,8 @@
 // coordinator. So a node with an old configuration finds the catalog, and a new catalog finds the shards.
 #pragma once
 
-#include "commit/cluster_map.hpp"
+#include "node/peer_protocol.hpp"
 #include "node/resources.hpp"
-
-namespace cairn::protocol {
-
-/// The map that the node has kept, or an empty one unless it is later than `known`.
-struct GetKeptMap {
-  static constexpr std::uint16_t type = 107;
-  using Reply = commit::ClusterMap;
-  commit::MapStamp known;
-};
-
-/// The coordinator asks a node to claim the next term at once.
-struct TakeOver {
-  static constexpr std::uint16_t type = 150;
-  using Reply = Done;
-  Term term = 0;
-};
-
-}  // namespace cairn::protocol
 
 namespace cairn::node {
 

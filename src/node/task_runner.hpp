@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/drain.hpp"
-#include "node/indexer.hpp"
+#include "node/index/indexer.hpp"
 
 namespace cairn::node {
 

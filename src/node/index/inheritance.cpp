@@ -1,4 +1,4 @@
-#include "node/inheritance.hpp"
+#include "node/index/inheritance.hpp"
 
 #include "format/entry.hpp"
 

@@ -1,4 +1,4 @@
-#include "node/key_shelf.hpp"
+#include "node/index/key_shelf.hpp"
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>

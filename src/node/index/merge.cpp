@@ -1,0 +1,53 @@
+#include "node/index/merge.hpp"
+
+#include "base/text.hpp"
+#include "format/entry.hpp"
+#include "format/overlay.hpp"
+#include "node/index/inheritance.hpp"
+#include "node/index/ranges.hpp"
+
+namespace cairn::node {
+
+protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
+                                 const protocol::BuildRange& range, PageWriter& pages,
+                                 const std::stop_token& stop) {
+  client::SegmentReader reader(node.session, {base_patience, stop});
+  const format::IndexReader base =
+      client::open_index(reader, range.base.value_or(format::FrameRef{}), nullptr);
+  const std::string_view base_end =
+      range.to.empty() ? format::inherited_end : std::min<std::string_view>(range.to, format::inherited_end);
+  format::Overlay entries(written_in(node, range),
+                          range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
+                          range.erased_prefixes);
+  protocol::BuiltRange built;
+  PageWriter scratch(node.links(), memory, range.txn, stop);
+  Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
+  format::IndexBuilder builder(pages.sink(), pages.batch_sink());
+  format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &builder));
+  std::string key;
+  std::string value;
+  while (entries.next()) {
+    if (entries.key() != key) {
+      key = entries.key();
+      value = entries.value();
+      trees.add(key, value);
+      if (entries.inherited()) inheritance.add(key, value);
+    } else if (const auto block = format::block_named_by(key)) {
+      // A repeated extent belongs to a repeated block, which some range reports here.
+      const auto [first, second] =
+          std::minmax({format::parse_block(value).rank, format::parse_block(entries.value()).rank});
+      fail(Errc::invalid, "ranks {} and {} both wrote the key {}", first, second, quote(*block));
+    } else if (const auto box = format::parse_array_key(key); box && box->role == format::Role::box) {
+      format::fail_overlap(box->array, {box->region, value}, {box->region, std::string(entries.value())},
+                           range.txn);
+    }
+  }
+  built.entries = entries.written_entries();
+  built.arrays = trees.finish();
+  built.links = builder.finish();
+  inheritance.finish();
+  scratch.finish_scratch(built);
+  return built;
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,18 @@
+// Builds the index of one range of keys: the writers' entries over the base's, with the arrays' trees.
+#pragma once
+
+#include "node/index/page_writer.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+/// A base may have to come from a slow archive.
+constexpr Millis base_patience = 20s;
+
+/// The range's pages go to `pages`, which the caller finishes. `memory` is for scratch pages. Throws Invalid,
+/// naming the ranks, if two wrote one key, or boxes overlap or are not alike.
+protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
+                                 const protocol::BuildRange& range, PageWriter& pages,
+                                 const std::stop_token& stop);
+
+}  // namespace cairn::node

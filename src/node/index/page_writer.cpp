@@ -1,0 +1,45 @@
+#include "node/index/page_writer.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis patience = 2s;
+
+}  // namespace
+
+PageWriter::PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn,
+                       const std::stop_token& stop)
+    : segments_(links, memory, {txn, format::index_rank, {patience, stop}}) {}
+
+format::PageSink PageWriter::sink() {
+  return [this](ByteView page) { return store({std::string(text_of(page))}).front(); };
+}
+
+void PageWriter::finish(protocol::BuiltRange& built) {
+  std::ranges::move(segments_.finish(), std::back_inserter(built.holdings));
+  built.totals += segments_.totals();
+}
+
+void PageWriter::finish_scratch(protocol::BuiltRange& built) {
+  segments_.finish();
+  built.totals.footprint += segments_.totals().footprint;
+}
+
+std::vector<format::FrameRef> PageWriter::store(const std::vector<std::string>& pages) {
+  std::size_t capacity = 0;
+  for (const std::string& page : pages) capacity += page.size() + format::frame_overhead_bytes;
+  const ByteSpan room = segments_.open(capacity);
+  std::vector<format::FrameRef> places;
+  std::uint32_t filled = 0;
+  for (const std::string& page : pages) {
+    const std::uint32_t seed = format::frame_seed(segments_.open_id(), filled);
+    const std::uint32_t length =
+        encoder_.encode(bytes_of(page), {}, format::Effort::best, seed, room.subspan(filled));
+    places.push_back({{}, std::exchange(filled, filled + length), length});
+  }
+  const format::SegmentRef segment = segments_.seal(filled);
+  for (format::FrameRef& place : places) place.segment = segment;
+  return places;
+}
+
+}  // namespace cairn::node

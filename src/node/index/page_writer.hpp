@@ -1,0 +1,30 @@
+// Stores an index's pages as segments of their version.
+#pragma once
+
+#include "client/segment_writer.hpp"
+#include "format/frame.hpp"
+#include "node/peer_protocol.hpp"
+
+namespace cairn::node {
+
+/// A link names its page's segment with its length, so each batch of pages is sealed as a segment at once.
+class PageWriter {
+ public:
+  PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, const std::stop_token& stop);
+
+  format::PageSink sink();
+  format::BatchSink batch_sink() { return std::bind_front(&PageWriter::store, this); }
+
+  /// Waits until the pages are stored, and adds their holdings and totals to `built`.
+  void finish(protocol::BuiltRange& built);
+  /// For pages that are no part of the version, and only take room.
+  void finish_scratch(protocol::BuiltRange& built);
+
+ private:
+  std::vector<format::FrameRef> store(const std::vector<std::string>& pages);
+
+  client::SegmentWriter segments_;
+  format::FrameEncoder encoder_;
+};
+
+}  // namespace cairn::node

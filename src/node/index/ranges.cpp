@@ -1,0 +1,112 @@
+#include "node/index/ranges.hpp"
+
+#include "format/entry.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+using client::Lane;
+
+constexpr std::uint64_t entries_per_range = 8192;
+constexpr std::uint64_t samples_per_range = 64;
+constexpr std::size_t least_page_bytes = 16 * KiB;
+
+// One home's entries in a range. The next page is on its way while this one is read.
+class HomeCursor : public format::Cursor {
+ public:
+  HomeCursor(client::Links& links, NodeId home, FetchKeys request)
+      : links_(links), home_(home), request_(std::move(request)) {
+    fetch();
+  }
+
+  bool next() override {
+    while (!run_ || !run_->next()) {
+      if (!coming_.valid()) return false;
+      KeyPage page = std::move(coming_.get().value());
+      if (page.next) {
+        request_.from = std::move(*page.next);
+        fetch();
+      }
+      run_ = format::read_run(std::move(page.run));
+    }
+    return true;
+  }
+  std::string_view key() const override { return run_->key(); }
+  std::string_view value() const override { return run_->value(); }
+
+ private:
+  void fetch() { coming_ = links_.start(home_, Lane::small, request_); }
+
+  client::Links& links_;
+  NodeId home_;
+  FetchKeys request_;
+  std::future<Result<KeyPage>> coming_;
+  std::unique_ptr<format::Cursor> run_;
+};
+
+}  // namespace
+
+std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
+  return std::clamp<std::uint64_t>(entries / entries_per_range, 1, ranges_per_node * nodes);
+}
+
+std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
+                                    client::SegmentReader& reader) {
+  const std::uint64_t entries = task.entries + task.base_entries;
+  const std::size_t wanted = ranges_for(entries, node.links().size());
+  const std::uint64_t stride = wanted == 1 ? 0 : entries / (wanted * samples_per_range);
+  std::vector<std::future<Result<MergedKeys>>> replies;
+  replies.reserve(task.sources.size());
+  for (const commit::KeySource& source : task.sources) {
+    replies.push_back(node.links().start(source.home, Lane::small, MergeKeys{source.writers, stride}));
+  }
+  BuildRange whole{task.txn};
+  std::vector<std::string> samples;
+  for (std::size_t source = 0; source < replies.size(); ++source) {
+    MergedKeys merged = std::move(replies[source].get().value());
+    whole.lists.emplace_back(task.sources[source].home, merged.list);
+    std::ranges::move(merged.samples, std::back_inserter(samples));
+  }
+  if (task.base) {
+    whole.base = task.base;
+    const std::string kind = format::prefix_erasure_key({});
+    for (const auto erasures = written_in(node, {task.txn, whole.lists, kind, format::prefix_end(kind)});
+         erasures->next();) {
+      const std::string_view prefix = erasures->key().substr(kind.size());
+      if (whole.erased_prefixes.empty() || whole.erased_prefixes.back() != prefix)
+        whole.erased_prefixes.emplace_back(prefix);
+    }
+  }
+  if (task.base && stride > 0) {
+    // A small base has fewer pages than its share of the samples, so each stands for several.
+    const std::size_t share = task.base_entries / stride;
+    const std::vector<std::string> keys = client::open_index(reader, *task.base, nullptr).sample_keys(share);
+    for (std::size_t i = 0; i < share && !keys.empty(); ++i) samples.push_back(keys[i * keys.size() / share]);
+  }
+  std::ranges::sort(samples);
+  std::vector<BuildRange> ranges{whole};
+  for (std::size_t range = 1; range < wanted && !samples.empty(); ++range) {
+    const std::string bound = format::range_bound(samples[range * samples.size() / wanted]);
+    if (bound == ranges.back().from) continue;
+    ranges.back().to = bound;
+    ranges.emplace_back(whole).from = bound;
+  }
+  return ranges;
+}
+
+std::unique_ptr<format::Cursor> written_in(Resources& node, const BuildRange& range) {
+  // Each of a node's ranges has two pages of every home.
+  const std::size_t page_bytes = std::max(
+      node.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(range.lists.size(), 1)),
+      least_page_bytes);
+  std::vector<std::unique_ptr<format::Cursor>> homes;
+  homes.reserve(range.lists.size());
+  for (const auto& [home, list] : range.lists) {
+    homes.push_back(
+        std::make_unique<HomeCursor>(node.links(), home, FetchKeys{list, range.from, range.to, page_bytes}));
+  }
+  return format::merge(std::move(homes));
+}
+
+}  // namespace cairn::node

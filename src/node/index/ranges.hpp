@@ -1,0 +1,22 @@
+// Cuts a version's keys into ranges that nodes can merge side by side, and fetches a range's keys.
+#pragma once
+
+#include "client/segment_reader.hpp"
+#include "node/peer_protocol.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+constexpr std::uint64_t ranges_per_node = 4;
+
+/// How many ranges of keys to build at once.
+std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
+
+/// Has each home merge its writers' keys, and cuts those lists and the base's index into ranges.
+std::vector<protocol::BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
+                                              client::SegmentReader& reader);
+
+/// The writers' entries in a range, from their homes.
+std::unique_ptr<format::Cursor> written_in(Resources& node, const protocol::BuildRange& range);
+
+}  // namespace cairn::node
