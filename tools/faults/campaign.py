@@ -59,6 +59,8 @@ def instance(args: Namespace) -> bool:
             exercise(cluster, recorder, args)
         except TimeoutError as error:
             problems.append(f"no progress: {error}")
+        except AssertionError as error:
+            problems.append(f"a command failed: {str(error)[:300]} ... {str(error)[-1000:]}")
     problems += cluster.crashes()
     for problem in problems:
         print(problem)

@@ -82,8 +82,10 @@ class Nemesis:
                 self.cluster.kill(node)
             self.cluster.add(replaces=node)
             # Only a version that is half written on a live node, in a full buffer, may need the archive.
+            # That wait is named first and would hide the other, so repair must have ended too.
             status = self.cluster.wait_status("the successor to take over", lambda status: all(
-                kind == "replace" and "to get room" in change for change in status["changes"]))
+                kind == "replace" and "to get room" in change and status["healthy"]
+                for change in status["changes"]))
             if status["changes"]:
                 self.cluster.set_archive("damage_upload=0")
             self.cluster.retire(node)
@@ -110,7 +112,9 @@ class Nemesis:
             disk = self.cluster.disks(node)[0]
             shutil.rmtree(disk.rename(self.cluster.dir / "lost-disk"))
             self.cluster.wait_status("the loss of a disk", lambda status: status["nodes"][node]["lost_disks"])
-            self.cluster.administer("wait")
+            # What does not fit on its other disk has nowhere to go until the node has its room back.
+            self.cluster.wait_status("repair", lambda status: status["healthy"] or any(
+                f"node {node} lacks room" in problem for problem in status["problems"]))
             self.cluster.stop(node)
             self.cluster.start_node(node)
         else:

@@ -27,8 +27,25 @@ TEST(GoldenBytes, Manifest) {
   EXPECT_EQ(parse_log_payload(format::unhex(golden)).records, sample_payload().records);
 }
 
+// The fields that the first sample leaves at their defaults, each with a value of its own.
+TEST(GoldenBytes, LaterFieldsOfAManifest) {
+  Record record = sample_record();
+  record.state = State::pruned;
+  record.step = -21;
+  record.time = 0.5;
+  record.base = Base{8, make_txn(1, 6 << 16)};
+  record.swept = true;
+  record.times = {31ms, 32ms, 33ms, 34ms, 35ms, 36ms, 37, "host"};
+  const std::string golden =
+      "0167050164878080808080400372756e09036a6f620102060b02000015120c0a8780808080804003040506e8"
+      "0702010f141e040102030401047374657001380c0100020101290180808080808080f03f0108088680808080"
+      "8040010d1f2021222324012504686f7374";
+  EXPECT_EQ(parse_log_payload(format::unhex(golden)).records, std::vector{record});
+}
+
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
+  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4})), "01050102036404");
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why"})), "010705010603776879");
   EXPECT_EQ(hex(encode_stored(first_groups(Membership(4)))), "0101040100010101020103");
 }
