@@ -15,6 +15,12 @@
 namespace cairn {
 namespace {
 
+// A program may exit while our threads use OpenSSL, which by default frees itself at exit. Only the
+// process's first use of it can say otherwise.
+[[gnu::constructor(101)]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 template <class T>
 std::unique_ptr<T, void (*)(T*)> owned(T* made, void (*release)(T*)) {
   check_openssl(made != nullptr, "cannot make a key");

@@ -5,6 +5,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "net/tuning.hpp"
+
 namespace cairn::net {
 namespace {
 
@@ -34,7 +36,7 @@ class TlsStream final : public Stream {
   }
 
   Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
-    dry_ = false;
+    begin_call();
     std::size_t total = 0;
     if (established()) {
       total = open_into(first);
@@ -45,7 +47,7 @@ class TlsStream final : public Stream {
   }
 
   Result<std::size_t> write(std::span<const ByteView> pieces) override {
-    dry_ = false;
+    begin_call();
     if (!established() || !unsent_.empty()) return outcome(0);
     // Small pieces share a record. Whole records are sealed from where they lie.
     std::array<std::byte, record_bytes> gathered;
@@ -108,10 +110,15 @@ class TlsStream final : public Stream {
     return method;
   }
 
+  void begin_call() {
+    dry_ = false;
+    // OpenSSL's verdicts are read from a list of the thread's, which any other use of it may have added to.
+    if (ERR_peek_error() != 0) ERR_clear_error();
+  }
+
   /// Takes the TLS handshake as far as it can go.
   bool established() {
     if (established_ || !failure_.ok()) return established_;
-    ERR_clear_error();
     established_ = went_through(SSL_do_handshake(ssl_.get()));
     send_sealed();
     if (established_) {
@@ -141,9 +148,14 @@ class TlsStream final : public Stream {
   }
 
   void seal(ByteView bytes) {
+    if (bytes.empty() || !failure_.ok()) return;
+    // OpenSSL never replaces a key by itself.
+    if (records_under_key_ >= tuning::records_per_key &&
+        went_through(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)))
+      records_under_key_ = 0;
+    records_under_key_ += divide_up(bytes.size(), record_bytes);
     std::size_t taken = 0;
-    if (!bytes.empty() && failure_.ok())
-      went_through(SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &taken));
+    went_through(SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &taken));
   }
 
   /// Judges what an OpenSSL call returned.
@@ -208,6 +220,7 @@ class TlsStream final : public Stream {
   std::string unsent_;
   std::function<void()> writable_;
   Status failure_;
+  std::size_t records_under_key_ = 0;
   bool established_ = false;
   bool broken_ = false;   ///< OpenSSL has failed. After any other failure, what has arrived can be read.
   bool starved_ = false;  ///< OpenSSL holds no whole record.

@@ -15,6 +15,9 @@ constexpr Millis patience = 5s;
 /// The kernel probes a connection that has been idle this long, and gives up after as long again.
 constexpr std::chrono::seconds keepalive = 15s;
 
+/// TLS 1.3 lets one AES-GCM key seal 24 million records, which a fast link sends in minutes. This is 1 GiB.
+constexpr std::size_t records_per_key = 1 << 16;
+
 /// A connection drops new notices while this many bytes of them are queued.
 constexpr std::size_t queued_notice_bytes = 4 * MiB;
 /// A server takes no more calls from a client for which this many bytes are queued.
