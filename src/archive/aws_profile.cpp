@@ -1,5 +1,6 @@
 #include "archive/aws_profile.hpp"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 
 #include <fstream>
@@ -11,7 +12,17 @@ namespace {
 
 using Section = std::map<std::string, std::string>;
 
-/// An INI file, with one extension: the indented lines below "outer =" are stored as "outer.inner".
+/// In `[profile  "a b"]`, neither the quotes nor the second space are part of the name.
+std::string plain_heading(const std::string& heading) {
+  for (const std::string kind : {"profile ", "services "}) {
+    if (heading.starts_with(kind))
+      return kind + boost::trim_copy_if(heading.substr(kind.size()), boost::is_any_of(" \t\"'"));
+  }
+  return heading;
+}
+
+/// An INI file as Python reads it: names are in any case, and end at "=" or ":".
+/// The indented lines below "outer =" are stored as "outer.inner".
 std::map<std::string, Section> read_sections(const std::string& path) {
   std::map<std::string, Section> sections;
   std::error_code ignored;
@@ -26,11 +37,12 @@ std::map<std::string, Section> read_sections(const std::string& path) {
     const std::string line = boost::trim_copy(raw);
     if (line.empty() || line[0] == '#' || line[0] == ';') continue;
     if (line[0] == '[') {
-      section = boost::trim_copy(line.substr(1, line.find(']') - 1));
+      section = plain_heading(boost::trim_copy(line.substr(1, line.find(']') - 1)));
       sections[section];
       outer.clear();
-    } else if (const auto equals = line.find('='); equals != std::string::npos) {
-      const std::string name = boost::trim_copy(line.substr(0, equals));
+    } else if (const auto equals = line.find_first_of("=:"); equals != std::string::npos) {
+      const std::string name =
+          boost::to_lower_copy(boost::trim_copy(line.substr(0, equals)), std::locale::classic());
       const std::string value = boost::trim_copy(line.substr(equals + 1));
       const bool nested = !outer.empty() && raw[0] != line[0];
       sections[section][nested ? outer + name : name] = value;
@@ -55,10 +67,11 @@ Section read_aws_profile(const Environment& environment) {
   auto credentials = read_sections(credentials_path);
 
   std::string name = environment("AWS_PROFILE");
+  if (name.empty()) name = environment("AWS_DEFAULT_PROFILE");
   if (name.empty()) name = "default";
   const std::string heading = "profile " + name;
   if (name != "default" && !config.contains(heading) && !credentials.contains(name)) {
-    fail(Errc::invalid, "AWS_PROFILE is \"{}\", but neither {} nor {} has that profile", name, config_path,
+    fail(Errc::invalid, "the AWS profile is \"{}\", but neither {} nor {} has it", name, config_path,
          credentials_path);
   }
 

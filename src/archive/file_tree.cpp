@@ -104,8 +104,7 @@ bool FileTree::can_hold(std::string_view name) {
 }
 
 std::optional<ObjectFile> FileTree::find(const std::string& name) const {
-  Descriptor file(::openat(root_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
-  check(file || nothing_there(), "open", path_, name);
+  Descriptor file = open_if_there(name, 0);
   if (!file) return std::nullopt;
   struct stat status{};
   check(::fstat(file.get(), &status) == 0, "examine", path_, name);
@@ -124,6 +123,7 @@ void FileTree::remove(const std::string& name) const {
   std::string folder = folder_of(name);
   const Descriptor holder = open_folder(folder);
   if (!holder) return;
+  refresh_folder(holder.get());
   check(::unlinkat(holder.get(), name.c_str() + folder.size(), 0) == 0 || errno == ENOENT || errno == EISDIR,
         "remove", path_, name);
   sync(holder, folder);
@@ -145,11 +145,22 @@ void FileTree::sweep_uploads(std::chrono::seconds older_than) const {
   }
 }
 
+Descriptor FileTree::open_if_there(const std::string& name, int flags) const {
+  const auto open = [&] {
+    Descriptor opened(::openat(root_.get(), name.empty() ? "." : name.c_str(), flags | O_RDONLY | O_CLOEXEC));
+    check(opened || nothing_there(), "open", path_, name);
+    return opened;
+  };
+  if (Descriptor opened = open()) return opened;
+  // Another host may have made it, or a folder above it, since this one last looked.
+  refresh_folder(root_.get());
+  for (auto slash = name.find('/'); slash != std::string::npos; slash = name.find('/', slash + 1))
+    refresh_folder(root_.get(), name.substr(0, slash));
+  return open();
+}
+
 Descriptor FileTree::open_folder(const std::string& folder) const {
-  Descriptor opened(
-      ::openat(root_.get(), folder.empty() ? "." : folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check(opened || nothing_there(), "open", path_, folder);
-  return opened;
+  return open_if_there(folder, O_DIRECTORY);
 }
 
 Descriptor FileTree::make_folder(const std::string& folder) const {

@@ -61,6 +61,8 @@ class FileTree {
  private:
   FileTree(std::filesystem::path path, Descriptor root) : path_(std::move(path)), root_(std::move(root)) {}
 
+  /// The result is empty only if the file system's server has just said that there is no such name.
+  Descriptor open_if_there(const std::string& name, int flags) const;
   /// `folder` is empty or ends in a slash, here and below. The result is empty if it does not exist.
   Descriptor open_folder(const std::string& folder) const;
   Descriptor make_folder(const std::string& folder) const;

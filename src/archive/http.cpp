@@ -55,6 +55,8 @@ class Exchange {
   ~Exchange() {
     curl_multi_remove_handle(multi_, easy_);
     curl_easy_reset(easy_);
+    // Or libcurl would change the process's action for SIGPIPE while it frees the handle.
+    curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
     curl_slist_free_all(lines_);
   }
   Exchange(const Exchange&) = delete;
@@ -187,6 +189,8 @@ HttpReply HttpClient::send(const HttpRequest& request, Effort& effort) {
   if (!connection->easy || !connection->multi) fail(Errc::unavailable, "libcurl is out of resources");
   CURL* easy = connection->easy.get();
   curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+  // Or giving up would wait for a name server that does not answer.
+  curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);
   // HTTP/2 would only add a flow-control window to each bulk transfer.
   curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, connect_limit_ms);

@@ -17,6 +17,20 @@ bool is_object(const HttpReply& reply) {
 
 bool is_absent(const HttpReply& reply) { return reply.status == 404 && error_code(reply) == "NoSuchKey"; }
 
+S3Request with_crc(S3Request request) {
+  std::uint32_t crc = 0;
+  for (const ByteView part : request.body) crc = crc32c(part, crc);
+  request.headers[checksum_header] = crc32c_header(crc);
+  request.headers[checksum_kind_header] = "CRC32C";
+  return request;
+}
+
+/// Whether a server that does not know the checksum's headers could have said this.
+bool may_reject_crc(const HttpReply& reply) {
+  const std::string code = error_code(reply);
+  return code == "NotImplemented" || code == "InvalidArgument" || code == "InvalidRequest";
+}
+
 /// Where a reply's body lies in its object.
 struct Extent {
   std::uint64_t offset = 0;
@@ -93,7 +107,7 @@ class S3Archive final : public Archive {
     return effort.persevere([&] {
       // Every try looks first, because some servers ignore the condition.
       if (auto held = try_get(name, effort)) return std::move(*held);
-      const HttpReply reply = bucket_.send(request, effort);
+      const HttpReply reply = send_signed(request, effort);
       if (is_object(reply)) {
         counters.bytes_written += bytes.size();
       } else if (reply.status != 412) {
@@ -167,22 +181,26 @@ class S3Archive final : public Archive {
   /// Returns when the server has said that it checked these bytes and stored them. A CRC32C costs far
   /// less than a signed SHA-256, but only a server that repeats it in its reply has checked it.
   void upload(const std::string& name, std::span<const ByteView> body, Effort& effort) {
-    S3Request request{.method = "PUT", .name = name, .body = body};
+    const S3Request request{.method = "PUT", .name = name, .body = body};
     if (checks_crc_) {
-      std::uint32_t crc = 0;
-      for (const ByteView part : body) crc = crc32c(part, crc);
-      request.headers = {{payload_hash_header, unsigned_payload}, {checksum_header, crc32c_header(crc)}};
-      const HttpReply reply = bucket_.send(request, effort);
-      if (is_object(reply) && reply.header(checksum_header) == crc32c_header(crc)) return;
-      const std::string code = error_code(reply);
-      const bool unsupported =
-          code == "NotImplemented" || code == "InvalidArgument" || code == "InvalidRequest";
-      if (!is_object(reply) && !unsupported) bucket_.reject(request, reply);
-      checks_crc_ = false;
-      request.headers.clear();
+      S3Request cheap = with_crc(request);
+      cheap.headers[payload_hash_header] = unsigned_payload;
+      const HttpReply reply = bucket_.send(cheap, effort);
+      if (is_object(reply) && reply.header(checksum_header) == cheap.headers[checksum_header]) return;
+      if (!is_object(reply) && !may_reject_crc(reply)) bucket_.reject(request, reply);
     }
     const HttpReply reply = bucket_.send(request, effort);
     if (!is_object(reply)) bucket_.reject(request, reply);
+    checks_crc_ = false;
+  }
+
+  /// For bytes that cannot be replaced, and so are always signed. Object Lock demands a checksum besides.
+  HttpReply send_signed(const S3Request& request, Effort& effort) {
+    if (checks_crc_) {
+      HttpReply reply = bucket_.send(with_crc(request), effort);
+      if (!may_reject_crc(reply)) return reply;
+    }
+    return bucket_.send(request, effort);
   }
 
   std::optional<std::string> try_get(const std::string& name, Effort& effort) {

@@ -28,59 +28,86 @@ bool may_pass(long status, const std::string& code) {
   return status < 300 || (status >= 500 && status != 501);
 }
 
+bool refuses_keys(const HttpReply& reply) {
+  const std::string code = error_code(reply);
+  return reply.status == 403 || code == "ExpiredToken" || code == "InvalidToken" ||
+         code == "TokenRefreshRequired";
+}
+
+/// The bucket's region, if the reply is one that says to ask there. Otherwise empty.
+std::string region_named_in(const HttpReply& reply) {
+  if (reply.status / 100 != 3 && reply.status != 400) return "";
+  const std::string region = reply.header("x-amz-bucket-region");
+  return region.empty() ? error_field(reply, "Region") : region;
+}
+
+std::string path_of(const S3Settings& settings, const S3Request& request) {
+  if (!request.name.empty()) return settings.bucket_path + "/" + settings.prefix + request.name;
+  return settings.bucket_path.empty() ? "/" : settings.bucket_path;
+}
+
 }  // namespace
 
 std::string error_code(const HttpReply& reply) { return error_field(reply, "Code"); }
 
 S3Bucket::S3Bucket(const ArchiveConfig& config)
     : config_(config),
-      settings_(resolve_settings(config, process_environment)),
-      http_(settings_.ca_file, settings_.loopback),
-      credentials_(settings_.credentials) {}
-
-std::string S3Bucket::path_of(const S3Request& request) const {
-  if (!request.name.empty()) return settings_.bucket_path + "/" + settings_.prefix + request.name;
-  return settings_.bucket_path.empty() ? "/" : settings_.bucket_path;
-}
+      settings_(std::make_shared<S3Settings>(resolve_settings(config, process_environment))),
+      prefix_(settings_->prefix),
+      http_(settings_->ca_file, settings_->loopback) {}
 
 HttpReply S3Bucket::send(const S3Request& request, Effort& effort) {
-  RequestHead head{request.method, path_of(request), request.query, request.headers};
+  // The region and the keys may each need one correction.
+  for (int corrections = 0;; ++corrections) {
+    const auto used = settings();
+    HttpReply reply = send_with(*used, request, effort);
+    if (corrections == 2 || !correct(*used, reply)) return reply;
+  }
+}
+
+HttpReply S3Bucket::send_with(const S3Settings& settings, const S3Request& request, Effort& effort) {
+  RequestHead head{request.method, path_of(settings, request), request.query, request.headers};
   if (!head.headers.contains(payload_hash_header)) {
     Sha256 hash;
     for (const ByteView part : request.body) hash.add(part);
     head.headers[payload_hash_header] = hash.hex();
   }
-  const Credentials keys = credentials();
-  head.headers["host"] = settings_.host;
+  const Credentials& keys = settings.credentials;
+  head.headers["host"] = settings.host;
   head.headers[date_header] = timestamp(std::chrono::system_clock::now());
   if (!keys.session_token.empty()) head.headers["x-amz-security-token"] = keys.session_token;
-  head.headers.emplace("authorization", authorization(head, keys, settings_.region));
-  const std::string url = fmt::format("{}://{}{}", settings_.scheme, settings_.host, target_of(head));
+  head.headers.emplace("authorization", authorization(head, keys, settings.region));
+  const std::string url = fmt::format("{}://{}{}", settings.scheme, settings.host, target_of(head));
   return http_.send({request.method, url, head.headers, request.body, request.receiver}, effort);
+}
+
+bool S3Bucket::correct(const S3Settings& used, const HttpReply& reply) {
+  if (reply.status < 300) return false;
+  auto corrected = attempt([&] {
+    const std::string region = region_named_in(reply);
+    S3Settings better = region.empty() ? used : in_region(used, region);
+    if (refuses_keys(reply)) better.credentials = resolve_settings(config_, process_environment).credentials;
+    return better;
+  });
+  // Another thread may have made the same correction, so the settings of the moment say nothing.
+  if (!corrected.ok() || corrected.value() == used) return false;
+  const std::scoped_lock lock(mutex_);
+  settings_ = std::make_shared<S3Settings>(std::move(corrected.value()));
+  return true;
 }
 
 void S3Bucket::reject(const S3Request& request, const HttpReply& reply) {
   const std::string code = error_code(reply);
-  std::string cause =
+  const std::string cause =
       code.empty() ? "that is not what S3 would send" : code + ": " + error_field(reply, "Message");
-  const std::string region = reply.header("x-amz-bucket-region");
-  if (!region.empty() && region != settings_.region) cause += fmt::format(" (its region is {})", region);
-
-  const bool keys_refused = reply.status == 403 || code == "ExpiredToken" || code == "InvalidToken";
-  const bool again = may_pass(reply.status, code) || (keys_refused && reload_credentials());
-  fail(again ? Errc::unavailable : Errc::refused, "{} {}://{}{}: status {}, {}", request.method,
-       settings_.scheme, settings_.host, path_of(request), reply.status, cause);
+  const auto now = settings();
+  fail(may_pass(reply.status, code) ? Errc::unavailable : Errc::refused, "{} {}://{}{}: status {}, {}",
+       request.method, now->scheme, now->host, path_of(*now, request), reply.status, cause);
 }
 
-Credentials S3Bucket::credentials() {
+std::shared_ptr<const S3Settings> S3Bucket::settings() {
   const std::scoped_lock lock(mutex_);
-  return credentials_;
-}
-
-bool S3Bucket::reload_credentials() {
-  auto fresh = attempt([&] { return resolve_settings(config_, process_environment).credentials; });
-  const std::scoped_lock lock(mutex_);
-  return fresh.ok() && std::exchange(credentials_, fresh.value()) != fresh.value();
+  return settings_;
 }
 
 }  // namespace cairn::archive

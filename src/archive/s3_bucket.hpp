@@ -24,23 +24,24 @@ class S3Bucket {
   /// Throws Invalid as resolve_settings does.
   explicit S3Bucket(const ArchiveConfig& config);
 
-  const std::string& prefix() const { return settings_.prefix; }
-  /// One try. Throws as HttpClient::send does.
+  const std::string& prefix() const { return prefix_; }
+  /// One try, made again at once if the reply names the right region or the keys have been renewed in their
+  /// file. Throws as HttpClient::send does.
   HttpReply send(const S3Request& request, Effort& effort);
   /// For a reply that is not the expected one: throws Refused if trying again cannot help, else Unavailable.
   [[noreturn]] void reject(const S3Request& request, const HttpReply& reply);
 
  private:
-  std::string path_of(const S3Request& request) const;
-  Credentials credentials();
-  /// Temporary keys are renewed in their file while a node runs. Returns whether they have changed.
-  bool reload_credentials();
+  HttpReply send_with(const S3Settings& settings, const S3Request& request, Effort& effort);
+  /// Returns whether there are now other settings than those that got this reply.
+  bool correct(const S3Settings& used, const HttpReply& reply);
+  std::shared_ptr<const S3Settings> settings();
 
   const ArchiveConfig config_;
-  const S3Settings settings_;
-  HttpClient http_;
   std::mutex mutex_;
-  Credentials credentials_;
+  std::shared_ptr<const S3Settings> settings_;
+  const std::string prefix_;
+  HttpClient http_;
 };
 
 }  // namespace cairn::archive

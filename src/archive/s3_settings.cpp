@@ -104,13 +104,23 @@ void locate_at_endpoint(const std::string& endpoint, const std::string& bucket, 
       host == "localhost" || host == "[::1]" || (host.starts_with("127.") && made_of(host, "0123456789."));
 }
 
+void set_region(const std::string& region, S3Settings& settings) {
+  if (!fits_in_header(region)) fail(Errc::invalid, "\"{}\" is not a region", region);
+  settings.region = region;
+}
+
+std::string_view domain_of(const std::string& region) {
+  if (region.starts_with("cn-")) return "amazonaws.com.cn";
+  return region.starts_with("eusc-") ? "amazonaws.eu" : "amazonaws.com";
+}
+
 void locate_at_aws(const std::string& bucket, S3Settings& settings) {
   if (!made_of(settings.region, host_letters)) {
     fail(Errc::invalid, "\"{}\" is not the name of an AWS region", settings.region);
   }
+  settings.aws_bucket = bucket;
   settings.scheme = "https";
-  settings.host =
-      fmt::format("s3.{}.amazonaws.com{}", settings.region, settings.region.starts_with("cn-") ? ".cn" : "");
+  settings.host = fmt::format("s3.{}.{}", settings.region, domain_of(settings.region));
   // AWS's wildcard certificate covers only one label, so a bucket with dots stays in the path.
   if (made_of(bucket, host_letters)) {
     settings.host = bucket + "." + settings.host;
@@ -139,9 +149,8 @@ S3Settings resolve_settings(const ArchiveConfig& config, const Environment& envi
   S3Settings settings;
   if (path != bucket) settings.prefix = path.substr(bucket.size() + 1) + "/";
   settings.credentials = sources.credentials();
-  settings.region = sources.setting(config.region, {"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
-  if (settings.region.empty()) settings.region = "us-east-1";
-  if (!fits_in_header(settings.region)) fail(Errc::invalid, "\"{}\" is not a region", settings.region);
+  const std::string region = sources.setting(config.region, {"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
+  set_region(region.empty() ? "us-east-1" : region, settings);
 
   const std::string endpoint =
       sources.setting(config.endpoint, {"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}, "endpoint_url");
@@ -159,6 +168,12 @@ S3Settings resolve_settings(const ArchiveConfig& config, const Environment& envi
   if (settings.scheme == "https") {
     settings.ca_file = sources.setting(config.ca_file, {"AWS_CA_BUNDLE"}, "ca_bundle");
   }
+  return settings;
+}
+
+S3Settings in_region(S3Settings settings, const std::string& region) {
+  set_region(region, settings);
+  if (!settings.aws_bucket.empty()) locate_at_aws(settings.aws_bucket, settings);
   return settings;
 }
 

@@ -16,6 +16,7 @@ constexpr const char* signing_algorithm = "AWS4-HMAC-SHA256";
 constexpr const char* date_header = "x-amz-date";
 constexpr const char* payload_hash_header = "x-amz-content-sha256";
 constexpr const char* checksum_header = "x-amz-checksum-crc32c";
+constexpr const char* checksum_kind_header = "x-amz-sdk-checksum-algorithm";
 constexpr const char* unsigned_payload = "UNSIGNED-PAYLOAD";
 
 struct Credentials {

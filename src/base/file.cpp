@@ -1,11 +1,13 @@
 #include "base/file.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "base/result.hpp"
@@ -90,8 +92,18 @@ void write_file_durably(const std::filesystem::path& file, std::string_view cont
 
 void create_private_folder(const std::filesystem::path& folder) {
   std::error_code error;
+  std::vector<std::filesystem::path> parents;  // Of the folders that are yet to be made.
+  for (auto above = absolute(folder); !exists(above, error) && above.has_relative_path();)
+    parents.push_back(above = above.parent_path());
   if (create_directories(folder, error)) permissions(folder, std::filesystem::perms::owner_all, error);
   if (error) fail(Errc::io, "cannot create the folder '{}': {}", folder.string(), error.message());
+  for (const auto& parent : parents) sync_folder(parent);
+}
+
+void refresh_folder(int from, const std::string& path) {
+  // Whatever is wrong with the folder shows in the call that follows.
+  struct statx about{};
+  ::statx(from, path.c_str(), AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MTIME, &about);
 }
 
 void sync_folder(const std::filesystem::path& folder) {

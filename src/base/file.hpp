@@ -47,8 +47,12 @@ std::string read_file(const std::filesystem::path& file);
 void write_file_durably(const std::filesystem::path& file, std::string_view contents);
 
 /// Creates the folder for its owner alone, and any missing parents as usual. One that exists is left as it
-/// is.
+/// is. What it creates is durable.
 void create_private_folder(const std::filesystem::path& folder);
+
+/// NFS remembers which names a folder has and lacks, for up to a minute. This makes it ask its server again.
+/// `path` is relative to the descriptor `from`, and may be empty.
+void refresh_folder(int from, const std::string& path = "");
 
 /// Makes the creations, renames and deletions in a folder durable.
 void sync_folder(const std::filesystem::path& folder);

@@ -22,10 +22,14 @@ enum class Fault : std::uint8_t {
   ignore_range,
   ignore_condition,
   ignore_checksum,
+  reject_checksum,
+  demand_checksum,
+  other_region,
 };
-constexpr std::array fault_names = {"outage",       "error",        "error_in_200",     "proxy_404",
-                                    "lost_reply",   "lost_write",   "damage_upload",    "short_body",
-                                    "omit_listing", "ignore_range", "ignore_condition", "ignore_checksum"};
+constexpr std::array fault_names = {
+    "outage",           "error",           "error_in_200",    "proxy_404",       "lost_reply",
+    "lost_write",       "damage_upload",   "short_body",      "omit_listing",    "ignore_range",
+    "ignore_condition", "ignore_checksum", "reject_checksum", "demand_checksum", "other_region"};
 
 struct Counters {
   using Counter = std::atomic<std::uint64_t>;

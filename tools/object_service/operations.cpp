@@ -124,6 +124,12 @@ void Call::answer(const Reply& reply) const {
 
 void put_object(const Call& call) {
   ++call.conditions.counters.puts;
+  const Headers& given = call.request.headers;
+  if (given.contains(archive::checksum_header) && call.conditions.strikes(Fault::reject_checksum))
+    throw S3Error(400, "InvalidArgument", "The checksum's header is unknown here.");
+  if (!given.contains(archive::checksum_kind_header) && !given.contains("content-md5") &&
+      call.conditions.strikes(Fault::demand_checksum))
+    throw S3Error(400, "InvalidRequest", "A bucket with Object Lock needs a checksum.");
   FileTree::Upload upload(call.bucket);
   const std::string checksum = receive_object(call, upload);
   Reply reply{.headers = {{"etag", "\"gone\""}}};

@@ -81,7 +81,7 @@ void Service::handle(Connection& connection, const Request& request) {
 
   ++conditions.counters.requests;
   std::this_thread::sleep_for(Millis(conditions.latency_ms));
-  if (intercept(connection)) return;
+  if (intercept(connection, request)) return;
   const auto bucket = archive::is_plain_path(name) ? FileTree::open(folder_ / name) : std::nullopt;
   if (!bucket) throw S3Error(404, "NoSuchBucket", "There is no such bucket.");
   dispatch({connection, request, conditions, *bucket, key});
@@ -96,10 +96,17 @@ void Service::control(Connection& connection, const Request& request, const std:
   connection.send({200, {{"content-type", "application/json"}}, conditions.json()});
 }
 
-bool Service::intercept(Connection& connection) {
+bool Service::intercept(Connection& connection, const Request& request) {
   if (conditions.strikes(Fault::outage)) throw HangUp();
   if (conditions.strikes(Fault::error)) throw S3Error(503, "SlowDown", "An injected fault.");
   if (conditions.strikes(Fault::error_in_200)) throw S3Error(200, "InternalError", "An injected fault.");
+  if (request.header("authorization").find("/eu-north-1/s3/") == std::string::npos &&
+      conditions.strikes(Fault::other_region)) {
+    Reply reply = error_reply({301, "PermanentRedirect", "The bucket is in another region."});
+    reply.headers["x-amz-bucket-region"] = "eu-north-1";
+    connection.send(reply);
+    return true;
+  }
   if (!conditions.strikes(Fault::proxy_404)) return false;
   connection.send({404, {{"content-type", "text/html"}}, "<html><body>No route</body></html>"});
   return true;

@@ -27,7 +27,7 @@ class Service {
   void handle(Connection& connection, const Request& request);
   void control(Connection& connection, const Request& request, const std::string& command);
   /// Returns whether a fault has answered in the operation's place.
-  bool intercept(Connection& connection);
+  bool intercept(Connection& connection, const Request& request);
 
   const std::filesystem::path folder_;
   const archive::Credentials credentials_;

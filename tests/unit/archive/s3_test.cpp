@@ -126,7 +126,42 @@ TEST_F(S3, KeysThatAreRenewedInTheirFileAreTakenUp) {
   archive = open({.url = service.config.url, .endpoint = service.config.endpoint});
   EXPECT_THROW(archive->get("a", patient), Refused);
   write_keys(service.config.secret_key);
-  EXPECT_EQ(archive->get("a", patient), "stored");
+
+  // Every request that was on its way with the old keys is sent again, not just the first to come back.
+  service.signal(SIGSTOP);
+  std::vector<std::future<std::optional<std::string>>> gets(8);
+  for (auto& get : gets) get = std::async(std::launch::async, [&] { return archive->get("a", patient); });
+  gets[0].wait_for(200ms);
+  service.signal(SIGCONT);
+  for (auto& get : gets) EXPECT_EQ(get.get(), "stored");
+}
+
+void expect_all_to_work(const ArchiveConfig& config) {
+  open(config)->put("b", one_part(random_text(2 * MiB)), patient);
+  EXPECT_EQ(open(config)->create("c", "bytes", patient), "bytes");
+  EXPECT_EQ(text_of(open(config)->get_range("c", 1, 2, patient).value()), "yt");
+  EXPECT_EQ(open(config)->size_of("b", patient), 2 * MiB);
+  open(config)->remove("c", patient);
+  EXPECT_THAT(open(config)->list("b", patient), testing::ElementsAre("b"));
+  EXPECT_EQ(open(config)->get("c", patient), std::nullopt);
+}
+
+TEST_F(S3, AChecksumMayBeDemandedOrRejected) {
+  for (const char* fault : {"demand_checksum=1", "reject_checksum=1"}) {
+    service.fault({"clear=1", fault});
+    expect_all_to_work(service.config);
+  }
+}
+
+TEST_F(S3, TheRegionIsLearnedFromARedirectAndKept) {
+  service.fault({"other_region=1"});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(archive->get("a", patient), "stored");
+  EXPECT_EQ(service.stats()["injected"]["other_region"], 1);
+  expect_all_to_work(service.config);
+}
+
+TEST(RealS3, TheRegionIsLearnedFromARefusedSignature) {
+  expect_all_to_work(Minio(false, "eu-north-1").config);
 }
 
 void expect_refusals(const ArchiveConfig& good) {

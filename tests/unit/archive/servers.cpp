@@ -165,7 +165,7 @@ nlohmann::json ObjectService::stats() const {
       run_or_throw({OBJECT_SERVICE_PROGRAM, "stats", "--endpoint", config.endpoint}));
 }
 
-Minio::Minio(bool tls) {
+Minio::Minio(bool tls, const std::string& region) {
   std::string program = process_environment("CAIRN_MINIO");
   if (program.empty()) program = "minio";
   if (run({program, "--version"}).code != 0) {
@@ -183,9 +183,11 @@ Minio::Minio(bool tls) {
       Words{program, "server", "--address", address, "--certs-dir", certificates, scratch.path / "data"},
       scratch.path / "log",
       Words{"MINIO_ROOT_USER=" + keys().access_key, "MINIO_ROOT_PASSWORD=" + keys().secret_key,
-            "MINIO_UPDATE=off", "MINIO_BROWSER=off"});
+            "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_SITE_REGION=" + region});
 
-  S3Bucket bucket(config);
+  ArchiveConfig own = config;
+  if (!region.empty()) own.region = region;
+  S3Bucket bucket(own);
   Effort effort(patient);
   effort.persevere([&] {
     const S3Request request{.method = "PUT"};

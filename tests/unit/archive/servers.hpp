@@ -86,8 +86,8 @@ class ObjectService : public Site {
 /// Throws if MinIO is neither $CAIRN_MINIO nor on the PATH.
 class Minio : public Site {
  public:
-  /// With `tls`, its certificate comes from a new private authority.
-  explicit Minio(bool tls);
+  /// With `tls`, its certificate comes from a new private authority. `config` does not name the region.
+  explicit Minio(bool tls, const std::string& region = "");
 
  private:
   std::optional<Child> child_;

@@ -105,6 +105,26 @@ TEST_F(Settings, ANamedProfileIsReadFromNamedFiles) {
   expect_invalid("\"lba\"");
 }
 
+TEST_F(Settings, TheFilesAreReadAsAwsToolsReadThem) {
+  write_aws_files();
+  write_file_durably(home.path / ".aws/config",
+                     "[profile  \"my lab\"]\nAWS_ACCESS_KEY_ID=upper\n"
+                     "aws_secret_access_key: a=b\nendpoint_url: https://lab.test:9000\n");
+  config.access_key = config.secret_key = "";
+  variables["AWS_DEFAULT_PROFILE"] = "my lab";
+  EXPECT_EQ(resolve().credentials, (Credentials{"upper", "a=b", ""}));
+  EXPECT_EQ(resolve().host, "lab.test:9000");
+}
+
+TEST_F(Settings, AServerCanChangeTheRegionButNotNameAHost) {
+  EXPECT_EQ(in_region(resolve(), "eu-north-1").url(), "https://bucket.s3.eu-north-1.amazonaws.com");
+  EXPECT_EQ(in_region(resolve(), "eusc-de-east-1").url(), "https://bucket.s3.eusc-de-east-1.amazonaws.eu");
+  EXPECT_THROW(in_region(resolve(), "other.test/"), Invalid);
+  config.endpoint = "https://store.test";
+  EXPECT_EQ(in_region(resolve(), "eu-north-1").url(), "https://store.test/bucket");
+  EXPECT_THROW(in_region(resolve(), "two words"), Invalid);
+}
+
 TEST_F(Settings, BadInputNamesItsCause) {
   for (const char* endpoint : {"store.test:9000", "ftp://store.test", "http://", "https://store.test/?a"}) {
     config.endpoint = endpoint;
