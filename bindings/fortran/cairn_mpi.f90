@@ -22,7 +22,7 @@ module cairn_mpi
   end interface
 
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_rank, MPI_Comm_size, MPI_Type_create_f90_integer, &
-    MPI_Bcast
+    MPI_Comm_test_inter, MPI_Bcast
 
 contains
 
@@ -39,7 +39,7 @@ contains
     type(cairn_participant), intent(out) :: me
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    logical :: started, ended
+    logical :: started, ended, two_groups
     integer :: code, error
     type(c_ptr) :: job
 
@@ -51,7 +51,12 @@ contains
     else
       call MPI_Comm_rank(comm, me%rank, error)
       if (error == 0) call MPI_Comm_size(comm, me%ranks, error)
-      if (error /= 0) code = failure(cairn_io, 'MPI could not tell the communicator''s rank and size')
+      if (error == 0) call MPI_Comm_test_inter(comm, two_groups, error)
+      if (error /= 0) then
+        code = failure(cairn_io, 'MPI could not tell the communicator''s rank and size')
+      else if (two_groups) then
+        code = failure(cairn_invalid, 'an intercommunicator has two ranks 0; merge it first')
+      end if
     end if
     if (code == cairn_ok) code = c_agree_on_job(me%rank, c_funloc(broadcast), c_loc(comm), job)
     if (code == cairn_ok) me%job = text_at(job)

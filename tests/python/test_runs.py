@@ -203,11 +203,13 @@ def test_mpi_ranks_write_and_a_new_launch_restarts(run: cairn.Run) -> None:
     script(run, """
         from mpi4py import MPI
         me = cairn.mpi.participant(MPI.COMM_WORLD)
-        try:
-            cairn.mpi.participant(MPI.COMM_NULL)
-            sys.exit("COMM_NULL was taken")
-        except cairn.Invalid:
-            MPI.Finalize()
+        for bad in MPI.COMM_NULL, MPI.COMM_SELF.Create_intercomm(0, MPI.COMM_WORLD, 1 - me.rank):
+            try:
+                cairn.mpi.participant(bad)
+                sys.exit("a communicator without one group was taken")
+            except cairn.Invalid:
+                pass
+        MPI.Finalize()
         version = run.restart(me)
         assert me.ranks == 2 and me.job != version.info.job
         assert [version.get(key).tolist() for key in version] == [[0, 0], [1, 1], [2, 2]]

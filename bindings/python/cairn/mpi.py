@@ -18,6 +18,8 @@ class Communicator(Protocol):
 
     def Get_size(self) -> int: ...
 
+    def Is_inter(self) -> bool: ...
+
     def bcast(self, obj: Any, root: int = ...) -> Any: ...
 
 
@@ -32,6 +34,8 @@ def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False
         raise TypeError(f"expected a cairn.Participant or a communicator, not {type(comm).__name__}")
     if not comm:
         raise Invalid("the communicator is MPI.COMM_NULL")
+    if comm.Is_inter():
+        raise Invalid("an intercommunicator has two ranks 0; merge it first")
     token = comm.bcast(_first_token or f"mpi-{secrets.token_hex(12)}", root=0)
     _first_token = _first_token or token
     return Participant(comm.Get_rank(), comm.Get_size(), token, attempt, take_over)

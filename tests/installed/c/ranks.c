@@ -11,6 +11,10 @@ int main(void) {
   OK(cairn_mpi_participant(MPI_COMM_WORLD, &me));
   OK(cairn_mpi_participant(MPI_COMM_SELF, &alone));
   CHECK(me.ranks == 3 && alone.ranks == 1 && same(me.job, alone.job));
+  MPI_Comm group = MPI_COMM_NULL, both = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, me.rank == 0, 0, &group);
+  MPI_Intercomm_create(group, 0, MPI_COMM_WORLD, me.rank == 0, 0, &both);
+  FAILS(cairn_mpi_participant(both, &alone), CAIRN_INVALID, "intercommunicator");
   MPI_Finalize();
 
   const char* keys[] = {"zero", "one", "two"};

@@ -6,7 +6,7 @@ program ranks
   implicit none
   type(cairn_participant) :: me, alone
   type(cairn_array) :: array
-  integer :: error, all_ranks(3)
+  integer :: error, all_ranks(3), group, both
 
   call cairn_mpi_participant(MPI_COMM_WORLD, me, stat, message)
   call failed(cairn_invalid, 'MPI_Init')
@@ -14,6 +14,10 @@ program ranks
   call cairn_mpi_participant(MPI_COMM_WORLD, me)
   call cairn_mpi_participant(MPI_COMM_SELF, alone)
   call check(me%ranks == 3 .and. alone%ranks == 1 .and. me%job == alone%job, 'one token for the launch')
+  call MPI_Comm_split(MPI_COMM_WORLD, min(me%rank, 1), 0, group, error)
+  call MPI_Intercomm_create(group, 0, MPI_COMM_WORLD, 1 - min(me%rank, 1), 0, both, error)
+  call cairn_mpi_participant(both, alone, stat, message)
+  call failed(cairn_invalid, 'intercommunicator')
   call MPI_Finalize(error)
 
   call start('fortran-ranks')
