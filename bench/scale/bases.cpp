@@ -39,6 +39,7 @@ Reading read_back(const std::filesystem::path& cluster, const std::string& run,
   }
   std::vector<std::uint64_t> words(writers.size() * block_words, 1);
   std::vector<ReadRequest> requests;
+  requests.reserve(writers.size());
   for (std::uint64_t block = 0; block < writers.size(); ++block)
     requests.push_back({key_of(block), 0, &words[block * block_words], block_words * 8});
   const double began = wall_s();
