@@ -188,7 +188,6 @@ int main(int argc, char** argv) {
   auto outcome = attempt([&] {
     fs::create_directory(settings.folder);
     run_store(settings);
-    return Done{};
   });
   fmt::print("\n");
   fs::remove_all(settings.folder);

@@ -1,6 +1,6 @@
 // The index of blocks like the lab's smallest, with no data and no network: the real key lists, shelves
 // and pages, one step after another on one thread.
-#include "client/key_list.hpp"
+#include "client/write/key_list.hpp"
 #include "format/frame.hpp"
 #include "mesh.hpp"
 #include "node/index/key_shelf.hpp"

@@ -66,11 +66,16 @@ class [[nodiscard]] Result {
 template <class T>
 using Callback = std::function<void(Result<T>)>;
 
-/// Runs `work`, and returns what it returned or threw.
-template <class Work>
-auto attempt(Work&& work) -> Result<decltype(work())> {
+/// Runs `work`, and returns what it returned or threw. Work that returns nothing gives Done.
+template <class Work, class Value = std::invoke_result_t<Work&>>
+auto attempt(Work&& work) -> Result<std::conditional_t<std::is_void_v<Value>, Done, Value>> {
   try {
-    return work();
+    if constexpr (std::is_void_v<Value>) {
+      work();
+      return Done{};
+    } else {
+      return work();
+    }
   } catch (...) {
     return current_failure();
   }

@@ -11,14 +11,18 @@ namespace utf = boost::locale::utf;
 
 bool is_character(utf::code_point point) { return point != utf::illegal && point != utf::incomplete; }
 
+/// Whether it is shown as \xNN.
+bool is_unprintable(utf::code_point point) {
+  return !is_character(point) || point < 0x20 || (point >= 0x7f && point < 0xa0);
+}
+
 /// With `as_message`, line breaks and backslashes are left alone.
 std::string escaped(std::string_view text, bool as_message) {
   std::string out;
   for (const char* at = text.begin(); at != text.end();) {
     const char* next = at;
     const utf::code_point point = utf::utf_traits<char>::decode(next, text.end());
-    const bool control = point < 0x20 || (point >= 0x7f && point < 0xa0);
-    if (!is_character(point) || (control && !(as_message && point == '\n'))) {
+    if (is_unprintable(point) && !(as_message && point == '\n')) {
       out += fmt::format("\\x{:02x}", static_cast<unsigned char>(*at++));
       continue;
     }
@@ -50,7 +54,7 @@ std::string quote(std::string_view text) {
     const char* start = next;
     const utf::code_point point = utf::utf_traits<char>::decode(next, shown.end());
     if (point == '"' || point == '\\') quoted += '\\';
-    if (!is_character(point) || point < 0x20 || (point >= 0x7f && point < 0xa0)) {
+    if (is_unprintable(point)) {
       quoted += fmt::format("\\x{:02x}", static_cast<unsigned char>(*start));
       next = start + 1;
     } else {

@@ -78,7 +78,6 @@ Words keys_of(const Version& version, const std::string& start) {
       const std::size_t slash = block.key.find('/', start.size());
       keys.insert(block.key.substr(0, slash == std::string::npos ? slash : slash + 1));
     });
-    return Done{};
   });
   return {keys.begin(), keys.end()};
 }

@@ -29,8 +29,7 @@ void fill_or_abort(Transaction& transaction, const Part& part, Progress& progres
     part.fill(transaction, progress);
   } catch (const Error& error) {
     // The first failure is the one to report, whether or not the store hears of it.
-    (void)attempt(
-        [&] { return transaction.abort(fmt::format("rank {}: {}", part.me.rank, error.what())), Done{}; });
+    (void)attempt([&] { transaction.abort(fmt::format("rank {}: {}", part.me.rank, error.what())); });
     throw;
   }
 }

@@ -1,6 +1,7 @@
 #include "client/context.hpp"
 
-#include "client/writer.hpp"
+#include "base/domains.hpp"
+#include "client/write/writer.hpp"
 
 namespace cairn::client {
 namespace {
@@ -8,7 +9,6 @@ namespace {
 // Enough segments to keep the links busy while the next is filled. Any further memory holds copies.
 constexpr std::size_t segments_in_flight = 5;
 constexpr std::size_t largest_shard_bytes = 512 * KiB;
-constexpr std::size_t widest_stripe = limits::data_shards + limits::parity_shards;
 
 unsigned crew_size(const StoreOptions& options) {
   return std::clamp<std::size_t>(options.threads, 1, options.memory_bytes / limits::min_client_memory_bytes);

@@ -3,10 +3,10 @@
 
 #include <cairn/cairn.hpp>
 
-#include "client/crew.hpp"
-#include "client/home.hpp"
-#include "client/memory_pool.hpp"
-#include "client/page_cache.hpp"
+#include "base/crew.hpp"
+#include "client/read/page_cache.hpp"
+#include "client/write/home.hpp"
+#include "client/write/memory_pool.hpp"
 
 namespace cairn::client {
 

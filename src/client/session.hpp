@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/threads.hpp"
-#include "client/bare_archive.hpp"
 #include "client/links.hpp"
+#include "client/read/bare_archive.hpp"
 #include "commit/queries.hpp"
 
 namespace cairn::client {

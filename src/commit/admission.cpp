@@ -10,7 +10,7 @@ void Admission::consider(Party& party) {
   const Report& report = party.report;
   const Ledger& ledger = state_.ledger;
   const TxnId known = report.writing ? report.writing->txn : TxnId::none;
-  const auto checked = attempt([&] { return check_report(report), Done{}; });
+  const auto checked = attempt([&] { check_report(report); });
   if (!checked.ok()) return refuse(party, checked.failure());
 
   const bool halted = !ledger.cluster().halted.empty();

@@ -36,8 +36,7 @@ std::optional<std::string> read_note(Folder& folder, std::string_view path) {
 void leave_failure(Folder& staging, const Status& why) {
   // If even this fails, the others end at their deadline.
   (void)attempt([&] {
-    return leave_note(staging, "failed", static_cast<char>('a' + static_cast<int>(why.code)) + why.message),
-           Done{};
+    leave_note(staging, "failed", static_cast<char>('a' + static_cast<int>(why.code)) + why.message);
   });
 }
 

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "client/crew.hpp"
+#include "base/crew.hpp"
 #include "files/folder.hpp"
 
 namespace cairn::files {
@@ -29,7 +29,7 @@ class Workers {
   }
 
  private:
-  client::Crew crew_;
+  Crew crew_;
   std::vector<Folder> folders_;
 };
 

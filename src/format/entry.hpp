@@ -18,6 +18,11 @@ struct Extent {
   std::uint32_t length = 0;           ///< Raw bytes of the block.
   std::uint32_t frame_bytes = 0;      ///< Raw bytes in each frame but the last. 0 if there is one frame.
   std::vector<std::uint32_t> frames;  ///< Stored lengths.
+
+  /// How many of `size` bytes from `within` the extent lie in the same frame as the first.
+  std::uint64_t in_one_frame(std::uint64_t within, std::uint64_t size) const {
+    return frame_bytes == 0 ? size : std::min(size, frame_bytes - (skip + within) % frame_bytes);
+  }
 };
 
 struct BlockEntry {

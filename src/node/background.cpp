@@ -1,5 +1,6 @@
 #include "node/background.hpp"
 
+#include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -25,7 +26,10 @@ void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& st
     std::unique_lock lock(mutex);
     if (trouble.ok()) {
       lock.unlock();
-      const auto result = attempt([&] { return check_stop(stop), job.work(), Done{}; });
+      const auto result = attempt([&] {
+        check_stop(stop);
+        job.work();
+      });
       lock.lock();
       if (!result.ok() && trouble.ok()) trouble = result.failure();
     }

@@ -1,7 +1,7 @@
 // What the drain and the repair have in common: a portion's segments, and bounded parallel work on them.
 #pragma once
 
-#include "client/segment_reader.hpp"
+#include "client/read/segment_reader.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {

@@ -94,8 +94,7 @@ void Gate::consider(Arrival arrival) {
   } catch (...) {
     return turn_away(arrival, current_failure());
   }
-  const auto routed =
-      attempt([&] { return router_.route(arrival.peer, std::move(arrival.in), arrival.respond), Done{}; });
+  const auto routed = attempt([&] { router_.route(arrival.peer, std::move(arrival.in), arrival.respond); });
   if (!routed.ok()) arrival.respond(routed.failure());
 }
 

@@ -1,6 +1,7 @@
 #include "node/repair.hpp"
 
-#include "client/shard_sender.hpp"
+#include "client/read/open_index.hpp"
+#include "client/write/shard_sender.hpp"
 #include "format/entry.hpp"
 #include "format/parity.hpp"
 #include "node/peer_protocol.hpp"
@@ -135,7 +136,7 @@ bool can_be_read(Resources& node, const commit::Record& record) {
     demand(page.segment);
     return client::decode_page(reader.read(page, background_read));
   });
-  const auto visited = attempt([&] { return format::visit_segments(index, demand), Done{}; });
+  const auto visited = attempt([&] { format::visit_segments(index, demand); });
   if (!visited.ok() && visited.code() != Errc::lost) raise(visited.failure());
   return visited.ok();
 }

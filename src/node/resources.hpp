@@ -4,9 +4,9 @@
 #include "archive/archive.hpp"
 #include "base/budget.hpp"
 #include "base/membership.hpp"
-#include "client/archived_frames.hpp"
-#include "client/memory_pool.hpp"
+#include "client/read/archived_frames.hpp"
 #include "client/session.hpp"
+#include "client/write/memory_pool.hpp"
 #include "store/disk_set.hpp"
 
 namespace cairn::node {

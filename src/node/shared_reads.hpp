@@ -1,7 +1,7 @@
 // Serves index pages, and blocks that every rank reads, from this node's memory.
 #pragma once
 
-#include "client/segment_reader.hpp"
+#include "client/read/segment_reader.hpp"
 #include "node/fetch_cache.hpp"
 #include "node/resources.hpp"
 

@@ -27,7 +27,10 @@ void Stager::take_orders(net::Router& router, Work work) {
     orders_.run(
         [this, work, segment = order.segment, patience, due = after(patience),
          reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
-          reply(attempt([&] { return check_due(due), work(segment, patience), Done{}; }));
+          reply(attempt([&] {
+            check_due(due);
+            work(segment, patience);
+          }));
         },
         call.client);
   });
@@ -61,8 +64,7 @@ void Stager::read(const ReadArchived& request, Owner client, const Callback<Buff
   shards_.read(
       copy, range.offset, range.length, false, priority,
       [=, this](Result<Buffer> bytes) {
-        const auto good =
-            attempt([&] { return format::check_frames(bytes.value(), copy.segment, range.offset), Done{}; });
+        const auto good = attempt([&] { format::check_frames(bytes.value(), copy.segment, range.offset); });
         if (good.ok()) return done(std::move(bytes));
         // Checking the whole copy makes the store forget it if it is damaged.
         shards_.read(copy, 0, 1, true, priority,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -25,7 +26,6 @@ Packs packs_of(Resources& node, const commit::SweepTask& task, const std::stop_t
   const auto read = attempt([&] {
     format::visit_segments(index, note);
     format::visit_borrowed(index, note);
-    return Done{};
   });
   if (!read.ok() && read.code() != Errc::not_found) raise(read.failure());
   return packs;

@@ -20,8 +20,7 @@ void flush(catalog::Catalog& catalog, const std::vector<catalog::Change>& change
                            next + std::min<std::ptrdiff_t>(catalog::atomic_changes, changes.end() - next));
     next += std::ssize(part);
     for (client::Retry retry({catalog_patience, stop});;) {
-      const auto result =
-          attempt([&] { return part.empty() ? catalog.confirm(stop) : catalog.write(part, stop), Done{}; });
+      const auto result = attempt([&] { part.empty() ? catalog.confirm(stop) : catalog.write(part, stop); });
       if (result.ok()) break;
       retry.again(result.failure());
     }
@@ -85,7 +84,7 @@ void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
     coordinator_.step();
     if (auto changes = coordinator_.outbox().begin_flush()) {
       writer.run([this, &catalog, stop, changes = std::move(*changes)] {
-        post([this, flushed = attempt([&] { return flush(catalog, changes, stop), Done{}; })]() mutable {
+        post([this, flushed = attempt([&] { flush(catalog, changes, stop); })]() mutable {
           flushed.value();
           coordinator_.outbox().end_flush();
         });

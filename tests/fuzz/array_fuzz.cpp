@@ -14,7 +14,7 @@ void require_sound(const Region& region) {
 }
 
 void require_clean(const std::function<void()>& work) {
-  const Errc code = attempt([&] { return work(), Done{}; }).code();
+  const Errc code = attempt([&] { work(); }).code();
   require(code == Errc::ok || code == Errc::corrupt, "errors are clean");
 }
 

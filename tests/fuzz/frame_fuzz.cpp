@@ -15,10 +15,7 @@ namespace {
 using Bytes = std::vector<std::byte>;
 
 void expect_clean(const std::function<void()>& work) {
-  const auto result = attempt([&] {
-    work();
-    return Done{};
-  });
+  const auto result = attempt([&] { work(); });
   require(result.ok() || result.code() == Errc::corrupt || result.code() == Errc::refused,
           "errors are clean");
 }

@@ -38,7 +38,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto found = attempt([&] { return reader.find(from); });
   const auto visited = attempt([&] {
     reader.visit_pages([](const FrameRef& place) { require(place.valid(), "only valid places are shown"); });
-    return Done{};
   });
   auto all = attempt([&] { return drain(*reader.scan("", "")); });
   for (const Errc code : {found.code(), visited.code(), all.code()}) {

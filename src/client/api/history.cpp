@@ -40,7 +40,7 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
   const Box cell{at, Point(at.size(), 1)};
   format::region_of(cell);
   commit::check_array_name(array);
-  client::Crew crew(versions_at_once);
+  Crew crew(versions_at_once);
   std::vector<Sample> history;
   commit::query::Versions next{name(), first == 0 ? std::nullopt : std::optional(first - 1)};
   while (!next.after || *next.after < last) {
@@ -48,7 +48,7 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
     if (records.empty()) break;
     next.after = records.back().version;
     std::erase_if(records, [last](const commit::Record& record) {
-      return record.version > last || (record.state != State::committed && record.state != State::persisted);
+      return record.version > last || !record.readable();
     });
     std::vector<std::optional<Sample>> samples(records.size());
     crew.for_each(records.size(), [&](std::size_t i, unsigned) {

@@ -1,9 +1,9 @@
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/census.hpp"
-#include "client/tiers.hpp"
-#include "client/version_reader.hpp"
-#include "client/writer.hpp"
+#include "client/read/version_reader.hpp"
+#include "client/tiers/census.hpp"
+#include "client/tiers/tiers.hpp"
+#include "client/write/writer.hpp"
 
 namespace cairn {
 namespace {
@@ -163,6 +163,10 @@ bool Run::persist(VersionId version, Millis limit) const {
     if (!record->ending.ok()) raise(record->ending);
     return record->state != State::committed;
   });
+}
+
+Advice Run::advise(std::uint64_t bytes) const {
+  return handle_->context->ask(query::Advise{name(), bytes}).advice;
 }
 
 void Run::evict(VersionId version) const { client::evict(*handle_->context, readable(*handle_, version)); }

@@ -1,4 +1,4 @@
-#include "client/writer.hpp"
+#include "client/write/writer.hpp"
 #include "commit/validate.hpp"
 #include "format/array/box_key.hpp"
 

@@ -1,4 +1,4 @@
-#include "client/version_reader.hpp"
+#include "client/read/version_reader.hpp"
 
 namespace cairn {
 

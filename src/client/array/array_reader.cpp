@@ -113,8 +113,7 @@ void ArrayReader::plan(const Region& box, const format::BlockEntry& entry, CellM
       reads.add(*extent, within, size, cells.memory() + (at - begin));
       at += size;
     } else {
-      if (extent->frame_bytes > 0)
-        size = std::min(size, extent->frame_bytes - (extent->skip + within) % extent->frame_bytes);
+      size = extent->in_one_frame(within, size);
       reads.add(*extent, within, size, cells, at);
       at = cells.next(at + size);
     }

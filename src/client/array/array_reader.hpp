@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/array/cell_map.hpp"
-#include "client/version_reader.hpp"
+#include "client/read/version_reader.hpp"
 #include "format/array/box_tree.hpp"
 
 namespace cairn::client {

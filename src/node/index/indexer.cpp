@@ -1,5 +1,6 @@
 #include "node/index/indexer.hpp"
 
+#include "client/read/open_index.hpp"
 #include "node/index/inheritance.hpp"
 #include "node/index/merge.hpp"
 #include "node/index/ranges.hpp"

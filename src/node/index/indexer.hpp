@@ -1,7 +1,7 @@
 // Merges the writers' sorted keys into a version's index: on their homes first, then by key range.
 #pragma once
 
-#include "client/memory_pool.hpp"
+#include "client/write/memory_pool.hpp"
 #include "node/index/key_shelf.hpp"
 #include "node/resources.hpp"
 

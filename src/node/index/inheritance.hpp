@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "client/segment_reader.hpp"
+#include "client/read/segment_reader.hpp"
 #include "node/peer_protocol.hpp"
 
 namespace cairn::node {

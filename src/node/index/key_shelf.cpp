@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/file.hpp"
-#include "client/key_chunks.hpp"
+#include "client/write/key_chunks.hpp"
 
 namespace cairn::node {
 namespace {

@@ -1,7 +1,7 @@
 // Stores an index's pages as segments of their version.
 #pragma once
 
-#include "client/segment_writer.hpp"
+#include "client/write/segment_writer.hpp"
 #include "format/frame.hpp"
 #include "node/peer_protocol.hpp"
 

@@ -1,5 +1,6 @@
 #include "node/index/ranges.hpp"
 
+#include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {

@@ -1,7 +1,7 @@
 // Cuts a version's keys into ranges that nodes can merge side by side, and fetches a range's keys.
 #pragma once
 
-#include "client/segment_reader.hpp"
+#include "client/read/segment_reader.hpp"
 #include "node/peer_protocol.hpp"
 #include "node/resources.hpp"
 

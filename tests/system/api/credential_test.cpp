@@ -3,7 +3,7 @@
 
 #include "api.hpp"
 #include "client/credential_protocol.hpp"
-#include "client/segment_reader.hpp"
+#include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 #include "format/shard.hpp"
 #include "node/peer_protocol.hpp"

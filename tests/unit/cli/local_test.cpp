@@ -101,7 +101,7 @@ TEST_F(LocalProcess, AnotherProcessWithTheRecordedIdIsLeftAlone) {
 TEST_F(LocalProcess, AnEarlyEndIsReportedWithTheLog) {
   Process process = found_later();
   process.start("/bin/sh", {"-c", "echo no disk >&2; exit 3"});
-  const auto check = [&] { return attempt([&] { return process.check_alive(), Done{}; }); };
+  const auto check = [&] { return attempt([&] { process.check_alive(); }); };
   ASSERT_TRUE(eventually([&] { return !check().ok(); }));
   EXPECT_THAT(check().failure().message, testing::ContainsRegex("node-0 exited with code 3.*\nno disk"));
 }

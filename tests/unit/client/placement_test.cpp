@@ -1,4 +1,4 @@
-#include "client/placement.hpp"
+#include "client/write/placement.hpp"
 
 #include <gtest/gtest.h>
 

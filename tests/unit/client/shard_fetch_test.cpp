@@ -1,5 +1,5 @@
 // Reads of one segment from nodes that each fail in a chosen way.
-#include "client/shard_fetch.hpp"
+#include "client/read/shard_fetch.hpp"
 
 #include "format/parity.hpp"
 #include "unit/net/support.hpp"

@@ -179,10 +179,7 @@ TEST_F(Frame, UncheckedDamageIsAnErrorOrHarmless) {
     std::string raw = block.bytes.substr(0, 5000);
     const std::string frame = encode(raw, plan_frames(block.layout).hint, Effort::best);
     for (int round = 0; round < 500; ++round) {
-      const auto read = attempt([&] {
-        decode_frame(bytes_of(damaged(frame, random)), span_of(raw));
-        return Done{};
-      });
+      const auto read = attempt([&] { decode_frame(bytes_of(damaged(frame, random)), span_of(raw)); });
       ASSERT_TRUE(read.ok() || read.code() == Errc::corrupt || read.code() == Errc::refused);
       caught += read.ok() ? 0 : 1;
     }

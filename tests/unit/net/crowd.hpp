@@ -51,7 +51,6 @@ class Crowd : public NetworkTest {
             const Kind kind = peer.readable_within(0ms) ? peer.read().kind : Kind::pulse;
             if (kind == Kind::nudge) peer.write("x");
             if (kind == Kind::go) ++invited;
-            return Done{};
           });
         }
       }

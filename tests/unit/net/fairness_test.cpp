@@ -50,8 +50,7 @@ TEST_F(Fairness, ATrickleLosesItsTurnAndThenItsMemory) {
   slow.write(encoded(Kind::call, 1, {keep, "", {Buffer::allocate(16 * MiB)}, Priority::checkpoint}));
   ASSERT_EQ(slow.read_past_pulses().kind, Kind::go);
   const std::jthread trickle([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(20ms))
-      (void)attempt([&] { return slow.write("x"), Done{}; });
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(20ms)) (void)attempt([&] { slow.write("x"); });
   });
   write_some();
   EXPECT_EQ(closed.size(), 0U);

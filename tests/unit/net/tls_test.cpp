@@ -11,7 +11,7 @@ class Tap : public RawServer {
  public:
   /// Flips a bit in the client's byte number `meddle_at`.
   explicit Tap(const Address& server, std::size_t meddle_at = SIZE_MAX)
-      : thread_([=, this] { (void)attempt([&] { return carry(server, meddle_at), Done{}; }); }) {}
+      : thread_([=, this] { (void)attempt([&] { carry(server, meddle_at); }); }) {}
 
   /// Waits for the connection to end.
   std::string heard() {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/key_chunks.hpp"
+#include "client/write/key_chunks.hpp"
 
 namespace cairn::node {
 namespace {

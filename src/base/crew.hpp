@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/threads.hpp"
+
+namespace cairn {
+
+/// Shares a list of work between the calling thread and some others. Safe on many threads.
+class Crew {
+ public:
+  using Work = std::function<void(std::size_t item, unsigned member)>;
+
+  /// The caller counts as one of the `size`.
+  explicit Crew(unsigned size) : size_(size), pool_(size - 1) {}
+
+  unsigned size() const { return size_; }
+  /// How many items to give it at once. With two each, a slow one holds up the others less.
+  std::size_t helping() const { return size_ == 1 ? 1 : 2 * std::size_t{size_}; }
+  /// Works once on each item below `count`. No two that run at once have the same `member`, which is below
+  /// size(). Returns when all have ended, and throws the first exception of any.
+  void for_each(std::size_t count, const Work& work);
+
+ private:
+  const unsigned size_;
+  Pool pool_;
+};
+
+}  // namespace cairn

@@ -1,0 +1,49 @@
+#include "client/read/bare_archive.hpp"
+
+#include "archive/log.hpp"
+#include "client/read/archived_frames.hpp"
+
+namespace cairn::client {
+
+BareArchive::BareArchive(const ArchiveConfig& config) : url_(config.url), archive_(archive::open(config)) {}
+
+archive::Patience BareArchive::patience(Millis timeout) const {
+  return {std::max<Millis>(timeout, 1s), stopping_.get_token()};
+}
+
+commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
+  commit::ArchivedCatalog::check_answerable(query);
+  catch_up(std::holds_alternative<commit::query::Newest>(query), patience(timeout));
+  const std::lock_guard lock(mutex_);
+  if (!catalog_) catalog_.emplace(remains_);
+  return catalog_->answer(query);
+}
+
+// The lock is never held during a request, so no caller waits for another's timeout.
+void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
+  std::unique_lock lock(mutex_);
+  std::uint64_t position = remains_.log_position;
+  lock.unlock();
+  // One request shows that nothing is new, unless an entry has gone missing. That takes several to rule out.
+  if (position > 0 && !prove_end && !archive::read_log(*archive_, position, patience)) return;
+
+  const auto take = [&](const archive::LogEntry& entry) {
+    const std::lock_guard taking(mutex_);
+    if (position++ != remains_.log_position) return;
+    remains_.take(entry.incarnation, entry.payload);
+    catalog_.reset();
+  };
+  if (archive::scan_log(*archive_, position, patience, take) == 0)
+    fail(Errc::refused, "{} is not an archive, as it has no log; check the bucket and the prefix", url_);
+}
+
+std::future<Result<Buffer>> BareArchive::start(const format::FrameRef& range, Millis timeout) {
+  const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+  auto future = promise->get_future();
+  fetches_.run([this, promise, range, timeout] {
+    promise->set_value(attempt([&] { return download(*archive_, range, patience(timeout)); }));
+  });
+  return future;
+}
+
+}  // namespace cairn::client

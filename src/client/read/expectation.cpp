@@ -1,0 +1,62 @@
+#include "client/read/expectation.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/result.hpp"
+#include "base/text.hpp"
+
+namespace cairn::client {
+namespace {
+
+bool is_real(Type type) { return type == Type::f32 || type == Type::f64; }
+
+std::string elements(Type type) {
+  return fmt::format("{}-bit {}", 8 * size_of(type), is_real(type) ? "reals" : "integers");
+}
+
+std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_t size) {
+  if (request.into.type > Type::f64)
+    fail(Errc::invalid, "the place for {} has an unknown type", quote(request.key));
+  std::size_t wanted = size_of(request.into.type);
+  if (request.offset % wanted != 0)
+    fail(Errc::invalid, "the offset {} in {} falls inside an element", request.offset, quote(request.key));
+  for (const std::int64_t count : request.shape) {
+    if (count < 0 || __builtin_mul_overflow(wanted, count, &wanted))
+      fail(Errc::invalid, "the place for {} cannot have the shape {}", quote(request.key), request.shape);
+  }
+  const bool whole = request.match == BlockRequest::Match::size;
+  check_expectation({request.key, request.offset, nullptr, wanted, request.into.type, whole}, type, size);
+  return wanted;
+}
+
+}  // namespace
+
+void check_expectation(const ReadRequest& request, Type type, std::uint64_t size) {
+  if (request.type != Type::bytes && type != Type::bytes &&
+      (size_of(type) != size_of(request.type) || is_real(type) != is_real(request.type))) {
+    fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
+         elements(request.type));
+  }
+  if (request.whole && request.offset + request.size != size) {
+    fail(Errc::invalid, "the block {} has {} bytes, but the read is of {}", quote(request.key), size,
+         request.offset + request.size);
+  }
+}
+
+std::uint64_t check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size) {
+  if (request.match != BlockRequest::Match::shape) return check_loosely(request, layout.type, size);
+  const std::uint64_t flat = size / size_of(layout.type);
+  const auto shape = layout.shape.empty() ? std::span(&flat, 1) : std::span(layout.shape);
+  const auto plain = [](Type type) { return type == Type::bytes ? Type::u8 : type; };
+  if (plain(layout.type) == plain(request.into.type) &&
+      std::ranges::equal(shape, request.shape,
+                         [](auto one, auto other) { return std::cmp_equal(one, other); }))
+    return size;
+  fail(Errc::invalid, "the block {} is {} of shape {}, but the place for it is {} of shape {}",
+       quote(request.key), name_of(layout.type), shape, name_of(request.into.type), request.shape);
+}
+
+}  // namespace cairn::client

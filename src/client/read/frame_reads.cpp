@@ -1,0 +1,163 @@
+#include "client/read/frame_reads.hpp"
+
+#include <algorithm>
+
+#include "format/frame.hpp"
+
+namespace cairn::client {
+namespace {
+
+// A cell that straddles two frames is still a small read.
+constexpr std::size_t small_read_bytes = 2 * (limits::frame_bytes + format::frame_overhead_bytes);
+constexpr std::size_t most_outstanding = 64;
+
+}  // namespace
+
+void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
+                     std::byte* into) {
+  const auto [known, added] = numbers_.try_emplace(extent.segment, segments_.size());
+  if (added) segments_.push_back(extent.segment);
+
+  const std::uint32_t frame_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : limits::frame_bytes;
+  std::uint32_t skip = extent.skip + offset;
+  std::uint32_t place = extent.offset;
+  for (auto stored = extent.frames.begin(); size > 0; place += *stored++) {
+    if (skip >= frame_bytes) {
+      skip -= frame_bytes;
+      continue;
+    }
+    const std::uint32_t part = std::min(size, frame_bytes - skip);
+    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, 0, into});
+    if (into != nullptr) into += part;
+    size -= part;
+  }
+}
+
+void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
+                     const CellMap& cells, std::uint64_t box_offset) {
+  add(extent, offset, size, nullptr);
+  scatters_.push_back({&cells, box_offset});
+  wants_.back().scatter = scatters_.size();
+}
+
+void FrameReads::fill() {
+  std::erase_if(wants_, [this, small = is_small()](const Want& want) {
+    const auto raw = small ? setup_.recent.find(frame_of(want)) : nullptr;
+    if (raw) hand_over(want, *raw);
+    return raw != nullptr;
+  });
+  std::ranges::sort(wants_, {}, [](const Want& want) { return std::pair(want.segment, want.offset); });
+  run();
+}
+
+void FrameReads::pour(const Sink& sink) {
+  sink_ = &sink;
+  run();
+}
+
+format::FrameRef FrameReads::frame_of(const Want& want) const {
+  return {segments_[want.segment], want.offset, want.length};
+}
+
+bool FrameReads::is_small() const {
+  std::size_t bytes = 0;
+  const Want* last = nullptr;
+  return std::ranges::all_of(wants_, [&](const Want& want) {
+    if (last == nullptr || last->segment != want.segment || last->offset != want.offset) bytes += want.length;
+    last = &want;
+    return bytes <= small_read_bytes;
+  });
+}
+
+FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
+  const Want& first = wants.front();
+  std::uint32_t end = first.offset;
+  const auto apart = std::ranges::find_if_not(wants, [&](const Want& want) {
+    const bool joins = want.segment == first.segment && want.offset >= first.offset &&
+                       (want.offset < end ||
+                        (want.offset == end && end - first.offset < setup_.reader.longest_read_bytes()));
+    if (joins) end = std::max(end, want.offset + want.length);
+    return joins;
+  });
+  return {{segments_[first.segment], first.offset, end - first.offset}, {wants.begin(), apart}};
+}
+
+bool FrameReads::stages(const format::FrameRef& frames) const {
+  if (setup_.staging == Staging::if_most)
+    return frames.length > small_read_bytes && frames.length >= frames.segment.length / 4 * 3;
+  return setup_.staging == Staging::always || frames.length > small_read_bytes;
+}
+
+void FrameReads::run() {
+  const bool small = is_small();
+  std::deque<std::pair<Range, SegmentReader::Pending>> pending;
+  std::size_t outstanding = 0;
+  for (std::span<const Want> rest = wants_; !rest.empty() || !pending.empty();) {
+    while (!rest.empty() && outstanding < setup_.window_bytes && pending.size() < most_outstanding) {
+      const Range next = coalesce(rest);
+      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, stages(next.frames)};
+      pending.emplace_back(next, setup_.reader.start(next.frames, mode));
+      outstanding += next.frames.length;
+      rest = rest.subspan(next.wants.size());
+    }
+    auto& [range, read] = pending.front();
+    deliver(range, setup_.reader.finish(std::move(read)), small);
+    outstanding -= range.frames.length;
+    pending.pop_front();
+  }
+}
+
+void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember) {
+  struct Frame {
+    std::span<const Want> wants;
+    std::shared_ptr<const Buffer> raw;
+  };
+  std::vector<Frame> frames;
+  for (std::span<const Want> rest = range.wants; !rest.empty(); frames.clear()) {
+    while (!rest.empty() && frames.size() < setup_.crew.helping()) {
+      const auto other = std::ranges::find_if(
+          rest, [offset = rest.front().offset](const Want& want) { return want.offset != offset; });
+      frames.push_back({{rest.begin(), other}});
+      rest = {other, rest.end()};
+    }
+    setup_.crew.for_each(frames.size(), [&](std::size_t item, unsigned) {
+      const auto wants = frames[item].wants;
+      frames[item].raw =
+          decode(ByteView(stored).subspan(wants[0].offset - range.frames.offset, wants[0].length), wants);
+      // Only a sink needs its bytes in order. Others get theirs while they are in this core's cache.
+      if (sink_ != nullptr || !frames[item].raw) return;
+      for (const Want& want : wants) hand_over(want, *frames[item].raw);
+    });
+    for (const Frame& frame : frames) {
+      if (!frame.raw) continue;
+      if (remember) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
+      if (sink_ == nullptr) continue;
+      for (const Want& want : frame.wants) hand_over(want, *frame.raw);
+    }
+  }
+}
+
+std::shared_ptr<const Buffer> FrameReads::decode(ByteView frame, std::span<const Want> wants) const {
+  const std::uint32_t size = format::frame_sizes(frame).raw;
+  if (sink_ == nullptr && wants.size() == 1 && wants[0].scatter == 0 && wants[0].skip == 0 &&
+      wants[0].size == size) {
+    format::decode_frame(frame, {wants[0].into, size});
+    return nullptr;
+  }
+  auto raw = std::make_shared<const Buffer>(Buffer::allocate(size));
+  format::decode_frame(frame, raw->span());
+  return raw;
+}
+
+void FrameReads::hand_over(const Want& want, ByteView raw) const {
+  if (want.skip + want.size > raw.size())
+    fail(Errc::corrupt, "an index entry points past the end of its frame");
+  if (sink_ != nullptr) return (*sink_)(&raw[want.skip], want.size);
+  if (want.scatter > 0) {
+    const auto [cells, box_offset] = scatters_[want.scatter - 1];
+    return cells->scatter(box_offset, raw.subspan(want.skip, want.size));
+  }
+  std::copy_n(&raw[want.skip], want.size, want.into);
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,169 @@
+#include "client/read/segment_reader.hpp"
+
+#include <algorithm>
+
+#include "base/interrupt.hpp"
+#include "format/frame.hpp"
+
+namespace cairn::client {
+namespace {
+
+using Sharing = ReadMode::Sharing;
+
+// An empty buffer is a redirect, and passes.
+Result<Buffer> checked(Result<Buffer> read, const format::FrameRef& range) {
+  if (!read.ok() || read.value().empty()) return read;
+  return attempt([&] {
+    if (read.value().size() != range.length) fail(Errc::corrupt, "a node sent a range of the wrong length");
+    format::check_frames(read.value(), range.segment.id, range.offset);
+    return read.value();
+  });
+}
+
+bool has_bytes(Result<Buffer>& read) { return read.ok() && !read.value().empty(); }
+
+}  // namespace
+
+NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
+  const std::uint64_t hash = format::hash_of(segment);
+  std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranking;
+  ranking.reserve(links.size());
+  for (NodeId node = 0; node < links.size(); ++node)
+    ranking.emplace_back(!links.usable(node), mix(hash + node), node);
+  const auto chosen = ranking.begin() + skip % links.size();
+  std::ranges::nth_element(ranking, chosen);
+  return std::get<NodeId>(*chosen);
+}
+
+SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
+  Pending pending{range, mode};
+  const bool may_redirect = mode.sharing == Sharing::if_hot;
+  if (session_.archive) {
+    pending.from_node = session_.archive->start(range, patience_.timeout);
+  } else if (mode.sharing == Sharing::always) {
+    start_shared(pending);
+  } else if (evicted(range.segment.id.pack.txn)) {
+    pending.from_node = session_.links.start(
+        owner_of(session_.links, range.segment.id), lane_for(mode.priority),
+        protocol::ReadArchived{range, mode.stage, patience_.timeout, may_redirect, mode.priority});
+  } else {
+    pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
+  }
+  return pending;
+}
+
+bool SegmentReader::evicted(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  return evicted_.contains(txn);
+}
+
+void SegmentReader::set_evicted(TxnId txn, bool evicted) {
+  const std::lock_guard lock(mutex_);
+  evicted ? void(evicted_.insert(txn)) : void(evicted_.erase(txn));
+}
+
+void SegmentReader::start_shared(Pending& pending) {
+  pending.mode.sharing = Sharing::always;
+  pending.node = session_.contact();
+  pending.from_node = session_.links.start(
+      pending.node, lane_for(pending.mode.priority),
+      protocol::ReadShared{pending.range, std::min<Millis>(patience_.timeout, 1s), pending.mode.priority});
+}
+
+Result<Buffer> SegmentReader::first_try(Pending& pending) {
+  Result<Buffer> read = pending.from_buffer ? pending.from_buffer->finish() : await(pending.from_node);
+  if (read.ok() && read.value().empty()) {
+    start_shared(pending);
+    read = await(pending.from_node);
+  }
+  if (!read.ok() && pending.mode.sharing == Sharing::always) session_.leave_contact(pending.node);
+  return checked(std::move(read), pending.range);
+}
+
+Result<Buffer> SegmentReader::try_buffer(const Pending& read, Millis silence) {
+  const auto fetch = [&](bool verify) {
+    return checked(
+        ShardFetch(session_.links, read.range, {read.mode.priority, verify, false, silence}).finish(),
+        read.range);
+  };
+  Result<Buffer> plain = fetch(false);
+  return plain.code() == Errc::corrupt ? fetch(true) : plain;
+}
+
+Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retry, std::uint32_t round) {
+  const bool may_redirect = round == 0 && read.mode.sharing == Sharing::if_hot;
+  const protocol::ReadArchived request{read.range, read.mode.stage, retry.left(), may_redirect,
+                                       read.mode.priority};
+  const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
+  Result<Buffer> got =
+      await(session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}));
+  if (!got.ok() || !got.value().empty()) return checked(std::move(got), read.range);
+
+  Pending shared{read.range, read.mode};
+  start_shared(shared);
+  return first_try(shared);
+}
+
+Buffer SegmentReader::finish(Pending pending) {
+  if (session_.archive) {
+    Result<Buffer> read = await(pending.from_node);
+    if (surely_gone(read.code())) raise(explain_absence(pending.range.segment.id.pack.txn, read.failure()));
+    return std::move(read.value());
+  }
+  Retry retry(patience_);
+  Result<Buffer> first = first_try(pending);
+  if (has_bytes(first)) return first.value();
+  const bool buffer_lacks_it =
+      pending.from_buffer && pending.mode.sharing != Sharing::always && first.code() == Errc::not_found;
+
+  const TxnId txn = pending.range.segment.id.pack.txn;
+  bool absent_before = false;
+  for (std::uint32_t round = 0;; ++round) {
+    Result<Buffer> buffered = round == 0 && buffer_lacks_it ? first : try_buffer(pending, retry.silence());
+    if (has_bytes(buffered)) {
+      set_evicted(txn, false);
+      return buffered.value();
+    }
+    Result<Buffer> archived = try_archive(pending, retry, round);
+    if (has_bytes(archived)) {
+      if (buffer_lacks_it && !pending.from_buffer->found_any()) set_evicted(txn, true);
+      return archived.value();
+    }
+    if (surely_gone(buffered.code()) && surely_gone(archived.code())) {
+      // The question brings a fresh map, so only a second absence counts.
+      const Status meaning = explain_absence(txn, archived.failure());
+      if (std::exchange(absent_before, true)) raise(meaning);
+      continue;
+    }
+    const Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
+    retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
+    auto asked = attempt([&] { return session_.ask(commit::query::ByTxn{txn}, {0ms, patience_.stop}); });
+    if (asked.code() == Errc::refused) raise(asked.failure());  // The credential has ended.
+  }
+}
+
+Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
+  const auto records_of = [this](TxnId whose) {
+    return session_.ask(commit::query::ByTxn{whose}, patience_).records;
+  };
+  // A base is pruned or lost no later than the last heir that needs it, so the heir is asked about second.
+  const std::vector<commit::Record> owner = records_of(txn);
+  const std::vector<commit::Record> read =
+      version_ == TxnId::none || version_ == txn ? owner : records_of(version_);
+  if (owner.empty() || read.empty())
+    return {Errc::lost, "this version was lost, and the store has since been recovered"};
+  const commit::Record& record = read.front();
+  if (!record.ending.ok()) return record.ending;
+  if (record.state == State::pruned)
+    return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
+  if (owner.front().state == State::persisted || owner.front().state == State::pruned) {
+    return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
+                   from_archive.message);
+  }
+  return failure(Errc::lost,
+                 "{} lost more shards than its parity covers before it was persisted; "
+                 "`cairn recover` accepts the loss",
+                 commit::name_of(record));
+}
+
+}  // namespace cairn::client

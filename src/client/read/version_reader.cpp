@@ -1,0 +1,172 @@
+#include "client/read/version_reader.hpp"
+
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "client/read/expectation.hpp"
+#include "client/read/open_index.hpp"
+#include "commit/validate.hpp"
+#include "format/frame.hpp"
+
+namespace cairn::client {
+namespace {
+
+// Bounds the memory of a stream's plan, and the wait for its first byte.
+constexpr std::uint64_t most_planned_bytes = 2 * GiB;
+
+CellMap whole_as_bytes(Point shape, Target cells) {
+  shape.push_back(static_cast<std::int64_t>(size_of(std::exchange(cells.type, Type::bytes))));
+  cells.strides.push_back(1);
+  return whole_in_c_order(shape, cells);
+}
+
+}  // namespace
+
+VersionReader::VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart)
+    : context_(std::move(context)),
+      info_(commit::describe(record)),
+      name_(commit::name_of(record)),
+      restart_(restart),
+      segments_(context_->session, context_->patience()),
+      index_(open_index(segments_, record.root, &context_->pages)) {}
+
+std::optional<BlockInfo> VersionReader::stat(std::string_view key) const {
+  commit::check_key(key);
+  const auto value = index_.find(format::block_key(key));
+  if (!value) return std::nullopt;
+  format::BlockEntry entry = format::parse_block(*value);
+  return BlockInfo{std::string(key), entry.size, std::move(entry.layout)};
+}
+
+void VersionReader::list(std::string_view prefix, std::string_view after,
+                         const std::function<bool(BlockInfo)>& visit) const {
+  const std::string first = format::block_key(prefix);
+  const std::string from = std::max(first, format::block_key(after) + '\0');
+  for (const auto blocks = index_.scan(from, format::prefix_end(first)); blocks->next();) {
+    format::BlockEntry entry = format::parse_block(blocks->value());
+    if (!visit({std::string(*format::block_named_by(blocks->key())), entry.size, std::move(entry.layout)}))
+      return;
+  }
+}
+
+std::uint64_t VersionReader::size_of(std::string_view key) const {
+  format::IndexReader::Finger finger;
+  return block(key, finger).size;
+}
+
+format::BlockEntry VersionReader::block(std::string_view key, format::IndexReader::Finger& finger) const {
+  commit::check_key(key);
+  const auto value = index_.find(format::block_key(key), finger);
+  if (!value) fail(Errc::not_found, "{} has no key {}", name_, quote(key));
+  return format::parse_block(*value);
+}
+
+void VersionReader::check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
+                                std::uint64_t size) const {
+  if (offset > block_size || size > block_size - offset) {
+    fail(Errc::invalid, "{} bytes from offset {} pass the end of {} in {}, which has {} bytes", size, offset,
+         quote(key), name_, block_size);
+  }
+}
+
+template <class Visit>
+void VersionReader::for_each_extent(std::string_view key, const format::BlockEntry& entry,
+                                    std::uint64_t offset, std::uint64_t size, const Visit& visit) const {
+  const std::uint64_t end = offset + size;
+  std::uint64_t at = offset;
+  const auto take = [&](const format::Extent& extent, std::uint64_t extent_end) {
+    const std::uint64_t start = extent_end - extent.length;
+    if (extent.length > extent_end || start > at) fail(Errc::corrupt, "the index of {} has a gap", name_);
+    const std::uint64_t part = std::min(end, extent_end) - at;
+    visit(extent, at - start, part, at);
+    at += part;
+  };
+  if (at < end && at < entry.first->length) take(*entry.first, entry.first->length);
+  if (at == end) return;
+  const auto extents = index_.scan(format::extent_key(key, at + 1), format::extent_key(key, entry.size + 1));
+  while (at < end) {
+    if (!extents->next()) fail(Errc::corrupt, "the index of {} lacks the end of {}", name_, quote(key));
+    take(format::parse_extent(extents->value()), format::extent_end(extents->key()));
+  }
+}
+
+void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
+                         FrameReads& reads) const {
+  auto* const into = static_cast<std::byte*>(request.into);
+  check_expectation(request, entry.layout.type, entry.size);
+  check_range(request.key, entry.size, request.offset, request.size);
+  for_each_extent(
+      request.key, entry, request.offset, request.size,
+      [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
+        reads.add(extent, within, size, into != nullptr ? into + (at - request.offset) : nullptr);
+      });
+}
+
+void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& entry,
+                         FrameReads& reads) const {
+  const auto& [key, shape, into, match, offset] = request;
+  const std::uint64_t wanted = check_expectation(request, entry.layout, entry.size);
+  check_range(key, entry.size, offset, wanted);
+  if (wanted == 0) return;
+  if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
+  if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data, wanted}, entry, reads);
+
+  // The frames of a block of bytes hold whole rows, so they may end inside one of the caller's elements.
+  const bool bytewise = format::plan_frames(entry.layout).frame_bytes % cairn::size_of(into.type) != 0;
+  const CellMap& cells = reads.keep(bytewise ? whole_as_bytes(shape, into) : whole_in_c_order(shape, into));
+  for_each_extent(
+      key, entry, offset, wanted,
+      [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
+        for (std::uint64_t done = 0, part = 0; done < size; done += part) {
+          part = extent.in_one_frame(within + done, size - done);
+          reads.add(extent, within + done, part, cells, at - request.offset + done);
+        }
+      });
+}
+
+FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
+  return FrameReads({segments_, context_->frames, context_->crew,
+                     restart_ ? FrameReads::Staging::always : staging,
+                     std::min(context_->options.memory_bytes / 3, 32 * MiB)});
+}
+
+template <class Request>
+void VersionReader::read_all(std::span<const Request> requests) {
+  // In key order, each page of the index is needed once, however few of them the cache holds.
+  std::vector<const Request*> sorted;
+  sorted.reserve(requests.size());
+  for (const Request& request : requests) sorted.push_back(&request);
+  if (!std::ranges::is_sorted(sorted, {}, &Request::key)) std::ranges::sort(sorted, {}, &Request::key);
+
+  FrameReads reads = new_reads();
+  format::IndexReader::Finger finger;
+  for (const Request* request : sorted) plan(*request, block(request->key, finger), reads);
+  reads.fill();
+}
+
+void VersionReader::read(std::span<const ReadRequest> requests) {
+  for (const ReadRequest& request : requests) {
+    if (request.into == nullptr && request.size > 0)
+      fail(Errc::invalid, "the place for {} is a null pointer", quote(request.key));
+  }
+  read_all(requests);
+}
+
+void VersionReader::read(std::span<const BlockRequest> requests) { read_all(requests); }
+
+void VersionReader::stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
+                           const FrameReads::Sink& sink) {
+  format::IndexReader::Finger finger;
+  const format::BlockEntry entry = block(key, finger);
+  std::uint64_t left = size.value_or(entry.size - std::min(offset, entry.size));
+  check_range(key, entry.size, offset, left);
+  for (ReadRequest request{std::string(key), offset, nullptr}; left > 0; request.offset += request.size) {
+    request.size = std::min(left, most_planned_bytes);
+    FrameReads reads = new_reads();
+    plan(request, entry, reads);
+    reads.pour(sink);
+    left -= request.size;
+  }
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,52 @@
+// Reads one committed version by key.
+#pragma once
+
+#include "client/context.hpp"
+#include "client/read/frame_reads.hpp"
+
+namespace cairn::client {
+
+class VersionReader {
+ public:
+  /// With `restart`, whole segments are staged at the first touch.
+  VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart);
+
+  const VersionInfo& info() const { return info_; }
+  std::optional<BlockInfo> stat(std::string_view key) const;
+  /// Throws NotFound.
+  std::uint64_t size_of(std::string_view key) const;
+  /// Visits the keys above `after`, until `visit` returns false.
+  void list(std::string_view prefix, std::string_view after,
+            const std::function<bool(BlockInfo)>& visit) const;
+  void read(std::span<const ReadRequest> requests);
+  void read(std::span<const BlockRequest> requests);
+  void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
+              const FrameReads::Sink& sink);
+
+  // For readers of its arrays.
+  const std::string& name() const { return name_; }
+  const format::IndexReader& index() const { return index_; }
+  FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large);
+
+ private:
+  format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
+  void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
+                   std::uint64_t size) const;
+  /// Calls `visit(extent, offset in it, size, offset in the block)` for each part of a range.
+  template <class Visit>
+  void for_each_extent(std::string_view key, const format::BlockEntry& entry, std::uint64_t offset,
+                       std::uint64_t size, const Visit& visit) const;
+  void plan(const BlockRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  template <class Request>
+  void read_all(std::span<const Request> requests);
+  void plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+
+  const std::shared_ptr<Context> context_;
+  const VersionInfo info_;
+  const std::string name_;
+  const bool restart_;
+  SegmentReader segments_;
+  const format::IndexReader index_;
+};
+
+}  // namespace cairn::client

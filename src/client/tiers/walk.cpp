@@ -1,0 +1,28 @@
+#include "client/tiers/walk.hpp"
+
+#include "client/read/open_index.hpp"
+#include "format/entry.hpp"
+
+namespace cairn::client {
+
+void for_segments(Context& context, const commit::Record& record,
+                  const std::function<Finish(const format::SegmentRef&)>& start) {
+  SegmentReader reader(context.session, context.patience());
+  std::deque<Finish> started;
+  const auto visit = [&](const format::SegmentRef& segment) {
+    started.push_back(start(segment));
+    if (started.size() <= std::max(8U, 4 * context.session.links.size())) return;
+    started.front()();
+    started.pop_front();
+  };
+  const format::IndexReader index = open_index(reader, record.root, &context.pages);
+  format::visit_segments(index, visit);
+  format::visit_borrowed(index, visit);
+  for (const Finish& finish : started) finish();
+}
+
+void check_not_pruned(Context& context, const commit::Record& record) {
+  context.ask(commit::query::Open{record.run, record.version});
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,39 @@
+// Goes through all the segments that a version needs, with several requests under way.
+#pragma once
+
+#include "base/interrupt.hpp"
+#include "client/context.hpp"
+#include "client/read/segment_reader.hpp"
+
+namespace cairn::client {
+
+using Finish = std::function<void()>;
+
+/// Calls `start` for each segment that the version needs, and later the function that it returned, with a
+/// bounded number of segments in between.
+void for_segments(Context& context, const commit::Record& record,
+                  const std::function<Finish(const format::SegmentRef&)>& start);
+
+/// Throws NotFound if the version has been pruned meanwhile. What is missing is then no damage.
+void check_not_pruned(Context& context, const commit::Record& record);
+
+/// Sends the request to the segment's owner, and when waited for, to others if that one cannot be reached.
+template <class Request>
+std::function<Status()> ask_owner(Context& context, const format::SegmentRef& segment) {
+  Links& links = context.session.links;
+  const auto send = [&links, segment](std::uint32_t tries, Millis patience) {
+    return links.start(owner_of(links, segment.id, tries / 2), Lane::bulk_read, Request{segment, patience})
+        .share();
+  };
+  return [&context, send, first = send(0, context.options.timeout)] {
+    Retry retry(context.patience());
+    Result<Done> result = await(first);
+    for (std::uint32_t tries = 1; result.code() == Errc::unavailable; ++tries) {
+      retry.again(result.failure());
+      result = await(send(tries, retry.left()));
+    }
+    return result.ok() ? Status{} : result.failure();
+  };
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,212 @@
+#include "client/write/home.hpp"
+
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/interrupt.hpp"
+#include "base/units.hpp"
+#include "commit/timing.hpp"
+#include "commit/validate.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr Millis tick_period = 100ms;
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+// Once admitted, a writer heeds only verdicts on its own transaction: any other answers an older report.
+bool take_verdict(commit::Report& report, Standing& standing, const commit::Verdict& verdict) {
+  const TxnId own = report.writing ? report.writing->txn : TxnId::none;
+  if (standing.decided() || (own != TxnId::none && verdict.txn != own)) return false;
+  standing.verdict = verdict;
+  if (verdict.final()) return true;
+  standing.admitted_in = std::max(standing.admitted_in, verdict.term);
+  if (!std::exchange(report.admitted, true)) {
+    if (report.writing) report.writing->txn = verdict.txn;
+    ++report.serial;
+  }
+  return true;
+}
+
+}  // namespace
+
+Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decided) : home_(home) {
+  report.party = party_;
+  report.host = host_name();
+  commit::check_report(report);
+  const std::lock_guard lock(home_.mutex_);
+  Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided), &news_};
+  party.standing = {.home = home_.node_, .moves = home_.moves_};
+  home_.send(party);
+  if (!std::exchange(home_.ticking_, true))
+    home_.session_.network.schedule(tick_period, [&home] { home.tick(); });
+}
+
+Home::Seat::~Seat() {
+  const std::lock_guard lock(home_.mutex_);
+  Party& party = home_.parties_.at(party_);
+  party.report.gone = true;
+  party.changed = true;
+  home_.send(party);
+  home_.parties_.erase(party_);
+}
+
+Standing Home::Seat::standing() const {
+  const std::lock_guard lock(home_.mutex_);
+  return home_.parties_.at(party_).standing;
+}
+
+void Home::Seat::update(const std::function<bool(commit::Writing&, const Standing&)>& change) {
+  const std::lock_guard lock(home_.mutex_);
+  Party& party = home_.parties_.at(party_);
+  party.changed = true;
+  if (change(*party.report.writing, party.standing)) home_.send(party);
+}
+
+Standing Home::Seat::wait(const std::function<bool(const Standing&)>& ready, const Patience& patience,
+                          Millis limit, Instant began) {
+  const Instant end = after(limit);
+  std::unique_lock lock(home_.mutex_);
+  const Standing& standing = home_.parties_.at(party_).standing;
+  const auto refused = [&] { return home_.trouble_.code == Errc::refused && !standing.verdict; };
+  while (!news_.wait_until(lock, patience.stop, std::min(end, after(tick_period)),
+                           [&] { return ready(standing) || refused(); })) {
+    check_stop(patience.stop);
+    lock.unlock();
+    check_interrupt();
+    lock.lock();
+    if (Clock::now() >= end) break;
+    const auto out_of_touch = std::chrono::floor<Millis>(Clock::now() - std::max(began, home_.in_touch_));
+    if (out_of_touch > std::max(patience.timeout, commit::timing::home_silence)) {
+      fail(Errc::unavailable, "no answer from the store within {}: {}; `cairn status` shows what is down",
+           format_duration(patience.timeout), home_.trouble_.message);
+    }
+  }
+  if (refused()) raise(home_.trouble_);
+  return standing;
+}
+
+commit::Verdict Home::Seat::admission(Millis timeout) {
+  const auto answered = [](const Standing& standing) { return standing.verdict.has_value(); };
+  const Standing standing = wait(answered, {timeout}, timeout);
+  if (!standing.verdict) {
+    const std::lock_guard lock(home_.mutex_);
+    fail(Errc::unavailable,
+         "the store did not admit this writer within {}: {}; `cairn status` shows what is down",
+         format_duration(timeout), home_.trouble_.message);
+  }
+  const commit::Verdict& verdict = *standing.verdict;
+  if (!verdict.final()) return verdict;
+  if (verdict.ending.ok()) fail(Errc::refused, "that version has already committed; use a higher ID");
+  raise(verdict.ending);
+}
+
+void Home::send(Party& party) {
+  if (auto& writing = party.report.writing) {
+    const std::uint64_t progress = party.gauge->progress;
+    const bool held = party.gauge->held;
+    party.changed |= std::exchange(writing->progress, progress) != progress;
+    party.changed |= std::exchange(writing->held, held) != held;
+  }
+  if (std::exchange(party.changed, false)) ++party.report.serial;
+  if (!channel_) {
+    channel_ = session_.network.connect(
+        session_.links.address(node_),
+        {[this, moves = moves_](const net::Incoming& message) { hear(moves, message); },
+         [this, moves = moves_](const Status& why) { broken(moves, why); }});
+  }
+  channel_->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));
+  party.sent = Clock::now();
+  if (!unanswered_ && !party.report.gone) unanswered_ = 0ms;
+}
+
+void Home::hear(std::uint64_t moves, const net::Incoming& message) {
+  auto decoded = attempt([&] { return serial::decode<commit::VerdictNotice>(message.head); });
+  if (message.type != commit::VerdictNotice::type || !decoded.ok()) return;
+  commit::VerdictNotice& notice = decoded.value();
+  if (notice.map) session_.links.adopt(std::move(*notice.map));
+
+  const std::lock_guard lock(mutex_);
+  if (moves != moves_) return;
+  unanswered_.reset();
+  lease_ = notice.lease;
+  if (notice.in_touch) {
+    in_touch_ = Clock::now();
+    fruitless_moves_ = 0;
+    trouble_ = {Errc::unavailable, "the coordinator has not decided"};
+  } else {
+    trouble_ = failure(Errc::unavailable, "node {} says: {}", node_, notice.problem);
+  }
+  if (const auto found = parties_.find(notice.party); found != parties_.end()) {
+    Party& party = found->second;
+    party.standing.home_has_keys = notice.has_keys;
+    if (notice.verdict && take_verdict(party.report, party.standing, *notice.verdict) &&
+        party.standing.decided() && party.decided) {
+      party.decided();
+    }
+    party.news->notify_all();
+  }
+  if (!notice.in_touch && Clock::now() - moved_ > commit::timing::home_silence) move();
+}
+
+void Home::broken(std::uint64_t moves, const Status& why) {
+  const std::lock_guard lock(mutex_);
+  if (moves != moves_) return;
+  trouble_ = why;
+  wake_all();
+  session_.links.suspect(node_);
+  // When every node has been tried in vain, the ticks set the pace.
+  if (fruitless_moves_ < session_.links.size()) move();
+}
+
+void Home::move() {
+  session_.leave_contact(node_);
+  node_ = session_.links.next_usable(node_);
+  ++moves_;
+  ++fruitless_moves_;
+  moved_ = Clock::now();
+  unanswered_.reset();
+  former_channels_.emplace_back(after(lease_), std::exchange(channel_, nullptr));
+  for (auto& [id, party] : parties_) {
+    party.standing.home = node_;
+    party.standing.moves = moves_;
+    party.standing.home_has_keys = false;
+    party.changed = true;
+    if (!party.standing.decided()) send(party);
+  }
+  wake_all();
+}
+
+void Home::wake_all() {
+  for (const auto& [id, party] : parties_) party.news->notify_all();
+}
+
+void Home::tick() {
+  const std::lock_guard lock(mutex_);
+  const Instant now = Clock::now();
+  while (!former_channels_.empty() && former_channels_.front().first < now) former_channels_.pop_front();
+  if (unanswered_) *unanswered_ += tick_period;
+  if (unanswered_ && *unanswered_ > commit::timing::home_silence) {
+    session_.links.suspect(node_);
+    move();
+  }
+  for (auto& [id, party] : parties_) {
+    const bool busy = party.report.writing || !party.standing.verdict;
+    const Millis beat = busy ? commit::timing::writer_beat : lease_ / 5;
+    if (!party.standing.decided() && now - party.sent >= beat - tick_period / 2) send(party);
+  }
+  ticking_ = !parties_.empty();
+  if (ticking_) {
+    session_.network.schedule(tick_period, [this] { tick(); });
+  } else {
+    unanswered_.reset();
+  }
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,172 @@
+#include "client/write/intake.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cstring>
+
+#include "base/text.hpp"
+#include "commit/validate.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::size_t batch_pieces = 1024;
+// Behind this many batches, a copy has left the CPU's caches before it is packed.
+constexpr std::size_t cached_batches = 8;
+
+/// Writing around the caches spares reading the old bytes first, as memcpy does for much larger copies.
+void copy_far(ByteView from, std::byte* to) {
+  using Line __attribute__((vector_size(64))) = std::uint64_t;
+  constexpr std::size_t prefetch_bytes = 2 * KiB;
+  std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % sizeof(Line));
+  std::copy_n(from.data(), at, to);
+  for (; at + prefetch_bytes < from.size(); at += sizeof(Line)) {
+    __builtin_prefetch(&from[at + prefetch_bytes]);
+    Line line;
+    std::memcpy(&line, &from[at], sizeof line);
+    __builtin_nontemporal_store(line, reinterpret_cast<Line*>(to + at));
+  }
+  std::copy_n(from.data() + at, from.size() - at, to + at);
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are otherwise unordered.
+}
+
+}  // namespace
+
+Intake::Intake(Context& context, std::stop_token stop)
+    : memory_(context.intake_memory), batch_bytes_(context.batch_bytes), stop_(std::move(stop)) {}
+
+void Intake::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
+  commit::check_key(key);
+  if (layout.type > Type::f64) fail(Errc::invalid, "the block {} has an unknown element type", quote(key));
+  if (layout.shape.size() > limits::dimensions) {
+    fail(Errc::invalid, "the block {} has {} dimensions; the limit is {}", quote(key), layout.shape.size(),
+         limits::dimensions);
+  }
+  if (!size) return;
+  std::uint64_t expected = size_of(layout.type);
+  bool overflow = false;
+  for (const std::uint64_t extent : layout.shape)
+    overflow |= __builtin_mul_overflow(expected, extent, &expected);
+  if (layout.shape.empty() ? *size % expected != 0 : overflow || *size != expected) {
+    fail(Errc::invalid, "the block {} has {} bytes, which does not fit shape {} with elements of {} bytes",
+         quote(key), *size, layout.shape, size_of(layout.type));
+  }
+}
+
+template <class Fill>
+void Intake::add_copy(Piece piece, std::size_t total, const Fill& fill) {
+  const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
+  std::size_t done = 0;
+  do {
+    const std::size_t left = total - done;
+    const ByteSpan free = room(std::min(left, frame));
+    const std::size_t size = left <= free.size() ? left : free.size() / frame * frame;
+    fill(done, free.first(size));
+    copied_ += size;
+    done += size;
+    piece.bytes = free.first(size);
+    piece.whole = size == total;
+    add(std::exchange(piece, {}));
+  } while (done < total);
+}
+
+void Intake::copy_dense(Piece piece, ByteView bytes) {
+  add_copy(std::move(piece), bytes.size(), [&](std::size_t offset, ByteSpan into) {
+    if (queued_ > cached_batches) {
+      copy_far(bytes.subspan(offset, into.size()), into.data());
+    } else {
+      std::ranges::copy(bytes.subspan(offset, into.size()), into.begin());
+    }
+  });
+}
+
+void Intake::copy(std::string_view key, ByteView bytes, const Layout& layout) {
+  copy_dense({std::string(key), layout}, bytes);
+}
+
+void Intake::copy_box(std::string index_key, const CellMap& cells, Layout layout) {
+  Piece piece{.key = std::move(index_key), .layout = std::move(layout), .box = true};
+  if (cells.dense()) return copy_dense(std::move(piece), {cells.memory(), cells.end()});
+  add_copy(std::move(piece), cells.end(), std::bind_front(&CellMap::gather, &cells));
+}
+
+void Intake::borrow(std::string_view key, ByteView bytes, const Layout& layout) {
+  check_stop(stop_);
+  add({std::string(key), layout, bytes, true});
+}
+
+std::uint64_t Intake::stream(std::string_view key, const Source& source, const Layout& layout) {
+  const std::size_t frame = format::plan_frames(layout).frame_bytes;
+  Piece piece{std::string(key), layout};
+  std::uint64_t total = 0;
+  for (bool ended = false; !ended;) {
+    ByteSpan free = room(frame);
+    free = free.first(free.size() / frame * frame);
+    std::size_t size = 0;
+    while (!ended && size < free.size()) {
+      const std::size_t got = source(free.data() + size, free.size() - size);
+      if (got > free.size() - size)
+        fail(Errc::invalid, "the source of {} gave more than it was asked for", quote(key));
+      size += got;
+      ended = got == 0;
+      check_stop(stop_);
+    }
+    copied_ += size;
+    total += size;
+    piece.bytes = free.first(size);
+    piece.whole = !piece.key.empty() && ended;
+    add(std::exchange(piece, {}));
+  }
+  return total;
+}
+
+ByteSpan Intake::room(std::size_t bytes) {
+  check_stop(stop_);
+  if (open_.copies.size() - copied_ < bytes) {
+    hand_over();
+    open_.memory = memory_.take(batch_bytes_, account_, stop_);
+    open_.copies = Buffer::allocate(batch_bytes_);
+  }
+  return open_.copies.span().subspan(copied_);
+}
+
+void Intake::add(Piece piece) {
+  open_bytes_ += piece.bytes.size();
+  open_.pieces.push_back(std::move(piece));
+  if (open_bytes_ >= batch_bytes_ || open_.pieces.size() >= batch_pieces) hand_over();
+}
+
+void Intake::hand_over() {
+  Batch full = std::exchange(open_, {});
+  copied_ = open_bytes_ = 0;
+  const std::lock_guard lock(mutex_);
+  if (full.pieces.empty() || closed_) return;
+  queue_.push_back(std::move(full));
+  queued_ = queue_.size();
+  filled_.notify_one();
+}
+
+void Intake::close() {
+  hand_over();
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  filled_.notify_one();
+}
+
+std::optional<Intake::Batch> Intake::take() {
+  std::unique_lock lock(mutex_);
+  filled_.wait(lock, stop_, [this] { return closed_ || !queue_.empty(); });
+  check_stop(stop_);
+  if (queue_.empty()) return std::nullopt;
+  Batch batch = std::move(queue_.front());
+  queue_.pop_front();
+  return batch;
+}
+
+void Intake::discard() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  queue_.clear();
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,57 @@
+#include "client/write/segment_writer.hpp"
+
+#include "format/parity.hpp"
+#include "format/shard.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::size_t pack_target_bytes = 32 * MiB;
+static_assert(pack_target_bytes + limits::segment_bytes <= limits::pack_bytes);
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
+    : memory_(memory),
+      setup_(std::move(setup)),
+      placer_(links, setup_.spread),
+      sender_(std::make_shared<ShardSender>(links,
+                                            ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
+                                            setup_.gauge, setup_.failed)),
+      id_{{setup_.txn, setup_.rank, static_cast<std::uint32_t>(random_u64())}} {}
+
+template <class Step>
+auto SegmentWriter::await_nodes(const Step& step) {
+  for (Retry retry(setup_.patience);;) {
+    if (const auto result = step()) return result;
+    ++setup_.gauge->progress;
+    retry.again({Errc::unavailable, "fewer than three buffer nodes are up"});
+  }
+}
+
+std::uint32_t SegmentWriter::data_shards() {
+  return await_nodes([this] { return placer_.data_shards(); });
+}
+
+ByteSpan SegmentWriter::open(std::size_t capacity) {
+  const std::size_t parity = capacity / data_shards() * limits::parity_shards;
+  piece_ = memory_.take(capacity + parity, account_, setup_.patience.stop);
+  bytes_ = Buffer::allocate(capacity + format::cut_padding_bytes);
+  return bytes_.span().first(capacity);
+}
+
+format::SegmentRef SegmentWriter::seal(std::uint32_t length) {
+  const format::SegmentRef segment{id_, length, *await_nodes([&] { return placer_.place(id_, length); })};
+  totals_ += {.stored_bytes = length, .footprint = format::footprint_of(segment)};
+  setup_.await_room(totals_.footprint);
+  sender_->send(segment, std::exchange(bytes_, {}), std::move(piece_));
+
+  id_.offset += length;
+  if (id_.offset >= pack_target_bytes) {
+    ++id_.pack.number;
+    id_.offset = 0;
+  }
+  return segment;
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,298 @@
+#include "client/write/writer.hpp"
+
+#include "base/interrupt.hpp"
+#include "base/text.hpp"
+#include "client/read/open_index.hpp"
+#include "commit/validate.hpp"
+#include "format/array/box_key.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::size_t key_message_bytes = 128 * KiB;
+constexpr Millis key_resend = 1s;
+// A rank that never handed in its receipt knows the outcome, so it waits only briefly to hear it.
+constexpr Millis abort_wait = 2s;
+
+bool decided(const Standing& standing) { return standing.decided(); }
+
+void send_keys(Links& links, NodeId home, commit::PartyId party, const SortedKeys& keys,
+               const std::stop_token& stop) {
+  const auto total = static_cast<std::uint32_t>(keys.chunks.size());
+  for (std::uint32_t next = 0; next < total && !stop.stop_requested();) {
+    protocol::PutKeys message{party, next, total};
+    for (std::size_t bytes = 0; next < total && bytes < key_message_bytes; ++next) {
+      bytes += message.chunks.emplace_back(keys.chunks[next]).run.size();
+    }
+    if (!links.start(home, Lane::bulk_write, message).get().ok()) return;
+  }
+}
+
+}  // namespace
+
+Writer::Writer(Context& context, const std::string& run, VersionId version, const Participant& me,
+               const WriteOptions& options)
+    : context_(context),
+      me_(me),
+      options_(options),
+      name_(fmt::format("version {} of run {}", version, quote(run))),
+      intake_(context, stop_.get_token()) {
+  commit::Report report{.run = run, .job = me.job, .take_over = me.take_over};
+  report.writing = {version, me.attempt, me.rank, me.ranks, options};
+  if (options.base) erasures_.emplace();
+  if (me.rank != 0) report.writing->options.attributes.clear();
+  seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
+  gauge_ = seat_->gauge();
+  txn_ = seat_->admission(context.options.timeout).txn;
+  thread_ = start_thread([this](const std::stop_token&) { this->run(); });
+}
+
+Writer::~Writer() {
+  leaving_.request_stop();
+  stop_.request_stop();
+}
+
+void Writer::check_open() const {
+  if (committing_) fail(Errc::invalid, "nothing can be put into {} after commit was called", name_);
+}
+
+void Writer::fail_put(std::string_view key) {
+  if (stop_.stop_requested()) raise(outcome());
+  // Part of the block may be on its way, so the version cannot be whole.
+  abort(fmt::format("rank {} could not put {}: {}", me_.rank, quote(key), current_failure().message));
+  throw;
+}
+
+void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow) {
+  check_open();
+  Intake::check(key, layout, bytes.size());
+  try {
+    borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
+  } catch (...) {
+    fail_put(key);
+  }
+  count_put(bytes.size());
+}
+
+void Writer::put_box(std::string_view array, const Box& box, const Source& cells) {
+  check_open();
+  commit::check_array_name(array);
+  const format::Region region = format::region_of(box);
+  const Strides strides = checked_strides(region, cells.data, cells.type, cells.strides);
+  if (region.empty()) return;
+  const Order order = order_of(region, strides);
+  // The map is only gathered from.
+  const CellMap map(region, order, size_of(cells.type), region,
+                    static_cast<std::byte*>(const_cast<void*>(cells.data)), strides);
+  try {
+    intake_.copy_box(format::box_key(array, region), map, format::box_layout(region, cells.type, order));
+  } catch (...) {
+    fail_put(array);
+  }
+  count_put(map.end());
+}
+
+void Writer::count_put(std::uint64_t bytes) {
+  ++gauge_->progress;
+  const std::lock_guard lock(mutex_);
+  stats_.bytes += bytes;
+}
+
+void Writer::put_stream(std::string_view key, const Intake::Source& source, const Layout& layout) {
+  check_open();
+  Intake::check(key, layout, std::nullopt);
+  const auto counted = [&](void* into, std::size_t capacity) {
+    const std::size_t got = source(into, capacity);
+    count_put(got);
+    return got;
+  };
+  try {
+    Intake::check(key, layout, intake_.stream(key, counted, layout));
+  } catch (...) {
+    fail_put(key);
+  }
+}
+
+void Writer::erase_entry(std::string index_key) {
+  check_open();
+  if (erasures_) erasures_->insert(std::move(index_key));
+  ++gauge_->progress;
+}
+
+void Writer::advance() {
+  check_open();
+  if (stop_.stop_requested()) raise(outcome());
+  ++gauge_->progress;
+}
+
+void Writer::commit() {
+  if (!committing_.exchange(true)) intake_.close();
+}
+
+Status Writer::abort(std::string_view reason) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!stop_.stop_requested())
+      abort_ = {Errc::aborted, std::string(reason.substr(0, limits::reason_bytes))};
+  }
+  stop_.request_stop();
+  return outcome();
+}
+
+bool Writer::ready(Millis limit) const {
+  return wait_interruptibly(limit, [this](Instant end) {
+    std::unique_lock lock(mutex_);
+    return ended_.wait_until(lock, end, [this] { return outcome_.has_value(); });
+  });
+}
+
+Status Writer::outcome() const {
+  ready(Millis::max());
+  const std::lock_guard lock(mutex_);
+  return *outcome_;
+}
+
+WriteStats Writer::stats() const {
+  const std::lock_guard lock(mutex_);
+  return stats_;
+}
+
+void Writer::run() {
+  Status trouble;
+  {
+    SegmentWriter segments(context_.session.links, context_.segment_memory,
+                           {txn_,
+                            me_.rank,
+                            {context_.options.timeout, stop_.get_token()},
+                            options_.when_full == WhenFull::wait ? options_.room_wait : 0ms,
+                            [this](std::uint64_t wanted) { await_room(wanted); },
+                            gauge_,
+                            [stop = stop_] { stop.request_stop(); },
+                            (std::hash<std::string>()(me_.job) >> 1) + me_.rank});
+    try {
+      write(segments);
+    } catch (...) {
+      trouble = stop_.stop_requested() ? segments.close() : current_failure();
+    }
+  }
+  stop_.request_stop();
+  intake_.discard();
+  Status outcome = conclude(std::move(trouble));
+  seat_.reset();
+  const std::lock_guard lock(mutex_);
+  outcome_ = std::move(outcome);
+  ended_.notify_all();
+}
+
+void Writer::write(SegmentWriter& segments) {
+  Packer packer(context_, segments);
+  while (const auto batch = intake_.take()) {
+    packer.add(batch->pieces);
+    ++gauge_->progress;
+  }
+  const KeyList& list = packer.finish();
+  const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
+  // The index's pages are compressed but have much parity, which comes to about the keys' own size.
+  await_room(segments.totals().footprint + keys.bytes);
+
+  commit::Receipt receipt{segments.totals(), keys.entries, segments.finish()};
+  receipt.totals.blocks = list.blocks();
+  {
+    const std::lock_guard lock(mutex_);
+    receipt.totals.bytes = stats_.bytes;
+    stats_.stored_bytes = receipt.totals.stored_bytes;
+    stats_.finished = std::chrono::system_clock::now();
+  }
+  hand_in(keys, receipt);
+}
+
+void Writer::await_room(std::uint64_t wanted) {
+  const auto granted = [wanted](const Standing& standing) { return standing.verdict->allowed >= wanted; };
+  bool must_wait = false;
+  const auto spend = [&](commit::Writing& writing, const Standing& standing) {
+    writing.wanted = wanted;
+    must_wait = !granted(standing);
+    if (!must_wait) writing.spent = wanted;
+    // Reporting when half the slack is used keeps the next segment from having to ask.
+    const bool report = must_wait || wanted - reported_ > standing.verdict->allowed - wanted;
+    if (report) reported_ = wanted;
+    return report;
+  };
+  for (;;) {
+    seat_->update(spend);
+    if (!must_wait) break;
+    const Instant began = Clock::now();
+    seat_->wait(granted, {context_.options.timeout, stop_.get_token()});
+    const std::lock_guard lock(mutex_);
+    stats_.room_wait += Clock::now() - began;
+  }
+  check_stop(stop_.get_token());
+}
+
+void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
+  handed_in_ = true;
+  seat_->update([&](commit::Writing& writing, const Standing&) {
+    writing.receipt = receipt;
+    return true;
+  });
+  const Patience patience{context_.options.timeout, stop_.get_token()};
+  const Instant began = Clock::now();
+  for (Standing standing = seat_->standing(); !standing.decided();) {
+    const std::uint64_t moves = standing.moves;
+    if (!standing.home_has_keys)
+      send_keys(context_.session.links, standing.home, seat_->party(), keys, patience.stop);
+    standing = seat_->wait([&](const Standing& now) { return now.decided() || now.moves != moves; }, patience,
+                           key_resend, began);
+  }
+}
+
+Status Writer::conclude(Status trouble) {
+  const bool lost_contact = handed_in_ && trouble.code == Errc::unavailable;
+  Standing standing = seat_->standing();
+  std::optional<Status> abort = trouble;
+  if (trouble.ok()) {
+    const std::lock_guard lock(mutex_);
+    abort = abort_;
+  }
+  if (!standing.decided() && abort && !lost_contact) {
+    seat_->update([&](commit::Writing& writing, const Standing&) {
+      writing.abort = abort;
+      return true;
+    });
+    const Patience patience{context_.options.timeout, leaving_.get_token()};
+    auto heard =
+        attempt([&] { return seat_->wait(decided, patience, handed_in_ ? patience.timeout : abort_wait); });
+    if (heard.ok()) standing = heard.value();
+  }
+
+  if (standing.decided() && standing.verdict->ending.ok()) return check_authorship(standing);
+  if (standing.decided() && (handed_in_ || trouble.code != Errc::unavailable))
+    return standing.verdict->ending;
+  if (handed_in_) {
+    return failure(Errc::outcome_unknown, "the outcome of {} is unknown ({}); ask for it later, as job {}",
+                   name_, trouble.ok() ? "the store did not answer" : trouble.message, quote(me_.job));
+  }
+  const Status why = abort.value_or(Status{Errc::aborted, "its Store was destroyed"});
+  return failure(why.code, "{} was not saved: {}", name_, why.message);
+}
+
+Status Writer::check_authorship(const Standing& standing) {
+  // Within one term a second process for a rank aborts the version. A later coordinator may have known
+  // only the other process.
+  if (handed_in_ && standing.admitted_in == standing.verdict->term) return {};
+  auto author = attempt([&] {
+    SegmentReader reader(context_.session, {context_.options.timeout, leaving_.get_token()});
+    return open_index(reader, standing.verdict->root, nullptr).find(format::writer_key(me_.rank));
+  });
+  if (!author.ok()) {
+    return failure(Errc::outcome_unknown,
+                   "{} committed, but whether with this process's blocks is unknown: {}", name_,
+                   author.failure().message);
+  }
+  if (author.value() == serial::encode(seat_->party())) return {};
+  return failure(Errc::refused,
+                 "{} committed with another process as rank {}, so this one's blocks are not in it", name_,
+                 me_.rank);
+}
+
+}  // namespace cairn::client

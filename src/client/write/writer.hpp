@@ -1,0 +1,70 @@
+// One rank's part in one version. Its own thread packs what is put, sends it, and learns the outcome.
+#pragma once
+
+#include "client/context.hpp"
+#include "client/write/intake.hpp"
+
+namespace cairn::client {
+
+class Writer {
+ public:
+  /// Returns once the rank is admitted.
+  Writer(Context& context, const std::string& run, VersionId version, const Participant& me,
+         const WriteOptions& options);
+  /// Leaves without waiting for an outcome.
+  ~Writer();
+
+  void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
+  void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
+  void put_box(std::string_view array, const Box& box, const Source& cells);
+  /// Leaves an entry of the base out of the index, if there is a base.
+  void erase_entry(std::string index_key);
+  void advance();
+  void commit();
+  bool committing() const { return committing_; }
+  /// Asks for an abort, and returns the outcome, which is a success if the commit won.
+  Status abort(std::string_view reason);
+
+  bool ready(Millis limit) const;
+  Status outcome() const;
+  WriteStats stats() const;
+
+ private:
+  void check_open() const;
+  /// Aborts and rethrows the exception being handled, or throws the outcome if the version has ended.
+  [[noreturn]] void fail_put(std::string_view key);
+
+  void count_put(std::uint64_t bytes);
+
+  void run();
+  void write(SegmentWriter& segments);
+  void await_room(std::uint64_t wanted);
+  void hand_in(const SortedKeys& keys, const commit::Receipt& receipt);
+  Status conclude(Status trouble);
+  /// Whether the committed version holds this process's blocks rather than another's for the same rank.
+  Status check_authorship(const Standing& standing);
+
+  Context& context_;
+  const Participant me_;
+  const WriteOptions options_;
+  const std::string name_;
+  std::stop_source stop_;     ///< Ends the writing: a verdict, an abort or a failure.
+  std::stop_source leaving_;  ///< Ends the wait for an outcome too.
+  std::optional<Home::Seat> seat_;
+  std::shared_ptr<Gauge> gauge_;
+  TxnId txn_ = TxnId::none;
+  Intake intake_;
+  std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
+  std::atomic<bool> committing_ = false;
+  bool handed_in_ = false;
+  std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable ended_;
+  std::optional<Status> abort_;
+  std::optional<Status> outcome_;
+  WriteStats stats_;
+  std::jthread thread_;
+};
+
+}  // namespace cairn::client
