@@ -18,6 +18,8 @@ namespace {
 constexpr std::uint64_t small_bytes = 1 * MiB;
 constexpr std::uint64_t batch_bytes = 4 * MiB;
 constexpr std::size_t batch_tasks = 512;
+// A large file starts for the disk in steps of this size, so that little is left for the final sync.
+constexpr std::uint64_t write_back_bytes = 8 * MiB;
 
 bool is_zero(ByteView bytes) {
   return bytes.size() >= page_bytes && bytes[0] == std::byte{0} &&
@@ -31,7 +33,8 @@ class Output {
       : tree_(tree),
         entry_(entry),
         file_(tree.open(entry.path, O_WRONLY | O_CREAT, first_mode(entry))),
-        offset_(offset) {}
+        offset_(offset),
+        written_back_(offset) {}
 
   void write(ByteView bytes) {
     const bool last = offset_ + bytes.size() == entry_.size;
@@ -41,6 +44,11 @@ class Output {
       fail(Errc::io, "{}: {}", tree_.show(entry_.path), error.what());
     }
     offset_ += bytes.size();
+    if (offset_ - written_back_ < write_back_bytes) return;
+    // Only a hint: the sync reports any failure.
+    sync_file_range(file_.get(), static_cast<off_t>(written_back_),
+                    static_cast<off_t>(offset_ - written_back_), SYNC_FILE_RANGE_WRITE);
+    written_back_ = offset_;
   }
 
   void finish() {
@@ -54,6 +62,7 @@ class Output {
   const Entry& entry_;
   const Descriptor file_;
   std::uint64_t offset_;
+  std::uint64_t written_back_;
 };
 
 /// Those of the share, and those above anything in it.

@@ -104,6 +104,8 @@ void Folder::remove(std::string_view top) {
   entered_path_.clear();
 }
 
+void Folder::sync() { check(syncfs(open("", O_RDONLY | O_DIRECTORY).get()), "sync", ""); }
+
 std::string Folder::show(std::string_view path) const { return quote(join(shown_, path)); }
 
 void Folder::check(long result, std::string_view action, std::string_view path) const {

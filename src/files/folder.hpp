@@ -38,6 +38,8 @@ class Folder {
   bool make_folder(std::string_view path, unsigned mode = 0700);
   /// Removes all that it can of a file or tree, also while others do.
   void remove(std::string_view path);
+  /// Waits until all that this host has written to the folder's file system would outlive a power cut.
+  void sync();
 
   /// The whole path in quotes, for a message.
   std::string show(std::string_view path) const;

@@ -4,6 +4,7 @@
 
 #include "base/ids.hpp"
 #include "base/text.hpp"
+#include "base/threads.hpp"
 #include "files/fill.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
@@ -17,6 +18,14 @@ Folder make_target(const std::string& path) {
   std::filesystem::create_directories(path, error);
   if (error) fail(Errc::invalid, "cannot create the folder {}: {}", quote(path), error.message());
   return Folder(path);
+}
+
+/// This can take minutes, in which the waiting ranks must not give up.
+void sync(Folder folder, Staging& staging) {
+  const std::jthread pulses = start_thread([&](const std::stop_token& stop) {
+    while (sleep_for(10ms, stop)) staging.pulse();
+  });
+  folder.sync();
 }
 
 }  // namespace
@@ -46,9 +55,13 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
       staging.pulse();
       on_bytes(bytes);
     });
+    sync(target, staging);  // Before any file replaces an old one.
   };
-  staging.take_part(
-      {fill_share, [&] { place(wanted.entries, staging.tree(), target, [&] { staging.pulse(); }); }});
+  const auto place_tree = [&] {
+    place(wanted.entries, staging.tree(), target, [&] { staging.pulse(); });
+    sync(target, staging);  // Before the target stops looking incomplete.
+  };
+  staging.take_part({fill_share, place_tree});
   // Every rank does this, so that none returns before it is done. A folder such as /tmp keeps its own mode.
   const uid_t owner = target.status("").value().st_uid;
   if (staging.gone() && owner == geteuid()) set_properties(target, wanted.entries.front());

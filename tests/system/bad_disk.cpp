@@ -1,4 +1,4 @@
-// Preloaded into a node, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write" or
+// Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write" or
 // "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file.
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -41,6 +41,11 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t
   if (!fails("write", descriptor)) return real(descriptor, pieces, count, offset);
   real(descriptor, pieces, 1, offset);
   errno = EIO;
+  return -1;
+}
+
+extern "C" int syncfs(int descriptor) {
+  if (!fails("sync", descriptor)) return original<decltype(syncfs)>("syncfs")(descriptor);
   return -1;
 }
 

@@ -99,6 +99,18 @@ def test_a_rank_that_cannot_write_fails_all(shared: Cluster, run: str, tmp_path:
     assert describe(target) == describe(tree)
 
 
+def test_nothing_is_replaced_before_it_is_on_disk(shared: Cluster, run: str, tmp_path: Path) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"file": b"new"}))
+    target = write(tmp_path / "target", {"file": b"old"})
+    bad_disk = {"LD_PRELOAD": str(BIN.parent / "lib/libbad_disk.so"), "BAD_DISK_FOLDER": str(target),
+                "BAD_DISK_FAULTS": str(write(tmp_path / "faults", {"sync": b""}))}
+    failed = spawn(shared, "restore", run, 1, target, env=bad_disk).finish(None)
+    assert failed.code != 0 and "cannot sync" in failed.err
+    assert (target / "file").read_bytes() == b"old" and markers(target)
+    cairn(shared, "restore", run, 1, target)
+    assert (target / "file").read_bytes() == b"new" and not markers(target)
+
+
 def test_a_killed_rank_leaves_the_target_marked(cluster: Cluster, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"a": 8 * MiB, "b": 8 * MiB})
     cairn(cluster, "save", "run", 1, tree)
