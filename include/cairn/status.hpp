@@ -95,13 +95,15 @@ struct StatusOptions {
 
 /// Its lists hold only runs that the caller may read.
 struct Activity {
+  static constexpr std::size_t most_exposed = 100;
+
   Millis now{0};  ///< The coordinator's clock, as in VersionTimes.
   RoomStatus room;
   DrainStatus drain;
   std::uint64_t run_count = 0;
   std::vector<RunStatus> runs;
   std::vector<OpenStatus> open;         ///< The oldest first.
-  std::vector<Exposure> exposed;        ///< The 100 worst.
+  std::vector<Exposure> exposed;        ///< The worst, up to `most_exposed`.
   std::vector<TimelineEntry> timeline;  ///< In the order of opening.
 };
 

@@ -30,12 +30,15 @@ void print_table(const std::vector<Row>& rows) {
   }
 }
 
-/// Prints the first few, each under the label.
+/// Prints the first few, each under the label. A list that is `cut_short` may lack some.
 template <class T>
-void print_some(std::string_view label, const std::vector<T>& items, const auto& text_of) {
+void print_some(std::string_view label, const std::vector<T>& items, const auto& text_of,
+                bool cut_short = false) {
   for (std::size_t i = 0; i < std::min(items.size(), most_lines); ++i)
     print_line("{:<10} {}", label, text_of(items[i]));
-  if (items.size() > most_lines) print_line("{:<10} and {} more; see --json", "", items.size() - most_lines);
+  if (items.size() > most_lines)
+    print_line("{:<10} and {}{} more; see --json", "", cut_short ? "at least " : "",
+               items.size() - most_lines);
 }
 
 std::string count(std::uint64_t number, std::string_view noun) {
@@ -78,7 +81,7 @@ void print_activity(const ClusterStatus& status) {
   print_line("Drain:     {}", drain_text(status));
   print_line("Survives:  the loss of any one {}", printable(status.survives));
   print_some("Change:", status.changes, printable);
-  print_some("Reduced:", activity.exposed, exposure_text);
+  print_some("Reduced:", activity.exposed, exposure_text, activity.exposed.size() == Activity::most_exposed);
   print_some("Writing:", activity.open, open_text);
 
   std::vector<Row> runs{{"RUN", "COMMITTED", "PERSISTED", "LAST COMMIT", "ITS STALL", "FOR ROOM"}};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/units.hpp"
+
 namespace cairn::client {
 
 Links::Links(net::Network& network, const std::vector<Address>& nodes)
@@ -41,7 +43,7 @@ void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::u
     if (pending.expired()) return;
     if (link->silence() < silence) return watch(node, link, ticket, pending, silence);
     suspect(node);
-    link->cancel(ticket);
+    link->abandon(ticket, "silent for " + format_duration(silence));
   });
 }
 

@@ -22,9 +22,9 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
     if (node.serving && !map->up(node.node))
       status.problems.push_back(fmt::format("node {} is not yet back", node.node));
   }
-  if (health.versions_awaiting_repair > 0) {
-    status.problems.push_back(fmt::format("{} versions await repair", health.versions_awaiting_repair));
-  }
+  if (const auto due = health.versions_awaiting_repair; due > 0)
+    status.problems.push_back(due == 1 ? "1 version awaits repair"
+                                       : fmt::format("{} versions await repair", due));
   status.healthy = status.problems.empty();
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
 }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::uint32_t most_runs = 10'000;
 constexpr std::uint32_t most_in_timeline = 1000;
-constexpr std::size_t most_exposed = 100;
 
 using Visible = std::function<bool(const std::string&)>;
 
@@ -132,7 +131,7 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
     return std::tuple(exposure.spare_nodes.value_or(limits::parity_shards), exposure.trouble.empty(),
                       exposure.version);
   });
-  activity.exposed.resize(std::min(activity.exposed.size(), most_exposed));
+  activity.exposed.resize(std::min(activity.exposed.size(), Activity::most_exposed));
   return activity;
 }
 

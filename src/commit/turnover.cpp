@@ -220,6 +220,9 @@ void Turnover::describe(Health& health) const {
       health.changes.push_back(known != replacing_.end()
                                    ? known->second
                                    : fmt::format("node {} is to replace node {}", node, *predecessor));
+    } else if (predecessor && !members[*predecessor].retired() && !state_.roster.map().up(node)) {
+      health.changes.push_back(
+          fmt::format("node {} would take over node {}'s shards, but it is not running", node, *predecessor));
     }
   }
 }

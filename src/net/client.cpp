@@ -205,10 +205,10 @@ class LoopChannel final : public Channel {
     return ticket;
   }
 
-  void cancel(std::uint64_t ticket) override {
+  void abandon(std::uint64_t ticket, std::string why) override {
     if (ticket == 0) return;
-    link_->loop->post([link = link_, ticket] {
-      if (const auto connection = link->current.lock()) connection->abandon(ticket, "the call was cancelled");
+    link_->loop->post([link = link_, ticket, why = std::move(why)] {
+      if (const auto connection = link->current.lock()) connection->abandon(ticket, why);
     });
   }
 

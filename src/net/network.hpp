@@ -84,7 +84,8 @@ class Channel {
   /// not throw. Returns a ticket for cancel.
   virtual std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) = 0;
   /// Fails the call, and frees its request unless the socket has already taken a part of it.
-  virtual void cancel(std::uint64_t ticket) = 0;
+  virtual void abandon(std::uint64_t ticket, std::string why) = 0;
+  void cancel(std::uint64_t ticket) { abandon(ticket, "the call was cancelled"); }
   /// May be lost. It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
 

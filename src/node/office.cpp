@@ -89,8 +89,9 @@ void Office::hand_over() {
   client::Links& links = node_.links();
   const Instant end = after(handover_wait);
   const auto map = links.map();
+  // Downwards, since nodes are usually restarted upwards, and the role should not run ahead of the restarts.
   for (NodeId step = 1; step < map->nodes.size() && Clock::now() < end; ++step) {
-    const NodeId node = (node_.self + step) % map->nodes.size();
+    const NodeId node = (node_.self + map->nodes.size() - step) % map->nodes.size();
     if (!map->takes_shards(node) ||
         !links.start(node, Lane::small, TakeOver{held.term}, probe_wait).get().ok())
       continue;
@@ -118,9 +119,11 @@ void Office::run(const std::stop_token& stop) {
     std::shared_ptr<TermHost> ended;
     {
       const std::lock_guard lock(mutex_);
-      if (claimed_)
+      // A node that only lost the race for a term has nothing to resign from.
+      if (claimed_ && term_) {
         monitor::log_event(spdlog::level::info, "resign",
                            {{"term", *claimed_}, {"reason", trouble.empty() ? "stopping" : trouble}});
+      }
       claimed_.reset();
       ended.swap(term_);
       trouble_ = trouble;

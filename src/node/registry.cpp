@@ -6,7 +6,17 @@
 
 namespace cairn::node {
 
+namespace {
+
 using protocol::GetKeptMap;
+
+bool has_retired(NodeId node, const commit::ClusterMap& map) {
+  return node < map.members.size() && map.members[node].retired();
+}
+
+void log_retirement(NodeId node) { spdlog::info("node {} has retired, and may be switched off", node); }
+
+}  // namespace
 
 Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(node.own().folder / "map") {
   auto map = attempt([&] { return read_sealed<commit::ClusterMap>(file_); });
@@ -15,6 +25,7 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(no
     kept_ = std::move(map.value());
     learn(kept_.members, kept_.edition());
   }
+  if (has_retired(node_.self, kept_)) log_retirement(node_.self);
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{};
@@ -31,11 +42,7 @@ void Registry::note(const commit::ClusterMap& map) {
   if (map.stamp <= kept_.stamp ||
       (map.stamp.term == kept_.stamp.term && map.stamp.groups == kept_.stamp.groups))
     return;
-  const auto retired = [this](const commit::ClusterMap& in) {
-    return node_.self < in.members.size() && in.members[node_.self].retired();
-  };
-  if (retired(map) && !retired(kept_))
-    spdlog::info("node {} has retired, and may be switched off", node_.self);
+  if (has_retired(node_.self, map) && !has_retired(node_.self, kept_)) log_retirement(node_.self);
   kept_ = map;
   node_.links().book().learn(map.members, map.edition());
   // The keeper learns last, so that after a power cut the node still knows every member that it has seated.

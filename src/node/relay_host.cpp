@@ -45,7 +45,7 @@ RelayHost::RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housek
 void RelayHost::follow(const protocol::Announce& announce) {
   feed([&] {
     if (announce.term <= relay_.term() || announce.coordinator >= node_.links().size()) return;
-    spdlog::info("following node {} in term {:x}", announce.coordinator, announce.term);
+    spdlog::info("following node {} in term {}", announce.coordinator, announce.term);
     coordinator_ = announce.coordinator;
     relay_.follow(announce.term);
     const auto hear = [this](const net::Incoming& message) {

@@ -139,7 +139,12 @@ void lead(const Arguments& args) {
 
 void run(const Arguments& args) {
   if (args.has("--worker")) return run_worker();
-  args.has("--join") ? follow_leader(args) : lead(args);
+  if (args.has("--join")) return follow_leader(args);
+  auto led = attempt([&] { return lead(args), Done{}; });
+  if (led.code() == Errc::refused && !args.has("--run") &&
+      led.failure().message.find("run \"bench-") != std::string::npos)
+    fail(Errc::refused, "{}; name a run that the credential covers with --run", led.failure().message);
+  led.value();
 }
 
 }  // namespace

@@ -34,7 +34,11 @@ NodeId node_of_this_host(const ClusterConfig& config) {
     if (match) fail(Errc::invalid, "nodes {} and {} are both on this host; choose with --node", *match, node);
     match = node;
   }
-  if (!match) fail(Errc::invalid, "no node in the configuration has an address of this host");
+  if (!match) {
+    fail(Errc::invalid,
+         "no node in the configuration has an address of this host; if the host is new, copy the file that "
+         "`cairn add` or `cairn replace` changed, and otherwise check what its name resolves to here");
+  }
   return *match;
 }
 
