@@ -28,9 +28,16 @@ void leave_note(Folder& folder, std::string_view path, const std::string& text) 
 
 std::optional<std::string> read_note(Folder& folder, std::string_view path) {
   const Place place = folder.locate(path);
+  refresh_folder(place.folder);
   char text[PATH_MAX];
   const ssize_t size = readlinkat(place.folder, place.name.c_str(), text, sizeof text);
   return size < 0 ? std::nullopt : std::optional(std::string(text, size));
+}
+
+/// For a name that another host may just have changed.
+std::optional<struct stat> fresh_status(Folder& folder, std::string_view path) {
+  refresh_folder(folder.locate(path).folder);
+  return folder.status(path);
 }
 
 void leave_failure(Folder& staging, const Status& why) {
@@ -87,7 +94,7 @@ void Staging::supersede_others() {
 }
 
 bool Staging::ended() {
-  const auto about = target_.status(name_);
+  const auto about = fresh_status(target_, name_);
   return !about || about->st_ino != inode_;
 }
 
@@ -191,7 +198,7 @@ void Staging::take_part(const Duties& duties) {
          target_.show(""), name_);
   }
   // The rank that placed the tree is about to clear up.
-  for (const Instant end = after(deadline_); target_.status(leftover_) && until(end) > 0ms;)
+  for (const Instant end = after(deadline_); fresh_status(target_, leftover_) && until(end) > 0ms;)
     std::this_thread::sleep_for(2ms);
 }
 
