@@ -81,6 +81,9 @@ Participant launched_participant() {
   if (under_pmi()) {
     return {count_from("PMI_RANK"), count_from("PMI_SIZE"), pmi_token()};
   }
+  // With -pmi-port, MPICH's launcher gives the rank alone. Each would otherwise commit its part as the whole.
+  if (!variable("PMI_PORT").empty() && !variable("PMI_ID").empty())
+    return {count_from("PMI_ID"), 0, pmi_token()};
   if (const std::string token = slurm_token(); !token.empty()) {
     const char* tasks = variable("SLURM_STEP_NUM_TASKS").empty() ? "SLURM_NTASKS" : "SLURM_STEP_NUM_TASKS";
     return {count_from("SLURM_PROCID"), count_from(tasks), token};

@@ -67,6 +67,8 @@ Participant participant_of(const Arguments& arguments) {
   const auto ranks = arguments.small_number("--ranks");
   // A lone rank's token is random even under a launcher, so that two puts in one step are two jobs.
   Participant me = ranks == 1U ? Participant{} : launched_participant();
+  if (me.ranks == 0 && !ranks)
+    fail(Errc::invalid, "give --ranks: the launcher does not say how many there are");
   me.ranks = ranks.value_or(me.ranks);
   me.rank = arguments.small_number("--rank").value_or(me.rank);
   me.job = arguments.text("--job").value_or(me.ranks == 1 ? random_token(8) : me.job);

@@ -62,6 +62,12 @@ TEST(Launcher, NoTokenIsInvented) {
   EXPECT_EQ(me.job, "");
 }
 
+TEST(Launcher, ARankWithoutACountIsNotALoneWriter) {
+  const Participant me = launched_with({"PMI_PORT=host:4000", "PMI_ID=2"});
+  EXPECT_EQ(me.rank, 2U);
+  EXPECT_EQ(me.ranks, 0U);
+}
+
 TEST(Launcher, NonsenseIsBadInput) { EXPECT_THROW(slurm("0", "many"), Invalid); }
 
 }  // namespace
