@@ -1,0 +1,109 @@
+# The code against its dependencies
+
+The tests use well-behaved dependencies on one host. To find what they cannot show, each call into a dependency was read
+beside that dependency's own documents or source. Every mismatch counted as a bug.
+
+| Part | Compared with |
+|---|---|
+| S3 | botocore at `0e6e2404b`: the S3 model `service-2.json`, `S3RegionRedirectorv2` in `utils.py`, `configloader.py`, `configprovider.py`, `partitions.json` and `retries/standard.py`. A running MinIO. Nothing was sent to AWS |
+| libcurl | Its source at 7.88.1: `easy.c`, `sigpipe.h`, `asyn-thread.c` |
+| etcd | Its source at v3.4.23, the changes to `v3_server.go` in v3.4.42, `CHANGELOG-3.4.md`, the table of known faults in `tests/robustness/README.md`, and Debian's changelog |
+| OpenSSL | `SSL_key_update(3)`, `OPENSSL_init_crypto(3)`, and its issue 23566. RFC 8446's section 5.5 as s2n-tls's issue 1513 quotes it |
+| Files | `statx(2)`, the text on `lookupcache` in `nfs(5)`, and excerpts of Linux's `nfs_getattr` and `nfs_neg_need_reval`. For Lustre, only excerpts: Google's page on its POSIX compliance, and a lustre-discuss thread of February 2023 on renames |
+| Launchers | Hydra's `pmip_cb.c` in MPICH 4.0.2 and 4.2.0; `env.c`, `task.c` and `mpi_pmi2.c` in Slurm 22.05.8; a running Open MPI 4.1.4 |
+
+## Mismatches
+
+### etcd
+
+**A linearizable read can be stale.** From 3.4.20 to 3.4.41 a member sends a slow read's request again under the same ID,
+and a leader that was paused and deposed can then answer from its old state (etcd's issue 20418). `Catalog::confirm` was one such
+read, and it is all that stops an old coordinator from naming an older version as the newest. etcd's own people needed a
+deterministic simulator to meet this, and it was not reproduced here.
+
+| Cure | Verdict |
+|---|---|
+| A newer etcd | Debian 12 has none |
+| Read from two members | Two that lag, one of them removed, could still agree |
+| Make the read an entry in the log: a transaction that also deletes a key that does not exist | Chosen. A deposed leader cannot commit it, and the revision stays |
+
+| Median of 1,000 confirmations, ms | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A read | 4.6 | 1.7 | 2.8 |
+| Through the log | 3.5 | 3.5 | 6.2 |
+
+The runs alternated, on 32 cores at a load of 100 to 470, so they show only the order of the cost. A question to the
+coordinator now waits for the members' disks too. The test checks that each confirmation adds an entry.
+A keeper's own look at its member is still a read. A stale one can make the member count as behind until the next look.
+
+**Any `etcd` on the path was run.** The guard rests on `shouldWaitWALSync`, which came in 3.4.21 and 3.5.5 and is not in 3.6.0
+under that name. conda-forge's 3.4.16 lacks it. A node now refuses to start a member with any release outside those two ranges.
+Only 3.4.23 is tested.
+
+**etcd does not sync its outermost folder.** `wal.Create` syncs `member/`, but nothing synced the folder that holds that, nor the
+parents of a node's new folder. Both are now synced.
+
+### S3 and libcurl
+
+| The dependency | Cairn did | Now |
+|---|---|---|
+| A bucket in another region answers 301 or 400 and names its region. AWS's tools follow | Refused, so with no region set only buckets in `us-east-1` worked | Signs for that region from then on. It never takes a host from a reply |
+| Temporary keys expire for all requests in flight at once | The first to fail read the new keys. The others saw no change, and were refused | Compares with the keys that the request itself used |
+| `TokenRefreshRequired` is a 400 | Did not read the keys again | Does |
+| A bucket with an Object Lock retention period demands a checksum and its kind | Sent none with log entries, and no kind with packs | Sends both |
+| `InvalidRequest` has many causes | Gave up the CRC32C for good on any | Only if the upload then works without it |
+| The profile's files are read by Python's `configparser` and `shlex` | Missed upper-case keys, `key: value`, quoted names and `AWS_DEFAULT_PROFILE` | Reads them |
+| `eusc-` regions are under `amazonaws.eu` | Used `amazonaws.com` | Fixed |
+| A delete in a versioned bucket only hides the object | The manual did not say that a prune then frees nothing | It says so. Deleting old versions would defeat the owner's choice |
+| Removing a transfer waits for its name lookup, unless `CURLOPT_QUICK_EXIT` is set | A silent name server overran the archive's patience, and one dead member's lookup held up the whole catalog | Sets it |
+| `curl_easy_reset` clears `CURLOPT_NOSIGNAL`, and freeing such a handle ignores SIGPIPE for a moment | Changed the application's signal action | Sets it again |
+
+The object service was milder than S3: it took any region, and any upload with or without a checksum. It has three new faults for that.
+
+### OpenSSL
+
+| The dependency | Cairn did | Now |
+|---|---|---|
+| It frees itself at exit | A probe that called `exit` while connecting to itself crashed in 61 of 100 runs. A client alone died too | `OPENSSL_INIT_NO_ATEXIT`, when the library is loaded |
+| One AES-GCM key may seal 2^24.5 records, and OpenSSL never replaces it | Passed that after 390 GB on a connection | A key update every 65,536 records |
+| A failure is read from the thread's list of errors | Emptied the list only during the handshake, so a stale entry ended a good connection | Empties it at each call |
+
+### NFS
+
+A client remembers that a name is absent until its folder's attributes expire. The manual asked for `lookupcache=positive`; without
+it, a reader could take an older entry for the end of the archive's log, and a waiting rank of `cairn restore` could miss the end or a failure.
+Both now call `statx` with `AT_STATX_FORCE_SYNC` on the folders first. The tests stand in for that call, since this machine's kernel has no NFS.
+
+### MPI
+
+An intercommunicator has a rank 0 in each group, and its broadcast needs `MPI_ROOT`. The broadcast of the job's token hung when tried
+through mpi4py. The C, Fortran and Python functions now refuse one.
+
+With `-pmi-port`, Hydra sets only `PMI_ID`, and no count. Each process counted as a lone writer, so the first could commit its part as the whole
+version. The commands now ask for `--ranks`.
+
+## What matched
+
+| Part | Checked |
+|---|---|
+| S3 | Short pages and invalid XML in a 200; 409 and 412 for conditional writes; the codes that may be retried; 403 in place of 404 without `s3:ListBucket`; a pack is one request |
+| etcd's limits | 101 operations of 128. A transaction's 9 MiB is under the 10 MiB that the log can read back. The gateway takes replies of 2 GiB |
+| etcd's history | No lease, watch, read at a revision or defragmentation is used, which rules out most known faults. A revision can fall after a crash only if it held nothing but deletions, and every write puts `head` |
+| etcd's learners | 3.4.23 may promote one that never started. A keeper promotes only one that has caught up |
+| etcd's `raft_term` | It is the term of the last applied entry, not the current one. The guard still holds, because a member serves only after applying an entry that it proposed since its start |
+| The buffer | It uses neither io_uring nor `fallocate`. Direct I/O is aligned to 4 KiB, short transfers continue, a failed sync is never retried, and a new or renamed file's folder is synced before an acknowledgement |
+| A directory archive | Data is synced before it is named. A `link` whose reply NFS lost is read back |
+| Lustre | An archive or a restore uses no file lock, and renames only inside its own tree |
+| Slurm | Rank, count and job are global in a heterogeneous step. `SLURM_STEP_NUM_TASKS` is right under `--preserve-env` |
+| Hydra | It sets `PMI_RANK`, `PMI_SIZE` and `MPI_LOCALRANKID` but no job ID, so asking for `--job` is right |
+
+Wrong guesses: that etcd would refuse to run on arm64 without `ETCD_UNSUPPORTED_ARCH` (Debian patches that out), and that a page of 10,000
+records could pass gRPC's usual 4 MiB.
+
+## Still open
+
+- If the application used OpenSSL before it loaded Cairn, as a Python program may, OpenSSL still frees itself at exit.
+- A clock that is 15 minutes off is refused by S3, with that reason. Cairn does not correct for it.
+- Nothing frees space in etcd's file or clears its alarm. The quota is 8 GiB, and history is kept for a minute.
+- Nothing ran on Lustre or NFS. Where a subfolder of a restore's target has another project quota, a rename into it gets `EXDEV`, and the restore
+  fails with that message.
