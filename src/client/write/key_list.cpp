@@ -66,7 +66,12 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
   for (const Block& block : blocks_) (block.box ? boxes : blocks).push_back(&block);
   const auto key = [this](const Block* block) { return key_of(*block); };
   std::ranges::sort(boxes, {}, key);
-  std::ranges::sort(blocks, {}, key);
+  // Keys often come in order but for the last few, which is a slow case for a plain sort.
+  const auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
+  std::ranges::sort(unordered, blocks.end(), {}, key);
+  std::vector<const Block*> merged(blocks.size());
+  std::ranges::merge(blocks.begin(), unordered, unordered, blocks.end(), merged.begin(), {}, key, key);
+  blocks = std::move(merged);
   if (const auto twice = std::ranges::adjacent_find(blocks, {}, key); twice != blocks.end()) {
     fail(Errc::aborted, "rank {} put the key {} twice", rank, quote(key(*twice)));
   }

@@ -25,43 +25,45 @@ void Packer::add_piece(const Piece& piece) {
   }
   for (ByteView rest = piece.bytes; !rest.empty();) {
     const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
-    const std::size_t most = raw.size() + format::frame_overhead_bytes;
-    if (waiting_bytes_ + most > context_.crew.helping() * largest_frame) flush_waiting();
-    waiting_.push_back({block_, raw, plan_.hint, std::exchange(waiting_bytes_, waiting_bytes_ + most)});
-    if (context_.crew.size() == 1) flush_waiting();
+    add_frame({raw, plan_.hint, block_});
     rest = rest.subspan(raw.size());
   }
-  // No shared frame may come between the frames of one block.
-  if (!piece.whole || piece.bytes.size() > plan_.frame_bytes) flush_waiting();
 }
 
 void Packer::share_frame(const Piece& piece) {
   if (piece.bytes.empty()) return;
-  shared_type_ = sharers_.empty() || shared_type_ == piece.layout.type ? piece.layout.type : Type::bytes;
-  sharers_.push_back(
-      {block_, static_cast<std::uint32_t>(shared_.size()), static_cast<std::uint32_t>(piece.bytes.size())});
-  shared_.insert(shared_.end(), piece.bytes.begin(), piece.bytes.end());
-  if (shared_.size() >= shared_frame_bytes) flush_shared();
+  auto& [bytes, type, sharers] = shared_;
+  bytes.reserve(shared_frame_bytes + own_frame_bytes);
+  type = sharers.empty() || type == piece.layout.type ? piece.layout.type : Type::bytes;
+  sharers.push_back(
+      {block_, static_cast<std::uint32_t>(bytes.size()), static_cast<std::uint32_t>(piece.bytes.size())});
+  bytes.insert(bytes.end(), piece.bytes.begin(), piece.bytes.end());
+  if (bytes.size() >= shared_frame_bytes) flush_shared();
 }
 
 void Packer::flush_shared() {
-  if (sharers_.empty()) return;
-  const std::size_t frame = add_frame(shared_, {shared_type_});
-  for (const Sharer& sharer : sharers_) keys_.extend(sharer.block, frame, sharer.skip, sharer.length);
-  sharers_.clear();
-  shared_.clear();
+  if (shared_.sharers.empty()) return;
+  Waiting frame{.shared = std::exchange(shared_, {})};
+  frame.raw = frame.shared.bytes;
+  frame.hint = {frame.shared.type};
+  add_frame(std::move(frame));
 }
 
-std::size_t Packer::add_frame(ByteView raw, const format::FrameHint& hint) {
-  const ByteSpan out = room(raw.size());
-  return accept(encoders_.front().encode(raw, hint, effort(), seed(), out));
+// Frames are stored in the order of these calls, so no shared frame comes between the frames of one block.
+void Packer::add_frame(Waiting frame) {
+  const std::size_t most = frame.raw.size() + format::frame_overhead_bytes;
+  if (waiting_bytes_ + most > context_.crew.helping() * largest_frame) flush_waiting();
+  frame.place = std::exchange(waiting_bytes_, waiting_bytes_ + most);
+  waiting_.push_back(std::move(frame));
+  if (context_.crew.size() == 1) flush_waiting();
 }
 
 // A frame's place depends on the lengths of those before it, so each is first encoded elsewhere.
 void Packer::flush_waiting() {
   if (waiting_.size() == 1) {
     const Waiting& only = waiting_.front();
-    keys_.extend(only.block, add_frame(only.raw, only.hint), 0, only.raw.size());
+    const ByteSpan out = room(only.raw.size());
+    accept(only, encoders_.front().encode(only.raw, only.hint, effort(), seed(), out));
   } else if (!waiting_.empty()) {
     const Buffer scratch = Buffer::allocate(context_.crew.helping() * largest_frame);
     std::vector<ByteView> frames(waiting_.size());
@@ -75,7 +77,7 @@ void Packer::flush_waiting() {
       const Waiting& one = waiting_[i];
       const ByteSpan out = room(one.raw.size());
       format::move_frame(frames[i], seed(), out);
-      keys_.extend(one.block, accept(frames[i].size()), 0, one.raw.size());
+      accept(one, frames[i].size());
     }
   }
   waiting_.clear();
@@ -98,8 +100,11 @@ ByteSpan Packer::room(std::size_t raw_bytes) {
   return segment_.subspan(filled_);
 }
 
-std::size_t Packer::accept(std::uint32_t stored) {
-  return keys_.add_frame(std::exchange(filled_, filled_ + stored), stored);
+void Packer::accept(const Waiting& frame, std::uint32_t stored) {
+  const std::size_t number = keys_.add_frame(std::exchange(filled_, filled_ + stored), stored);
+  if (frame.shared.sharers.empty()) keys_.extend(frame.block, number, 0, frame.raw.size());
+  for (const Sharer& sharer : frame.shared.sharers)
+    keys_.extend(sharer.block, number, sharer.skip, sharer.length);
 }
 
 void Packer::seal() {
@@ -110,6 +115,7 @@ void Packer::seal() {
 
 const KeyList& Packer::finish() {
   flush_shared();
+  flush_waiting();
   seal();
   return keys_;
 }

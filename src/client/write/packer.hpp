@@ -33,26 +33,34 @@ class Packer {
     std::uint32_t skip, length;
   };
 
-  /// A frame that is yet to be compressed.
+  /// Small blocks that share a frame.
+  struct Shared {
+    std::vector<std::byte> bytes;
+    Type type = Type::bytes;
+    std::vector<Sharer> sharers;
+  };
+
+  /// A frame that is yet to be compressed. It is a part of `block`, unless it is `shared`.
   struct Waiting {
-    std::size_t block;
     ByteView raw;
     format::FrameHint hint;
-    std::size_t place;  ///< In the scratch memory.
+    std::size_t block = 0;
+    Shared shared;
+    std::size_t place = 0;  ///< In the scratch memory.
   };
 
   void add_piece(const Piece& piece);
   void share_frame(const Piece& piece);
   void flush_shared();
-  std::size_t add_frame(ByteView raw, const format::FrameHint& hint);
+  void add_frame(Waiting frame);
   /// Has the crew compress the waiting frames, of one block or of many, at once.
   void flush_waiting();
   format::Effort effort() const;
   /// The rest of a segment that has room for a frame of that many raw bytes.
   ByteSpan room(std::size_t raw_bytes);
   std::uint32_t seed() const { return format::frame_seed(segments_.open_id(), filled_); }
-  /// Takes the frame that has been written into the room, and returns its number.
-  std::size_t accept(std::uint32_t stored);
+  /// Takes the frame that has been written into the room.
+  void accept(const Waiting& frame, std::uint32_t stored);
   void seal();
 
   Context& context_;
@@ -68,9 +76,7 @@ class Packer {
   ByteSpan segment_;
   std::uint32_t filled_ = 0;
 
-  std::vector<std::byte> shared_;  ///< Small blocks that will share a frame.
-  Type shared_type_ = Type::bytes;
-  std::vector<Sharer> sharers_;
+  Shared shared_;
 };
 
 }  // namespace cairn::client

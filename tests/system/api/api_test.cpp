@@ -90,6 +90,17 @@ TEST_F(Api, AnyNumberOfThreadsWritesAndReadsTheSameBytes) {
   }
 }
 
+TEST_F(Api, SeveralThreadsPackSmallAndLargeBlocksInAnyMix) {
+  const auto words = [](std::size_t i) { return noise(i, i % 500 == 250 ? 100'000 : noise(i) % 700); };
+  constexpr std::size_t blocks = 3000;
+  auto tx = cairn::Store::connect({.threads = 5}).run(run_name()).begin(1);
+  for (std::size_t i = 0; i < blocks; ++i) tx.put(std::to_string(i), words(i));
+  tx.commit();
+  const cairn::Version version = run.open(1);
+  for (std::size_t i = 0; i < blocks; ++i)
+    ASSERT_TRUE(read_words(version, std::to_string(i)) == words(i)) << i;
+}
+
 TEST_F(Api, SmallBlocksComeBackInAnyOrderAndTwice) {
   constexpr std::size_t blocks = 100'000;
   auto tx = run.begin(1);
