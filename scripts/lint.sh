@@ -14,6 +14,7 @@ check() {
 }
 
 check '*.cpp *.hpp *.c *.h' clang-format-19 --dry-run --Werror
+check 'src/*.cpp src/*.hpp' scripts/check-layers.py
 check '*.py' /usr/bin/flake8 --max-line-length 110
 MYPYPATH=tools check '*.py' /usr/bin/mypy --strict
 check '*.sh .ci/run' shellcheck -x
