@@ -94,6 +94,12 @@ SavedTree load_tree(const Version& version) {
   return tree;
 }
 
+void erase_pieces(Transaction& transaction, const Version& base, const std::vector<std::string>& paths) {
+  if (!holds_tree(base)) return;
+  for (const std::string& path : paths)
+    base.list(pieces_of(path), [&](const BlockInfo& piece) { transaction.erase(piece.key); });
+}
+
 const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry) {
   const Entry* file = entry.kind == Kind::hard_link ? find(entries, entry.target) : &entry;
   return file != nullptr && file->kind == Kind::file ? file : nullptr;

@@ -24,6 +24,10 @@ bool holds_tree(const Version& version);
 /// version has digests. Throws Corrupt if a list names bytes that should be there and are not.
 SavedTree load_tree(const Version& version);
 
+/// Erases the pieces that `base` has of the files at these paths. Whoever puts or erases a path on a saved
+/// tree must, or the old file would still show wherever no block hides it.
+void erase_pieces(Transaction& transaction, const Version& base, const std::vector<std::string>& paths);
+
 /// The entry that holds a file's bytes under any of its names. Null for a folder or a symbolic link.
 const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry);
 

@@ -26,8 +26,10 @@ std::uint64_t Entry::size_of(std::uint64_t piece) const {
 
 std::string Entry::key_of(std::uint64_t piece) const {
   if (was_put() || (piece_bytes == 0 && path.size() <= limits::key_bytes && !is_reserved(path))) return path;
-  return fmt::format("{}{}/{}", piece_prefix, name_for(path), piece);
+  return pieces_of(path) + std::to_string(piece);
 }
+
+std::string pieces_of(std::string_view path) { return fmt::format("{}{}/", piece_prefix, name_for(path)); }
 
 std::string list_key(std::uint32_t rank) { return fmt::format("{}{}", list_prefix, rank); }
 

@@ -55,6 +55,8 @@ constexpr std::string_view piece_prefix = ".cairn/piece/";
 /// How the folder's name starts in which a restore works.
 constexpr std::string_view staging_prefix = ".cairn-incomplete-";
 
+/// How the keys of a file's pieces start.
+std::string pieces_of(std::string_view path);
 std::string list_key(std::uint32_t rank);
 /// Whether the key is a list's or a piece's, rather than a path.
 bool is_reserved(std::string_view key);

@@ -181,6 +181,21 @@ def test_put_and_save_build_on_each_other(shared: Cluster, run: str, tmp_path: P
         assert flags[0] in shared.run("put", run, 4, *flags, code=INVALID).err
 
 
+def test_a_file_in_pieces_can_be_erased_and_never_comes_back(shared: Cluster, run: str,
+                                                             tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"kept": b"1", "cut": 9 * MiB})
+    together(shared, 2, "save", run, 1, tree)
+    assert "cut" not in [entry["key"] for entry in shared.json("ls", run, 1, "--blocks")]
+    shared.run("put", run, 2, "--base", 1, "--erase", "cut")
+    shared.run("put", run, 3, "--base", 1, block(shared, "cut", b"new"))
+    shared.run("put", run, 4, "--base", 3, "--erase", "cut")
+    files = [{entry["key"]: entry["size"] for entry in shared.json("ls", run, version)}
+             for version in (2, 3, 4)]
+    assert files == [{"kept": 1}, {"kept": 1, "cut": 3}, {"kept": 1}]
+    assert info(shared, run, 3)["bytes"] < MiB
+    check(shared, run, 1, tree)
+
+
 def test_folders_of_hosts(shared: Cluster, run: str, tmp_path: Path) -> None:
     hosts = [0, 0, 1, 1, 2]
     trees = [write(tmp_path / f"old-{host}", {f"part-{host}": 2 * MiB, "same name": 10}) for host in range(3)]

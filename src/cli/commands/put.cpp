@@ -9,6 +9,7 @@
 #include "base/limits.hpp"
 #include "cli/writing.hpp"
 #include "commit/validate.hpp"
+#include "files/saved_tree.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -87,11 +88,15 @@ void put(const Arguments& arguments) {
   const Target target{connect(arguments, me.ranks == 1).run(*arguments.text("RUN")), version};
   if (const auto base = arguments.text("--base"))
     options.base = existing_version(target.run, *base, "--base");
-  write_version(arguments, target,
-                {me, options, total_size(inputs), [&](Transaction& transaction, Progress& progress) {
-                   for (const std::string& key : erasures) transaction.erase(key);
-                   for (const Input& input : inputs) send(transaction, input, progress);
-                 }});
+  std::vector<std::string> changed = erasures;
+  for (const Input& input : inputs) changed.push_back(input.key);
+  const auto fill = [&](Transaction& transaction, Progress& progress) {
+    if (options.base && !changed.empty())
+      files::erase_pieces(transaction, target.run.open(*options.base), changed);
+    for (const std::string& key : erasures) transaction.erase(key);
+    for (const Input& input : inputs) send(transaction, input, progress);
+  };
+  write_version(arguments, target, {me, options, total_size(inputs), fill});
 }
 
 }  // namespace
