@@ -47,7 +47,7 @@ void Registry::note(const commit::ClusterMap& map) {
   node_.links().book().learn(map.members, map.edition());
   // The keeper learns last, so that after a power cut the node still knows every member that it has seated.
   chores_.run([this, map] {
-    const auto written = attempt([&] { return write_file_durably(file_, seal(map)), Done{}; });
+    const auto written = attempt([&] { write_file_durably(file_, seal(map)); });
     if (!written.ok()) spdlog::warn("the cluster's map cannot be kept: {}", written.failure().message);
     node_.book.learn(map.members, map.edition());
   });
