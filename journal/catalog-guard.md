@@ -88,7 +88,45 @@ The simulator found two ways for `cairn recover` to hang. A plan made on a node 
 fetched by members that saw no trouble. And one offer could be seated both by the old leader and by the plan, so
 that the old members passed for the new catalog.
 
+## Removed members that run on
+
+`journal/model.md` has the five counter-examples. All end with an old disk that resumes beside members that it should
+not vote with. The options were:
+
+| Option | Why not |
+|---|---|
+| A member stops itself when a lease from its keeper ends | It trusts clocks, and a keeper that hangs is the very case |
+| Shut removed members out by TLS | A list of the revoked needs the same history of departures. etcd reads a list of the trusted only at its start, so it would shut out the next learner |
+| No second change until the removed member is seen stopped | One dead node would end all rejoins |
+| Apply `old_voters` to every roster since the disk's | The counter-example with five voters passes it |
+| Resume an old disk only when all the removed are seen stopped | A power cut just after a dead node's removal would stop the catalog |
+
+The last was kept for disks two or more changes behind. So that those stay rare, a second change waits until a majority
+of disks show the first. That majority had to commit the change anyway.
+
+For the promotion that a writer's keeper has missed, nothing that the keepers tell can help, since that is what is
+stale. The note is in etcd, and the write's own transaction reads it, so a write still takes the same rounds.
+
+The simulator then found two stalls. In one, the keepers knew a promotion that a rolled-back disk had undone, and no disk
+could become current until the log passed its index. A real keeper adds an entry in each round while its disk is not
+current, and the simulated one now does too. In the other, a recovery seated a node that had retired, and its seat
+stayed dead for `replace_after`.
+
+## Two recoveries at once
+
+Each took the log's last incarnation plus one, so two could take the same. The log then let only one serve, but the
+keepers chose between the two catalogs by their random IDs. The simulator's operator had avoided this. With a recovery
+on each side of a partition, seed 198 of the first 600 lost a guarded record.
+
+Reserving the number with an entry in the log would stop a healthy cluster whenever someone ran `recover` on a node that
+was cut off, even though that recovery then fails for lack of nodes. So the reservation is a create-only object of its
+own, which no cluster reads. A failed recovery wastes a number. The loser of a race is not refused, because it cannot
+tell a live rival from one that died.
+
+One object was not enough. On a service that ignores "create only", six rivals got four numbers among them, since reading
+back proves nothing about a later write. A second object and a last look at the first make it Lamport's splitter, which
+needs only that a read shows the last write.
+
 ## Still open
 
 - A claim loads about 36,000 records a second from one member. Pages could be fetched from several at once.
-- A removed member that still runs can race its keeper, as `docs/catalog.md` says under its limits. No cure is known.

@@ -10,10 +10,11 @@ by chance. So two Spin models try every order of events within small bounds. `mo
 |---|---|---|
 | Commit | 2 writers, 2 terms, the deposed coordinator runs on: with a takeover; one job; a reader | 196,673; 372,414; 134,319 |
 | Commit | 3 writers, 3 terms, the deposed one is dead: with a takeover; a second attempt | 298,368; 170,944 |
-| Guard | 5 members: 2 changes of voters and 1 record; 1 and 2 | 443,588; 42,794 |
-| Guard | 4 members, 2 changes: alone; with a spare node | 26,319; 91,830 |
-| Guard | 3 members, 3 changes | 47,515 |
-| Guard, run once | 4 members, 3 changes | 296,937 |
+| Guard | 5 members: 2 changes of voters and 1 record; 1 and 2 | 545,426; 53,943 |
+| Guard | Up to 5 members and 2 changes, from 4 founders; from 3 | 436,550; 340,540 |
+| Guard | 4 members: 3 changes; 2 with a spare node | 362,482; 114,004 |
+| Guard | 3 members, 3 changes | 42,273 |
+| Guard, run once | 2 records: 4 members and 3 changes; up to 5 from 4 founders and 2 changes | 3,304,183; 3,888,142 |
 
 `commit.pml` promises that an outcome never changes, that no verdict is false, that IDs commit in order and only for
 the run's owner, that a read is neither stale nor uncommitted, and that every writer is told in the end. `guard.pml`
@@ -34,8 +35,9 @@ restart of every node elects a leader. Eleven goals show that commits, rejoins, 
 | Guard rule 1: 4 of 5, 3 of 3 | Loss, with no change of voters |
 | Guard rule 2: rejoin, or wait for the guard count | Loss after one change of voters, also if a majority is enough to resume. **None with fixed voters:** rule 1 covers that |
 | Guard rule 3: the floor | **No loss** with one bad disk. With two the record is lost either way, and only the floor reveals it |
-| Counting in the settled roster | Loss after one removal |
-| Accounting for old voters; counting in the holder's own roster; stopping a removed member | Loss with five members and two changes; none with four members |
+| Counting in the settled roster; in the holder's own roster | Loss after one change, if the note of promotions goes too. That note is a third roster, and covers for either within these bounds |
+| Accounting for old voters | Loss after one removal |
+| Stopping a removed member | **No loss** (4 members; 5, run once). It was needed until the rules allowed for members that run on |
 | An empty disk is not present | **No loss** (4 or 5 members): an empty disk starts no member, so it never votes |
 | Changing voters only when the last change is saved | **No loss** (4 or 5 members, 2 changes). Records still wait for a settled roster; longer histories may need it |
 
@@ -57,11 +59,27 @@ opened after its term told the writer "outcome unknown", which ended a healthy v
 A wrong guess: the first cure for `grown_settles` was to resume an old disk only beside newer ones. It still lost the
 record, and it left a healthy cluster without a leader after a power cut.
 
+## Removed members that run on
+
+The first searches assumed that a removed member's keeper hears of the removal before its etcd meets a node that knows.
+Without that assumption, two changes of five voters or three of four lost a record. It is now gone from the model. Each
+cure exposed the next hole, and two of them needed no such member, only bounds that had not been searched.
+
+| Rule | Without it |
+|---|---|
+| `removed_stopped` | Five voters lose X, a record is guarded by three of four, and they lose Y. Of the last three, one lags and one goes back. Both are needed, so both resume, and with X they are three of the five |
+| `shown_settles` | The same with one removal, if a holder's disk does not show it yet and so ranks no higher than the two. The model had hidden this: it broke ties in its sorted order of nodes, which put holders first. It now takes the worst order |
+| `departures` | Four voters promote Y and remove it. A disk from before has the same voters and passes for current, yet can vote among the five. The model told rosters apart by number, and the code by their voters |
+| `noted_promotion` | Four promote Y, three of the five take a record, and they remove a voter. The writer counts three of the settled four and three of the listed four, but the keepers still resume under the five |
+| `regrown_settles` | Three voters grow to five while C lags. The five settle without C, which with one old disk is a majority of the three |
+
+With `shown_settles`, `settled_first` alone can be removed with no loss in these bounds. It stays.
+
 ## Limits of the rules
 
-- **A removed member that still runs.** The searches assume that its keeper hears of the removal before its etcd
-  takes part in an election with a node that knows. Keepers ask every 100 ms, so that is a race. With
-  `DEAF_KEEPERS=1` one change of five voters is still safe, but two of five, or three of four, can lose a record.
+- **Progress after a lost promotion.** If a promotion from three to four has not settled, a laggard and an old disk may
+  elect under the three. No acknowledged record is lost, but after another power cut the three that resume may be unable
+  to elect (`restart_elects`, with `MEMBERS=4 FOUNDERS=3 CHANGES=3`), and `cairn recover` is needed.
 - **The floor is a number.** With two bad disks, another record can take the lost one's revision and hide the loss.
 - **Two voters** and an old disk may never elect. The restart promise excuses that.
 
@@ -70,6 +88,8 @@ record, and it left a healthy cluster without a leader after a power cut.
 - They are written from the code by reading it. Nothing checks that the two stay alike.
 - An election and its first commit are one step, so entries on a minority and two leaders in one term are left out.
   A learner is added, caught up and promoted in one step. Reports are fresh, and saves succeed.
+- A keeper that knows a roster knows all departures before it. The code spreads them: a roster counts as saved only on G
+  nodes that have them all, and any G of the next roster include two of those. That step is reasoned, not searched.
 - Founding, recovery, the archive's part of rule 3, shards, room and a restart's pick are not modelled. A version has
   one rank, and the floor is known to all.
 

@@ -7,7 +7,8 @@
  * the tree is a line. An entry is a record or a change of one voter.
  *
  * Keepers. Any member may stop at any time, so all may. A keeper learns of any roster at any time or never,
- * and hears any subset of the nodes, which covers partitions, pauses and nodes that stay dead.
+ * and hears any subset of the nodes, which covers partitions, pauses and nodes that stay dead. So a removed
+ * member may run on for ever, and be in touch with members whose nodes its keeper does not hear.
  */
 #include "common.pml"
 
@@ -26,6 +27,11 @@
 #define settled_first BIT(11)     /* A sighting counts for a roster only if that had settled by then. */
 #define grown_settles BIT(12)     /* Records need the old voters until their disks show a promotion. */
 #define lasting_roster BIT(13)    /* A disk's roster is one that its member cannot forget. */
+#define removed_stopped BIT(14)   /* A disk two changes behind waits to see all removed voters stopped. */
+#define departures BIT(15)        /* A voter that came and went counts as two changes. */
+#define shown_settles BIT(16)     /* No change settles until the guard count of disks show it. */
+#define noted_promotion BIT(17)   /* A record must also be guarded among the voters of the last promotion. */
+#define regrown_settles BIT(18)   /* A second promotion does not excuse the three voters from showing the first. */
 
 /* Goals. */
 #define acknowledged_after_rejoin 1
@@ -41,6 +47,9 @@ hidden byte record_survives, loss_is_noticed, restart_elects, raft_is_sound;
 #ifndef NODES
 #define NODES MEMBERS
 #endif
+#ifndef FOUNDERS
+#define FOUNDERS MEMBERS
+#endif
 #ifndef CHANGES
 #define CHANGES 2
 #endif
@@ -49,11 +58,6 @@ hidden byte record_survives, loss_is_noticed, restart_elects, raft_is_sound;
 #endif
 #ifndef BAD_DISKS
 #define BAD_DISKS 1
-#endif
-/* Whether a removed member may take part in an election with one whose keeper knows of the removal. Its own
- * keeper would have to miss that news, though the two nodes are in touch. */
-#ifndef DEAF_KEEPERS
-#define DEAF_KEEPERS 0
 #endif
 #define ENTRIES (1 + CHANGES + RECORDS) /* At most 7. */
 
@@ -66,6 +70,7 @@ byte entries = 1;
 byte path[ENTRIES];     /* The set of entries up to and including this one. */
 byte roster[ENTRIES];   /* The last change of voters among them. */
 byte earlier[ENTRIES];  /* The roster that a member may still use, not knowing that this entry committed. */
+byte grown[ENTRIES];    /* The last promotion among them, or the founding. */
 byte voters[ENTRIES];   /* How many. */
 byte revision[ENTRIES];
 byte saved = 1;         /* The set of rosters that enough keepers have ever saved... */
@@ -74,7 +79,8 @@ byte changes, records, bad_disks;
 
 /* The one record whose fate is followed. It may be any. */
 byte watched;
-byte listed; /* The set of rosters that its holders have shown. */
+byte listed; /* The set of rosters that its holders have shown... */
+byte noted;  /* ...and that of their last promotions. */
 bool acknowledged;
 
 /* A node has at most two tokens in turn, 1 and 2. */
@@ -104,19 +110,14 @@ hidden byte i, j, r, count, running, starting, found, round, swap;
 /* A keeper with this roster has heard of none newer. Rosters on two branches may rank either way. */
 #define knows_no_later(k, known) (nodes[k].knows == known || !HAS(path[nodes[k].knows], known))
 
-/* Sets `found` if node i can win an election, among members whose keepers know at most roster `news`. */
-hidden byte news;
-#define takes_part(k) \
-  (would_elect(k, nodes[i].log, r) && \
-   (DEAF_KEEPERS || !rule(ousted_stop) || (knows_no_later(k, news) && disk_votes(k, news))))
+/* Sets `found` if node i can win an election. */
+#define takes_part(k) would_elect(k, nodes[i].log, r)
 inline can_win() {
   found = false;
   for (round : 0 .. 1) {
     r = (round -> earlier[nodes[i].log] : roster[nodes[i].log]);
-    for (news : 0 .. (DEAF_KEEPERS -> 0 : NEW)) {
-      count_nodes(takes_part(j));
-      found = found || (roster[news] == news && takes_part(i) && count >= majority(voters[r]))
-    }
+    count_nodes(takes_part(j));
+    found = found || (takes_part(i) && count >= majority(voters[r]))
   }
   skip
 }
@@ -140,6 +141,7 @@ inline append(is_record) {
   path[NEW] = path[e] | BIT(NEW);
   roster[NEW] = (is_record -> roster[e] : NEW);
   earlier[NEW] = roster[e];
+  grown[NEW] = grown[e];
   revision[NEW] = revision[e] + is_record;
   each(j) { nodes[j].log = (HAS(chosen, j) -> NEW : nodes[j].log) }
   skip
@@ -161,6 +163,7 @@ inline change_voters() {
   :: else ->
      printf("  which promotes node %d\n", n);
      voters[NEW] = voters[roster[e]] + 1;
+     grown[NEW] = NEW;
      nodes[n].seats[2] = BIT(NEW);
      nodes[n].disk = 2; nodes[n].log = NEW; nodes[n].knows = NEW; nodes[n].runs = true
   fi
@@ -197,8 +200,21 @@ inline find_disk_roster() {
 
 #define enough_to_resume (rule(resume_count) -> guard_count(voters[e]) : majority(voters[e]))
 
+/* How a token's seat has fared between a disk's roster r and roster e. */
+#define in_old(k, token) HAS(nodes[k].seats[token], r)
+#define in_new(k, token) HAS(nodes[k].seats[token], e)
+#define came_and_went(k, token) \
+  (rule(departures) && !in_old(k, token) && !in_new(k, token) && ((nodes[k].seats[token] & path[e]) >> r) != 0)
+#define changes_of(k, token) ((in_old(k, token) != in_new(k, token)) + 2 * came_and_went(k, token))
+#define was_removed(k, token) ((in_old(k, token) && !in_new(k, token)) || came_and_went(k, token))
+#define may_stray(k) \
+  ((was_removed(k, 1) || was_removed(k, 2)) && (!heard(k) || (nodes[k].runs && !disk_votes(k, e))))
+
+/* Newer rosters come first. Keepers cannot see logs, so among equals the worst order is taken. */
+#define turn_of(k) ((changes_since[k] == 0 -> 0 : entries - disk_roster[k]) * entries + nodes[k].log)
+
 /* resumers, for a keeper that knows roster e and hears the chosen nodes. All whom it names start. */
-hidden byte age, disk_roster[NODES];
+hidden byte turn, strays, changes_since[NODES], disk_roster[NODES];
 inline resume() {
   count_nodes(heard(j) && nodes[j].runs && disk_votes(j, e));
   running = count;
@@ -206,16 +222,23 @@ inline resume() {
   starting = 0;
   if
   :: count >= enough_to_resume ->
-     each(i) { find_disk_roster(); disk_roster[i] = r }
-     for (age : 0 .. entries) {
+     each(i) {
+       find_disk_roster();
+       disk_roster[i] = r;
+       count_nodes(changes_of(j, 1) + changes_of(j, 2));
+       changes_since[i] = count
+     }
+     for (turn : 0 .. (entries + 1) * entries - 1) {
        each(i) {
          r = disk_roster[i];
          if
-         :: heard(i) && !nodes[i].runs && disk_votes(i, e) && age == (r == e -> 0 : entries - r) ->
+         :: turn == turn_of(i) && heard(i) && !nodes[i].runs && disk_votes(i, e) ->
+            count_nodes(may_stray(j));
+            strays = rule(removed_stopped) && changes_since[i] > 1 && count > 0;
             count_nodes(accounted_for(j));
             if
-            :: r == e || !rule(old_voters) ||
-               (running < guard_count(voters[e]) && count >= guard_count(voters[r])) ->
+            :: changes_since[i] == 0 || !rule(old_voters) ||
+               (running < guard_count(voters[e]) && count >= guard_count(voters[r]) && !strays) ->
                starting = starting | BIT(i);
                running++
             :: else
@@ -271,6 +294,7 @@ inline restart_everything() {
 #define enough_held \
   (voters[r] >= 3 && count >= (rule(guard_count_rule) -> guard_count(voters[r]) : majority(voters[r])))
 
+hidden byte three;
 inline settle() {
   each(i) { find_disk_roster(); disk_roster[i] = r }
   for (r : 1 .. NEW) {
@@ -279,35 +303,47 @@ inline settle() {
     count_nodes(disk_votes(j, earlier[r]) && disk_roster[j] == r);
     found = !rule(grown_settles) || voters[r] < voters[earlier[r]] ||
             count >= guard_count(voters[earlier[r]]);
+    count_nodes(disk_votes(j, r) && disk_roster[j] == r);
+    found = found && (!rule(shown_settles) || count >= guard_count(voters[r]));
+    for (three : 0 .. r - 1) {
+      count_nodes(disk_votes(j, three) && disk_votes(j, r) && disk_roster[j] != r);
+      found = found && !(rule(grown_settles) && rule(regrown_settles) && count > 0 && voters[three] == 3 &&
+                         HAS(path[r], three) && (settled & path[r]) >> (three + 1) == 0)
+    }
     settled = settled | ((HAS(saved, r) && found) << r)
   }
   skip
 }
 
 /* Quorum::guard. It adds up sightings over time, and its idea of the settled roster may be any old one. */
-hidden byte in_live, in_settled;
+hidden byte in_live, in_settled, in_noted;
 inline guard() {
   each(i) {
     if
     :: nodes[i].runs && holds(i) ->
        nodes[i].seen[nodes[i].disk] = settled;
-       listed = listed | BIT(roster[nodes[i].log])
+       listed = listed | BIT(roster[nodes[i].log]);
+       noted = noted | BIT(grown[nodes[i].log])
     :: else
     fi
   }
   in_live = !rule(live_guard);
   in_settled = !rule(settled_guard);
+  in_noted = !rule(noted_promotion);
   for (r : 0 .. NEW) {
     count_nodes(held(j, 0));
+    in_noted = in_noted || (enough_held && HAS(noted, r));
     in_live = in_live || (enough_held && HAS(listed, r));
     count_nodes(held(j, (rule(settled_first) -> r : 0)));
-    in_settled = in_settled || (enough_held && HAS(settled, r))
+    in_settled = in_settled || (enough_held && HAS(settled, r));
+    in_noted = in_noted || (enough_held && HAS(settled, r) && (noted & (2 * BIT(r) - 1)) != 0)
   }
   if
-  :: in_live && in_settled ->
+  :: in_live && in_settled && in_noted ->
      printf("entry %d is acknowledged\n", watched);
      acknowledged = true;
      listed = 0;
+     noted = 0;
      each(i) {
        goal(acknowledged_after_rejoin, nodes[i].seen[2] && nodes[i].seats[1] && bad_disks > 0);
        goal(acknowledged_on_spare, nodes[i].seen[2] && !nodes[i].seats[1]);
@@ -471,8 +507,8 @@ inline resume_step() {
 active proctype cluster() {
   d_step {
     path[0] = 1;
-    voters[0] = MEMBERS;
-    for (i : 0 .. MEMBERS - 1) { nodes[i].seats[1] = 1; nodes[i].disk = 1; nodes[i].runs = true }
+    voters[0] = FOUNDERS;
+    for (i : 0 .. FOUNDERS - 1) { nodes[i].seats[1] = 1; nodes[i].disk = 1; nodes[i].runs = true }
     skip
   }
   do

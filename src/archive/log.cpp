@@ -160,4 +160,16 @@ bool awaits_first_cluster(Archive& archive, const Patience& patience) {
   return read_log(archive, 0, patience) && log_has_one_entry(archive, patience);
 }
 
+Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience) {
+  const std::string mark = fmt::format("{:016x}\n", random_u64());
+  for (Incarnation next = std::max<Incarnation>(last, 1) + 1;; ++next) {
+    // A service that ignores "create only" may let two callers through both steps. Both have then written the
+    // first object before either reads it again, so only one finds its own mark there.
+    const std::string name = fmt::format("incarnations/{:010}", next);
+    if (archive.create(name, mark, patience) == mark &&
+        archive.create(name + ".held", mark, patience) == mark && archive.get(name, patience) == mark)
+      return next;
+  }
+}
+
 }  // namespace cairn::archive

@@ -33,4 +33,8 @@ bool initialise_log(Archive& archive, const Patience& patience);
 /// Whether the log holds the first entry and no other. Only then may empty nodes found a catalog unasked.
 bool awaits_first_cluster(Archive& archive, const Patience& patience);
 
+/// Returns an incarnation that is above `last` and the first cluster's, and that no other call on this
+/// archive ever returns. The log is left alone, so a running cluster notices nothing.
+Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience);
+
 }  // namespace cairn::archive

@@ -32,6 +32,9 @@ class Catalog {
 
   /// The office as it stands now. It is a hint for claim, and may not yet be on enough disks.
   virtual Office office(std::stop_token stop) = 0;
+  /// Every record, without a claim. They need not be guarded, nor of one moment. Throws Refused if the
+  /// catalog has a newer format.
+  virtual std::map<std::string, std::string> peek(std::stop_token stop) = 0;
   /// Takes the term after `seen.term` for this node, unless another has. Returns it with every record.
   virtual std::pair<Office, std::map<std::string, std::string>> claim(const Office& seen,
                                                                       std::stop_token stop) = 0;

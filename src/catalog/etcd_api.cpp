@@ -6,13 +6,20 @@
 #include <regex>
 
 #include "base/result.hpp"
+#include "base/serial.hpp"
 
 namespace cairn::catalog::etcd {
 namespace {
 
 constexpr std::string_view unused_key = "-";
+constexpr std::string_view notes_begin = "promotion/";
+constexpr std::string_view notes_end = "promotion0";
 
 Json key_only(std::string_view key) { return {{"key", to_base64(key)}}; }
+
+Json key_range(std::string_view from, std::string_view to) {
+  return {{"key", to_base64(from)}, {"range_end", to_base64(to)}};
+}
 
 Request about_member(const char* verb, MemberId id) {
   return {fmt::format("/v3/cluster/member/{}", verb), Json{{"ID", std::to_string(id)}}.dump()};
@@ -72,10 +79,26 @@ Json put(std::string_view key, std::string_view value) {
 Json erase(std::string_view key) { return {{"request_delete_range", key_only(key)}}; }
 Json get(std::string_view key) { return {{"request_range", key_only(key)}}; }
 
-Request transaction(const Json& condition, const Json& then, const Json& otherwise) {
-  const Json body = {
-      {"compare", Json::array({condition})}, {"success", then}, {"failure", Json::array({otherwise})}};
+Request transaction(const Json& condition, Json then, const Json& otherwise) {
+  const Json get_notes = {{"request_range", key_range(notes_begin, notes_end)}};
+  then.push_back(get_notes);
+  const Json body = {{"compare", Json::array({condition})},
+                     {"success", std::move(then)},
+                     {"failure", Json::array({otherwise, get_notes})}};
   return {"/v3/kv/txn", body.dump()};
+}
+
+Request note_promotion(const Roster& roster) {
+  const std::string key = fmt::format("{}{:020}", notes_begin, roster.index);
+  const Json erase_earlier = {{"request_delete_range", key_range(notes_begin, key)}};
+  return {"/v3/kv/txn",
+          Json{{"success", Json::array({erase_earlier, put(key, serial::encode(roster))})}}.dump()};
+}
+
+Roster noted_promotion(const Json& reply) {
+  const Json& notes = reply.at("responses").back().at("response_range");
+  return notes.contains("kvs") ? serial::decode<Roster>(bytes_field(notes.at("kvs").back(), "value"))
+                               : Roster{};
 }
 
 Request read(std::string_view key) { return {"/v3/kv/range", key_only(key).dump()}; }

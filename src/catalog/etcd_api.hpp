@@ -39,7 +39,13 @@ Json if_absent(std::string_view key);
 Json put(std::string_view key, std::string_view value);
 Json erase(std::string_view key);
 Json get(std::string_view key);
-Request transaction(const Json& condition, const Json& then, const Json& otherwise);
+/// Either way, it ends by reading what noted_promotion needs.
+Request transaction(const Json& condition, Json then, const Json& otherwise);
+
+/// Records that the roster's learner is about to be promoted. A late copy hides no later note.
+Request note_promotion(const Roster& roster);
+/// The roster in the last such note before a transaction, from its reply. Empty if there is none.
+Roster noted_promotion(const Json& reply);
 
 /// A linearizable read of one key. Before 3.4.42, a leader that was paused and deposed may still answer
 /// such reads from its old state.

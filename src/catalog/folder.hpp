@@ -13,6 +13,7 @@ struct Memory {
   std::uint64_t floor = 0;
   Disk disk;
   Roster settled;
+  Departures departures;
 };
 
 class Folder {

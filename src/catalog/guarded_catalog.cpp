@@ -38,7 +38,7 @@ std::optional<Head> head_in(const Json& range) {
   if (!value) return std::nullopt;
   const auto head = serial::decode<Head>(*value);
   if (head.format > layout_format)
-    fail(Errc::invalid, "the catalog has format {}, which this release cannot read; upgrade Cairn",
+    fail(Errc::refused, "the catalog has format {}, which this release cannot read; upgrade Cairn",
          head.format);
   return head;
 }
@@ -83,6 +83,11 @@ class GuardedCatalog final : public Catalog {
     const auto head = head_in(quorum_->ask(etcd::read(head_key), usual_request, stop));
     if (!head) return {Term{roster.incarnation} << 32, std::nullopt, roster.incarnation};
     return {head->term, head->node, roster.incarnation};
+  }
+
+  std::map<std::string, std::string> peek(std::stop_token stop) override {
+    office(stop);
+    return load(stop);
   }
 
   std::pair<Office, std::map<std::string, std::string>> claim(const Office& seen,
@@ -140,7 +145,7 @@ class GuardedCatalog final : public Catalog {
   /// Applies the operations and sets the head, unless an earlier copy of this request has, and guards that.
   void advance(const Json& condition, Json operations, const Head& next, const std::stop_token& stop) {
     operations.push_back(etcd::put(head_key, serial::encode(next)));
-    const auto request = etcd::transaction(condition, operations, etcd::get(head_key));
+    const auto request = etcd::transaction(condition, std::move(operations), etcd::get(head_key));
     const Json reply =
         quorum_->ask(request, usual_request + Millis(request.body.size() / usual_bytes_per_ms), stop);
     if (!reply.value("succeeded", false)) {

@@ -80,7 +80,7 @@ struct Keeper::Impl {
     }
     adopt(warden.report().knows);
     if (warden.leader() != nullptr && next_leader)
-      warden.leader()->apply({SeatChange::Kind::hand_lead, *next_leader});
+      warden.leader()->apply({SeatChange::Kind::hand_lead, *next_leader}, view.roster());
     warden.close();
   }
 
@@ -128,8 +128,7 @@ struct Keeper::Impl {
   std::optional<Roster> founding() {
     const Roster& roster = view.roster();
     const bool vacant = !roster.exists() || founding_failed(view);
-    const Incarnation wanted = refounding;
-    if (wanted > roster.incarnation || (wanted != 0 && wanted == roster.incarnation && vacant)) {
+    if (const Incarnation wanted = refounding; wanted > roster.incarnation) {
       return view.all_asked() ? plan_founding(view, wanted, random_u64()) : std::nullopt;
     }
     // The other nodes ask the archive only to explain a wait that goes on.
@@ -145,7 +144,7 @@ struct Keeper::Impl {
     constexpr std::array verbs{"adding", "promoting", "removing", "handing the lead to"};
     spdlog::info("catalog: {} the member on node {}", verbs.at(static_cast<std::size_t>(change->kind)),
                  change->seat.node);
-    leader.apply(*change);
+    leader.apply(*change, view.roster());
     quick_until = after(quick_for);
   }
 
@@ -225,6 +224,8 @@ void Keeper::refound(Incarnation incarnation, std::stop_token stop) {
       outcome = failure(Errc::refused, "a catalog of incarnation {} has already been made", now.incarnation);
     else if (now.incarnation == incarnation && now.problem.empty())
       outcome = Status{};
+    else if (now.incarnation == incarnation && now.needs_recovery)
+      outcome = Status{Errc::unavailable, now.problem};
     else if (impl.all_asked && impl.answering < min_members && Clock::now() > grace_ends)
       outcome = failure(Errc::unavailable, "a catalog needs {} nodes, and only {} answer", min_members,
                         impl.answering);

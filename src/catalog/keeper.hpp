@@ -37,6 +37,7 @@ class Keeper {
 
   /// Makes a new, empty catalog of this incarnation on the nodes that answer, which must be at least three.
   /// Nodes that hold an older one set it aside, now or when they return. Blocks until the new one serves.
+  /// No other call, on any node, may be given the same incarnation, even after this one has thrown.
   void refound(Incarnation incarnation, std::stop_token stop);
 
  private:

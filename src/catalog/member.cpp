@@ -119,7 +119,7 @@ std::string Member::last_words() const {
   return fmt::format("{} (see {})", words.substr(0, 300), log_.string());
 }
 
-std::optional<Member::Sighting> Member::look() {
+std::optional<Member::Sighting> Member::look(const Roster& lasting) {
   std::error_code no_log;
   if (file_size(log_, no_log) > log_bytes && !no_log) {
     resize_file(log_, 0, no_log);
@@ -145,13 +145,11 @@ std::optional<Member::Sighting> Member::look() {
   if (!sighting.roster || !sighting.revision) return sighting;
 
   // etcd syncs the fact that a change of voters committed only along with the next entry that it gets.
-  const auto voters = sighting.roster->voters();
-  if (voters != lasting_voters_ && call(etcd::write_nothing()).ok()) lasting_voters_ = voters;
-  sighting.lasting = voters == lasting_voters_;
+  sighting.lasting = sighting.roster->voters() == lasting.voters() || call(etcd::write_nothing()).ok();
   return sighting;
 }
 
-void Member::apply(const SeatChange& change) {
+void Member::apply(const SeatChange& change, const Roster& roster) {
   if (change.kind == SeatChange::Kind::add_learner) {
     call(etcd::add_learner(etcd::peer_url(book_, change.seat))).value();
     return;
@@ -162,6 +160,7 @@ void Member::apply(const SeatChange& change) {
     return;
   }
   if (id == members_.ids.end()) fail(Errc::unavailable, "node {} has no such member", change.seat.node);
+  if (change.kind == SeatChange::Kind::promote) call(etcd::note_promotion(roster)).value();
   call(change.kind == SeatChange::Kind::promote ? etcd::promote_member(id->second)
                                                 : etcd::remove_member(id->second))
       .value();

@@ -26,10 +26,11 @@ class Member {
   /// Why the process ended, as far as its log tells, and where the log is.
   std::string last_words() const;
   /// Nothing if it does not answer, as before it has first caught up. Blocks for a second or two at most.
-  std::optional<Sighting> look();
+  /// `lasting` has the voters that it is known not to forget, if any.
+  std::optional<Sighting> look(const Roster& lasting);
   /// Throws Unavailable if the change is refused or its outcome is unknown. Handing on the lead is only
-  /// tried.
-  void apply(const SeatChange& change);
+  /// tried. `roster` is the one that the change was decided on.
+  void apply(const SeatChange& change, const Roster& roster);
 
  private:
   Result<etcd::Json> call(const etcd::Request& request);
@@ -41,7 +42,6 @@ class Member {
   Gateway gateway_;
   Child child_;
   etcd::Members members_;  ///< As last listed.
-  std::vector<Seat> lasting_voters_;
 };
 
 }  // namespace cairn::catalog

@@ -111,6 +111,7 @@ void Quorum::guard(const etcd::Json& reply, std::string_view key,
                    const std::function<bool(const etcd::Json&)>& shows_record, const std::stop_token& stop) {
   const Instant start = Clock::now();
   const etcd::Request local_read = etcd::read_locally(key);
+  const Roster noted = etcd::noted_promotion(reply);
   std::map<NodeId, Source> holders{{favourite_, Source(reply)}};
   std::optional<etcd::Members> live;
   Turns turns;
@@ -118,13 +119,13 @@ void Quorum::guard(const etcd::Json& reply, std::string_view key,
   gateway_.forget();
   while (true) {
     const Knowledge knows = knowledge();
-    if (!same_voters(knows.settled, settled_)) {
+    if (knows.settled != settled_) {
       // Until this roster settled, a holder could still resume with an old disk under the previous voters.
       settled_ = knows.settled;
       holders.clear();
       gateway_.forget();
     }
-    if (live && guarded({.seats = live->seats}, knows.settled, tokens_of(*live, holders))) break;
+    if (live && guarded({.seats = live->seats}, knows.settled, noted, tokens_of(*live, holders))) break;
     check_time(start + patience, stop, fmt::format("only {} members have its latest record", holders.size()));
 
     for (const NodeId node : nodes_of(live ? live->seats : knows.roster.seats)) {

@@ -21,8 +21,9 @@ class Quorum {
   /// Sends a linearizable request to one member, and to another whenever `usual` passes with no answer.
   /// So it may be carried out more than once, also later. An answer below the floor is not accepted.
   etcd::Json ask(const etcd::Request& request, Millis usual, const std::stop_token& stop);
-  /// Returns when a record is guarded, and makes its revision the floor. `reply` is from the last `ask`, and
-  /// shows the record. Another member has it if `shows_record`, which may throw, accepts its copy of `key`.
+  /// Returns when a record is guarded, and makes its revision the floor. `reply` is from the last `ask`, of a
+  /// transaction that shows the record. Another member has it if `shows_record`, which may throw, accepts its
+  /// copy of `key`.
   void guard(const etcd::Json& reply, std::string_view key,
              const std::function<bool(const etcd::Json& range)>& shows_record, const std::stop_token& stop);
 

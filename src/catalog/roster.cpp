@@ -33,14 +33,21 @@ Roster newest(const Roster& a, const Roster& b) {
   return rank(b) > rank(a) ? b : a;
 }
 
-bool guarded(const Roster& live, const Roster& settled, const std::set<Token>& holders) {
+bool guarded(const Roster& live, const Roster& settled, const Roster& noted, const std::set<Token>& holders) {
   const auto enough = [&](const Roster& roster) {
     const auto voters = roster.voters();
     const auto holding =
         std::ranges::count_if(voters, [&](const Seat& s) { return holders.contains(s.token); });
     return voters.size() >= min_members && static_cast<std::size_t>(holding) >= guard_count(voters.size());
   };
-  return enough(live) && enough(settled);
+  // The promotion may lie between the two others, with a removal after it that the keepers have yet to save.
+  Roster promoted = noted;
+  bool settled_since = settled.index > noted.index;
+  for (Seat& seat : promoted.seats) {
+    settled_since &= seat.voter || std::ranges::count(settled.seats, seat) == 0;
+    seat.voter = true;
+  }
+  return enough(live) && enough(settled) && (settled_since || enough(promoted) || noted.seats.empty());
 }
 
 }  // namespace cairn::catalog

@@ -54,6 +54,7 @@ Roster newest(const Roster& a, const Roster& b);
 
 /// Whether a record may be acted on, given the members that have it on disk. `live` must have been read
 /// from a member after it applied the record; `settled` is the newest settled roster that the caller knows.
-bool guarded(const Roster& live, const Roster& settled, const std::set<Token>& holders);
+/// `noted` is the roster whose learner was last to be promoted, as of the record or later; it may be empty.
+bool guarded(const Roster& live, const Roster& settled, const Roster& noted, const std::set<Token>& holders);
 
 }  // namespace cairn::catalog

@@ -59,16 +59,40 @@ bool old_voters_accounted_for(const View& view, const Disk& disk) {
   });
 }
 
-/// Whether guard_count of the voters before the last change pass the test, if that was a promotion. It may
-/// have been that of any voter that the settled roster lacks.
+/// Whether every voter that was removed after the disk's roster is seen to have stopped.
+bool removed_have_stopped(const View& view, const Disk& disk) {
+  return std::ranges::all_of(view.own().knows.removed_since(disk.roster), [&](NodeId node) {
+    const auto found = view.reports.find(node);
+    return found != view.reports.end() &&
+           (found->second.running == 0 || view.roster().find(found->second.running) != nullptr);
+  });
+}
+
+/// A test of whether a seat's disk has applied the current voters.
+auto applied(const Knowledge& knows) {
+  return [&knows](const Seat& seat, const Report& report) {
+    return has_disk(seat, report) && knows.is_current(report.disk.roster);
+  };
+}
+
+bool has_saved(const Report& report, const Knowledge& knows) {
+  const auto same = [](const auto& a, const auto& b) { return a.second.token == b.second.token; };
+  return report.saved && report.knows.roster.established && same_voters(report.knows.roster, knows.roster) &&
+         std::ranges::equal(report.knows.departures, knows.departures, same);
+}
+
+/// Whether guard_count of the voters pass the test in each roster that promotions may have turned into this
+/// one. Any voter that the settled roster lacks may have been promoted last.
 template <class Test>
-bool enough_before_promotion(const View& view, const Knowledge& knows, Test test) {
-  const bool founders = knows.roster.index == 0;
-  const auto old_hands = knows.settled.voters();
-  return founders || std::ranges::all_of(knows.roster.voters(), [&](const Seat& seat) {
-           Roster before = knows.roster;
+bool enough_before_promotion(const View& view, const Roster& roster, const Roster& settled, Test test) {
+  const bool founders = roster.index == 0;
+  const auto old_hands = settled.voters();
+  return founders || std::ranges::all_of(roster.voters(), [&](const Seat& seat) {
+           if (std::ranges::count(old_hands, seat) > 0) return true;
+           Roster before = roster;
            std::erase(before.seats, seat);
-           return std::ranges::count(old_hands, seat) > 0 || enough_voters(view, before, test);
+           return enough_voters(view, before, test) && (before.voters().size() <= min_members ||
+                                                        enough_before_promotion(view, before, settled, test));
          });
 }
 
@@ -184,23 +208,15 @@ Knowledge learn(const View& view) {
   Knowledge knows;
   for (const auto& [node, report] : view.reports) knows.roster = newest(knows.roster, report.knows.roster);
   for (const auto& [node, report] : view.reports) {
-    if (report.knows.roster.catalog != knows.roster.catalog) continue;
-    knows.settled = newest(knows.settled, report.knows.settled);
-    knows.saved = newest(knows.saved, report.knows.saved);
-    knows.floor = std::max(knows.floor, report.knows.floor);
+    if (report.knows.roster.catalog == knows.roster.catalog) knows.hear_of(report.knows);
   }
   if (enough_voters(view, knows.roster, has_disk)) knows.roster.established = true;
-  const auto saved_it = [&](const Seat&, const Report& report) {
-    return report.saved && report.knows.roster.established && same_voters(report.knows.roster, knows.roster);
-  };
+  const auto saved_it = [&](const Seat&, const Report& report) { return has_saved(report, knows); };
   if (enough_voters(view, knows.roster, saved_it)) knows.saved = knows.roster;
-  // Two of three voters are a majority without the fourth, so one may not lag when another can go back.
-  const auto applied_it = [&](const Seat& seat, const Report& report) {
-    return has_disk(seat, report) && same_voters(report.disk.roster, knows.roster);
-  };
-  if (same_voters(knows.saved, knows.roster) && !same_voters(knows.settled, knows.roster) &&
-      enough_before_promotion(view, knows, applied_it))
-    knows.settled = knows.roster;
+  // Disks that lag could vote under the earlier voters: with a removed member, or as two of three.
+  if (knows.is_current(knows.saved) && enough_voters(view, knows.roster, applied(knows)) &&
+      enough_before_promotion(view, knows.roster, knows.settled, applied(knows)))
+    knows.settled = newest(knows.settled, knows.saved);
   return knows;
 }
 
@@ -214,21 +230,27 @@ std::vector<NodeId> resumers(const View& view) {
   const std::size_t stalled = count_voters(view, roster, stalls);
   if (anyone(view, &Report::serving) || (running >= majority(voters.size()) && stalled < running)) return {};
   auto waiting = select(view, voters, [](const Seat& seat, const Report& report) {
-    return has_disk(seat, report) && !runs(seat, report) && !report.resting;
+    return has_disk(seat, report) && !runs(seat, report);
   });
-  if (running + waiting.size() < guard_count(voters.size())) return {};
+  const auto rests = [&](const Seat& seat) { return view.reports.at(seat.node).resting; };
+  const std::size_t wanted = guard_count(voters.size());
+  if (running + waiting.size() - std::ranges::count_if(waiting, rests) < wanted) return {};
 
+  const Knowledge& knows = view.own().knows;
   const auto disk_of = [&](const Seat& seat) -> const Disk& { return view.reports.at(seat.node).disk; };
-  const auto current = [&](const Seat& seat) { return same_voters(disk_of(seat).roster, roster); };
   std::ranges::sort(waiting, std::greater(), [&](const Seat& seat) {
-    return std::tuple(current(seat), disk_of(seat).roster.index, seat.node);
+    return std::tuple(knows.is_current(disk_of(seat).roster), disk_of(seat).roster.index, seat.node);
   });
   std::vector<NodeId> chosen;
+  std::size_t ahead = running;  // Those that rest included, so that the order is the same for every keeper.
   for (const Seat& seat : waiting) {
+    const Disk& disk = disk_of(seat);
     // A majority is too few: a restarted etcd may have forgotten that the last change of voters committed.
-    const bool needed = running + chosen.size() < guard_count(voters.size());
-    if (current(seat) || (needed && old_voters_accounted_for(view, disk_of(seat))))
-      chosen.push_back(seat.node);
+    const bool needed = running + chosen.size() < wanted;
+    // If the removal has settled, at most one old disk is this far ahead, and two votes elect nobody.
+    const bool alone = ahead++ < wanted && knows.changes_since(disk.roster) == 1;
+    const bool harmless = old_voters_accounted_for(view, disk) && (alone || removed_have_stopped(view, disk));
+    if (!rests(seat) && (knows.is_current(disk.roster) || (needed && harmless))) chosen.push_back(seat.node);
   }
   return chosen;
 }
@@ -281,9 +303,11 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   const Roster& roster = view.roster();
   const auto voters = roster.voters();
   const std::size_t running = count_voters(view, roster, runs);
-  if (!view.own().serving || !same_voters(roster, view.own().knows.saved) ||
-      running < majority(voters.size()))
+  const Knowledge& knows = view.own().knows;
+  if (!view.own().serving || !knows.is_current(knows.saved) || running < majority(voters.size()))
     return std::nullopt;
+  // A disk that is two changes behind could not resume while a removed member's node stays dead.
+  if (count_voters(view, roster, applied(knows)) < majority(voters.size())) return std::nullopt;
   const bool short_of_voters = voters.size() < wanted_members(view);
 
   const auto learner = std::ranges::find(roster.seats, false, &Seat::voter);
@@ -297,7 +321,7 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
 
   // Three running voters of five cannot write, but three of four can. Likewise for a promotion that
   // cannot settle, since writes then still wait for the voters before it.
-  const bool cannot_settle = !enough_before_promotion(view, view.own().knows, works);
+  const bool cannot_settle = !enough_before_promotion(view, roster, knows.settled, works);
   const auto stopped = select(view, voters, vacated);
   if ((running < guard_count(voters.size()) || cannot_settle) && voters.size() > min_members) {
     if (!stopped.empty()) return SeatChange{remove, stopped.front()};
@@ -312,7 +336,11 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   for (const Seat& seat : stopped) {
     if (spare || !view.reports.at(seat.node).resting) return SeatChange{remove, seat};
   }
-  const auto dead = longest_silent(view, voters, replace_after);
+  // A recovery may have seated a node that it did not yet know to have retired.
+  std::vector<Seat> retired = voters;
+  std::erase_if(retired, [&](const Seat& seat) { return view.tenure(seat.node) != Tenure::retired; });
+  auto dead = longest_silent(view, retired, short_grace);
+  if (!dead) dead = longest_silent(view, voters, replace_after);
   if (spare && dead) return SeatChange{remove, *dead};
   return vacate(view, spare);
 }

@@ -11,19 +11,9 @@
 
 #include "base/clock.hpp"
 #include "base/domains.hpp"
-#include "catalog/roster.hpp"
+#include "catalog/knowledge.hpp"
 
 namespace cairn::catalog {
-
-/// What the keepers spread among themselves.
-struct Knowledge {
-  Roster roster;            ///< The newest one heard of.
-  Roster settled;           ///< The newest that no old disk can undo. Records are counted in it.
-  std::uint64_t floor = 0;  ///< The highest guarded revision heard of, in the catalog of `roster`.
-  Roster saved;             ///< The newest that guard_count of its voters' nodes have saved. Not stored.
-
-  bool operator==(const Knowledge&) const = default;
-};
 
 /// The data of a member that has caught up at least once.
 struct Disk {
@@ -39,7 +29,7 @@ constexpr Millis stall_time = 3s;
 /// What a node says about itself.
 struct Report {
   Knowledge knows;
-  bool saved = false;  ///< `knows.roster` is on its disk.
+  bool saved = false;  ///< `knows.roster` and `knows.departures` are on its disk.
   Token offer = 0;     ///< The token for its next seat. New at each start of the node and of its member.
   Token running = 0;   ///< The member whose process runs now.
   Disk disk;

@@ -27,7 +27,10 @@ Warden::Warden(const ClusterConfig& config, const AddressBook& book, NodeId self
       self_(self),
       folder_(config.nodes.at(self).folder),
       saved_(folder_.load()) {
-  report_ = {.knows = {.roster = saved_.roster, .settled = saved_.settled, .floor = saved_.floor},
+  report_ = {.knows = {.roster = saved_.roster,
+                       .settled = saved_.settled,
+                       .floor = saved_.floor,
+                       .departures = saved_.departures},
              .saved = true,
              .offer = new_token()};
   if (folder_.has_log(saved_.disk.token)) report_.disk = saved_.disk;
@@ -45,7 +48,9 @@ void Warden::watch(const View& view) {
     const auto why = "etcd has exited: " + member_->last_words();
     return caught_up_ ? stop(why) : rest(why);
   }
-  if (const auto sighting = member_->look()) take_in(*sighting);
+  // Until it is current, each look adds an entry. That also takes the log past a roster on a lost branch.
+  const bool current = report_.disk.token == report_.running && report_.knows.is_current(report_.disk.roster);
+  if (const auto sighting = member_->look(current ? report_.disk.roster : Roster{})) take_in(*sighting);
   report_.serving = Clock::now() < served_until_ && !report_.behind;
   report_.stalled = Clock::now() > std::max(started_, served_until_) + stall_time;
 
@@ -69,16 +74,21 @@ void Warden::take_in(const Member::Sighting& sighting) {
     report_.behind = *sighting.revision < report_.knows.floor;
   }
 
-  Roster& known = report_.knows.roster;
+  Knowledge& knows = report_.knows;
   Disk disk = report_.disk.token == report_.running ? report_.disk : Disk{report_.running, joined_by_};
   if (sighting.roster) {
-    Roster applied = known;
+    Roster applied = knows.roster;
     applied.index = sighting.roster->index;
     applied.seats = sighting.roster->seats;
-    if (applied.seats != known.seats) known = newest(known, applied);
-    if (sighting.lasting && applied.seats != disk.roster.seats) disk.roster = applied;
+    if (applied.seats != knows.roster.seats) knows.hear_of(applied);
+    if (sighting.lasting && knows.is_news(applied, disk.roster)) disk.roster = applied;
   }
   if (disk != report_.disk) save(disk);
+  report_.saved = all_saved();
+}
+
+bool Warden::all_saved() const {
+  return report_.knows.roster == saved_.roster && report_.knows.departures == saved_.departures;
 }
 
 void Warden::know(Knowledge knows) {
@@ -88,15 +98,16 @@ void Warden::know(Knowledge knows) {
   if (report_.disk.roster.catalog != catalog && knows.roster.find(report_.disk.token) != nullptr)
     report_.disk = {};
   report_.knows = std::move(knows);
-  const bool new_roster = report_.knows.roster != saved_.roster || report_.knows.settled != saved_.settled;
+  const bool new_roster = !all_saved() || report_.knows.settled != saved_.settled;
   if (new_roster || (report_.knows.floor != saved_.floor && Clock::now() >= next_save_)) save(report_.disk);
-  report_.saved = report_.knows.roster == saved_.roster;
+  report_.saved = all_saved();
 }
 
 bool Warden::save(const Disk& disk) {
   if (save_failed_ && Clock::now() < next_save_) return false;
   next_save_ = after(save_period);
-  Memory memory{report_.knows.roster, report_.knows.floor, disk, report_.knows.settled};
+  Memory memory{report_.knows.roster, report_.knows.floor, disk, report_.knows.settled,
+                report_.knows.departures};
   try {
     folder_.save(memory);
   } catch (const std::exception& error) {

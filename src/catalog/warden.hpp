@@ -32,6 +32,7 @@ class Warden {
   void rest(const std::string& why);
   /// Returns whether it could. The disk enters the report only then.
   bool save(const Disk& disk);
+  bool all_saved() const;
 
   const ClusterConfig& config_;
   const AddressBook& book_;

@@ -17,13 +17,21 @@ namespace query = commit::query;
 constexpr Millis catalog_wait = 20s;
 constexpr Millis founding_wait = 10min;
 
-bool catalog_is_lost(Resources& node, const catalog::Keeper& keeper, const RelayHost& relay) {
+/// Throws Refused if only a later release can read the catalog, which is then not lost. Returns whether it
+/// answered.
+bool check_format(catalog::Keeper& keeper, const std::stop_token& stop) {
+  if (!keeper.status().problem.empty()) return false;
+  const auto read = attempt([&] { return commit::Ledger(keeper.open()->peek(stop)), Done{}; });
+  if (read.code() == Errc::refused)
+    fail(Errc::refused, "the catalog is left as it is: {}", read.failure().message);
+  return read.code() != Errc::unavailable;
+}
+
+bool catalog_is_lost(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
+  bool checked = false;
   for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
-    const auto health = attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); });
-    if (health.ok()) return false;
-    // A catalog that only a later release can read is not lost. Its refusal gets here as a node's words.
-    if (const std::string& why = health.failure().message; why.find("upgrade Cairn") != std::string::npos)
-      fail(Errc::refused, "the catalog is left as it is: {}", why);
+    if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
+    checked = checked || check_format(keeper, node.stop());
     if (keeper.status().needs_recovery || !relay.contact().halted.empty()) break;
   }
   check_stop(node.stop());
@@ -40,8 +48,10 @@ void replace_catalog(Resources& node, catalog::Keeper& keeper) {
       });
   if (end == 0)
     fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
-  spdlog::warn("replacing the catalog with incarnation {}", last + 1);
-  keeper.refound(last + 1, node.stop());
+  // A recovery that this node cannot hear may be under way. The later incarnation then replaces the earlier.
+  const Incarnation next = archive::reserve_incarnation(*node.archive, last, {.stop = node.stop()});
+  spdlog::warn("replacing the catalog with incarnation {}", next);
+  keeper.refound(next, node.stop());
 
   // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
   for (client::Retry retry({founding_wait, node.stop()});;) {

@@ -2,6 +2,7 @@
 
 #include "sim/job.hpp"
 #include "sim/node.hpp"
+#include "sim/user.hpp"
 
 namespace cairn::sim {
 
@@ -13,7 +14,7 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
     if (world.random.percent(50)) kinds_.insert(kinds_.end(), 2, kind);
   }
   for (const auto kind : {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken,
-                          &Faults::forgetful_vote}) {
+                          &Faults::forgetful_vote, &Faults::rival_recoveries}) {
     if (world.random.percent(20)) kinds_.push_back(kind);
   }
 }
@@ -242,7 +243,20 @@ void Faults::archive_taken() {
   if (log.back().incarnation != world_.oracle.incarnation() || log.size() == 1) return;
   world_.trace("FAULT: another cluster is recovered from the archive");
   world_.oracle.disasters += 2;
-  log.push_back({log.back().incarnation + 1, encode_stored(commit::LogPayload{world_.random.next()})});
+  log.push_back({++world_.tiers.reserved, encode_stored(commit::LogPayload{world_.random.next()})});
+}
+
+// The network splits down the middle, and on each side someone gives up waiting for the catalog.
+void Faults::rival_recoveries() {
+  if (world_.file.size() < 2 * catalog::min_members || !world_.oracle.was_whole) return;
+  world_.trace("FAULT: a recovery on each side of a partition");
+  world_.oracle.disasters += 2;
+  for (const auto& node : world_.nodes) node->process.side = static_cast<int>(node->id % 2);
+  undo([this] { mend_network(); });
+  for (const NodeId id : {0, 1}) {
+    world_.schedule.after(world_.outside, world_.random.between(1ms, 400ms),
+                          [this, id] { recover_catalog(world_, world_.node(id), true); });
+  }
 }
 
 void Faults::harm_writer() {

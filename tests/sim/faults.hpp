@@ -48,6 +48,7 @@ class Faults {
   void slow_member();
   void archive_outage();
   void archive_taken();
+  void rival_recoveries();
   void harm_writer();
   void rival_job();
 

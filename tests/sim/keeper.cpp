@@ -8,7 +8,10 @@ using catalog::Seat;
 
 Keeper::Keeper(World& world, Node& node) : world_(world), node_(node), member_(world.raft.members[node.id]) {
   const Memory& memory = node.memory;
-  report_ = {.knows = {.roster = memory.roster, .settled = memory.settled, .floor = memory.floor},
+  report_ = {.knows = {.roster = memory.roster,
+                       .settled = memory.settled,
+                       .floor = memory.floor,
+                       .departures = memory.departures},
              .saved = true};
   report_.offer = world.random.next() | 1;
   if (member_.data.token == memory.disk.token) report_.disk = memory.disk;
@@ -48,7 +51,8 @@ void Keeper::end_round() {
 
 void Keeper::watch() {
   if (!member_.running) return;
-  const bool served = world_.raft.serve(node_.id).has_value();
+  const std::optional<NodeId> leader = world_.raft.serve(node_.id);
+  const bool served = leader.has_value();
   const Entry* applied = member_.data.applied;
   const auto seat = [&] { return std::ranges::find(*applied->seats, report_.running, &Seat::token); };
   caught_up_ |= served;
@@ -58,17 +62,18 @@ void Keeper::watch() {
       served_until_ = world_.now() + 1s;
       report_.behind = applied->revision < report_.knows.floor;
     }
-    catalog::Roster& known = report_.knows.roster;
+    catalog::Knowledge& knows = report_.knows;
     if (report_.disk.token != report_.running) report_.disk = {report_.running, joined_by_};
-    if (*applied->seats != known.seats || *applied->seats != report_.disk.roster.seats) {
-      catalog::Roster seen = known;
-      seen.index = applied->index;
-      seen.seats = *applied->seats;
-      if (seen.seats != known.seats) known = newest(known, seen);
-      // A real keeper first puts an empty entry through its member, which takes a voter with a quorum.
-      if (served && seat()->voter && seen.seats != report_.disk.roster.seats) report_.disk.roster = seen;
-      report_.saved = known == node_.memory.roster;
+    catalog::Roster seen = knows.roster;
+    seen.index = applied->index;
+    seen.seats = *applied->seats;
+    if (seen.seats != knows.roster.seats) knows.hear_of(seen);
+    // The empty entry that makes a roster last takes a voter with a quorum.
+    if (served && seat()->voter) {
+      if (!knows.is_current(report_.disk.roster)) world_.raft.propose_nothing(*leader);
+      if (knows.is_news(seen, report_.disk.roster)) report_.disk.roster = seen;
     }
+    report_.saved = knows.roster == node_.memory.roster && knows.departures == node_.memory.departures;
     node_.memory.disk = report_.disk;
   }
   report_.serving = world_.now() < served_until_ && !report_.behind;
@@ -106,6 +111,7 @@ void Keeper::adopt(catalog::Knowledge knows) {
     node_.memory.disk = report_.disk = {};
   report_.knows = std::move(knows);
   node_.memory.settled = report_.knows.settled;
+  node_.memory.departures = report_.knows.departures;
   if (report_.knows.roster != node_.memory.roster || world_.random.percent(30)) {
     node_.memory.roster = report_.knows.roster;
     node_.memory.floor = report_.knows.floor;
@@ -116,14 +122,10 @@ void Keeper::adopt(catalog::Knowledge knows) {
 
 std::optional<catalog::Roster> Keeper::founding() {
   const catalog::Roster& roster = view_.roster();
-  if (roster.established && roster.incarnation >= refounding_) {
-    refounding_ = 0;
-    return std::nullopt;
-  }
   const bool vacant = !roster.exists() || founding_failed(view_);
-  if (refounding_ > roster.incarnation || (refounding_ != 0 && refounding_ == roster.incarnation && vacant)) {
+  if (refounding_ > roster.incarnation)
     return view_.all_asked() ? plan_founding(view_, refounding_, world_.random.next()) : std::nullopt;
-  }
+  if (roster.established || vacant) refounding_ = 0;
   if (vacant && should_found(view_) && world_.tiers.archive_up && world_.tiers.log.size() == 1) {
     return plan_founding(view_, 1, world_.random.next());
   }
@@ -187,6 +189,9 @@ void Keeper::change_seats() {
   } else if (seat == seats.end()) {
     return;
   } else if (change->kind == promote) {
+    world_.raft.note_promotion(node_.id, view_.roster());
+    // etcd may find that the learner is not yet close enough to the leader.
+    if (world_.random.percent(20)) return;
     seat->voter = true;
   } else {
     seats.erase(seat);
@@ -238,7 +243,8 @@ bool Keeper::guard(const Entry& entry) {
     holders.insert(member.data.token);
     if (listing == nullptr || world_.random.percent(30)) listing = member.data.applied;
   }
-  if (listing == nullptr || !guarded({.seats = *listing->seats}, report_.knows.settled, holders))
+  const catalog::Roster noted = entry.noted != nullptr ? *entry.noted : catalog::Roster{};
+  if (listing == nullptr || !guarded({.seats = *listing->seats}, report_.knows.settled, noted, holders))
     return false;
   report_.knows.floor = std::max(report_.knows.floor, entry.revision);
   world_.oracle.guarded(report_.knows.roster.incarnation, entry);

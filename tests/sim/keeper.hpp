@@ -13,6 +13,7 @@ struct Memory {
   std::uint64_t floor = 0;
   catalog::Disk disk;
   catalog::Roster settled;
+  catalog::Departures departures;
 };
 
 class Keeper {

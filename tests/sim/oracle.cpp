@@ -51,7 +51,7 @@ void Oracle::guarded(Incarnation incarnation, const Entry& entry) {
     fresh.push_back(own);
   while (known != nullptr && known->index > entry.index) known = known->parent;
   // With every disk gone before the archive has heard of it, the first catalog is simply founded again.
-  if (own != known && !book.founded && disasters > 1)
+  if (own != known && incarnation == 1 && !book.founded && disasters > 1)
     return books_.erase(incarnation), guarded(incarnation, entry);
   demand(own == known, "P6: the catalog has lost a guarded record");
   for (auto next = fresh.rbegin(); next != fresh.rend(); ++next) {

@@ -51,7 +51,7 @@ Entry& Raft::append(NodeId leader) {
   MemberData& data = members[leader].data;
   const Entry& last = *data.last;
   Entry& entry = entries_.emplace_back(
-      Entry{&last, last.index + 1, data.election, last.revision, last.seats, last.head});
+      Entry{&last, last.index + 1, data.election, last.revision, last.seats, last.head, last.noted});
   data.last = &entry;
   return entry;
 }
@@ -65,6 +65,12 @@ void Raft::propose(NodeId leader, const Head& head, std::vector<catalog::Change>
 
 void Raft::propose(NodeId leader, std::vector<Seat> seats) {
   append(leader).seats = &seatings_.emplace_back(std::move(seats));
+}
+
+void Raft::note_promotion(NodeId leader, const catalog::Roster& roster) {
+  Entry& entry = append(leader);
+  ++entry.revision;
+  entry.noted = &notes_.emplace_back(roster);
 }
 
 bool Raft::in_touch(NodeId from, const Seat& seat) {

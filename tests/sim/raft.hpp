@@ -30,6 +30,7 @@ struct Entry {
   std::uint64_t revision = 1;
   const std::vector<catalog::Seat>* seats = nullptr;
   Head head;
+  const catalog::Roster* noted = nullptr;  ///< For the last promotion.
   std::vector<catalog::Change> changes;
 
   std::map<std::string, std::string> records() const;
@@ -63,6 +64,8 @@ class Raft {
   /// Adds an entry to a leader's log. It is committed by later calls of serve.
   void propose(NodeId leader, const Head& head, std::vector<catalog::Change> changes);
   void propose(NodeId leader, std::vector<catalog::Seat> seats);
+  void propose_nothing(NodeId leader) { append(leader); }
+  void note_promotion(NodeId leader, const catalog::Roster& roster);
   /// Holds an election at once.
   void stand(NodeId candidate);
 
@@ -76,6 +79,7 @@ class Raft {
   World& world_;
   std::deque<Entry> entries_;
   std::deque<std::vector<catalog::Seat>> seatings_;
+  std::deque<catalog::Roster> notes_;
   std::map<catalog::CatalogId, const Entry*> beginnings_;
 };
 

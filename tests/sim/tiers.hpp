@@ -96,6 +96,7 @@ class Tiers {
 
   std::vector<Disk> disks;
   std::vector<LogEntry> log{1};
+  Incarnation reserved = 1;  ///< The last that the archive has given out.
   bool archive_up = true;
 
  private:

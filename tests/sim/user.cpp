@@ -146,16 +146,13 @@ void recover_catalog(World& world, Node& node, bool in_vain) {
   const catalog::Roster& roster = node.keeper().report().knows.roster;
   const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
   if (!node.keeper().health().needs_recovery && !halted && !in_vain) return;
-  // The operator runs one recovery at a time. Two could each found the same incarnation across a partition.
-  for (const auto& other : world.nodes) {
-    if (other->memory.roster.incarnation > roster.incarnation && other->memory.roster.established) return;
-    if (other->process.alive && other->keeper().refounding()) return;
-  }
+  if (node.keeper().refounding()) return;
   Incarnation last = roster.incarnation;
   for (const LogEntry& entry : world.tiers.log) last = std::max(last, entry.incarnation);
   world.trace("recover on node {}: {}{}", node.id, node.keeper().health().problem, node.relay().halted());
   world.oracle.recovering(roster);
-  node.keeper().refound(last + 1);
+  world.tiers.reserved = std::max(last, world.tiers.reserved) + 1;
+  node.keeper().refound(world.tiers.reserved);
 }
 
 void give_up_unreadable(World& world) {

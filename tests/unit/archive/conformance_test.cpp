@@ -157,6 +157,19 @@ TEST_P(Conformance, RefusesBadNames) {
   EXPECT_THROW(archive->list("../", patient), Invalid);
 }
 
+TEST_P(Conformance, GivesEachRecoveryItsOwnIncarnation) {
+  const auto reserve = [&] { return reserve_incarnation(*archive, 0, patient); };
+  std::vector<std::future<Incarnation>> rivals(6);
+  for (auto& rival : rivals) rival = std::async(std::launch::async, reserve);
+  std::set<Incarnation> reserved;
+  for (auto& rival : rivals) reserved.insert(rival.get());
+  EXPECT_EQ(reserved.size(), rivals.size());
+  EXPECT_GE(*reserved.begin(), 2U);
+  EXPECT_GT(reserve(), *reserved.rbegin());
+  EXPECT_EQ(reserve_incarnation(*archive, 1000, patient), 1001U);
+  EXPECT_TRUE(awaits_first_cluster(*archive, patient));
+}
+
 TEST_P(Conformance, KeepsTheLog) {
   EXPECT_TRUE(awaits_first_cluster(*archive, patient));
   std::vector<LogEntry> entries = {{}};

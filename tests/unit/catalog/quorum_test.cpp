@@ -63,5 +63,33 @@ TEST_F(Holders, AreAskedAgainWhenAnotherRosterSettles) {
   persevere([&] { guard(reply, "ours"); });
 }
 
+TEST_F(Holders, MustAlsoBeEnoughOfTheVotersOfAPromotionThatTheKeeperHasMissed) {
+  Roster missed = roster;
+  missed.index += 100;
+  missed.seats[0].token = 1;
+  missed.seats[1] = {1, 2, false};
+  persevere([&] { quorum->ask(etcd::note_promotion(missed), 10s, {}); });
+  persevere([&] { quorum->ask(etcd::note_promotion(roster), 10s, {}); });
+  const etcd::Json reply = put("ours");
+  EXPECT_EQ(etcd::noted_promotion(reply), missed) << "an earlier note that comes late must not hide it";
+  EXPECT_THROW(guard(reply, "ours"), Unavailable);
+
+  Roster later = roster;
+  later.index = missed.index + 1;
+  bulletin.post({.roster = later, .settled = later});
+  persevere([&] { guard(reply, "ours"); });
+}
+
+TEST_F(Holders, LearnOfAPromotionFromTheCatalog) {
+  EXPECT_EQ(etcd::noted_promotion(put("first")), Roster{});
+  cluster.stop(4);
+  cluster.wipe(4);
+  cluster.start(4);
+  await([&] { return cluster.status(4).member; });
+  const Roster noted = etcd::noted_promotion(put("second"));
+  ASSERT_EQ(noted.seats.size(), 5U);
+  EXPECT_EQ(noted.seats.back(), (Seat{4, cluster.memory(4).disk.token, false}));
+}
+
 }  // namespace
 }  // namespace cairn::catalog

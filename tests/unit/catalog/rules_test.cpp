@@ -49,25 +49,32 @@ TEST(Rules, ThoseWithoutARecordPlusOneAreNeverAMajority) {
   }
   const Roster five = roster_of(5);
   const Roster four = roster_of(4);
-  EXPECT_TRUE(guarded(five, five, {100, 101, 102, 104}));
-  EXPECT_FALSE(guarded(five, five, {100, 101, 102, 999}));
-  EXPECT_TRUE(guarded(four, four, {100, 101, 102}));
-  EXPECT_FALSE(guarded(four, five, {100, 101, 102}));
-  EXPECT_FALSE(guarded(five, four, {100, 101, 102}));
-  EXPECT_FALSE(guarded(roster_of(2), roster_of(2), {100, 101}));
-  EXPECT_FALSE(guarded(five, {}, {100, 101, 102, 103, 104}));
+  EXPECT_TRUE(guarded(five, five, {}, {100, 101, 102, 104}));
+  EXPECT_FALSE(guarded(five, five, {}, {100, 101, 102, 999}));
+  EXPECT_TRUE(guarded(four, four, {}, {100, 101, 102}));
+  EXPECT_FALSE(guarded(four, five, {}, {100, 101, 102}));
+  EXPECT_FALSE(guarded(five, four, {}, {100, 101, 102}));
+  EXPECT_FALSE(guarded(roster_of(2), roster_of(2), {}, {100, 101}));
+  EXPECT_FALSE(guarded(five, {}, {}, {100, 101, 102, 103, 104}));
 }
 
-TEST(Rules, ARosterSettlesWhenEnoughNodesHaveSavedIt) {
+TEST(Rules, ARosterSettlesWhenEnoughNodesHaveSavedAndAppliedIt) {
   View view = view_of("SSSxx", roster_of(5));
   const Roster four = roster_of(4, 11);
-  view.reports[0].knows.roster = view.reports[1].knows.roster = four;
+  view.reports[0].knows.hear_of(four);
+  view.reports[1].knows.hear_of(four);
   view.reports[1].knows.floor = 42;
-  EXPECT_EQ(learn(view), (Knowledge{four, roster_of(5), 42, roster_of(5)}));
+  EXPECT_EQ(learn(view), (Knowledge{four, roster_of(5), 42, roster_of(5), {{4, {token(4), 10}}}}));
   view.reports[2].knows.roster = four;
+  EXPECT_EQ(learn(view).saved, roster_of(5)) << "node 2 has yet to hear who left";
+  view.reports[2].knows.departures = view.reports[0].knows.departures;
+  EXPECT_EQ(learn(view).saved, four);
   view.reports[2].saved = false;
-  EXPECT_EQ(learn(view).settled, roster_of(5));
+  EXPECT_EQ(learn(view).saved, roster_of(5));
   view.reports[2].saved = true;
+  view.reports[0].disk.roster = view.reports[1].disk.roster = four;
+  EXPECT_EQ(learn(view).settled, roster_of(5));
+  view.reports[2].disk.roster = four;
   EXPECT_EQ(learn(view).settled, four);
 
   const Roster next{.incarnation = 2, .catalog = 1, .seats = {{0, 1}, {1, 2}, {2, 3}}};
@@ -98,6 +105,17 @@ TEST(Rules, APromotionSettlesOnlyOnceTheDisksOfTheEarlierVotersShowIt) {
   View forgetful = after_promotion("SSSx");
   for (auto& [node, report] : forgetful.reports) report.knows.settled = {};
   EXPECT_EQ(settled_voters(forgetful), 0U);
+}
+
+TEST(Rules, ASecondPromotionDoesNotExcuseTheThreeFromShowingTheFirst) {
+  const auto after_two = [](std::string_view states) {
+    View view = after_promotion(states);
+    for (auto& [node, report] : view.reports) report.knows.settled = roster_of(3);
+    return view;
+  };
+  EXPECT_EQ(learn(after_two("SSSSx")).settled, roster_of(5, 11));
+  EXPECT_EQ(learn(after_two("SSxSS")).settled, roster_of(3));
+  EXPECT_EQ(decide_seats(after_two("SSxSS"), 30s), (SeatChange{Kind::remove, {2, token(2)}}));
 }
 
 TEST(Rules, AVoterThatKeepsAPromotionFromSettlingLosesItsSeat) {
@@ -161,6 +179,62 @@ TEST(Rules, ADiskWithOlderVotersResumesOnlyIfNeededAndHarmless) {
   EXPECT_THAT(resumers_with_old("DDDxD"), UnorderedElementsAre(0, 1, 2));
 }
 
+TEST(Rules, ADiskTwoChangesBehindWaitsToSeeEveryRemovedMemberStopped) {
+  const auto resumers_with_old = [](std::string_view states) {
+    View view = view_of(states, roster_of(3, 12));
+    view.reports[0].disk.roster = view.reports[1].disk.roster = roster_of(5);
+    return resumers(view);
+  };
+  // With node 4, nodes 0 and 1 are a majority of the five. A record of the four may be on 2, 3 and once 0.
+  EXPECT_THAT(resumers_with_old("DDDDx"), UnorderedElementsAre(2));
+  EXPECT_THAT(resumers_with_old("DDDDR"), UnorderedElementsAre(2));
+  EXPECT_THAT(resumers_with_old("DDDDD"), UnorderedElementsAre(0, 1, 2));
+}
+
+TEST(Rules, ARestingDiskMakesNoRoomForASecondOldOneBesideARemovedMember) {
+  const auto resumers_with_old = [](std::string_view states) {
+    View view = view_of(states, roster_of(4, 11));
+    view.reports[0].disk.roster = view.reports[1].disk.roster = roster_of(5);
+    view.reports[3].resting = true;
+    return resumers(view);
+  };
+  EXPECT_THAT(resumers_with_old("DDDDx"), UnorderedElementsAre(1, 2));
+  EXPECT_THAT(resumers_with_old("DDDDD"), UnorderedElementsAre(0, 1, 2));
+}
+
+TEST(Rules, AVoterThatCameAndWentLeavesADiskWithTheSameVotersBehind) {
+  const auto resumers_with_old = [](std::string_view states) {
+    View view = view_of(states, roster_of(4, 12));
+    view.reports[0].disk.roster = view.reports[1].disk.roster = roster_of(4);
+    view.reports[3].knows.hear_of(roster_of(5, 11));
+    view.reports[0].knows = learn(view);
+    return resumers(view);
+  };
+  EXPECT_THAT(resumers_with_old("DDDDx"), UnorderedElementsAre(2, 3));
+  EXPECT_THAT(resumers_with_old("DDDDD"), UnorderedElementsAre(1, 2, 3));
+}
+
+TEST(Rules, TheVotersChangeAgainOnlyWhenAMajorityOfDisksShowTheLastChange) {
+  View view = view_of("SSSSE", roster_of(4, 11));
+  view.reports[0].disk.roster = roster_of(5);
+  EXPECT_NE(decide_seats(view, 30s), std::nullopt);
+  view.reports[1].disk.roster = roster_of(5);
+  EXPECT_EQ(decide_seats(view, 30s), std::nullopt);
+}
+
+TEST(Rules, ARecordCountsAmongTheVotersOfAPromotionUntilALaterRosterSettles) {
+  Roster noted = roster_of(5, 11);
+  noted.seats.back().voter = false;
+  const Roster four = roster_of(4, 13);
+  // Nodes 3 and 4 and one old disk would be a majority of the five.
+  EXPECT_FALSE(guarded(four, roster_of(4), noted, {100, 101, 102}));
+  EXPECT_TRUE(guarded(four, roster_of(4), noted, {100, 101, 102, 104}));
+  EXPECT_TRUE(guarded(four, four, noted, {100, 101, 102}));
+  Roster still_learning = noted;
+  ++still_learning.index;
+  EXPECT_FALSE(guarded(four, still_learning, noted, {100, 101, 102}));
+}
+
 TEST(Rules, ANodeTakesOnlyTheSeatThatBearsItsOffer) {
   Roster roster = roster_of(4);
   EXPECT_EQ(decide_member(view_of("SSSSS", roster, 4)), MemberAction::stop);
@@ -213,6 +287,13 @@ TEST(Rules, ALeavingNodeGivesUpItsSeatOnlyWhenFourOthersServe) {
   EXPECT_EQ(change("SSSSx", roster_of(4), 2), std::nullopt);
   EXPECT_EQ(change("SSSSE", roster_of(4), 2), (SeatChange{Kind::add_learner, {4, offer(4), false}}));
   EXPECT_EQ(change("SSSSD", roster_of(4), 4), std::nullopt);
+}
+
+TEST(Rules, ARetiredNodeThatIsOffLosesItsSeatWithoutTheUsualWait) {
+  View view = view_of("SSSxE", roster_of(4));
+  view.tenures.resize(5);
+  view.tenures[3] = Tenure::retired;
+  EXPECT_EQ(decide_seats(view, 30s), (SeatChange{Kind::remove, {3, token(3)}}));
 }
 
 TEST(Rules, SeatsSpreadOverFailureDomains) {
