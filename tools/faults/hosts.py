@@ -102,7 +102,7 @@ class HostedCluster(Cluster):
                   f"{side} eth0 ip {end} {MATCH[who]} drop; }}"
                   for hook, side, end, who in [("input", "iifname", "saddr", incoming),
                                                ("postrouting", "oifname", "daddr", outgoing)] if who]
-        nft = [*self.on_host(node), "nft", "-f", "-"]
+        nft = [*self.on_host(node), "/usr/sbin/nft", "-f", "-"]  # Only root has it on the path.
         configure(nft, "\n".join(["table ip cut {", *chains, "}\n"]))
         try:
             yield

@@ -104,6 +104,8 @@ class Load:
         """The final read, by new clients. Of a run that is pruned, it asks for the IDs between as well."""
         def read_run(run: str) -> None:
             with contextlib.closing(self.connect()) as client:
+                if run == self.lineage:  # The rule must not prune behind this read, where nobody would ask.
+                    client.call("retain", run=run, on=False, **KEEP)
                 saved = saved_versions(client, run)
             self.read(run, list(range(1, saved[-1] + 1)) if saved and run == self.lineage else saved, False)
 
@@ -114,8 +116,6 @@ class Load:
         """Persists everything and prunes once more. Then reads what is kept from the archive alone."""
         def settle_run(run: str) -> None:
             with contextlib.closing(self.connect()) as client:
-                if run == self.lineage:
-                    client.call("retain", run=run, on=False, **KEEP)
                 for version in saved_versions(client, run, states=("committed",)):
                     client.call("persist", run=run, version=version)
                 if run == self.lineage:
