@@ -1,4 +1,4 @@
-// The index of blocks like the lab's smallest, with no data and no network: the real key lists, shelves
+// The index of a large mesh's 32 KiB blocks, with no data and no network: the real key lists, shelves
 // and pages, one step after another on one thread.
 #include "client/write/key_list.hpp"
 #include "format/frame.hpp"
