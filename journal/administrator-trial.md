@@ -15,7 +15,7 @@ archive were not tried, and the metrics were read with `curl`.
 
 ## First run, at a7d38d4
 
-The archive was capped at 10 MB/s, at 25 MB/s from 2:43, and not at all from 4:50, so up to 1.9 GiB had no other copy. Times count
+The archive was capped at 10 MB/s, at 25 MB/s from 2:43, and not at all from 4:50, so at times 1.9 GiB had no other copy. Times count
 from the start of the load, which lasted 8 minutes.
 
 | At | Step | Took |

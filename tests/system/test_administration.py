@@ -5,7 +5,8 @@ from pathlib import Path
 
 from faults.cluster import Cluster, wait_for
 from monitoring import events
-from support import INVALID, LARGE, REFUSED, UNAVAILABLE, Start, drain_held, put
+from support import (INVALID, LARGE, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, commit, drain_held,
+                     job_of, put, succeed)
 from test_members import admin, other_address
 
 
@@ -22,7 +23,21 @@ def test_the_coordinators_role_goes_to_a_node_that_has_had_its_restart(start: St
     assert handed and all(heir == (node - 1) % 4 for node, heir in handed)
     terms = {(event["node"], event["term"]) for event in events(cluster, "failover")}
     assert {(event["node"], event["term"]) for event in events(cluster, "resign")} <= terms
-    assert "following node {} in term {}".format(*max(terms, key=lambda held: held[1])) in notes
+    term, node = max((term, node) for node, term in terms)
+    assert f"following node {node} in term {term}" in notes
+
+
+def test_a_silent_node_and_all_that_it_exposes_are_reported(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "1GiB")
+    with drain_held(cluster):
+        with job_of(cluster, "r", 1) as job:
+            for version in range(1, 106):
+                begin_and_put(job, version, MiB)
+                succeed(commit(job, version))
+        with cluster.paused((cluster.coordinator() + 1) % 4):
+            wait_for("the count", lambda: "and at least 90 more" in cluster.run("status", code=None).text)
+            problems = " ".join(cluster.status()["problems"])
+            assert "cancelled" not in problems and ("silent for" in problems or "no answer" in problems)
 
 
 def test_a_successor_that_was_never_started_is_named(start: Start, tmp_path: Path) -> None:
