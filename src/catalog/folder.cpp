@@ -45,10 +45,9 @@ Memory Folder::load() const {
 }
 
 void Folder::save(const Memory& memory) const {
-  if (create_directories(root_)) {
-    permissions(root_, fs::perms::owner_all);
-    sync_folder(root_.parent_path());
-  }
+  create_private_folder(root_);
+  // etcd syncs the folders inside its data, but not the outermost.
+  if (has_log(memory.disk.token)) sync_folder(member_data(memory.disk.token));
   const std::string contents = serial::encode(memory);
   write_file_durably(file("memory"),
                      serial::encode(Envelope{.checksum = checksum_of(contents), .contents = contents}));
