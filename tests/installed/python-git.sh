@@ -14,7 +14,7 @@ grep 'the PATH has no clang-19' missing.log
 grep 'apt-get install clang-19 .* pybind11-dev' missing.log
 
 echo "== It builds and works"
-CMAKE_BUILD_PARALLEL_LEVEL=$(($(nproc) / 4 + 1)) "$python" -m pip install --no-index --no-cache-dir "git+file://$SOURCE"
+CMAKE_BUILD_PARALLEL_LEVEL=$(($(nproc) / 4 + 2)) "$python" -m pip install --no-index --no-cache-dir "git+file://$SOURCE"
 "$python" - <<'END'
 import cairn
 run = cairn.connect().run("python-from-git")
