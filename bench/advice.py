@@ -1,6 +1,7 @@
+#!/usr/bin/python3
 """Compares what `cairn advise` forecasts with the waits that follow, on a local cluster.
 
-    PYTHONPATH=tools python3 bench/advice.py DIR [--archive-rate 40MB/s] [--versions 24] [--seed 1]
+    bench/advice.py DIR [--archive-rate 40MB/s] [--versions 24] [--seed 1]
 
 Two runs write versions of random sizes, back to back or after a random pause. One run's data compresses.
 """
@@ -8,10 +9,12 @@ Two runs write versions of random sizes, back to back or after a random pause. O
 import argparse
 import random
 import statistics
+import sys
 import time
 from pathlib import Path
 
-from faults.cluster import Cluster
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
+from faults.cluster import Cluster  # noqa: E402
 
 MiB = 1 << 20
 

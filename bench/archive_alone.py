@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Times opening and reading an archive with no cluster, against the same through its cluster.
 
 Needs the targets cairn, cairn-object-service and scale_bench, in $CAIRN_BUILD.

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Times how long a version's other ranks take to learn that one writer has died, gone silent or stalled."""
 
 import argparse
