@@ -29,6 +29,8 @@ every put on a base would then read the base's index, and the library would have
 **A prune was never logged or counted.** The log and the metrics handled the state, and the manual listed it. But only
 `announce` made events, and a prune has nothing to announce to the nodes. Saving with an event is now a step of its own.
 
+One planted bug of the fault harness had also stopped fitting the source, unnoticed. A test now applies each.
+
 The sweep was the first suspect, since it alone deletes saved data. It was traced, on paper, for a base and its heir pruned in either
 order or at once, a lost heir, a late task and a recovery in between. None of these deletes a pack that is needed.
 
