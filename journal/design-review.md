@@ -58,6 +58,6 @@ only four were the same to the letter. It found none of the duplicates above, wh
 | The simulator's own office, tasks and housekeeping | The node's versions block on threads, and the simulator's must stop between steps. The state machines are shared, but the choice of what to sweep and the search for a vacancy are written twice, and only system tests run the real ones |
 | 72 files in `src/commit` | They share one `CoordinatorState`, so subfolders would suggest borders that are not there |
 | `commit::wall_time` | It is the one clock in that folder. Only nodes and commands call it |
-| Recovery and `cairn up` look for words in a message | "upgrade Cairn" and "cairn recover" should be codes, which is a change to the protocol |
+| `cairn up` looks for the words "cairn recover" in a node's problem | It should be a field of the status, which is a change to the public interface |
 | The catalog's CRC-32 | It is another polynomial, and stored |
 | Space after a lost heir | Packs of a pruned version that were spared for an heir stay in the archive if that heir is then lost. This was seen by reading, and not tried |
