@@ -80,9 +80,16 @@ NodeId Members::add(const NodeConfig& node, std::optional<NodeId> replaces) {
 }
 
 void Members::retire(const std::vector<NodeId>& nodes, Instant deadline) {
+  const Instant drain_seen_by = std::min(deadline, after(30s));
   for (Commentary commentary;; std::this_thread::sleep_for(100ms)) {
     // Repeated, since a recovery may have forgotten it.
-    session_.ask(query::Retire{nodes}, patience_);
+    const auto order = attempt([&] { return session_.ask(query::Retire{nodes}, patience_); });
+    if (order.code() == Errc::buffer_full) {
+      if (Clock::now() >= drain_seen_by) fail(Errc::refused, "{}", order.failure().message);
+      commentary.note({order.failure().message});
+      continue;
+    }
+    if (!order.ok()) raise(order.failure());
     const std::vector<std::string> reasons = changes();
     const auto map = session_.links.map();
     if (std::ranges::all_of(nodes, [&](NodeId node) { return map->members.at(node).retired(); })) break;

@@ -19,7 +19,7 @@ struct MapStamp {
 
 struct NodeView {
   bool up = false;        ///< In touch with the coordinator, with a working disk.
-  std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted.
+  std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
 
   bool operator==(const NodeView&) const = default;
 };

@@ -106,7 +106,10 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   checked_ = true;
   for (const Record& sent : published_) {
     Record record = state_.ledger.at(sent.txn);
-    if (record.state == State::committed) record.state = State::persisted;
+    if (record.state == State::committed) {
+      record.state = State::persisted;
+      state_.last_persisted = state_.now;
+    }
     record.times.persisted = sent.times.persisted;
     record.published = sent.revision;
     state_.announce(record);
@@ -145,7 +148,8 @@ void DrainPlan::describe(Health& health) const {
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {
       health.problems.push_back(
-          fmt::format("{} cannot drain to the archive: {}", name_of(state_.ledger.at(txn)), trouble.message));
+          fmt::format("{} cannot drain to the archive yet, and is being retried; its last failure: {}",
+                      name_of(state_.ledger.at(txn)), trouble.message));
     }
   }
 }

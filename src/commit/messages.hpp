@@ -168,6 +168,11 @@ struct NodeFacts {
   std::string rack;
   std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's voters. Empty while they are changing.
   std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
+  std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
+  std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
+
+  /// What it will have pinned when repair is done.
+  std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }
 };
 
 /// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new
@@ -213,6 +218,9 @@ struct Ruling {
   std::vector<Fate> fates;
   std::vector<std::pair<TaskId, Task>> started;
   std::vector<TaskId> cancelled;
+  std::vector<TxnId> doubted;  ///< Unpersisted versions that may lack shards.
+  /// What former holders of its slots have of open versions. Repair will move it here when those commit.
+  std::optional<std::uint64_t> bequeathed_bytes;
 };
 
 }  // namespace cairn::commit

@@ -60,6 +60,8 @@ void Relay::receive(Ruling ruling) {
   append(ruling.cancelled, effects_.cancelled);
   append(ruling.committed, effects_.committed);
   append(ruling.fates, effects_.fates);
+  append(ruling.doubted, effects_.doubted);
+  if (ruling.bequeathed_bytes) effects_.bequeathed_bytes = ruling.bequeathed_bytes;
 }
 
 void Relay::receive(PeerId peer, ReportNotice notice) {

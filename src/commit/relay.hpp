@@ -21,7 +21,9 @@ class Relay {
     std::vector<std::pair<TaskId, Task>> started;
     std::vector<TaskId> cancelled;  ///< May name tasks that have just been started.
     std::vector<Testimony> committed;
-    std::vector<Fate> fates;  ///< Come after `committed`.
+    std::vector<Fate> fates;     ///< Come after `committed`.
+    std::vector<TxnId> doubted;  ///< These too.
+    std::optional<std::uint64_t> bequeathed_bytes;
   };
 
   Relay(NodeId self, BootId boot, Millis lease) : self_(self), mark_{boot}, lease_(lease) {}

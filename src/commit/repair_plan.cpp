@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.hpp"
 #include "commit/decision.hpp"
 #include "commit/timing.hpp"
 
@@ -16,7 +17,19 @@ void RepairPlan::observe() {
   if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
-  for (const auto& [order, txn] : state_.ledger.unpersisted()) due_[txn] = {state_.now, due_[txn].trouble};
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+    due_[txn] = {state_.now, due_[txn].trouble};
+    tell_nodes(txn);
+  }
+}
+
+void RepairPlan::add(TxnId txn) {
+  due_[txn] = {.spare = true};
+  tell_nodes(txn);
+}
+
+void RepairPlan::tell_nodes(TxnId txn) {
+  for (const NodeId node : state_.roster.taking_nodes()) state_.roster.ruling(node).doubted.push_back(txn);
 }
 
 void RepairPlan::advance() {
@@ -68,6 +81,13 @@ std::vector<Exposure> RepairPlan::exposed() const {
 
 void RepairPlan::describe(Health& health) const {
   health.versions_awaiting_repair = due_.size();
+  for (const NodeId node : state_.roster.taking_nodes()) {
+    const NodeFacts& facts = state_.roster.facts(node);
+    if (due_.empty() || facts.owed_bytes == 0 || facts.due_bytes() <= facts.capacity_bytes) continue;
+    health.problems.push_back(fmt::format(
+        "node {} lacks {} of room for its shards, so their repair waits for the drain or for more room there",
+        node, format_size(facts.due_bytes() - facts.capacity_bytes)));
+  }
   for (const auto& [txn, due] : due_) {
     if (due.trouble.ok() || health.problems.size() >= 20) continue;
     health.problems.push_back(

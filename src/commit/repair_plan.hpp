@@ -12,7 +12,7 @@ class RepairPlan {
   /// Notes what has happened to the nodes. Call it before commits are decided.
   void observe();
   /// The version has just committed with a shard missing.
-  void add(TxnId txn) { due_[txn] = {.spare = true}; }
+  void add(TxnId txn);
   /// Whether the unpersisted version is known to survive one more failure.
   bool has_spare(TxnId txn) const { return !due_.contains(txn) || due_.at(txn).spare; }
   /// A version that is not known to be whole on active nodes.
@@ -31,6 +31,9 @@ class RepairPlan {
     std::optional<std::uint32_t>
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
   };
+
+  /// Has the nodes keep the room for their shards of it.
+  void tell_nodes(TxnId txn);
 
   CoordinatorState& state_;
   std::uint64_t upheavals_ = 0;

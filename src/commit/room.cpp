@@ -33,9 +33,22 @@ void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share
 }
 
 // The share of `used` that lies on nodes that are down or leaving is counted against the live ones already.
+// It goes by slots: a successor that has yet to start has none, and what a predecessor had is owed to
+// another.
 std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
-  const std::size_t present = present_nodes(roster.map().members).size();
-  const std::uint64_t elsewhere = used / present * (present - roster.taking_nodes().size());
+  const ClusterMap& map = roster.map();
+  std::uint64_t slots = 0;
+  std::uint64_t slots_elsewhere = 0;
+  for (const Group& group : map.groups) {
+    for (const Slot& slot : group) {
+      slots += slot.empty() ? 0 : 1;
+      slots_elsewhere += slot.empty() || map.takes_shards(slot.front()) ? 0 : 1;
+    }
+  }
+  std::uint64_t here = 0;
+  for (const NodeId node : roster.taking_nodes()) here += roster.facts(node).due_bytes();
+  const std::uint64_t elsewhere =
+      std::min(used / std::max<std::uint64_t>(slots, 1) * slots_elsewhere, used - std::min(used, here));
   const std::uint64_t unevenness = roster.unevenness();
   return unevenness - std::min(unevenness, elsewhere);
 }

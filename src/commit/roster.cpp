@@ -119,7 +119,7 @@ std::uint64_t Roster::unevenness() const {
   double pinned = 0;
   for (const NodeId id : taking_nodes()) {
     const NodeFacts& facts = nodes_[id].facts;
-    const auto used = static_cast<double>(std::min(facts.pinned_bytes, facts.capacity_bytes));
+    const auto used = static_cast<double>(std::min(facts.due_bytes(), facts.capacity_bytes));
     fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
     pinned += used;
   }
@@ -156,7 +156,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const NodeFacts& facts = nodes_[id].facts;
       const std::uint8_t fill =
-          std::min<std::uint64_t>(100, facts.pinned_bytes / (facts.capacity_bytes / 100 + 1));
+          std::min<std::uint64_t>(100, facts.due_bytes() / (facts.capacity_bytes / 100 + 1));
       changed |= std::exchange(map_.nodes[id].fill, fill) != fill;
     }
     if (changed) ++map_.stamp.serial;

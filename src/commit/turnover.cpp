@@ -6,11 +6,13 @@
 #include "catalog/roster.hpp"
 #include "commit/groups.hpp"
 #include "commit/room.hpp"
+#include "commit/timing.hpp"
 
 namespace cairn::commit {
 namespace {
 
 constexpr Millis round_period = 250ms;
+constexpr Millis drain_trusted_for = 60s;  // After it has persisted a version.
 
 void save(CoordinatorState& state, const Membership& members) {
   if (members == state.ledger.members()) return;
@@ -54,11 +56,14 @@ void check_leaving(const CoordinatorState& state, OpenVersions& versions, const 
          "only {} of the other nodes are up, and a cluster needs {}; bring the rest back first", left.size(),
          limits::min_nodes);
   }
-  std::uint64_t held = state.ledger.unpersisted_totals().footprint;
+  std::uint64_t held = 0;
   for (const auto& [txn, version] : versions.all()) held += version.ranks.room();
+  // Busy writers refill whatever drains, until the node's leaving holds them back.
+  const bool draining = state.last_persisted && state.now - *state.last_persisted < drain_trusted_for;
+  if (!draining) held += state.ledger.unpersisted_totals().footprint;
   const std::uint64_t room = writable(state.roster.capacity_of(left, domains_of(after)));
   if (held > room) {
-    fail(Errc::refused,
+    fail(Errc::buffer_full,
          "the other nodes take {}, but {} is not yet persisted; add a node, or wait for the drain",
          format_size(room), format_size(held));
   }
@@ -118,6 +123,7 @@ void Turnover::advance() {
   repair_.observe();
   retire_those_done();
   regroup_nodes();
+  tell_bequests();
 }
 
 void Turnover::await_open_versions() {
@@ -205,6 +211,32 @@ void Turnover::regroup_nodes() {
   state_.ledger.save(groups);
   state_.roster.set_groups(groups);
   await_open_versions();
+}
+
+void Turnover::tell_bequests() {
+  Roster& roster = state_.roster;
+  std::vector<std::uint64_t> slots(roster.size());
+  std::vector<std::pair<NodeId, NodeId>> handed;  // From, and to.
+  for (const Group& group : roster.map().groups) {
+    for (const Slot& slot : group) {
+      for (const NodeId node : slot) ++slots[node];
+      if (slot.size() > 1) handed.emplace_back(slot[1], slot[0]);
+    }
+  }
+  std::vector<std::uint64_t> bequests(roster.size());
+  for (const auto& [from, to] : handed) {
+    for (const auto& [txn, bytes] : roster.facts(from).open_bytes) {
+      if (awaited_.contains(txn)) bequests[to] += bytes / slots[from];
+    }
+  }
+  if (std::exchange(told_at_upheaval_, roster.upheavals()) != roster.upheavals()) told_none_.clear();
+  // Early in a term, a former holder may not have reported yet.
+  const bool all_heard = state_.now > timing::node_silence;
+  for (const NodeId node : roster.taking_nodes()) {
+    if (bequests[node] > 0) told_none_.erase(node);
+    if (bequests[node] > 0 || (all_heard && told_none_.insert(node).second))
+      roster.ruling(node).bequeathed_bytes = bequests[node];
+  }
 }
 
 void Turnover::describe(Health& health) const {

@@ -7,7 +7,8 @@
 
 namespace cairn::commit {
 
-/// An administrator's orders. They throw Refused or NotFound and change nothing, or do nothing if repeated.
+/// An administrator's orders. They do nothing if repeated. They throw Refused or NotFound and change nothing,
+/// or BufferFull if the other nodes lack room and the drain has not been seen to make any.
 void enlist(CoordinatorState& state, const query::Enlist& order);
 void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<NodeId>& nodes);
 
@@ -25,6 +26,8 @@ class Turnover {
   void begin_replacements();
   void retire_those_done();
   void regroup_nodes();
+  /// Has those who took over slots keep room for the open versions' shards that the former holders have.
+  void tell_bequests();
   /// From now on, waits for the versions that are open, whose writers may have an older map.
   void await_open_versions();
   bool may_need(TxnId open, NodeId leaving) const;
@@ -37,6 +40,8 @@ class Turnover {
   std::optional<std::vector<NodeId>> active_;
   std::set<TxnId> awaited_;
   std::map<NodeId, std::string> replacing_;  ///< What each replacement that has not begun waits for.
+  std::set<NodeId> told_none_;               ///< The nodes that last heard of no bequest.
+  std::uint64_t told_at_upheaval_ = 0;
   Millis next_round_{0};
   /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, and whether all had
   /// moved.

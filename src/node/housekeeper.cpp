@@ -73,6 +73,7 @@ void Housekeeper::note(commit::Testimony testimony) {
 void Housekeeper::settle(const commit::Fate& fate) {
   const TxnId txn = fate.txn;
   if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
+  arrears_.forget(txn);
   const std::lock_guard lock(mutex_);
   if (fate.persisted && fate.in_lineage) in_lineage_.insert(txn);
   if (testimonies_.erase(txn) > 0) chore([this, txn] { fs::remove(file_of(txn)); });
@@ -85,6 +86,17 @@ void Housekeeper::settle(const commit::Fate& fate) {
     }
     node_.store.drop(txn);
   });
+}
+
+void Housekeeper::expect(const std::vector<TxnId>& doubted, std::optional<std::uint64_t> bequeathed_bytes) {
+  if (bequeathed_bytes) arrears_.set_bequeathed(*bequeathed_bytes);
+  std::unique_lock lock(mutex_);
+  for (const TxnId txn : doubted) {
+    if (const auto known = testimonies_.find(txn); known != testimonies_.end())
+      arrears_.doubt(known->second.record);
+  }
+  lock.unlock();
+  arrears_.recount(node_.store.usage());
 }
 
 void Housekeeper::evict_small_versions() {
@@ -107,13 +119,17 @@ void Housekeeper::evict_small_versions() {
   for (const TxnId txn : absent) in_lineage_.erase(txn);
 }
 
-commit::NodeFacts Housekeeper::facts() const {
+commit::NodeFacts Housekeeper::facts() {
   const store::Usage usage = node_.store.usage();
+  const std::uint64_t owed = arrears_.recount(usage);
   std::set<TxnId> unsettled;
-  for (const store::TxnUsage& txn : usage.txns) {
-    if (!txn.evictable) unsettled.insert(txn.txn);
-  }
+  std::map<TxnId, std::uint64_t> open;
   const std::lock_guard lock(mutex_);
+  for (const store::TxnUsage& txn : usage.txns) {
+    if (txn.evictable) continue;
+    unsettled.insert(txn.txn);
+    if (!testimonies_.contains(txn.txn)) open[txn.txn] = txn.shard_bytes;
+  }
   for (const auto& [txn, testimony] : testimonies_) unsettled.insert(txn);
   return {usage.capacity_bytes,
           usage.pinned_bytes,
@@ -123,7 +139,9 @@ commit::NodeFacts Housekeeper::facts() const {
           record_of(node_.own()).host,
           node_.own().rack,
           keeper_.status().seats,
-          node_.archive->counters.bytes_sent};
+          node_.archive->counters.bytes_sent,
+          owed,
+          std::move(open)};
 }
 
 }  // namespace cairn::node

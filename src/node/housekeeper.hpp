@@ -6,6 +6,7 @@
 
 #include "catalog/keeper.hpp"
 #include "commit/messages.hpp"
+#include "node/arrears.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -17,13 +18,19 @@ class Housekeeper {
 
   void note(commit::Testimony testimony);
   void settle(const commit::Fate& fate);
-  commit::NodeFacts facts() const;
+  /// Takes in what a ruling says of the repair that is to come.
+  void expect(const std::vector<TxnId>& doubted, std::optional<std::uint64_t> bequeathed_bytes);
+  commit::NodeFacts facts();
+  const Arrears& arrears() const { return arrears_; }
   /// Whether the cluster has a version that is yet to drain.
   bool knows_unpersisted() const {
     const std::lock_guard lock(mutex_);
     return !testimonies_.empty();
   }
-  void stop() { chores_.stop(); }
+  void stop() {
+    arrears_.stop();
+    chores_.stop();
+  }
 
  private:
   std::filesystem::path file_of(TxnId txn) const;
@@ -38,6 +45,7 @@ class Housekeeper {
   std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
+  Arrears arrears_{node_};
   Pool chores_{1};
 };
 

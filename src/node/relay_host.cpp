@@ -120,6 +120,8 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
 
   for (commit::Testimony& testimony : effects.committed) housekeeper_.note(std::move(testimony));
   for (const commit::Fate& fate : effects.fates) housekeeper_.settle(fate);
+  if (!effects.doubted.empty() || effects.bequeathed_bytes)
+    housekeeper_.expect(effects.doubted, effects.bequeathed_bytes);
 }
 
 }  // namespace cairn::node

@@ -48,11 +48,13 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
 }
 
 // Ranks can overshoot their grants, most of all when a node dies under them. The last half of the reserve
-// is kept from them, for indexes and repair.
+// is kept from them, for indexes and repair, and so is what repair is known to owe this node.
 bool ShardService::full_until_drained(std::size_t bytes) const {
+  if (housekeeper_.arrears().awaits_slots()) return true;
   const std::uint64_t capacity = node_.own().capacity_bytes;
   const std::optional<std::uint64_t> room = node_.store.room();
-  return room && *room < bytes + (capacity - commit::writable(capacity)) / 2 &&
+  return room &&
+         *room < bytes + housekeeper_.arrears().owed() + (capacity - commit::writable(capacity)) / 2 &&
          housekeeper_.knows_unpersisted();
 }
 

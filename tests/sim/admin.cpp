@@ -85,7 +85,8 @@ void Admin::change(const Membership& members) {
     world_.trace("ADMIN: retire node {}", chosen);
     return ask(world_, world_.user, query::Retire{{chosen}},
                [this](const commit::Answer& answer, Incarnation) {
-                 if (answer.status.code == Errc::refused) ++world_.counts["retirements refused"];
+                 if (answer.status.code == Errc::refused || answer.status.code == Errc::buffer_full)
+                   ++world_.counts["retirements refused"];
                });
   }
   NodeRecord& added = world_.file.emplace_back(world_.plan.record_of(number));

@@ -102,7 +102,7 @@ def test_a_node_is_not_let_go_while_unpersisted_data_needs_it(start: Start) -> N
     with drain_held(cluster):
         put(cluster, "r", 1, LARGE)
         put(cluster, "r", 2, LARGE)
-        assert "not yet persisted" in admin(cluster, "retire", 4, 5, code=REFUSED)
+        assert "not yet persisted" in admin(cluster, "retire", 4, 5, "--timeout", "2s", code=REFUSED)
         admin(cluster, "retire", 5, "--timeout", "2s", code=UNAVAILABLE)
         cluster.wait_status("its reason", lambda status: "to be persisted" in "".join(status["changes"]))
         cluster.run("wait", "--timeout", "1s", code=UNAVAILABLE)

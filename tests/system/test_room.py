@@ -1,16 +1,29 @@
 """A node that is fuller than the rest."""
 
 import re
+import subprocess
 
+import pytest
+
+from faults.cluster import Cluster
 from support import FULL, MiB, Start, check, drain_held, put, start_put, wait_state
 
 
-def test_a_full_node_delays_a_version_rather_than_cost_it_a_parity_shard(start: Start) -> None:
+def resize_last_node(cluster: Cluster, capacity: str) -> None:
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub(r'(?s)(.*\ncapacity = )"[^"]*"', rf'\1"{capacity}"', config.read_text()))
+
+
+def start_with_a_small_node(start: Start) -> Cluster:
     cluster = start("--nodes", 4, "--capacity", "1GiB")
     cluster.down()
-    config = cluster.dir / "cluster.toml"
-    config.write_text(re.sub(r'(?s)(.*\ncapacity = )"[^"]*"', r'\1"8MiB"', config.read_text()))
+    resize_last_node(cluster, "8MiB")
     cluster.up()
+    return cluster
+
+
+def test_a_full_node_delays_a_version_rather_than_cost_it_a_parity_shard(start: Start) -> None:
+    cluster = start_with_a_small_node(start)
     with drain_held(cluster):
         put(cluster, "r", 1, 8 * MiB)
         # The other nodes have so much room that the coordinator grants this at once.
@@ -20,3 +33,56 @@ def test_a_full_node_delays_a_version_rather_than_cost_it_a_parity_shard(start: 
         cluster.wait_healthy()
     waiting.finish()
     check(cluster, "r", 3, 10 * MiB)
+
+
+def test_a_waiting_writer_does_not_take_the_room_that_a_successor_is_owed(start: Start) -> None:
+    cluster = start_with_a_small_node(start)
+    address = cluster.json("status")["nodes"][3]["address"].replace("127.0.0.1", "127.0.1.4")
+    admin = ("--config", cluster.dir / "cluster.toml")
+    with drain_held(cluster):
+        for version in range(1, 13):
+            put(cluster, "r", version, MiB)
+        # Node 3 has 6 MiB of shards, and room for only half of these 3.
+        waiting = start_put(cluster, "r", 13, 6 * MiB)
+        cluster.wait_status("a full node", lambda status: status["nodes"][3]["used_bytes"] > 7.4 * MiB)
+        cluster.run("replace", 3, address, *admin)
+        cluster.start_node(4)
+        cluster.wait_status("repair", lambda status: not waiting.running or (
+            status["healthy"] and "to get room" in str(status["changes"])))
+        # The successor has room for the other half, but then not for the first.
+        with pytest.raises(subprocess.TimeoutExpired):
+            waiting.process.wait(2)
+        cluster.wait_healthy()
+    waiting.finish()
+    cluster.run("retire", 3, *admin)
+    cluster.wipe(3)
+    check(cluster, "r", 13, 6 * MiB)
+
+
+def test_status_names_a_node_that_has_no_room_for_its_shards(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "1GiB")
+    with drain_held(cluster):
+        for version in range(1, 5):
+            put(cluster, "r", version, 3 * MiB)
+        cluster.wipe(3)
+        resize_last_node(cluster, "4MiB")
+        cluster.start_node(3)
+        cluster.wait_status("the cause", lambda status: re.search(r"node 3 lacks 2\.\d+ MiB", str(status)))
+        cluster.stop(3)
+        resize_last_node(cluster, "8MiB")
+        cluster.start_node(3)
+        cluster.wait_healthy()
+
+
+def test_a_node_retires_from_a_full_buffer_whose_drain_works(start: Start) -> None:
+    cluster = start("--nodes", 5, "--capacity", "40MiB")
+    put(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    # The drain stands still from here, as it seems to when writers refill all that it frees.
+    with drain_held(cluster):
+        put(cluster, "r", 2, 19 * MiB)
+        retiring = cluster.spawn("retire", 4, "--config", cluster.dir / "cluster.toml")
+        cluster.wait_status("the node to leave", lambda status: status["changes"] or not retiring.running)
+    retiring.finish()
+    cluster.wipe(4)
+    check(cluster, "r", 2, 19 * MiB)

@@ -1,0 +1,47 @@
+// The fullest node stays short of its capacity while nodes come and go.
+#include <gtest/gtest.h>
+
+#include "commit/room.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+class UnevenRoom : public testing::Test, public Rig {
+ protected:
+  /// Commits a version that takes 950 MiB of node 3's 1,024, and 800 of each other's.
+  UnevenRoom() {
+    Report writer = writer_of(1, 1);
+    report(0, writer);
+    settle();
+    writer.writing->txn = verdicts.at(1).txn;
+    writer = finished(writer);
+    writer.writing->receipt->totals.footprint = 3350 * MiB;
+    report(0, writer);
+    for (NodeId node = 0; node < nodes; ++node) facts[node].pinned_bytes = (node == 3 ? 950 : 800) * MiB;
+    pass(500ms);
+  }
+
+  std::uint64_t free_bytes() { return ask(query::Health{}).health.activity.room.free_bytes; }
+};
+
+TEST_F(UnevenRoom, ASuccessorThatHasYetToStartFreesNone) {
+  ASSERT_EQ(free_bytes(), 0);
+  ASSERT_TRUE(ask(query::Enlist{4, {.address = {"new", 1}, .replaces = 3}}).status.ok());
+  pass(500ms);
+  EXPECT_EQ(free_bytes(), 0);
+}
+
+TEST_F(UnevenRoom, AWipedNodeIsAsFullAsRepairWillMakeIt) {
+  facts[3].owed_bytes = std::exchange(facts[3].pinned_bytes, 0);
+  pass(500ms);
+  EXPECT_EQ(free_bytes(), 0);
+
+  // Nor is what it is owed counted twice.
+  facts[3].owed_bytes = 800 * MiB;
+  pass(500ms);
+  EXPECT_EQ(free_bytes(), writable(4 * GiB) - 3350 * MiB);
+}
+
+}  // namespace
+}  // namespace cairn::commit
