@@ -43,7 +43,7 @@ class Regrouping {
       const auto predecessor = map.members[node].replaces;
       if (predecessor) successors_[*predecessor] = node;
       // It could not take its predecessor's slots beside one of its own, so it gets none before that leaves.
-      if (!predecessor || !map.members[*predecessor].active()) candidates_.push_back(node);
+      (predecessor && map.members[*predecessor].active() ? waiting_ : candidates_).push_back(node);
     }
   }
 
@@ -113,12 +113,7 @@ class Regrouping {
     relieve(long_dead, false);
     for (Group& group : groups_) give_back(group);
     for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
-    // Writers must not wait for slots that are themselves waiting for open versions.
-    if (map_.domains.sizes(candidates_).size() > limits::parity_shards &&
-        std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) {
-      groups_.emplace_back();
-      widen(groups_.size() - 1);
-    }
+    if (std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) add_group();
     for (std::size_t group = 0; moved_ && group < map_.groups.size(); ++group) {
       if (groups_[group] == map_.groups[group]) balance(groups_[group]);
     }
@@ -126,6 +121,16 @@ class Regrouping {
   }
 
  private:
+  // Writers must not wait for slots that are themselves waiting for open versions, nor for a replacement
+  // that cannot begin while a node is down.
+  void add_group() {
+    const auto enough = [this] { return map_.domains.sizes(candidates_).size() > limits::parity_shards; };
+    if (!enough()) candidates_.insert(candidates_.end(), waiting_.begin(), waiting_.end());
+    if (!enough()) return;
+    groups_.emplace_back();
+    widen(groups_.size() - 1);
+  }
+
   bool writable(const Group& group) const {
     return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
   }
@@ -163,6 +168,7 @@ class Regrouping {
   std::vector<Group> groups_;
   std::vector<std::uint32_t> load_;  ///< How many slots each node holds.
   std::vector<NodeId> candidates_;
+  std::vector<NodeId> waiting_;  ///< Successors of nodes that are still active.
   std::map<NodeId, NodeId> successors_;
 };
 

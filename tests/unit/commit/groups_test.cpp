@@ -151,6 +151,17 @@ TEST(Groups, WritersGetANewGroupWhenTheOldOneHasNoPlaceForTheActiveNodes) {
   EXPECT_EQ(cluster.choice(1).width(), 4U);
 }
 
+TEST(Groups, ASuccessorThatStillWaitsStandsInWhenWritersNeedItsRack) {
+  Membership members = racks({2, 1, 1});
+  Cluster cluster(members);
+  members.push_back({.host = "new", .rack = "3"});
+  members.back().replaces = 0;
+  cluster.change(members);
+  EXPECT_EQ(cluster.loads()[4], 0);
+  cluster.change(members, {3});
+  EXPECT_EQ(cluster.choice(cluster.map.groups.size() - 1).width(), 3U);
+}
+
 TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
   Membership members(4);
   Cluster cluster(members);
