@@ -31,7 +31,7 @@
 #define departures BIT(15)        /* A voter that came and went counts as two changes. */
 #define shown_settles BIT(16)     /* No change settles until the guard count of disks show it. */
 #define noted_promotion BIT(17)   /* A record must also be guarded among the voters of the last promotion. */
-#define regrown_settles BIT(18)   /* A second promotion does not excuse the three voters from showing the first. */
+#define regrown_settles BIT(18)   /* A second promotion does not excuse three voters from the first. */
 
 /* Goals. */
 #define acknowledged_after_rejoin 1
@@ -204,7 +204,8 @@ inline find_disk_roster() {
 #define in_old(k, token) HAS(nodes[k].seats[token], r)
 #define in_new(k, token) HAS(nodes[k].seats[token], e)
 #define came_and_went(k, token) \
-  (rule(departures) && !in_old(k, token) && !in_new(k, token) && ((nodes[k].seats[token] & path[e]) >> r) != 0)
+  (rule(departures) && !in_old(k, token) && !in_new(k, token) && \
+   ((nodes[k].seats[token] & path[e]) >> r) != 0)
 #define changes_of(k, token) ((in_old(k, token) != in_new(k, token)) + 2 * came_and_went(k, token))
 #define was_removed(k, token) ((in_old(k, token) && !in_new(k, token)) || came_and_went(k, token))
 #define may_stray(k) \
@@ -214,7 +215,7 @@ inline find_disk_roster() {
 #define turn_of(k) ((changes_since[k] == 0 -> 0 : entries - disk_roster[k]) * entries + nodes[k].log)
 
 /* resumers, for a keeper that knows roster e and hears the chosen nodes. All whom it names start. */
-hidden byte turn, strays, changes_since[NODES], disk_roster[NODES];
+hidden byte waiting, strays, changes_since[NODES], disk_roster[NODES];
 inline resume() {
   count_nodes(heard(j) && nodes[j].runs && disk_votes(j, e));
   running = count;
@@ -222,31 +223,33 @@ inline resume() {
   starting = 0;
   if
   :: count >= enough_to_resume ->
+     waiting = 0;
      each(i) {
+       waiting = waiting | ((heard(i) && !nodes[i].runs && disk_votes(i, e)) << i);
        find_disk_roster();
        disk_roster[i] = r;
        count_nodes(changes_of(j, 1) + changes_of(j, 2));
        changes_since[i] = count
      }
-     for (turn : 0 .. (entries + 1) * entries - 1) {
-       each(i) {
-         r = disk_roster[i];
-         if
-         :: turn == turn_of(i) && heard(i) && !nodes[i].runs && disk_votes(i, e) ->
-            count_nodes(may_stray(j));
-            strays = rule(removed_stopped) && changes_since[i] > 1 && count > 0;
-            count_nodes(accounted_for(j));
-            if
-            :: changes_since[i] == 0 || !rule(old_voters) ||
-               (running < guard_count(voters[e]) && count >= guard_count(voters[r]) && !strays) ->
-               starting = starting | BIT(i);
-               running++
-            :: else
-            fi
-         :: else
-         fi
-       }
-     }
+     do
+     :: waiting == 0 -> break
+     :: else ->
+        i = NODES;
+        each(j) { i = (HAS(waiting, j) && (i == NODES || turn_of(j) < turn_of(i)) -> j : i) }
+        waiting = waiting & ~BIT(i);
+        r = disk_roster[i];
+        count_nodes(may_stray(j));
+        strays = rule(removed_stopped) && changes_since[i] > 1 && count > 0;
+        count_nodes(accounted_for(j));
+        if
+        :: changes_since[i] == 0 || !rule(old_voters) ||
+           (running < guard_count(voters[e]) && count >= guard_count(voters[r]) && !strays) ->
+           starting = starting | BIT(i);
+           running++
+        :: else
+        fi
+     od;
+     skip
   :: else
   fi;
   each(i) {
