@@ -129,21 +129,41 @@ std::optional<Seat> free_seat(const View& view) {
   return best;
 }
 
-/// Frees a seat that could be kept: that of a leaving node, or one that would be safer in another failure
-/// domain. It takes five settled voters of which the other four serve.
-std::optional<SeatChange> vacate(const View& view, const std::optional<Seat>& spare) {
-  const auto voters = view.roster().voters();
-  if (voters.size() < full_members || !same_voters(view.roster(), view.own().knows.settled))
-    return std::nullopt;
+bool five_settled(const View& view) {
+  return view.roster().voters().size() >= full_members &&
+         same_voters(view.roster(), view.own().knows.settled);
+}
+
+/// The seats that the catalog can do without: it has five settled voters, and the other four serve.
+std::vector<Seat> dispensable(const View& view) {
+  if (!five_settled(view)) return {};
+  auto voters = view.roster().voters();
   const auto serving = select(view, voters, serves);
-  for (const Seat& seat : voters) {
-    if (serving.size() - std::ranges::count(serving, seat) < voters.size() - 1) continue;
+  std::erase_if(voters, [&](const Seat& seat) {
+    return serving.size() - std::ranges::count(serving, seat) < full_members - 1;
+  });
+  return voters;
+}
+
+/// Whether this node's member is to stop so that it can be removed. One that runs on through its own removal
+/// may panic at the next request.
+bool steps_down(const View& view) {
+  const auto leavers = select(view, dispensable(view), [&](const Seat& seat, const Report& report) {
+    return !active(view, seat.node) && !report.leads;
+  });
+  return !leavers.empty() && leavers.front().token == view.own().running;
+}
+
+/// Frees a seat that could be kept: that of a leaving node which cannot step down, or one that would be safer
+/// in another failure domain.
+std::optional<SeatChange> vacate(const View& view, const std::optional<Seat>& spare) {
+  for (const Seat& seat : dispensable(view)) {
     const bool crowded = spare && !view.reports.at(spare->node).troubled &&
                          seats_beside(view, seat.node) > seats_beside(view, spare->node) + 1;
-    if (seat.node != view.self && (crowded || !active(view, seat.node)))
+    if (seat.node != view.self && (active(view, seat.node) ? crowded : !view.reports.contains(seat.node)))
       return SeatChange{SeatChange::Kind::remove, seat};
   }
-  const auto next = active(view, view.self) ? std::nullopt : heir(view);
+  const auto next = five_settled(view) && !active(view, view.self) ? heir(view) : std::nullopt;
   return next ? std::optional(SeatChange{SeatChange::Kind::hand_lead, *next}) : std::nullopt;
 }
 
@@ -258,7 +278,8 @@ std::vector<NodeId> resumers(const View& view) {
 MemberAction decide_member(const View& view) {
   const Report& own = view.own();
   const Roster& roster = view.roster();
-  if (own.running != 0 && roster.find(own.running) == nullptr) return MemberAction::stop;
+  if (own.running != 0 && (roster.find(own.running) == nullptr || steps_down(view)))
+    return MemberAction::stop;
   if (own.running != 0 || own.resting) return MemberAction::none;
   if (const Seat* seat = roster.find(own.offer))
     return after_first_founder(view, *seat) ? MemberAction::take : MemberAction::none;

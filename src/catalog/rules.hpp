@@ -39,6 +39,7 @@ struct Report {
   bool stalled = false;             ///< Its member runs, but has not served for `stall_time`.
   std::vector<Token> resumed_with;  ///< If its member resumed: the offers of all who were to resume then.
   bool troubled = false;            ///< Its last member failed, and none has caught up since.
+  bool leads = false;
 };
 
 struct View {
@@ -68,7 +69,7 @@ Knowledge learn(const View& view);
 
 enum class MemberAction : std::uint8_t {
   none,
-  stop,    ///< The running member has lost its seat.
+  stop,    ///< The running member has lost its seat, or gives it up because its node is leaving.
   take,    ///< Start an empty member in the seat that bears the node's offer, in place of any other.
   resume,  ///< Start the member from its disk.
 };

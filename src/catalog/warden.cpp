@@ -37,7 +37,7 @@ Warden::Warden(const ClusterConfig& config, const AddressBook& book, NodeId self
 }
 
 void Warden::watch(const View& view) {
-  leads_ = false;
+  report_.leads = false;
   report_.resting = Clock::now() < rest_until_;
   if (report_.disk.token != 0 && !folder_.has_log(report_.disk.token)) {
     report_.disk = {};
@@ -63,7 +63,7 @@ void Warden::watch(const View& view) {
 void Warden::take_in(const Member::Sighting& sighting) {
   if (!caught_up_) spdlog::info("catalog: the member on node {} has caught up", self_);
   caught_up_ = true;
-  leads_ = sighting.leads;
+  report_.leads = sighting.leads;
   next_rest_ = {};
   trouble_.clear();
   report_.troubled = false;
@@ -124,7 +124,7 @@ bool Warden::save(const Disk& disk) {
 void Warden::act(const View& view) {
   const MemberAction action = decide_member(view);
   if (action == MemberAction::none) return;
-  if (action == MemberAction::stop) return stop("it has lost its seat");
+  if (action == MemberAction::stop) return stop("it has lost its seat, or gives it up");
   try {
     start(view, action);
   } catch (const std::exception& error) {
@@ -164,7 +164,7 @@ void Warden::start(const View& view, MemberAction action) {
 void Warden::stop(const std::string& why) {
   if (member_) spdlog::info("catalog: the member on node {} stops: {}", self_, why);
   member_.reset();
-  caught_up_ = leads_ = report_.serving = report_.behind = report_.stalled = false;
+  caught_up_ = report_.leads = report_.serving = report_.behind = report_.stalled = false;
   served_until_ = {};
   report_.running = 0;
   report_.resumed_with.clear();

@@ -14,7 +14,7 @@ class Warden {
   /// Why the member last failed, until one has caught up.
   const std::string& trouble() const { return trouble_; }
   /// Null unless this node's member leads.
-  Member* leader() { return leads_ ? member_.get() : nullptr; }
+  Member* leader() { return report_.leads ? member_.get() : nullptr; }
 
   /// Checks on the member, and stops it if it has died, hung or lost its data.
   void watch(const View& view);
@@ -46,7 +46,6 @@ class Warden {
   std::unique_ptr<Member> member_;
   Roster joined_by_;
   bool caught_up_ = false;
-  bool leads_ = false;
   Instant started_;
   Instant served_until_;
   Instant hung_at_;

@@ -76,6 +76,7 @@ void Keeper::watch() {
     report_.saved = knows.roster == node_.memory.roster && knows.departures == node_.memory.departures;
     node_.memory.disk = report_.disk;
   }
+  report_.leads = member_.leads;
   report_.serving = world_.now() < served_until_ && !report_.behind;
   report_.stalled = world_.now() > std::max(started_, served_until_) + catalog::stall_time;
 }
@@ -163,7 +164,8 @@ void Keeper::act() {
 }
 
 void Keeper::stop_member() {
-  member_.running = member_.leads = report_.serving = report_.behind = report_.stalled = false;
+  member_.running = member_.leads = report_.leads = report_.serving = report_.behind = report_.stalled =
+      false;
   served_until_ = {};
   report_.running = 0;
   report_.resumed_with.clear();

@@ -280,13 +280,27 @@ TEST(Rules, ALeavingNodeGivesUpItsSeatOnlyWhenFourOthersServe) {
     view.tenures[leaving] = Tenure::leaving;
     return decide_seats(view, 30s);
   };
-  EXPECT_EQ(change("SSSSS", roster_of(5), 2), (SeatChange{Kind::remove, {2, token(2)}}));
+  EXPECT_EQ(change("SSSSS", roster_of(5), 2), std::nullopt) << "it stops its member first";
+  EXPECT_EQ(change("SSDSS", roster_of(5), 2), (SeatChange{Kind::remove, {2, token(2)}}));
   EXPECT_EQ(change("SSxSS", roster_of(5), 2), (SeatChange{Kind::remove, {2, token(2)}}));
   EXPECT_EQ(change("SSSSx", roster_of(5), 2), std::nullopt);
   EXPECT_EQ(change("SSSSS", roster_of(5), 0), (SeatChange{Kind::hand_lead, {1, token(1)}}));
   EXPECT_EQ(change("SSSSx", roster_of(4), 2), std::nullopt);
   EXPECT_EQ(change("SSSSE", roster_of(4), 2), (SeatChange{Kind::add_learner, {4, offer(4), false}}));
   EXPECT_EQ(change("SSSSD", roster_of(4), 4), std::nullopt);
+}
+
+TEST(Rules, OneLeavingNodeAtATimeStopsItsMemberAndNeverTheLeader) {
+  const auto action = [](std::string_view states, NodeId self) {
+    View view = view_of(states, roster_of(5), self);
+    view.tenures = {Tenure::leaving, Tenure::active, Tenure::leaving, Tenure::leaving, Tenure::active};
+    view.reports[0].leads = true;
+    return decide_member(view);
+  };
+  EXPECT_EQ(action("SSSSS", 2), MemberAction::stop);
+  for (const NodeId other : {0, 1, 3}) EXPECT_EQ(action("SSSSS", other), MemberAction::none);
+  EXPECT_EQ(action("SSSSx", 2), MemberAction::none);
+  EXPECT_EQ(action("SSDSS", 3), MemberAction::none);
 }
 
 TEST(Rules, ARetiredNodeThatIsOffLosesItsSeatWithoutTheUsualWait) {
