@@ -112,6 +112,10 @@ could become current until the log passed its index. A real keeper adds an entry
 current, and the simulated one now does too. In the other, a recovery seated a node that had retired, and its seat
 stayed dead for `replace_after`.
 
+The changes that `cairn add`, `retire` and `replace` cause are the same single removals and promotions, which the model
+allows at any time, so they needed no rule of their own. A leaving node now stops its member before the removal, because
+etcd 3.4.23 panicked when a request reached a member that had applied its own.
+
 ## Two recoveries at once
 
 Each took the log's last incarnation plus one, so two could take the same. The log then let only one serve, but the

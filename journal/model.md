@@ -15,6 +15,10 @@ by chance. So two Spin models try every order of events within small bounds. `mo
 | Guard | 4 members: 3 changes; 2 with a spare node | 362,482; 114,004 |
 | Guard | 3 members, 3 changes | 42,273 |
 | Guard, run once | 2 records: 4 members and 3 changes; up to 5 from 4 founders and 2 changes | 3,304,183; 3,888,142 |
+| Guard, run once | 2 records: 5 members and 2 changes | 5,642,326 |
+
+The searches run once lacked `regrown_settles`, which only makes fewer rosters settle. Those with five members
+and three changes were stopped after about half an hour, unfinished and with no error under the final rules.
 
 `commit.pml` promises that an outcome never changes, that no verdict is false, that IDs commit in order and only for
 the run's owner, that a read is neither stale nor uncommitted, and that every writer is told in the end. `guard.pml`
