@@ -51,10 +51,10 @@ a writer with an old map gets if an emptied slot has gone to another rack.
   uploads. Once a node holds no slot, it now waits only for open versions of which it has shards. For those the wait is right,
   so the harness accepts it when status gives that reason. The same seed then failed again, with ranks held back by one full
   node rather than by the coordinator, a reason that status had not given.
-- That seed still fails, in a third way (`--seed 2 --faults 10 --kinds add retire replace replace-dead restart-all kill wipe`;
+- That seed then failed in a third way (`--seed 2 --faults 10 --kinds add retire replace replace-dead restart-all kill wipe`;
   seeds 1, 3 and 4 pass). The old node held 16.06 MB of its 16.78, and the successor filled to 16.75 with one version left to
   move, which then waited for an archive that refused uploads. Nothing was lost. It seems that ranks which the full node had held
-  back wrote to the empty successor before repair did. A node that is being filled would have to reserve what it is owed.
+  back wrote to the empty successor before repair did. A node now [keeps what it is owed](room.md#room-that-repair-is-owed).
 
 ## Stripes across racks
 

@@ -34,3 +34,48 @@ keeps half of its reserve from ranks. If nothing can drain, the shard is still l
 
 With no unused credit, "can never fit" and "nothing can drain" are exact, and there is nothing to take back before
 aborting the last in line.
+
+## Room that repair is owed
+
+A nearly full node was replaced while the archive refused uploads. Writers filled its successor first, and one version stayed
+short of a shard. It is a race: the seed that showed it passed both times that we ran it again. So the evidence is
+a test that sets the scene, with a writer waiting at a full node that is then replaced.
+
+The reserve is a twelfth of a node, and an empty node may be owed eleven twelfths. Nothing counted that. Reading the code gave a
+second cause. The coordinator took a node's worth off the unevenness for each node that took no shards, even a successor that
+had not started. That switched off the rule of the fullest node just before each replacement.
+
+Only the last of these ways to count was built. The others were dropped by argument.
+
+| What a node is owed | Against it |
+|---|---|
+| What it, or its predecessor, last reported | A new coordinator never hears that from a dead node |
+| As much as the fullest has | Too little when the lost node was the fullest, which is the case that fails |
+| All that is missing in the cluster | Sixteen stand-ins would each keep a whole node's worth |
+| What repair's tasks find | They take four versions at a time, and learn of the last too late |
+| **The node reads the segment tables** | One more read of a table by each node, for versions in doubt only |
+
+The count is the node's part of a version less what it holds, so it falls as repair goes on and rises when a disk is lost. Until
+a table is read, the node guesses twice what it lacks of an even share. That is about nothing on a node that has lost nothing,
+so a failover holds no writer back. Ranks wait only while something can drain, and the drain needs no room, so the wait ends.
+
+That version passed four seeds of the harness, and failed the new test. The waiting version had 1.5 MiB on the old node. An open
+version has no table, so the successor took the other 1.5, the version committed, and 9.2 MiB belonged on a node of 8. Nodes now
+report their bytes of open versions, and the coordinator passes those on to whoever takes their slots.
+
+Another seed showed `retire` refused because the buffer was full, with the advice to wait for the drain. Busy writers refill
+what drains, so that could last for ever. It is now accepted if a version was persisted in the last minute.
+
+Afterwards 3,000 simulator seeds passed, though its nodes count nothing as owed, and so did seeds 1 to 4 of the harness with
+`--faults 10 --kinds add retire replace replace-dead restart-all kill wipe`, and seeds 2 to 5 with 16 faults of the usual kinds.
+The cost to writers was not timed.
+
+What is left, where repair waits for the drain:
+
+- A node that has lost a disk, or a smaller successor, may have no room for its own shards. Status says how much it lacks.
+- A full node that dies under waiting writers is left out by them, and can then be owed more than it held.
+- Shards of open versions on a wiped node count only from their commit. So do those on a node that the coordinator never heard.
+
+Status said "cannot drain" of a portion until its retry had succeeded, which for a large one is long after the archive is back.
+Clearing it when the retry starts would hide a real outage most of the time. It now says that the version is being retried, and
+calls the error its last failure. It never made the cluster unhealthy.

@@ -85,7 +85,7 @@ void RepairPlan::describe(Health& health) const {
     const NodeFacts& facts = state_.roster.facts(node);
     if (due_.empty() || facts.owed_bytes == 0 || facts.due_bytes() <= facts.capacity_bytes) continue;
     health.problems.push_back(fmt::format(
-        "node {} lacks {} of room for its shards, so their repair waits for the drain or for more room there",
+        "node {} lacks room for {} of its shards, so their repair waits for the drain or for more room there",
         node, format_size(facts.due_bytes() - facts.capacity_bytes)));
   }
   for (const auto& [txn, due] : due_) {

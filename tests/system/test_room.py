@@ -67,7 +67,7 @@ def test_status_names_a_node_that_has_no_room_for_its_shards(start: Start) -> No
         cluster.wipe(3)
         resize_last_node(cluster, "4MiB")
         cluster.start_node(3)
-        cluster.wait_status("the cause", lambda status: re.search(r"node 3 lacks 2\.\d+ MiB", str(status)))
+        cluster.wait_status("the cause", lambda status: re.search(r"3 lacks room for 2\.. MiB", str(status)))
         cluster.stop(3)
         resize_last_node(cluster, "8MiB")
         cluster.start_node(3)
