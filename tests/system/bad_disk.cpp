@@ -1,5 +1,5 @@
-// Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write" or
-// "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file.
+// Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write"
+// or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/uio.h>
