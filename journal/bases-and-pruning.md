@@ -45,6 +45,10 @@ that can add 0.6 s to a node's start.
 An heir's own shards are not enough for P1. Its base may have committed on k+1 and lost one since; one more failure would then
 kill an heir that had seen none. So the heir waits until each unpersisted ancestor is known to have a spare shard.
 
+We took that wait to be short. On nine machines with one or two thousand unpersisted versions, the independent check saw heirs
+stall for 14 to 60 s after each failover, while other commits went on: their bases were surveyed in no special order, among
+all the rest. The bases of open versions now go first, with places of their own.
+
 ## Which packs a sweep may delete
 
 Reference counts in the catalog were ruled out, as it holds nothing for each pack. Reading the table of every kept version

@@ -118,7 +118,7 @@ void Coordinator::step() {
     repair_.observe();
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
-    repair_.advance();
+    repair_.advance(versions_);
     apply_rules(state_);
     sweep_.advance();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);

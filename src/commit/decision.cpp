@@ -71,13 +71,10 @@ bool safe_to_commit(const Roster& roster, const OpenVersion& version) {
 
 // What a version inherits must survive a failure as well as what it adds.
 Status check_bases(const Ledger& ledger, const RepairPlan& repair, const Record& record) {
-  for (const Record* heir = &record; heir->base;) {
-    heir = &ledger.at(heir->base->txn);
-    if (heir->state != State::committed) break;
-    if (!repair.has_spare(heir->txn))
-      return failure(Errc::unavailable, "it inherits from version {}, which awaits repair", heir->version);
-  }
-  return {};
+  const std::vector<TxnId> doubted = repair.doubted_bases(record);
+  if (doubted.empty()) return {};
+  return failure(Errc::unavailable, "it inherits from version {}, which awaits repair",
+                 ledger.at(doubted.front()).version);
 }
 
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.

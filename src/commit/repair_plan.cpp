@@ -10,6 +10,7 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_running = 4;
+constexpr std::size_t most_with_bases = 16;
 
 }  // namespace
 
@@ -32,17 +33,36 @@ void RepairPlan::tell_nodes(TxnId txn) {
   for (const NodeId node : state_.roster.taking_nodes()) state_.roster.ruling(node).doubted.push_back(txn);
 }
 
-void RepairPlan::advance() {
+std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
+  std::vector<TxnId> doubted;
+  for (const Record* heir = &record; heir->base && !due_.empty();) {
+    heir = &state_.ledger.at(heir->base->txn);
+    if (heir->state != State::committed) break;
+    if (const auto due = due_.find(heir->txn); due != due_.end() && !due->second.spare)
+      doubted.push_back(heir->txn);
+  }
+  return doubted;
+}
+
+bool RepairPlan::start(TxnId txn, std::size_t places) {
+  if (running_.size() >= places) return false;
+  if (due_.at(txn).at <= state_.now)
+    running_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(), make_task<RepairTask>);
+  return true;
+}
+
+void RepairPlan::advance(const OpenVersions& versions) {
   const auto settled = [this](const auto& entry) {
     return state_.ledger.at(entry.first).state != State::committed;
   };
   std::erase_if(running_, settled);
   std::erase_if(due_, settled);
 
+  for (const auto& [txn, version] : versions.all()) {
+    for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);
+  }
   for (const auto& [txn, due] : due_) {
-    if (running_.size() == most_running) break;
-    if (due.at > state_.now || running_.contains(txn)) continue;
-    running_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(), make_task<RepairTask>);
+    if (!start(txn, most_running)) break;
   }
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, spread] = *entry;

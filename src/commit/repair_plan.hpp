@@ -1,7 +1,7 @@
 // Brings unpersisted versions back to full parity, on the active nodes that now hold their slots.
 #pragma once
 
-#include "commit/state.hpp"
+#include "commit/open_versions.hpp"
 
 namespace cairn::commit {
 
@@ -13,13 +13,15 @@ class RepairPlan {
   void observe();
   /// The version has just committed with a shard missing.
   void add(TxnId txn);
-  /// Whether the unpersisted version is known to survive one more failure.
-  bool has_spare(TxnId txn) const { return !due_.contains(txn) || due_.at(txn).spare; }
+  /// The unpersisted versions that this one inherits from, and that are not known to survive one more
+  /// failure.
+  std::vector<TxnId> doubted_bases(const Record& record) const;
   /// A version that is not known to be whole on active nodes.
   std::optional<TxnId> first_due() const {
     return due_.empty() ? std::nullopt : std::optional(due_.begin()->first);
   }
-  void advance();
+  /// Versions that open ones wait for go first.
+  void advance(const OpenVersions& versions);
   void describe(Health& health) const;
   std::vector<Exposure> exposed() const;
 
@@ -34,6 +36,9 @@ class RepairPlan {
 
   /// Has the nodes keep the room for their shards of it.
   void tell_nodes(TxnId txn);
+
+  /// Returns false if `places` repairs are already under way.
+  bool start(TxnId txn, std::size_t places);
 
   CoordinatorState& state_;
   std::uint64_t upheavals_ = 0;
