@@ -31,4 +31,7 @@ def census(bucket: Path) -> dict[str, Any]:
 
 
 def record_census(bucket: Path, recorder: Recorder) -> None:
-    recorder.got(*recorder.sent("census", {}), {"result": census(bucket)})
+    """The reply also says when each pack without an index was written, to trace one that should be gone."""
+    written = {f"{pack.parent.name}/{pack.name}": pack.stat().st_mtime for pack in bucket.glob("data/*/*")
+               if not any(pack.parent.glob("index-*"))}
+    recorder.got(*recorder.sent("census", {}), {"result": census(bucket), "written": written})
