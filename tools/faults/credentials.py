@@ -1,7 +1,10 @@
 """Credentials for the load: one that its writers use, and three that must be refused."""
 
+import json
 import subprocess
+import threading
 import time
+import tomllib
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +34,20 @@ def issue(config: Path, name: str, folder: Path) -> Credentials:
                    "--output", folder / role)
     credential("revoke", f"{name}-revoked")
     return Credentials(**{role: folder / role for role in scopes})
+
+
+def keep_usable(config: Path, issued: Credentials, stop: threading.Event) -> None:
+    """A file works while a node that it lists runs. Each gets the new list only when few are left."""
+    while not stop.wait(0.5):
+        nodes = tomllib.loads(config.read_text())["nodes"]
+        for file in issued:
+            settings = tomllib.loads(file.read_text())
+            if len(set(settings["nodes"]) & set(nodes) - {"retired"}) < 3:
+                fresh = file.with_suffix(".new")
+                fresh.touch(0o600)
+                fresh.write_text("".join(f"{key} = {json.dumps(value)}\n"
+                                         for key, value in {**settings, "nodes": nodes}.items()))
+                fresh.replace(file)
 
 
 def trespass(reader: Reader, client: Client, run: str, version: int, ops: list[str]) -> None:

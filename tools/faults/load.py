@@ -60,6 +60,7 @@ class Load:
         for number, look in enumerate(LOOKS):
             yield reader(look, runs_of([self.name, *peers]), f"{self.name} {number}", self.connect)
 
+        yield partial(credentials.keep_usable, self.config, issued)
         scoped = partial(self.connect, issued.writer)
         yield Heirs(self.lineage, f"{seed} {self.lineage}", version_bytes, scoped, self.recorder).work
         for number, tending in enumerate(LINEAGE_LOOKS):
