@@ -2,20 +2,20 @@
 
 ## Problem
 
-The tests and the checker were written alongside the code, so they could share its blind spots. This check started
+The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It changed no product code.
+each promise were broken. It has been made twice, and changed no product code itself.
 
 ## What is promised, and what checks it
 
-Read at commit 4b08fe7. Rules are those of `tools/faults/checker.py`. Names that start with `test_` are in
+Read at commit a8f44bf. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
 |---|---|---|
 | P1: acknowledged survives one node | `acknowledged_is_read_at_the_end` | `test_p1_a_committed_...`, `test_a_version_committed_without_one_node_...` |
 | P1: acknowledged means synced | The same, only under real power cuts | `PowerCut.*`, `Catalog.AWriteOnThreeDisks...` |
-| P1: persisted survives the whole buffer | None | `test_p1_a_persisted_...`, `test_the_archive_alone_...`, `test_what_a_flaky_archive_...` |
+| P1: persisted survives the whole buffer | `kept_is_read_from_the_archive`; a second final read after `recover` | `test_p1_a_persisted_...`, `test_the_archive_alone_...`, `test_what_a_flaky_archive_...` |
 | P2: exact bytes, no mix | `exact_bytes` | `test_nothing_of_an_old_attempt_...`, `test_a_version_inherits_nothing` |
 | P2: nothing open or aborted is seen | `nothing_unfinished_is_seen` | `test_p2_...` |
 | P2: damage gives an error, not wrong bytes | None: no fault flips bits | `test_damaged_shards_...`, `test_damage_in_the_archive_...`, `test_torn_files_...` |
@@ -32,7 +32,7 @@ Read at commit 4b08fe7. Rules are those of `tools/faults/checker.py`. Names that
 | A restart gives all ranks one version, and fences | `restart_agrees_and_fences` | `test_a_restart_that_races_...`, `test_taking_over_...` |
 | A second job is refused by name | None: the load always takes over | `test_a_second_job_...`, `Protocol.ARivalWaits...` |
 | A rank or key claimed twice aborts, by name | None | `test_a_second_process_...`, `test_two_ranks_writing_one_key_...` |
-| Restart skips an unfit version | None: the load marks nothing | `test_restart_skips_...`, `test_a_fence_and_a_restarts_choice_...` |
+| Restart skips an unfit version, which stays readable | `newest_never_goes_back`, and P1's | `test_restart_skips_...`, `test_a_fence_and_a_restarts_choice_...` |
 | A loss is an error; `recover` keeps what it can prove; old handles fail | None | `test_recover.py`, oracle |
 | An old cluster cannot damage the archive | None | `test_an_old_cluster_...` |
 | A lying archive makes nothing persisted or absent | None: it only rejects uploads | `test_no_false_evidence_...`, `S3.*` |
@@ -40,19 +40,126 @@ Read at commit 4b08fe7. Rules are those of `tools/faults/checker.py`. Names that
 | Types, shapes, attributes and key order survive | None | `Api.TypesShapes...`, `Api.KeysListInByteOrder` |
 | A destructor never commits | None | `Api.ADestructorAborts...` |
 | A newer format is refused | None | `Manifest.ANewerFormat...`, `LogFormat.ANewerFormat...`, `Restart.RefusesANewerFormat` |
-
-The design also promises versions with a `base`, and pruning. Neither is built, and the README says so.
+| Marks, step and base are kept | `labels_are_exact` | `test_a_sample_opens_whole_...` |
+| What an earlier release stored still opens | None | `test_formats.py`, `GoldenBytes.*` |
+| **Arrays:** any region has the cells that were put, and gaps are named | `exact_bytes` | `Arrays.AnyRegion...` |
+| Boxes that overlap or differ in type abort, by name | None | `Arrays.BoxesThatClash...`, `Arrays.ManyBoxes...` |
+| A cell's history has each kept version | `history_is_exact` | `Arrays.HistoryFollows...` |
+| **Bases:** an heir has all but what it put or erased, even once the base is evicted or pruned | `exact_bytes`, `absence_is_true` | `Base.ARandomHistory...`, `Arrays.BoxesAreInherited...` |
+| Inherited bytes are not stored again | None | `Base.InheritsReplaces...` |
+| All ranks name one committed base; heirs are lost with it | None | `Base.MustBeCommitted...`, `test_the_heirs_of_a_lost_base_...` |
+| **Pruning** keeps the last N, the multiples and the pinned; nothing else deletes | `prunes_keep_to_the_rule`, and P1's | `Base.ARuleKeeps...` |
+| It spares the unpersisted, their bases, the newest fit and a restart's choice | Only if a read or a `begin` then fails | `Base.PruneSpares...`, `test_nothing_is_deleted_...`, oracle |
+| It takes the rest, for good | `prunes_take_what_they_should`, `prunes_keep_to_the_rule` | `test_a_base_stays_...` |
+| It frees the bytes, after a crash too, and only those | `archive_holds_just_what_is_needed`, `kept_is_read_from_the_archive` | `test_a_prune_is_finished_...`, oracle |
+| A reader that it overtakes is told so | `absence_is_true` | `Base.AReaderThat...` |
+| **Folders:** a restore on any ranks gives the saved names, modes, times, links and bytes | `exact_bytes` | `test_any_tree_comes_back`, `test_folders_of_...` |
+| `--base` finds a change whatever the times say, and erases what vanished | `exact_bytes` | `test_on_a_base_only_changes_...` |
+| Exit code 3 means that there is nothing | `absence_is_true` | `test_restart_is_one_version_...` |
+| A changing folder aborts; a broken restore is marked; nothing outside changes | None | `test_a_change_between_...`, `test_a_killed_rank_...`, `test_no_link_leads_outside` |
+| **The archive alone** shows the persisted versions, beside a running cluster too | `archive_shows_the_persisted`, `exact_bytes` | `test_it_follows_a_live_cluster_...`, `Alone.*` |
+| It never writes, and never takes trouble for absence | None | `test_it_shows_what_was_persisted_...`, `test_trouble_is_never_...` |
+| **Credentials** reach only their runs and access, and a revocation lasts | `credentials_hold` | `test_security.py`, `Scoped.*` |
+| A valid one is never refused because a node failed | `one_failure_costs_only_time` | |
+| Every port demands one; no downgrade from TLS; no secret in a log | None, but the load runs over TLS | `test_no_port_serves_a_stranger_...`, `test_http.py` |
+| **Changes of the nodes** abort nothing, and old `client.toml` files work | All, under `add`, `retire`, `replace`, `restart-all` and `*-during-change` | `test_members.py` |
+| A retired node may be wiped at once | P1's: the harness wipes it | `test_a_node_is_not_let_go_...` |
+| Replacing needs no archive | The harness demands it, with uploads refused | `test_replacing_moves_...` |
+| **Disks:** a node goes on without one, and its shards are rebuilt | All, under `lose-disk` | `test_a_lost_disk_...` |
+| **Racks:** P1 and P6 hold for a whole one | All, under `*-rack` | `test_a_rack_can_be_lost_...` |
+| **Advice** knows what can never fit | `advice_knows_what_fits` | `test_a_full_buffer_is_foreseen_...` |
+| `watch` misses no kept version | `visible_in_order`, for the call under it | `test_it_follows_through_a_failover_...` |
+| C, Fortran and Python give the same answers | None | `tests/installed/` |
 
 ## What nothing checks
 
-- **The marks `pinned` and `fit`, and `newest --fit`,** have no system test. Tried once from the command line, they
-  worked, and `pinned` survived the loss of the whole buffer.
-- **The syncs of the directory archive and the object service.** No test cuts their power. The object service's
-  was cut once, below.
-- **Stand-ins under random faults on real processes.** The harness has at most 8 nodes, and slots move only above 16.
+- **The syncs of the directory archive.** Only the object service's power was cut.
+- **Stand-ins under random faults on real processes.** The harness starts at most 8 nodes, and slots move only above 16.
   The simulator and one test in `test_edges.py` cover them.
-- **Large versions under random faults.** The load's ranks write under 8 MiB, so each has one or two segments.
+- **Versions of many packs under random faults.** One run had versions of about 12 MB; the rest, 0.5 MB.
+- **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
+- **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
+
+## The second check
+
+It came after bases, pruning, arrays, folders, credentials and changes of the nodes. No run lost a version or gave a wrong byte.
+
+### The checks themselves
+
+The rules for bases and pruning (6c07c30) left every older rule as strict as it was for a run that is neither pruned nor marked. For
+the others, they were too loose:
+
+| The checker passed | Now |
+|---|---|
+| A version that vanished, if a prune could have taken it: four in five of that run | The store must say that it pruned it. The final read asks for every ID |
+| A prune that counted finished but uncommitted attempts among the last N | Only commits count |
+| A fenced job's commit, if it was marked unfit afterwards | The mark must come before the restart |
+| A prune that took nothing, or freed nothing | Two new rules, and a census of the archive |
+| A mark, step or base that was forgotten | `labels_are_exact` |
+
+The census needs no name from the store. The history says which rank of which version wrote each block that a kept version holds, and so
+which packs must remain of the pruned. It is compared exactly.
+
+Two other tests had been relaxed:
+
+- **Golden bytes** (579393a) must now keep their meaning, not be reproduced. That is right for structs that grow, and still catches a moved
+  or removed field. But no sample set the new fields, so swapping two would have passed; one does now. Nothing runs an old decoder on
+  new bytes.
+- **A replacement** (3e777de) may wait for the archive if an open version waits for room. The manual says so, so the old demand was wrong. But
+  status names that wait first, which excused unfinished repair as well. The harness now demands that repair has ended.
+
+All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and one bug is new, for the census.
+
+### Findings
+
+| Found at | Finding | Since |
+|---|---|---|
+| a8f44bf, seed 3003 | etcd panicked on a node that was retiring | 0574013 stops the member first. A member that loses its seat to a crowded rack can still panic |
+| 862051f, seeds 3300 and 3301 | A nearly full node lost a disk while the archive was down. Repair had no room, `cairn wait` never returned, and nothing said why | A true limit. Status names it (22304be), and the manual and the harness then restart the node without waiting |
+| d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | BASES |
+| 8c78f94, seed 3602 | `retire` was refused in a full buffer whose drain worked | Fixed by 22304be |
+| 8c78f94, seed 3600 | The packs of one pruned version stayed in the archive | **Open.** See below |
+
+**The leak.** A node was isolated while it drained. Two versions with just those ranks' packs were persisted by the others and pruned within 2 s
+of its return, so the guess was an upload that landed after the sweep. That run's archive was gone, but the mechanism was then shown on
+purpose: drop one node's large packets to the archive, kill it, persist, prune, and let the packets through. Two packs appeared, and
+stayed. Delaying the requests inside the object service had not shown it. The sender is dead, so no check in the drain can help; it takes a second
+sweep, later. It costs only space, and [the manual](../docs/versions.md#pruning) states it. The rule is unchanged, so a long campaign can fail on it.
+
+Two failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. And seed 3701 retired every node
+that the credentials' files listed, after which they are not promised to work.
+
+### Every run
+
+Each ran once, unless it is listed again. [Testing](../docs/testing.md#results) has the method.
+
+| Commit | Seeds | Kinds | Faults | Outcome |
+|---|---|---|---|---|
+| a8f44bf | 3000 to 3003 | Usual, with the older load | 100 | The panic |
+| 862051f | 3100 to 3102 | Usual | 75 | Passed |
+| 862051f | 3200, 3201 | During changes | 20 | Passed |
+| 862051f | 3300, 3301 | Racks and disks | 11 | Both stopped at a lost disk |
+| 862051f | 3310, 3311 | Racks | 20 | Passed |
+| c1d85b2 | 3400, 3401 | Replacements | 16 | Passed |
+| c1d85b2 | 3500 | Four kinds, with 12 MB versions | 12 | Passed |
+| 8c78f94 | 3600 to 3603 | Usual | 76 | The leak, and the refused `retire` |
+| dc4ffa7 | 3602 | Usual | 25 | Passed |
+| a33e0d1 | 3300, 3301 | Racks and disks | 24 | Passed |
+| a33e0d1 | 3700, 3701 | Changes, and during them | 20 | The credentials' files |
+LOCAL
+The first run on real machines was at d138eb1:
+
+| Faults | Acknowledged | Outcome |
+|---|---|---|
+| 8 power cuts, 8 partitions and 3 pauses, of one node each; 4 hit the coordinator. A node is added, and retired | 5,041 | No violation; the stalls |
+| 3 power cuts of all nodes, one during a replacement. Then the retired node and another lose their disks | 2,391 | No violation, even without `--outages` |
+| The archive loses power too, all node folders are deleted, and `recover` | 6,738 kept, none lost | The census was unchanged. **The read was cut short** at 120 s, with the archive still capped; what it got was right |
+| 4 power cuts and 2 partitions of a whole rack | 1,233 | No violation |
+
+## The first check
+
+It was made at 4b08fe7, before bases and pruning.
 
 The checker passed four wrong histories that were made for it:
 
@@ -66,9 +173,9 @@ The checker passed four wrong histories that were made for it:
 So each later read below was judged with the earlier final reads discounted, and a separate script looked for the
 other three in every history. It found none. Its rules have since joined the checker, which now fails all four.
 
-## On eight machines
+### On eight machines
 
-The figures and the method are in [testing](../docs/testing.md#results). This is every run, in order.
+This is every run, in order. The last acknowledged 4,656 versions.
 
 | Commit | Faults | Outcome |
 |---|---|---|
@@ -112,7 +219,7 @@ lost nothing either: the `posix_fadvise` that follows a sync starts the write-ba
 228 of 251 versions were lost, and `acknowledged_is_read_at_the_end` named each. The cuts thus show a sync that is
 missing, though hardly one that is a few milliseconds late. `PowerCut.*` covers that on a simulated disk.
 
-## On one machine
+### On one machine
 
 | Commit | Seeds | Faults | Outcome |
 |---|---|---|---|
