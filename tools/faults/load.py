@@ -70,9 +70,11 @@ class Load:
         yield partial(folders.keep_saving, f"{seed} {folders.run}", version_bytes)
         yield partial(folders.keep_restoring, f"{seed} {folders.run} 0", self.archive)
         yield reader(browse, [self.runs[0], self.lineage, self.lineage], "archive", self.connect_to_archive)
-        for config, trying in ((issued.reader, credentials.meddle), (issued.stranger, credentials.pry),
-                               (issued.revoked, credentials.pry)):
+        for config, trying in ((issued.reader, credentials.meddle), (issued.stranger, credentials.pry)):
             yield reader(trying, runs_of([self.name]), config.name, partial(self.connect, config))
+        # No node tells this one of new nodes, so its process must not outlive those of its file.
+        outcast = Reader(runs_of([self.name]), f"{seed} revoked", partial(self.connect, issued.revoked))
+        yield partial(outcast.work, credentials.pry, most_looks=5)
 
     @contextlib.contextmanager
     def running(self, seed: int, version_bytes: int, peers: list[str]) -> Iterator[None]:

@@ -50,10 +50,10 @@ class Reader:
         self.connect = connect
         self.followed = dict.fromkeys(runs, 0)
 
-    def work(self, look: Look, stop: threading.Event) -> None:
+    def work(self, look: Look, stop: threading.Event, most_looks: int = 200) -> None:
         while not stop.is_set():
             client = self.connect()
-            for _ in range(self.random.randint(1, 200)):
+            for _ in range(self.random.randint(1, most_looks)):
                 look(self, client, self.random.choice(self.runs))
                 if stop.wait(self.random.uniform(0, 0.1)):
                     break
