@@ -117,7 +117,7 @@ All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and on
 |---|---|---|
 | a8f44bf, seed 3003 | etcd panicked on a node that was retiring | 0574013 stops the member first. A member that loses its seat to a crowded rack can still panic |
 | 862051f, seeds 3300 and 3301 | A nearly full node lost a disk while the archive was down. Repair had no room, `cairn wait` never returned, and nothing said why | A true limit. Status names it (22304be), and the manual and the harness then restart the node without waiting |
-| d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | BASES |
+| d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | fce027d surveys them first |
 | 8c78f94, seed 3602 | `retire` was refused in a full buffer whose drain worked | Fixed by 22304be |
 | 8c78f94, seed 3600 | The packs of one pruned version stayed in the archive | **Open.** See below |
 
@@ -127,8 +127,9 @@ purpose: drop one node's large packets to the archive, kill it, persist, prune, 
 stayed. Delaying the requests inside the object service had not shown it. The sender is dead, so no check in the drain can help; it takes a second
 sweep, later. It costs only space, and [the manual](../docs/versions.md#pruning) states it. The rule is unchanged, so a long campaign can fail on it.
 
-Two failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. And seed 3701 retired every node
-that the credentials' files listed, after which they are not promised to work.
+Three failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. Seed 3701 retired every node
+that the credentials' files listed, after which they are not promised to work. With the files kept fresh, it did the same to the process with the
+revoked credential, which no node tells of new ones. The load was mended each time, and no rule.
 
 ### Every run
 
@@ -147,7 +148,10 @@ Each ran once, unless it is listed again. [Testing](../docs/testing.md#results) 
 | dc4ffa7 | 3602 | Usual | 25 | Passed |
 | a33e0d1 | 3300, 3301 | Racks and disks | 24 | Passed |
 | a33e0d1 | 3700, 3701 | Changes, and during them | 20 | The credentials' files |
-LOCAL
+| 85a0092 | 3700, 3701 | The same | 20 | The revoked credential's process |
+| 85a0092 | 3800 to 3802 | Usual | 75 | Passed |
+| fce027d | 3700, 3701 | Changes, and during them | 20 | Passed |
+
 The first run on real machines was at d138eb1:
 
 | Faults | Acknowledged | Outcome |
