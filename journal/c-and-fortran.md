@@ -70,3 +70,22 @@ Setter functions would have added two or three calls to every `begin`. Instead e
 zero is every member's default, so a designated initialiser is enough. A member added later could land in an old
 struct's padding, which is undefined; a static assertion keeps padding out of the structs that callers fill in.
 The first growth, a version's times, changed no existing offset.
+
+## On an idle machine
+
+On a busy one, Fortran's `box_write` had seemed to take 1.24 of C++'s time. That was noise. Two idle runs of 4 rounds, at
+059ac61 and dc4ffa7, between which the bindings' calls were not tuned, show how far the ratios still move:
+
+| Case | C | Fortran | Python |
+|---|---|---|---|
+| `bulk_write` | 0.98, 0.94 | 0.98, 0.97 | 1.05, 1.02 |
+| `bulk_read` | 0.93, 1.01 | 0.97, 1.00 | 0.97, 0.99 |
+| `box_write` | 1.03, 1.02 | 1.06, 1.03 | 1.04, 1.09 |
+| `section_write` | 1.09, 1.01 | 1.01, 1.00 | 1.23, 0.99 |
+| `section_read` | 1.12, 0.99 | 1.16, 1.01 | 1.19, 1.10 |
+| `small_write` | 1.06, 1.09 | 1.26, 1.01 | 1.54, 1.51 |
+| `small_read_many` | 1.13, 1.05 | 1.38, 1.37 | 1.52, 1.51 |
+| `small_read_each` | 1.04, 1.02 | 1.19, 1.12 | 1.45, 1.37 |
+
+In a profile of Fortran's 600,000 small calls, finding the array's addresses took 21 ms and describing it 11 ms, and no other
+routine of the module over 3 ms. A short cut for contiguous arrays could save a few percent at most, so it was not built.

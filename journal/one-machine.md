@@ -65,6 +65,29 @@ may share a block's frames among threads (`Crew`). Ranks keep one thread, as the
 | `stream` | Nothing was fetched while the sink ran | Frames go to the sink one by one, behind the window of fetches |
 | Listing a million keys, 0.94 s | About a thousand round trips for pages, one after another | A walk starts the next 8 pages |
 
+## A slower persist
+
+`cairn persist` straight after a `put` of 1 GiB took 1.1 s at e5e4f34, against `baseline`'s 0.55. The first guess was
+that the faster `put` stores more bytes, but both store the same. The next were the drain's lull after a write, gathering
+one pack at a time, and the first touch of huge pages. Each was switched off in turn, at 3159677 on an idle machine: three
+new clusters of 6 nodes, with two versions each.
+
+| Build | Median, s | Range |
+|---|---|---|
+| `baseline` | 0.44 | 0.37 to 0.78 |
+| Unchanged | 0.55 | 0.37 to 0.71 |
+| No lull | 0.50 | 0.43 to 0.60 |
+| Packs gathered side by side | 0.63 | 0.50 to 0.78 |
+| No huge pages | 0.61 | 0.49 to 0.81 |
+| **No limit on the drain's reads in flight** | 0.37 | 0.32 to 0.38 |
+
+So it is the link's window. It starts at 192 KiB, under one shard, and only writers' turns give it the delays by which it
+grows; presumably a lone writer leaves it small. The rest of the 1.1 s had gone by then, probably with the fixed
+[lull of 250 ms](link-scheduling.md#what-failed).
+
+The limit stays, as it keeps the drain from queueing ahead of everything else on a slow link. Letting the drain's own reads
+grow the window would need a measure of their delay without the other node's disk, and was not built.
+
 ## Left alone
 
 A node's CPU time is spread thin: 16% copying from sockets, 7% checksums, and 28% in the kernel's switching and

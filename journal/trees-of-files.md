@@ -56,5 +56,32 @@ The same round restored one file of 512 MiB in 1.33 s against the library's 0.38
 0.54 s, so a lone file is now cut among four streams. In three later rounds `restore` had a median of 1.05 s against
 3.02 s, with ranges that overlap.
 
-The gain for small files is not measured. A comparison of both commits on a quiet machine was given 150 s a run, which
-a round exceeds, and gave no figure. `docs/performance-interfaces.md` has what there is.
+On an idle machine at 059ac61, `save` was 5.6 times as fast as `cp -r` with `sync` for files of 4 KiB (0.86 s against 4.80),
+but 4.3 times for skewed sizes (1.05 against 4.52). Two rounds each. The packing thread used 460 ms of CPU time there. It
+still compressed every frame that small blocks share, and it sorted the keys by heap sort: they come in order but for the
+list of files, which comes last and sorts first, and that defeats the choice of pivots. Commit e84bd4f gives those frames to
+all threads, and sorts only the keys after the first that is out of order.
+
+The calling thread's 470 ms remain: 180 to scan and sort, 210 to copy into puts, and 60 for the list.
+
+The benchmark itself had a trap. After many files are removed, ext4 without a journal passes over their inodes one by one
+(`recently_deleted`), and a `cp -r` of 3,000 empty files took 0.67 s of system time. That would have flattered `save`, so
+small trees now stay until the end.
+
+## Whether a restore syncs
+
+At first it did not, like `cp`. But a restore renames its files over the old ones and then removes its mark, so a power cut
+could leave torn files in a folder that looks whole, and a later `save` would make them a version.
+
+| Seconds, medians on an idle machine | No sync | A `sync` afterwards adds | **`syncfs` before the move and after it** |
+|---|---|---|---|
+| Eight files, 1 GiB | 0.33 | 0.22 | 0.54 |
+| 100,000 files of 4 KiB | 0.85 | 0.90 | 1.81 |
+| 100,000 of skewed sizes | 1.20 | 1.12 | 2.61 |
+
+Syncing was chosen, though it turns 5.7 times the speed of `cp -r` with `sync` into 2.7; the first figure compared a
+synced copy with one that was not. An `fsync` for each file would spare the wait for other programs' writes, at a flush of the
+disk for each file, and was not built.
+
+Large files are handed to the disk every 8 MiB as they are written. The guess was that this would hide the sync, but the total
+is the same as with a sync afterwards. It was not measured on a slow disk or a slow network, where there is more to overlap.

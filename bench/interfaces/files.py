@@ -64,9 +64,8 @@ class Bench:
         return subprocess.run(list(map(str, words)), env=environment, check=True, text=True,
                               stdout=subprocess.PIPE).stdout
 
-    def timed(self, name: str, *commands: list[object], settled: bool = True) -> None:
-        if settled:
-            self.run("sync", "-f", self.folder)
+    def timed(self, name: str, *commands: list[object]) -> None:
+        self.run("sync", "-f", self.folder)
         began = time.monotonic()
         outputs = [self.run(*command) for command in commands]
         own_clock = commands[0][0] == "files_library"
@@ -96,7 +95,6 @@ class Bench:
         self.write("save", ["cairn", "save"], self.source)
         with self.checked_copy():
             self.timed("restore", ["cairn", "restore", "bench", self.version, self.copy])
-            self.timed("sync after restore", ["sync", "-f", self.copy], settled=False)
         self.write("save --base, unchanged", ["cairn", "save"], self.source, "--base", self.version)
 
     def library(self) -> None:
