@@ -169,6 +169,7 @@ TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
     cluster.change(members);
     const std::vector<NodeId> active = active_nodes(members);
     std::vector<int> loads;
+    loads.reserve(active.size());
     for (const NodeId node : active) loads.push_back(cluster.loads()[node]);
     EXPECT_LE(std::ranges::max(loads) - std::ranges::min(loads), 2) << active.size();
     for (std::size_t group = 0; group < cluster.map.groups.size(); ++group)

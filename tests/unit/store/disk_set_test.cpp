@@ -11,6 +11,7 @@ constexpr std::uint32_t length = filling(16 * KiB);
 struct Disks {
   explicit Disks(const std::vector<std::uint64_t>& capacities) {
     std::vector<std::unique_ptr<ShardStore>> stores;
+    stores.reserve(capacities.size());
     for (const std::uint64_t capacity : capacities) {
       stores.push_back(std::make_unique<ShardStore>(StoreOptions{"buffer", capacity},
                                                     fakes.emplace_back(std::make_shared<FakeDisk>()),
@@ -44,7 +45,7 @@ TEST(DiskSet, UnequalDisksFillTogetherAndToTheBrim) {
   Disks disks({4 * MiB, 12 * MiB});
   std::uint32_t count = 0;
   for (; count < 512; ++count) ASSERT_EQ(disks.put(shard(1, count)), Errc::ok);
-  EXPECT_NEAR(disks.fakes[0]->total_bytes(), 2 * MiB, MiB / 2);
+  EXPECT_NEAR(disks.fakes[0]->total_bytes(), 2 * MiB, 512 * KiB);
   while (disks.put(shard(1, count)) == Errc::ok) ++count;
   EXPECT_GT(count, 1000U);
   EXPECT_EQ(disks.put(shard(1, count)), Errc::buffer_full);
