@@ -33,3 +33,17 @@ from the version before, would take the sampling and the fetch out of it.
 Nodes drain a version's packs by hash. With 64 packs on 16 nodes some get one and some eight, so the next version starts while
 the first has far to go, and both finish late. Waiting for three quarters of the portions in place of any one took the third
 version's stall only from 49 to 45 s, where 26 is possible. Portions of equal bytes would be the real fix.
+
+## Slower with credentials and fairness
+
+After TLS, credentials, fairness between clients and changeable membership went in, 16 nodes with 32 ranks were within 1% of
+before. We expected the same of 8,000 ranks. They stalled for 9.8, 10.1, 10.0 and 6.4 s with TLS off, where the release before took
+7.2, 5.6 and 5.1 s on the same machines. With TLS on it was 10.5, 6.4 and 7.3 s. That TLS beat no TLS shows how noisy single runs are,
+but no new version was as fast as the old release's second or third.
+
+The commit was no slower (0.3 to 0.5 s), and nobody waited for room, so the time is in the sending. The writers' CPU rose by
+about half. Nothing has been traced or tried yet. The suspects, in order:
+
+- The new rules against frozen writers. Here 250 ranks share 8 cores and answer their turns late, so honest writers may be taken for frozen ones.
+- The check of each shard's credential, and the node's check of its room before each put.
+- Placement, which now chooses by host and rack for each segment.
