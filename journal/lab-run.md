@@ -45,5 +45,6 @@ The commit was no slower (0.3 to 0.5 s), and nobody waited for room, so the time
 about half. Nothing has been traced or tried yet. The suspects, in order:
 
 - The new rules against frozen writers. Here 250 ranks share 8 cores and answer their turns late, so honest writers may be taken for frozen ones.
+  A client is a credential on a host, so one late rank sends all 250 to the line for laggards.
 - The check of each shard's credential, and the node's check of its room before each put.
 - Placement, which now chooses by host and rack for each segment.
