@@ -62,6 +62,9 @@ still compressed every frame that small blocks share, and it sorted the keys by 
 list of files, which comes last and sorts first, and that defeats the choice of pivots. Commit e84bd4f gives those frames to
 all threads, and sorts only the keys after the first that is out of order.
 
+Taking turns on one such tree, with nine saves each, the median fell from 0.98 s (0.92 to 1.10) to 0.82 s (0.78 to 0.91).
+`cp -r` with `sync` took 4.23 to 4.34 s, so 4.4 times became 5.3, and 4.7 for the slowest save.
+
 The calling thread's 470 ms remain: 180 to scan and sort, 210 to copy into puts, and 60 for the list.
 
 The benchmark itself had a trap. After many files are removed, ext4 without a journal passes over their inodes one by one
