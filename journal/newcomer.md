@@ -25,6 +25,13 @@ Fortran and Python snippets were cut out of the pages as they stood and wrapped 
 All the snippets ran, where we had expected most of the trouble. A cluster written by 0.1.0, with a persisted and an
 unpersisted version, was also stopped and started under 0.2.0; the changelog's upgrade steps come from that.
 
+## The last run
+
+A fresh clone of 828629e built, and passed its 83 unit suites and cases and 351 system tests. Two more could not start their
+clusters: another user's tests on the same machine had taken their ports. `cairn up` keeps one cursor of ports for each user, so
+two users' can meet between the probe and the listening. That is not fixed. `make test` stopped there, so it has not passed
+whole in one go; the tests of the installation had passed at 497d06d with the fixes above.
+
 ## What the demo installs
 
 | Option | Downloads into an empty root |
