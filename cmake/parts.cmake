@@ -17,7 +17,7 @@ function(cairn_part name)
     if(name STREQUAL "catalog")
       # Its cases mostly wait for etcd, so ctest runs them side by side. Each is a whole cluster.
       gtest_discover_tests(catalog_test TEST_PREFIX catalog. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
-        DISCOVERY_TIMEOUT 120)
+        DISCOVERY_TIMEOUT 120 PROPERTIES PROCESSORS 2)
     else()
       add_test(NAME ${name} COMMAND ${name}_test)
     endif()

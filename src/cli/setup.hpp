@@ -7,8 +7,8 @@
 
 namespace cairn::cli {
 
-/// A node listens on its own port and, for its catalog member, on the next two.
-constexpr std::uint32_t ports_per_node = 3;
+/// A node listens on its own port, on the next two for its catalog member, and on one more for its page.
+constexpr std::uint32_t ports_per_node = 4;
 
 /// `own`, then the parameters that new_cluster reads besides --archive.
 std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own);

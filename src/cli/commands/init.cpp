@@ -78,7 +78,7 @@ Command init_command() {
           with_setup_parameters(
               {{"[DIR]", "Where to write cluster.toml and client.toml [.]"},
                {"--hosts LIST...", "At least 4 of HOST or HOST:PORT, between commas, spaces or lines"},
-               {"--port PORT", "A node listens on this port and the next two [7420]"},
+               {"--port PORT", "A node listens on this port and the next three [7420]"},
                {"--folder PATH", "On each host's fast disk; node I stores in PATH/node-I"},
                {"--disk PATH...", "Its shards go to PATH/node-I instead; once for each disk"},
                {"--racks LIST...", "Each host's rack, in the same order"},

@@ -11,18 +11,17 @@ namespace {
 
 constexpr std::uint64_t default_nodes = 6;
 constexpr std::uint64_t default_capacity_bytes = 4 * GiB;
-constexpr std::uint32_t ports_with_http = ports_per_node + 1;
 constexpr const char* loopback = "127.0.0.1";
 
 /// Nodes that stay keep their ports. Folders are relative, so that the cluster's folder can move.
 void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes) {
   const std::uint64_t capacity = node_capacity(total_bytes, count);
   const std::size_t kept = std::min(count, config.nodes.size());
-  std::uint16_t port = count > kept ? claim_ports((count - kept) * ports_with_http) : 0;
+  std::uint16_t port = count > kept ? claim_ports((count - kept) * ports_per_node) : 0;
   config.nodes.resize(count);
   for (NodeId node = 0; node < count; ++node) {
     const Address address = node < kept ? config.nodes[node].address
-                                        : Address{loopback, std::exchange(port, port + ports_with_http)};
+                                        : Address{loopback, std::exchange(port, port + ports_per_node)};
     config.nodes[node] = new_node(address, Folder::node_name(node), capacity);
   }
 }
