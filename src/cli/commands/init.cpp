@@ -37,10 +37,12 @@ std::vector<NodeConfig> nodes_of(const Arguments& arguments) {
     NodeConfig& node = nodes.emplace_back(new_node(address, {}, capacity));
     set_folders(arguments, number, node);
     if (!racks.empty()) node.rack = racks[number];
-    for (std::uint32_t i = 0; i < ports_per_node; ++i) {
+    // A node can do without its page.
+    constexpr std::uint32_t needed = ports_per_node - 1;
+    for (std::uint32_t i = 0; i < needed; ++i) {
       if (taken.insert({address.host, static_cast<std::uint16_t>(address.port + i)}).second) continue;
       fail(Errc::invalid, "two nodes on {} would share a port; write them as HOST:PORT, {} ports apart",
-           address.host, ports_per_node);
+           address.host, needed);
     }
   }
   return nodes;
