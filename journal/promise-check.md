@@ -117,9 +117,10 @@ All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and on
 |---|---|---|
 | a8f44bf, seed 3003 | etcd panicked on a node that was retiring | 0574013 stops the member first. A member that loses its seat to a crowded rack can still panic |
 | 862051f, seeds 3300 and 3301 | A nearly full node lost a disk while the archive was down. Repair had no room, `cairn wait` never returned, and nothing said why | A true limit. Status names it (22304be), and the manual and the harness then restart the node without waiting |
-| d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | fce027d surveys them first |
+| d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | fce027d surveys them first. In the second run, with up to 1,415, the worst was 6.7 s |
 | 8c78f94, seed 3602 | `retire` was refused in a full buffer whose drain worked | Fixed by 22304be |
 | 8c78f94, seed 3600 | The packs of one pruned version stayed in the archive | **Open.** See below |
+| fce027d, seed 3902 | A replacement in a full buffer waited for a version "to commit" that was behind one waiting for room. Status did not say so, the harness kept the archive down, and a save timed out | **Open.** The wait is in the manual; the message is at fault |
 
 **The leak.** A node was isolated while it drained. Two versions with just those ranks' packs were persisted by the others and pruned within 2 s
 of its return, so the guess was an upload that landed after the sweep. That run's archive was gone, but the mechanism was then shown on
@@ -151,8 +152,10 @@ Each ran once, unless it is listed again. [Testing](../docs/testing.md#results) 
 | 85a0092 | 3700, 3701 | The same | 20 | The revoked credential's process |
 | 85a0092 | 3800 to 3802 | Usual | 75 | Passed |
 | fce027d | 3700, 3701 | Changes, and during them | 20 | Passed |
+| fce027d | 3900 to 3902 | Usual | 64 | The retirement's message |
+| fce027d | 3320 | Racks and disks | 12 | Passed |
 
-The first run on real machines was at d138eb1:
+The second run on real machines, at fce027d, is in [testing](../docs/testing.md#results). The first was at d138eb1:
 
 | Faults | Acknowledged | Outcome |
 |---|---|---|
