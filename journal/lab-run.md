@@ -42,9 +42,21 @@ before. We expected the same of 8,000 ranks. They stalled for 9.8, 10.1, 10.0 an
 but no new version was as fast as the old release's second or third.
 
 The commit was no slower (0.3 to 0.5 s), and nobody waited for room, so the time is in the sending. The writers' CPU rose by
-about half. Nothing has been traced or tried yet. The suspects, in order:
+about half. We suspected the new rules against frozen writers: here 250 ranks share 8 cores and use their turns late. Other
+machines, three versions 12 s apart, TLS off, in this order:
 
-- The new rules against frozen writers. Here 250 ranks share 8 cores and answer their turns late, so honest writers may be taken for frozen ones.
-  A client is a credential on a host, so one late rank sends all 250 to the line for laggards.
-- The check of each shard's credential, and the node's check of its room before each put.
-- Placement, which now chooses by host and rack for each segment.
+| Build | Stalls, s |
+|---|---|
+| A wasted turn counts only if no other body arrived in the last 100 ms | 6.6, 9.2, 10.3 |
+| 8c78f94 | 7.9, 10.3, 6.7 |
+| 0.1.0 | 7.1, 5.9, 5.4 |
+| A wasted turn never counts (`Lapses::note` does nothing) | 7.3, 5.6, 5.2; again 7.4, 5.7, 5.3 |
+
+So the whole loss is in the answer to a wasted turn, and none is in credentials or placement. Neither trial build was kept: the first
+gains nothing, and the last gives up the protection. Our guess that the link keeps moving while a few writers are late was wrong, or
+not enough.
+
+The answer has two parts, which we have not told apart. Every waiter is nudged, and loses its place if it takes 100 ms to reply.
+And the late client goes to the laggards' line, where a client is a credential on a host, so one rank sends 250 there. Many of the slow
+stalls are about 5 s too long, which is both the network's `patience` and the writer's `slow_penalty`; a waiter that is never
+queued again would look like that.
