@@ -2,8 +2,6 @@
 
 #include <pugixml.hpp>
 
-#include <set>
-
 #include "archive/digest.hpp"
 
 namespace cairn::archive {
@@ -19,10 +17,10 @@ std::string error_field(const HttpReply& reply, const char* field) {
 }
 
 bool may_pass(long status, const std::string& code) {
-  static const std::set<std::string> passing_codes = {
+  constexpr std::string_view passing_codes[] = {
       "BadDigest",      "ConditionalRequestConflict",  "IncompleteBody",           "OperationAborted",
       "RequestTimeout", "XAmzContentChecksumMismatch", "XAmzContentSHA256Mismatch"};
-  if (passing_codes.contains(code) || status == 408 || status == 429) return true;
+  if (std::ranges::count(passing_codes, code) > 0 || status == 408 || status == 429) return true;
   // A 404 that is not S3's comes from a proxy that has lost its route.
   if (status == 404) return code != "NoSuchBucket";
   return status < 300 || (status >= 500 && status != 501);

@@ -27,8 +27,8 @@ cmake --build build
 build/minimal
 build/minimal | grep 'saved step 60 at 547.157 K'
 
-flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread)
-for test in blocks arrays versions errors large; do
+flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread -lm)
+for test in blocks arrays versions errors process large; do
   echo "== $test"
   gcc $test.c "${flags[@]}" -o $test
   ./$test

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <new>
 
+#include "base/per_thread.hpp"
 #include "format/codec/packing.hpp"
 #include "format/codec/predictor.hpp"
 #include "format/fixed.hpp"
@@ -46,11 +47,6 @@ struct Workspace {
   std::uint8_t* const side = side_area.start<std::uint8_t>();
   std::byte* const bits = bit_area.start<std::byte>();
 };
-
-const Workspace& workspace() {
-  thread_local const Workspace space;
-  return space;
-}
 
 /// A frame in the workspace.
 struct Job {
@@ -141,7 +137,7 @@ std::byte* append(std::byte* to, ByteView bytes) { return std::ranges::copy(byte
 std::optional<std::size_t> encode_predicted(ByteView raw, const Grid& grid, Packing packing,
                                             ZstdEncoder& zstd, ByteSpan out, Isa isa) {
   require(raw.size() <= limits::frame_bytes && grid.fits(raw.size()), "a grid fits its frame");
-  const Workspace& space = workspace();
+  const Workspace& space = per_thread<Workspace>();
   const std::size_t elements = grid.elements(raw.size());
   const ByteView head = raw.first(grid.head);
   const ByteView body = raw.subspan(grid.head, elements * grid.width);
@@ -190,7 +186,7 @@ void decode_predicted(ByteView packed, ByteSpan out, Isa isa) {
     fail(Errc::corrupt, "a predicted frame is cut short");
   job.count = round_up(elements, lanes);
 
-  const Workspace& space = workspace();
+  const Workspace& space = per_thread<Workspace>();
   const ByteView edges = packed.subspan(header_bytes, edge_bytes);
   const ByteView side = packed.subspan(header_bytes + edge_bytes + job.bits_bytes);
   append(space.bits, packed.subspan(header_bytes + edge_bytes, job.bits_bytes));

@@ -4,6 +4,7 @@
 
 #include <new>
 
+#include "base/per_thread.hpp"
 #include "base/result.hpp"
 
 namespace cairn::format::codec {
@@ -16,6 +17,10 @@ Context* allocated(Context* context) {
   if (context == nullptr) throw std::bad_alloc();
   return context;
 }
+
+struct Decoder {
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context{allocated(ZSTD_createDCtx()), ZSTD_freeDCtx};
+};
 
 std::optional<std::size_t> compress(ZSTD_CCtx* context, ByteView raw, ByteSpan out) {
   const std::size_t size = ZSTD_compress2(context, out.data(), out.size(), raw.data(), raw.size());
@@ -44,10 +49,8 @@ std::optional<std::size_t> ZstdEncoder::encode_symbols(ByteView raw, ByteSpan ou
 }
 
 void decode_zstd(ByteView packed, ByteSpan out) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-      allocated(ZSTD_createDCtx()), ZSTD_freeDCtx);
-  if (ZSTD_decompressDCtx(context.get(), out.data(), out.size(), packed.data(), packed.size()) !=
-      out.size()) {
+  ZSTD_DCtx* const context = per_thread<Decoder>().context.get();
+  if (ZSTD_decompressDCtx(context, out.data(), out.size(), packed.data(), packed.size()) != out.size()) {
     fail(Errc::corrupt, "a frame's zstd stream is damaged");
   }
 }
