@@ -9,10 +9,24 @@
 #include <numeric>
 #include <thread>
 
+#include "store/disk.hpp"
+
 namespace cairn::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Two stores in one folder would repeat each other's serials, and neither could be opened again.
+void create_distinct(const std::vector<fs::path>& folders) {
+  for (auto folder = folders.begin(); folder != folders.end(); ++folder) {
+    (void)attempt([&] { open_disk(*folder); });  // A failure comes again when its store is opened.
+    for (const fs::path& earlier : std::span(folders.begin(), folder)) {
+      if (std::error_code unknown; equivalent(earlier, *folder, unknown))
+        fail(Errc::invalid, "{} and {} are one folder; list each disk once", earlier.string(),
+             folder->string());
+    }
+  }
+}
 
 // Folders on one file system share its size. One that cannot be examined counts as the largest, so that the
 // others keep the parts that they had.
@@ -21,7 +35,6 @@ std::vector<double> weights_of(const std::vector<fs::path>& folders) {
   std::multimap<dev_t, std::size_t> devices;
   for (std::size_t disk = 0; disk < folders.size(); ++disk) {
     std::error_code error;
-    fs::create_directories(folders[disk], error);
     const fs::space_info space = fs::space(folders[disk], error);
     struct stat status{};
     if (error || stat(folders[disk].c_str(), &status) != 0) continue;
@@ -46,6 +59,7 @@ void add_to(TxnUsage& sum, const TxnUsage& part) {
 
 DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_bytes,
                  std::uint64_t scrub_bytes_per_s) {
+  create_distinct(folders);
   const std::vector<double> weights = weights_of(folders);
   const double total = std::reduce(weights.begin(), weights.end());
   std::vector<std::future<std::unique_ptr<ShardStore>>> opening;
@@ -66,12 +80,36 @@ DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_by
     if (disk.code() == Errc::refused || unopened_.size() == folders.size()) raise(disk.failure());
     spdlog::error("a disk is left out: {}", unopened_.back());
   }
+  share_evictions();
+}
+
+DiskSet::DiskSet(std::vector<std::unique_ptr<ShardStore>> disks) : disks_(std::move(disks)) {
+  share_evictions();
 }
 
 DiskSet::~DiskSet() {
   closing_ = true;
-  while (retrying_ > 0) std::this_thread::yield();
+  while (crossing_ > 0) std::this_thread::yield();
   disks_.clear();
+}
+
+bool DiskSet::unless_closing(const std::function<void()>& work) {
+  ++crossing_;
+  const bool open = !closing_;
+  if (open) work();
+  --crossing_;
+  return open;
+}
+
+// A disk forgets a transaction with its last file, so the others must remember that some shards are gone.
+void DiskSet::share_evictions() {
+  for (const auto& disk : disks_) {
+    disk->on_wholly_evicted([this](TxnId txn) {
+      unless_closing([&] {
+        for (const auto& other : disks_) other->mark_trimmed(txn);
+      });
+    });
+  }
 }
 
 DiskSet::Disks DiskSet::working() const {
@@ -108,9 +146,7 @@ void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Prio
 
   disk.put(record, priority, [=, this, done = std::move(done)](Result<Done> put) {
     if (put.code() != Errc::buffer_full && put.code() != Errc::io) return done(std::move(put));
-    ++retrying_;
-    closing_ ? done(std::move(put)) : put_on(disks, id, record, priority, done);
-    --retrying_;
+    if (!unless_closing([&] { put_on(disks, id, record, priority, done); })) done(std::move(put));
   });
 }
 

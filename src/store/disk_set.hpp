@@ -11,11 +11,11 @@ namespace cairn::store {
 class DiskSet {
  public:
   /// Divides the capacity among the folders by the sizes of their file systems. One that cannot be opened is
-  /// a failed disk. Throws if none can, or if one is of a newer format.
+  /// a failed disk. Throws if none can, if one is of a newer format, or if two are the same.
   DiskSet(const std::vector<std::filesystem::path>& folders, std::uint64_t capacity_bytes,
           std::uint64_t scrub_bytes_per_s);
   /// For tests.
-  explicit DiskSet(std::vector<std::unique_ptr<ShardStore>> disks) : disks_(std::move(disks)) {}
+  explicit DiskSet(std::vector<std::unique_ptr<ShardStore>> disks);
   ~DiskSet();
 
   /// Chooses a disk by free room, and tries the others if that one is full or fails.
@@ -36,13 +36,16 @@ class DiskSet {
  private:
   using Disks = std::vector<ShardStore*>;
 
+  /// For a callback of one disk that calls another. False, with nothing done, once they are being destroyed.
+  bool unless_closing(const std::function<void()>& work);
+  void share_evictions();
   Disks working() const;
   void put_on(Disks disks, const format::ShardId& id, Buffer record, Priority priority, Callback<Done> done);
 
   std::vector<std::unique_ptr<ShardStore>> disks_;
   std::vector<std::string> unopened_;
   std::atomic<bool> closing_ = false;
-  std::atomic<std::uint32_t> retrying_ = 0;  ///< Callbacks of one disk that may be calling another.
+  std::atomic<std::uint32_t> crossing_ = 0;  ///< Calls of unless_closing that are under way.
 };
 
 }  // namespace cairn::store

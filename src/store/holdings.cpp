@@ -173,6 +173,11 @@ std::vector<File*> Holdings::files_of(TxnId id) const {
   return files;
 }
 
+std::size_t Holdings::file_count(TxnId id) const {
+  const Txn* txn = find_txn(id);
+  return txn != nullptr ? txn->shards.files.size() + txn->staged.files.size() : 0;
+}
+
 std::vector<File*> Holdings::open_files(TxnId id, bool staged) const {
   const Txn* txn = find_txn(id);
   if (txn == nullptr) return {};

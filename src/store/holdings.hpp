@@ -87,6 +87,7 @@ class Holdings {
   /// By serial.
   const std::map<std::uint64_t, std::shared_ptr<File>>& files() const { return files_; }
   std::vector<File*> files_of(TxnId txn) const;
+  std::size_t file_count(TxnId txn) const;
   std::vector<File*> open_files(TxnId txn, bool staged) const;
   /// The open files that should not stay open: they need a table, or have slack.
   std::vector<File*> files_to_close() const;

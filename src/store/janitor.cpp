@@ -31,22 +31,29 @@ void Janitor::close(File& file) {
 
 void Janitor::evict(File& file, std::function<void()> disposal) {
   const TxnId txn = file.name.txn;
-  if (file.name.staged || state_.holdings.trimmed(txn) || state_.holdings.files_of(txn).size() == 1) {
+  const bool last = state_.holdings.file_count(txn) == 1;
+  if (last && !file.name.staged && state_.wholly_evicted)
+    state_.deferred.emplace_back([tell = state_.wholly_evicted, txn] { tell(txn); });
+  if (file.name.staged || state_.holdings.trimmed(txn) || last) {
     discard(file, std::move(disposal));
     return;
   }
   // The marker goes first, unless the file system has no room for it until the file is gone.
+  const auto mark_again = mark_trimmed(txn);
+  discard(file, std::move(disposal));
+  post(mark_again);
+}
+
+std::function<void()> Janitor::mark_trimmed(TxnId txn) {
   state_.holdings.mark_trimmed(txn);
-  const auto written = std::make_shared<bool>(false);
-  const auto mark = [this, txn, written] {
+  auto mark = [this, txn, written = std::make_shared<bool>(false)] {
     if (*written) return;
     const auto error = write_trimmed_marker(txn);
     *written = !error;
     judge(error);
   };
   post(mark);
-  discard(file, std::move(disposal));
-  post(mark);
+  return mark;
 }
 
 void Janitor::recycle(File& victim, File& heir, std::function<void()> ready) {

@@ -16,6 +16,8 @@ class Janitor {
   void close(File& file);
   /// `disposal` takes the place of the deletion.
   void evict(File& file, std::function<void()> disposal = {});
+  /// Has the marker written. Returns a chore that tries again if that failed.
+  std::function<void()> mark_trimmed(TxnId txn);
   /// Evicts a file that is not busy, and gives its blocks to an empty one. Calls `ready`, with the lock,
   /// once the heir may be written.
   void recycle(File& victim, File& heir, std::function<void()> ready);

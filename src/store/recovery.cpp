@@ -167,7 +167,7 @@ void recover(State& state) {
   for (const std::string& name : names) {
     const auto txn = parse_trimmed_marker(name);
     if (!txn) continue;
-    if (state.holdings.files_of(*txn).empty()) {
+    if (state.holdings.file_count(*txn) == 0) {
       disk.remove(name);
     } else {
       state.holdings.mark_trimmed(*txn);

@@ -101,6 +101,17 @@ void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
   impl_->writer.pump();
 }
 
+void ShardStore::on_wholly_evicted(std::function<void(TxnId)> tell) {
+  const Guard guard(impl_->state);
+  impl_->state.wholly_evicted = std::move(tell);
+}
+
+void ShardStore::mark_trimmed(TxnId txn) {
+  const Guard guard(impl_->state);
+  const Holdings& holdings = impl_->state.holdings;
+  if (!holdings.trimmed(txn) && holdings.file_count(txn) > 0) impl_->janitor.mark_trimmed(txn);
+}
+
 void ShardStore::drop(TxnId txn) {
   std::vector<std::shared_ptr<File>> files;
   {

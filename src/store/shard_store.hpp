@@ -76,6 +76,12 @@ class ShardStore {
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.
   void allow_eviction(TxnId txn, std::uint64_t age);
+  /// Sets the callback for when eviction has taken a transaction's last shards from this store.
+  void on_wholly_evicted(std::function<void(TxnId)> tell);
+
+  /// Counts the transaction as trimmed, if it holds any of it.
+  void mark_trimmed(TxnId txn);
+
   /// Deletes all that it holds of the transaction. Puts in flight may succeed or fail.
   void drop(TxnId txn);
 

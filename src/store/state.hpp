@@ -32,6 +32,8 @@ struct State {
 
   /// Tells the writer that the room has changed, or that the disk has failed.
   std::function<void()> wake_writer;
+  /// See ShardStore::on_wholly_evicted. It may be null.
+  std::function<void(TxnId)> wholly_evicted;
   /// Run, and destroyed, when the Guard has let go of the lock.
   std::vector<std::function<void()>> deferred;
 

@@ -2,6 +2,7 @@
 
 #include "base/file.hpp"
 #include "unit/store/support.hpp"
+#include "unit/system_calls.hpp"
 
 namespace cairn::store {
 namespace {
@@ -82,9 +83,52 @@ TEST(DiskSet, AFailedDiskCostsOnlyItsOwnShardsAndNoPut) {
   EXPECT_NE(disks.set->usage().disk_failure, "");
 }
 
-TEST(DiskSet, ItStartsWithoutAFolderThatCannotBeMadeButNotWithoutAll) {
-  const auto root = std::filesystem::temp_directory_path() / ("cairn-disks-" + random_token(6));
-  create_directories(root);
+TEST(DiskSet, WhatOneDiskHasWhollyEvictedIsTrimmedOnTheOthers) {
+  Disks disks({4 * MiB, 4 * MiB});
+  std::uint32_t count = 0;
+  while (disks.fakes[0]->total_bytes() == 0 || disks.fakes[1]->total_bytes() == 0)
+    ASSERT_EQ(disks.put(shard(1, count++)), Errc::ok);
+  ASSERT_LE(count, 4U) << "each disk is to have one file";
+  disks.set->allow_eviction(TxnId{1}, 0);
+  for (std::uint32_t number = 0; disks.set->inventory(TxnId{1}).size() == count; ++number)
+    ASSERT_EQ(disks.put(shard(2, number)), Errc::ok);
+
+  const auto markers = [&] {
+    return disks.fakes[0]->durable_part()->names_ending(".trimmed").size() +
+           disks.fakes[1]->durable_part()->names_ending(".trimmed").size();
+  };
+  ASSERT_TRUE(eventually([&] { return markers() == 1; }));
+  const TxnUsage left = disks.set->usage().txns.at(0);
+  EXPECT_EQ(left.txn, TxnId{1});
+  EXPECT_TRUE(left.trimmed);
+}
+
+class DiskFolders : public testing::Test {
+ protected:
+  DiskFolders() { create_directories(root); }
+  ~DiskFolders() override { remove_all(root); }
+
+  const std::filesystem::path root =
+      canonical(std::filesystem::temp_directory_path()) / ("cairn-disks-" + random_token(6));
+};
+
+TEST_F(DiskFolders, NewOnesAreDurableAndPrivate) {
+  std::vector<std::filesystem::path> synced;
+  test::Spy spy;
+  spy.on_sync = [&](const std::filesystem::path& path) { synced.push_back(path); };
+  const DiskSet set({root / "disk" / "shards"}, 8 * MiB, 0);
+  EXPECT_EQ(std::ranges::count(synced, root), 1);
+  EXPECT_EQ(std::ranges::count(synced, root / "disk"), 1);
+  EXPECT_EQ(status(root / "disk" / "shards").permissions(), std::filesystem::perms::owner_all);
+}
+
+TEST_F(DiskFolders, OneUnderTwoNamesIsRefused) {
+  create_directories(root / "disk");
+  create_directory_symlink("disk", root / "link");
+  EXPECT_THROW(DiskSet({root / "disk" / "shards", root / "link" / "shards"}, 8 * MiB, 0), Invalid);
+}
+
+TEST_F(DiskFolders, ItStartsWithoutOneThatCannotBeMadeButNotWithoutAll) {
   write_file_durably(root / "file", "");
   {
     const DiskSet set({root / "file" / "shards", root / "good"}, 8 * MiB, 0);
@@ -92,7 +136,6 @@ TEST(DiskSet, ItStartsWithoutAFolderThatCannotBeMadeButNotWithoutAll) {
     EXPECT_EQ(set.failures().size(), 1U);
   }
   EXPECT_THROW(DiskSet({root / "file" / "a", root / "file" / "b"}, 8 * MiB, 0), IoError);
-  remove_all(root);
 }
 
 }  // namespace
