@@ -249,6 +249,10 @@ CAIRN_API cairn_code cairn_erase(cairn_transaction* transaction, const char* key
 CAIRN_API cairn_code cairn_erase_box(cairn_transaction* transaction, const char* array, const cairn_box* box);
 CAIRN_API cairn_code cairn_erase_array(cairn_transaction* transaction, const char* array);
 
+/// Counts as progress, for a rank that works for longer than the deadline without putting anything. Fails as
+/// a put would if the version has been aborted.
+CAIRN_API cairn_code cairn_advance(cairn_transaction* transaction);
+
 /// Starts the commit and returns at once. cairn_commit then waits for it.
 CAIRN_API cairn_code cairn_commit_async(cairn_transaction* transaction);
 /// Whether cairn_commit would now return at once, after waiting up to `limit_ms` for that.

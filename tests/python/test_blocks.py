@@ -36,6 +36,19 @@ def test_what_would_not_come_back_the_same_is_refused_and_the_version_goes_on(ru
     assert list(run.open(1)) == []
 
 
+@pytest.mark.parametrize("values", [np.ma.masked_equal([1, 2], 2),  # type: ignore[no-untyped-call]
+                                    np.datetime64("2026-01-01"), np.timedelta64(5, "s")])
+def test_a_mask_or_a_unit_of_time_is_not_dropped(run: cairn.Run, values: Any) -> None:
+    with run.begin(1) as tx:
+        pytest.raises(cairn.Invalid, tx.put, "odd", values).match("mask|unit")
+        pytest.raises(cairn.Invalid, tx.put_box, "odd", [0], values).match("mask|unit")
+        tx.put_box("plain", [0], [1, 2])
+    with run.begin(2) as tx:
+        tx.put("covered", run.open(1).array("plain")[...])
+    assert run.open(2).get("covered").tolist() == [1, 2]
+    pytest.raises(cairn.Invalid, run.begin(3).put_many, {"odd": values}).match("mask|unit")
+
+
 def test_empty_differs_from_absent(run: cairn.Run) -> None:
     version = save(run, nothing=b"", rows=np.empty((0, 3), "f4"))
     assert version.read("nothing") == b"" and list(version.stream("nothing")) == []
@@ -48,15 +61,22 @@ def test_empty_differs_from_absent(run: cairn.Run) -> None:
     pytest.raises(KeyError, version.get_many, ["rows", "absent"]).match("absent")
 
 
-def test_a_block_over_2_gib(run: cairn.Run) -> None:
+def test_a_block_and_a_box_over_2_gib_from_one_rank(run: cairn.Run) -> None:
     values = np.zeros(2 * GiB + 3 * MiB, np.uint8)
     marks = np.arange(7, values.size, 40 * MiB + 1).tolist() + [2 * GiB - 1, 2 * GiB, values.size - 1]
     values[marks] = np.arange(1, len(marks) + 1)
-    block = save(run, big=values)["big"]
-    assert_same(block[2 * GiB - 2:], values[2 * GiB - 2:])
-    got = block.read()
-    assert got.shape == values.shape and np.count_nonzero(got) == len(marks)
-    assert_same(got[marks], values[marks])
+    with run.begin(1) as tx:
+        tx.put("big", values)
+        tx.put_box("big", [0], values)
+    version = run.open(1)
+    assert version.info.bytes == 2 * values.size
+    stored: list[Any] = [version["big"], version.array("big")]
+    for one in stored:
+        assert_same(one[2 * GiB - 2:], values[2 * GiB - 2:])
+        got = np.asarray(one)
+        assert got.shape == values.shape and np.count_nonzero(got) == len(marks)
+        assert_same(got[marks], values[marks])
+        del got
 
 
 def test_any_strides_go_in_and_out(run: cairn.Run) -> None:
@@ -130,7 +150,7 @@ def test_bad_reads_name_their_cause(run: cairn.Run) -> None:
     grid: Any = version["grid"]
     for index in (4, (0, -6), (0, 0, 0), (..., ...)):
         pytest.raises(IndexError, grid.read, index)
-    for odd in ([0, 1], np.array([0, 1]), None, True, 1.5):
+    for odd in ([0, 1], np.array([0, 1]), None, True, np.True_, 1.5):
         pytest.raises(TypeError, grid.read, odd)
     for out in (np.empty((5, 4)), np.empty((4, 5), "f4"), np.broadcast_to(0.0, (4, 5))):
         pytest.raises(cairn.Invalid, grid.read, ..., out).match("out is")

@@ -1,7 +1,9 @@
 """Transactions, and what a run and a store offer."""
 
 import gc
+import json
 import os
+import subprocess
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -85,6 +87,14 @@ def test_ranks_that_disagree_abort(run: cairn.Run) -> None:
     pytest.raises(cairn.Aborted, first.wait)
 
 
+def test_advancing_counts_as_progress(run: cairn.Run) -> None:
+    with run.begin(1, deadline=3) as tx:
+        for _ in range(40):
+            time.sleep(0.1)
+            tx.advance()
+    assert run.newest() == 1
+
+
 def test_threads_share_a_transaction(run: cairn.Run) -> None:
     with run.begin(1) as tx, ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda number: tx.put(str(number), noise(20_000, seed=number)), range(200)))
@@ -157,6 +167,10 @@ def test_status_and_advice(store: cairn.Store, run: cairn.Run) -> None:
     assert [(name, info.version) for name, info in status.activity.timeline] == [(run.name, 1), (run.name, 2)]
     assert abs(status.activity.runs[0].times.decided - time.time()) < PATIENCE_S
     assert [node.node for node in status.nodes if node.reachable] == [0, 1, 2, 3]
+    shown = json.loads(subprocess.check_output(["cairn", "status", "--json"]))
+    assert (status.survives, status.changes) == (shown["survives"], shown["changes"])
+    assert all(getattr(status.nodes[0], name) == shown["nodes"][0][name]
+               for name in ("host", "rack", "leaving", "lost_disks"))
     assert run.advise(1).fits and not run.advise(1 << 60).fits
     assert store.recover().lost == []
 

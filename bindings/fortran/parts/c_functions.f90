@@ -93,6 +93,10 @@ module cairn_c_functions
       type(c_ptr), value :: transaction
       character(kind=c_char), intent(in) :: array(*)
     end function
+    integer(c_int32_t) function c_advance(transaction) bind(c, name='cairn_advance')
+      import
+      type(c_ptr), value :: transaction
+    end function
     integer(c_int32_t) function c_commit_async(transaction) bind(c, name='cairn_commit_async')
       import
       type(c_ptr), value :: transaction

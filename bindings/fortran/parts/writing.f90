@@ -179,6 +179,15 @@ contains
     call finish(c_erase_array(transaction%handle, c_text(array)), stat, errmsg)
   end subroutine
 
+  !> Counts as progress, for a rank that works for longer than the deadline without putting anything.
+  subroutine cairn_advance(transaction, stat, errmsg)
+    type(cairn_transaction), intent(in) :: transaction
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+
+    call finish(c_advance(transaction%handle), stat, errmsg)
+  end subroutine
+
   !> Starts the commit and returns at once. cairn_commit then waits for it.
   subroutine cairn_commit_async(transaction, stat, errmsg)
     type(cairn_transaction), intent(in) :: transaction

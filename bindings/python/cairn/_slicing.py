@@ -7,6 +7,8 @@ from operator import index as as_int
 from types import EllipsisType
 from typing import SupportsIndex, TypeAlias
 
+import numpy as np
+
 from ._values import Values
 
 Part: TypeAlias = SupportsIndex | slice | EllipsisType
@@ -30,7 +32,8 @@ def per_axis(index: Index, ndim: int) -> list[int | slice]:
             parts += [slice(None)] * (ndim - named)
         elif isinstance(part, slice):
             parts.append(part)
-        elif isinstance(part, bool) or not hasattr(part, "__index__") or getattr(part, "shape", None):
+        elif (isinstance(part, (bool, np.bool_)) or not hasattr(part, "__index__")
+              or getattr(part, "shape", None)):
             raise TypeError(f"an index is made of integers, slices and ..., not {type(part).__name__}")
         else:
             parts.append(as_int(part))

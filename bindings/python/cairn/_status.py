@@ -109,6 +109,11 @@ class NodeStatus:
     archive_reads: int
     page: str
     """The address of its status page, if it has one."""
+    lost_disks: list[str]
+    """Why each failed. It serves on with the others."""
+    host: str
+    rack: str
+    leaving: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,6 +129,10 @@ class ClusterStatus:
     versions_awaiting_repair: int
     activity: Activity
     """Empty without a coordinator."""
+    survives: str
+    """The loss of any one "node", "host" or "rack". Empty without a coordinator."""
+    changes: list[str]
+    """Nodes that are being retired or replaced, and what each waits for."""
 
 
 def _activity(fields: dict[str, Any]) -> Activity:

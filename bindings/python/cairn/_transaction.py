@@ -112,7 +112,7 @@ class Transaction:
         The values may have any order and strides, as with a slice that leaves out ghost cells, and may change
         on return.
         """
-        self._native.put_box(array, start, np.asarray(values))
+        self._native.put_box(array, start, values)
 
     def erase(self, key: Name) -> None:
         """Leaves out a block of the base, if it has one."""
@@ -125,6 +125,10 @@ class Transaction:
     def erase_array(self, array: Name) -> None:
         """Leaves out all the base's boxes of an array, as when the mesh has changed."""
         self._native.erase_array(array)
+
+    def advance(self) -> None:
+        """Counts as progress, for a rank that works for longer than the deadline without putting anything."""
+        self._native.advance()
 
     def commit(self) -> WriteStats:
         """Returns when every rank has finished and the version is saved.

@@ -20,6 +20,14 @@ DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8".spl
 """In the order of cairn::Type, whose first is plain bytes."""
 
 
+def check_storable(values: object) -> None:
+    """Refuses what has a meaning that its buffer does not show."""
+    if np.ma.is_masked(values):  # type: ignore[no-untyped-call]
+        raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
+    if isinstance(values, (np.datetime64, np.timedelta64)):
+        raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
+
+
 def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Values:
     if not isinstance(out, np.ndarray):
         raise TypeError(f"out must be a NumPy array, not {type(out).__name__}")

@@ -86,7 +86,11 @@ py::object to_python(const NodeStatus& node) {
                  {"archive_bytes_read", node.archive_bytes_read},
                  {"archive_bytes_written", node.archive_bytes_written},
                  {"archive_reads", node.archive_reads},
-                 {"page", node.page}});
+                 {"page", node.page},
+                 {"lost_disks", node.lost_disks},
+                 {"host", node.host},
+                 {"rack", node.rack},
+                 {"leaving", node.leaving}});
 }
 
 py::object to_python(const ClusterStatus& status) {
@@ -98,7 +102,9 @@ py::object to_python(const ClusterStatus& status) {
                  {"unpersisted_versions", status.unpersisted_versions},
                  {"drain_backlog_bytes", status.drain_backlog_bytes},
                  {"versions_awaiting_repair", status.versions_awaiting_repair},
-                 {"activity", status.activity}});
+                 {"activity", status.activity},
+                 {"survives", status.survives},
+                 {"changes", status.changes}});
 }
 
 }  // namespace cairn::python

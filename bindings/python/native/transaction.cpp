@@ -31,23 +31,18 @@ class Turns {
   std::atomic<std::thread::id> holder_;
 };
 
-/// Passes on the elements of a strided view in C order, as a source for Transaction::put_stream.
-auto gather(const View& view) {
-  return [map = client::whole_in_c_order(view.count(), view.cells()), done = std::uint64_t{0}](
-             void* into, std::size_t capacity) mutable {
-    const std::size_t size = std::min(capacity, map.end() - done);
-    if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
-    return size;
-  };
-}
-
 py::object as_buffer(py::handle values) {
+  // These two are the usual ones, and their buffers say all that there is to them.
+  const bool plain =
+      PyBytes_Check(values.ptr()) || std::strcmp(Py_TYPE(values.ptr())->tp_name, "numpy.ndarray") == 0;
+  if (!plain) py::module_::import("cairn._values").attr("check_storable")(values);
   if (PyObject_CheckBuffer(values.ptr()) != 0) return py::reinterpret_borrow<py::object>(values);
   return py::module_::import("numpy").attr("asarray")(values);
 }
 
 void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {
-  view.dense() ? tx.put(key, view.data(), view.size(), layout) : tx.put_stream(key, gather(view), layout);
+  if (view.dense()) return tx.put(key, view.data(), view.size(), layout);
+  tx.put_stream(key, client::source_in_c_order(view.count(), view.cells()), layout);
 }
 
 /// Passes on the buffers of a Python iterator, as a source for Transaction::put_stream.
@@ -161,7 +156,7 @@ class Writing {
 
   void put_box(py::handle array, py::handle start, py::handle values) {
     const std::string name = to_text(array, "the array's name");
-    const View view(values, View::read);
+    const View view(as_buffer(values), View::read);
     const Box box{to_point(start), view.count()};
     auto [data, type, strides] = view.cells();
     const Source cells{data, type, std::move(strides)};
@@ -179,6 +174,10 @@ class Writing {
 
   void erase_array(py::handle array) {
     in_turn([name = to_text(array, "the array's name")](Transaction& tx) { tx.erase_array(name); });
+  }
+
+  void advance() {
+    in_turn([](Transaction& tx) { tx.advance(); });
   }
 
   void start_commit() {
@@ -246,6 +245,7 @@ void define_transaction(py::module_& module) {
       .def("erase", &Writing::erase)
       .def("erase_box", &Writing::erase_box)
       .def("erase_array", &Writing::erase_array)
+      .def("advance", &Writing::advance)
       .def("start_commit", &Writing::start_commit)
       .def("wait", &Writing::wait)
       .def("abort", &Writing::abort)

@@ -195,4 +195,13 @@ CellMap whole_in_c_order(const Point& shape, const Target& cells) {
           checked_strides(all, cells.data, cells.type, cells.strides)};
 }
 
+std::function<std::size_t(void*, std::size_t)> source_in_c_order(const Point& shape, const Target& cells) {
+  return [map = whole_in_c_order(shape, cells), done = std::uint64_t{0}](void* into,
+                                                                         std::size_t capacity) mutable {
+    const std::size_t size = std::min(capacity, map.end() - done);
+    if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
+    return size;
+  };
+}
+
 }  // namespace cairn::client

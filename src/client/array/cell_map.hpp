@@ -3,6 +3,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include <functional>
+
 #include "base/buffer.hpp"
 #include "format/array/region.hpp"
 
@@ -62,5 +64,8 @@ class CellMap {
 
 /// Pairs all of a block, which is not empty, with memory. Throws Invalid if the cells cannot be in memory.
 CellMap whole_in_c_order(const Point& shape, const Target& cells);
+
+/// Passes on those same bytes in order, as a source for Transaction::put_stream.
+std::function<std::size_t(void*, std::size_t)> source_in_c_order(const Point& shape, const Target& cells);
 
 }  // namespace cairn::client

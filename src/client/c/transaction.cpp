@@ -27,17 +27,6 @@ Layout layout_from(const cairn_layout* layout) {
   return {type_from(layout->type), {layout->shape, layout->shape + layout->dimensions}};
 }
 
-void gather(Transaction& transaction, std::string_view key, const Section& section, const Layout& layout) {
-  const client::CellMap cells = client::whole_in_c_order(section.shape, section.cells);
-  std::size_t done = 0;
-  const auto source = [&](void* into, std::size_t capacity) {
-    const std::size_t size = std::min(capacity, section.size - done);
-    if (size > 0) cells.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
-    return size;
-  };
-  transaction.put_stream(key, source, layout);
-}
-
 const Commit& start_commit(cairn_transaction* handle) {
   Transaction& transaction = of(handle);
   if (!handle->commit) handle->commit = transaction.commit_async();
@@ -76,7 +65,7 @@ cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, co
     if (section->dimensions <= CAIRN_DIMENSIONS)
       layout.shape.assign(section->shape, section->shape + section->dimensions);
     if (!elements.dense()) {
-      gather(of(transaction), name, elements, layout);
+      of(transaction).put_stream(name, client::source_in_c_order(elements.shape, elements.cells), layout);
     } else if (borrow) {
       of(transaction).put_borrowed(name, section->data, elements.size, layout);
     } else {
@@ -100,6 +89,10 @@ cairn_code cairn_put_stream(cairn_transaction* transaction, const char* key, cai
 
 cairn_code cairn_erase(cairn_transaction* transaction, const char* key) {
   return guarded([&] { of(transaction).erase(text(key, "the key")); });
+}
+
+cairn_code cairn_advance(cairn_transaction* transaction) {
+  return guarded([&] { of(transaction).advance(); });
 }
 
 cairn_code cairn_commit_async(cairn_transaction* transaction) {

@@ -170,6 +170,7 @@ cairn_code cairn_put_box(cairn_transaction*, const char*, const cairn_box*, cons
 cairn_code cairn_erase(cairn_transaction*, const char*);
 cairn_code cairn_erase_box(cairn_transaction*, const char*, const cairn_box*);
 cairn_code cairn_erase_array(cairn_transaction*, const char*);
+cairn_code cairn_advance(cairn_transaction*);
 cairn_code cairn_commit_async(cairn_transaction*);
 cairn_code cairn_commit_ready(const cairn_transaction*, int64_t, bool*);
 cairn_code cairn_commit(cairn_transaction*);

@@ -104,11 +104,19 @@ static void puts_and_gets(const cairn_run* run) {
   cairn_close_version(version);
 }
 
+static void advancing(const cairn_run* run) {
+  cairn_transaction* transaction = begin(run, 3);
+  OK(cairn_advance(transaction));
+  OK(cairn_abort(transaction, "it diverged"));
+  FAILS(cairn_advance(transaction), CAIRN_ABORTED, "it diverged");
+  cairn_close_transaction(transaction);
+}
+
 static void a_missing_rank(const cairn_run* run) {
   const cairn_participant me = {sizeof me, 0, 2, "short-handed", .take_over = true};
   const cairn_write_options options = {sizeof options, .deadline_ms = 500};
   cairn_transaction* transaction;
-  OK(cairn_begin(run, 3, &me, &options, &transaction));
+  OK(cairn_begin(run, 4, &me, &options, &transaction));
   FAILS(cairn_commit(transaction), CAIRN_ABORTED, "rank");
   cairn_close_transaction(transaction);
 }
@@ -118,6 +126,7 @@ int main(void) {
   cairn_run* run = open_run("c-errors");
   other_headers(run);
   puts_and_gets(run);
+  advancing(run);
   a_missing_rank(run);
   cairn_close_run(run);
 }

@@ -30,7 +30,10 @@ contains
     call cairn_begin(run, 1, second, cairn_participant(1, 2, 'job-1'))
     values = [1, 2, 3]
     call cairn_put(tx, 'values', values)
+    call cairn_advance(tx)
     call cairn_commit_async(tx)
+    call cairn_advance(tx, stat, message)
+    call failed(cairn_invalid, 'after commit')
     values = 0
     call cairn_commit_ready(tx, found, limit_ms=20)
     call check(.not. found, 'the commit waits for the other rank')
