@@ -14,7 +14,7 @@ Arrays, bases, pruning, trees of files, credentials, changes of the nodes and mo
 | A file | `scan`, `shares`, `save`; back by `saved_tree`, `wanted`, `fill`, `staging`, `place` |
 
 That is all of `src/commit`, `src/node` and `src/files`, and `src/client` without its C interface. The insides of
-`net`, `store`, `archive`, `catalog` and the codecs were not read.
+`net` and `catalog` were not read. `store`, `archive` and the codecs had [a second review](#second-review-the-insides).
 
 ## Bugs
 
@@ -61,3 +61,47 @@ only four were the same to the letter. It found none of the duplicates above, wh
 | `cairn up` looks for the words "cairn recover" in a node's problem | It should be a field of the status, which is a change to the public interface |
 | The catalog's CRC-32 | It is another polynomial, and stored |
 | Space after a lost heir | Packs of a pruned version that were spared for an heir stay in the archive if that heir is then lost. This was seen by reading, and not tried |
+
+## Second review: the insides
+
+It read `store`, `archive`, `format` with the arrays and codecs, `base`, `monitor`, the client's `read`, `array`, `api`
+and `c`, and both bindings. Then it used the product on inputs that no test had.
+
+### Bugs
+
+Each has a test that failed before its fix, but for `numpy.True_` and the status fields, which were first seen by trying
+and by reading.
+
+| Bug | Cause | Test |
+|---|---|---|
+| A read from an exit handler or a static's destructor crashed, if that thread had read before | The codecs' scratch memory was `thread_local`, and those objects are destroyed first | `tests/installed/c/process.c` |
+| A node's new shard folder was not synced into its parent, and had mode 755 | `DiskSet` made it to measure its file system, so the code that makes it durably found it there | `DiskFolders.NewOnesAreDurableAndPrivate` |
+| One folder under two names got two stores | The configuration compares only the text of paths. By reading, their serials clash at the next start | `DiskFolders.OneUnderTwoNamesIsRefused` |
+| A disk that evicted its last file of a version left no trace on the node | The marker went with that file. By reading, `ls` could then say `buffered`, and `stage` do nothing | `DiskSet.WhatOneDiskHasWhollyEvictedIsTrimmedOnTheOthers` |
+| Python saved a masked array's hidden cells as data, and a `datetime64` as 8 bytes | It looked only at the buffer. Indexing an `Array` gives masked arrays, so copying one with gaps would do it | `test_a_mask_or_a_unit_of_time_is_not_dropped` |
+| `numpy.True_` was the index 1 | NumPy 1 gives it an `__index__` | `test_bad_reads_name_their_cause` |
+| `10Gib/s` and `800Kb/s` were read as bytes | Only `Mb/s` and `Gb/s` were refused | `Units.Rates` |
+| Only C++ had `advance`, and Python's status lacked six fields | The bindings had fallen behind | `errors.c`, `versions.f90`, `test_runs.py` |
+
+C and Python each had a source for strided puts; `source_in_c_order` now serves both. The 40 longest of the 78 repeated runs
+of lines were declarations, lists of fields and Fortran's argument boilerplate, and were left.
+
+### Tried without a finding
+
+| What | How |
+|---|---|
+| Python against NumPy as the model | 1,879 versions and 51,391 slices: 1 to 8 dimensions, all ten types, seven kinds of data, any strides on both sides, coordinates at both limits, bases, erasures, prunes and eviction. 822 of the versions had a dead node |
+| Over 4 GiB in one piece | From Python: a block, a reversed one, a stream, a box of one row and one in Fortran order, 20 GiB from one rank. From Fortran: a string, and a box within ghost cells. Through `get`, `put`, `restore` and `save`. All mostly zeros |
+| The host process | Floating-point traps, a signal every 200 µs without `SA_RESTART`, and `INT64_MAX` for each time limit |
+| The budget | With 16 MiB, strided puts and reads of 488 MiB raised the peak memory by under 40 MiB |
+| 55 variants of the two configuration files | 12 were refused, each for a cause that the message names or locates. Four changed the secret's own text. The rest gave the expected result |
+
+### Left
+
+| What | Why |
+|---|---|
+| `buffered` adds up bytes, parity included. With more than 16 nodes, three that each evict all they had of a version leave the sum high enough | Seen by reading. An exact answer needs the segment table for each listed version. Reads are not affected |
+| A node's reserve is a 24th of its configured capacity, even when failed disks or a small file system leave it less | Seen by reading. Writers then wait for the drain sooner than they need to |
+| C and Fortran lack `agreed`, and their status has no activity, racks or lost disks | The structs can grow when someone needs them. `problems` has the causes as text |
+| Fortran cannot name a version ID of 2^63 or more | It has no unsigned integers. `cairn_restart` still opens one |
+| The simulator has no arrays | It models the commit protocol, and never puts a box. The fault harness and the checker have them |
