@@ -32,6 +32,10 @@ byte. A nudged waiter keeps its place for 100 ms: passing over all at once would
 A reader counts as stopped by the bytes that TCP has delivered, not by how long its confirmation takes. An 8 MiB reply on a
 shared link can rightly take seconds.
 
+The nudges first came with the first lapse, which is what the table shows. But a writer that is short of CPU, or has lost one packet,
+is 200 to 600 ms late, and [thousands were nudged for it](window-distance.md). They now come after 800 ms, so a frozen crowd costs
+1.0 s in place of 0.5.
+
 ## Memory
 
 Budgets and thread pools were first come, first served, so one client's thousand reads stood before everyone's next. They now

@@ -53,10 +53,5 @@ machines, three versions 12 s apart, TLS off, in this order:
 | A wasted turn never counts (`Lapses::note` does nothing) | 7.3, 5.6, 5.2; again 7.4, 5.7, 5.3 |
 
 So the whole loss is in the answer to a wasted turn, and none is in credentials or placement. Neither trial build was kept: the first
-gains nothing, and the last gives up the protection. Our guess that the link keeps moving while a few writers are late was wrong, or
-not enough.
-
-The answer has two parts, which we have not told apart. Every waiter is nudged, and loses its place if it takes 100 ms to reply.
-And the late client goes to the laggards' line, where a client is a credential on a host, so one rank sends 250 there. Many of the slow
-stalls are about 5 s too long, which is both the network's `patience` and the writer's `slow_penalty`; a waiter that is never
-queued again would look like that.
+gains nothing, and the last gives up the protection. We still believed that the turns were wasted by writers short of CPU.
+[Most were wasted by the node itself](window-distance.md).

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <utility>
+
 #include "base/result.hpp"
 
 namespace cairn::net {
@@ -15,9 +17,9 @@ std::size_t most_descriptors() {
 
 }  // namespace
 
-void Lapses::note(Owner client) {
-  ++count_;
-  if (client == Owner::none) return;
+void Lapses::note(Owner client, Millis stopped, Noted& noted) {
+  if (stopped >= tuning::frozen_after && !std::exchange(noted.frozen, true)) ++count_;
+  if (std::exchange(noted.late, true) || client == Owner::none) return;
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
   std::erase_if(lagging_until_, [&](const auto& entry) { return entry.second <= now; });

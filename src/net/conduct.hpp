@@ -34,8 +34,16 @@ class Headway {
 /// The turns that a server's clients have wasted. Safe on many threads.
 class Lapses {
  public:
-  void note(Owner client);
-  /// It changes with each. Clients freeze together, so whoever has not been heard since may be frozen too.
+  /// How far one transfer's lapse has been noted.
+  struct Noted {
+    bool late = false;
+    bool frozen = false;
+  };
+
+  /// Call it at each tick of a transfer that has wasted its turn, with the time for which it has `stopped`.
+  void note(Owner client, Millis stopped, Noted& noted);
+  /// How many transfers have frozen. Clients freeze together, so whoever has not been heard since the last
+  /// may be frozen too.
   std::uint64_t count() const { return count_; }
   /// Whether the client has wasted one lately. Never true of a node.
   bool lagging(Owner client) const;

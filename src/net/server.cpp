@@ -78,7 +78,7 @@ void ServerConnection::on_message(Message message) {
   if (message.kind == Kind::pulse) return;
   body_turn_.reset();
   body_began_.reset();
-  body_lapsed_ = false;
+  body_lapse_ = {};
   const bool bounded = handle_->client() != Owner::none;
   Respond respond = [](const Result<Outgoing>&) {};
   if (message.kind == Kind::call) {

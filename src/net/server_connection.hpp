@@ -5,6 +5,7 @@
 #include "base/budget.hpp"
 #include "net/conduct.hpp"
 #include "net/connection.hpp"
+#include "net/distances.hpp"
 #include "net/paced_replies.hpp"
 
 namespace cairn::net {
@@ -16,6 +17,7 @@ struct Server {
   Budget budget{hooks.body_budget_bytes};
   const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
   Lapses lapses;
+  Distances distances;
   Seats seats{hooks.descriptors};
 };
 
@@ -82,6 +84,9 @@ class ServerConnection final : public Connection {
   bool lagging() const { return server_->lapses.lagging(handle_->client()); }
   bool absent() const { return presence_.absent(loop()->awake()); }
 
+  /// Tells the window how much longer than on an empty link a round trip to this client `took`.
+  void note_trip(Window& window, std::chrono::microseconds took, std::chrono::microseconds least);
+
   void offer_reply();
   void send_reply(std::shared_ptr<Window::Turn> turn);
   void confirm_reply();
@@ -124,11 +129,11 @@ class ServerConnection final : public Connection {
   std::shared_ptr<Window::Turn> body_turn_;
   std::optional<Millis> body_began_;  ///< While a body has its memory, and is not whole.
   Headway body_;
-  bool body_lapsed_ = false;
+  Lapses::Noted body_lapse_;
 
   PacedReplies replies_;
   std::optional<Headway> reply_;  ///< Of the oldest that is unconfirmed.
-  bool reply_lapsed_ = false;
+  Lapses::Noted reply_lapse_;
   Presence presence_;
 };
 

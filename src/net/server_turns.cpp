@@ -9,7 +9,8 @@ void ServerConnection::grant(std::size_t bytes, Budget::Share share) {
   if (!body.ok()) return reject(body.failure());
   if (std::exchange(queued_at_, {})) {
     send(Kind::go, 0, {});
-    invited_ = Clock::now();
+    // The answer to a nudge would pass for a very quick answer to this.
+    if (!presence_.awaited()) invited_ = Clock::now();
   }
   body_began_ = loop()->awake();
   body_.start(*body_began_, heard_bytes_);
@@ -24,6 +25,11 @@ void ServerConnection::ask_for_turn(Window& window, std::size_t bytes, Priority 
     });
   };
   window.acquire(bytes, priority, granted, lagged);
+}
+
+void ServerConnection::note_trip(Window& window, std::chrono::microseconds took,
+                                 std::chrono::microseconds least) {
+  window.note_delay(took - server_->distances.least(handle_->client(), least));
 }
 
 void ServerConnection::offer_reply() {
@@ -45,10 +51,10 @@ void ServerConnection::send_reply(std::shared_ptr<Window::Turn> turn) {
 
 void ServerConnection::confirm_reply() {
   const Stream::RoundTrip trip = round_trip();
-  server_->outflow->note_delay(trip.recent - trip.least);
+  note_trip(*server_->outflow, trip.recent, trip.least);
   replies_.confirm();
   reply_.reset();
-  reply_lapsed_ = false;
+  reply_lapse_ = {};
   offer_reply();
 }
 
@@ -84,8 +90,8 @@ void ServerConnection::ask_for_memory(std::size_t bytes) {
 void ServerConnection::on_bytes_heard(std::size_t bytes) {
   owes_sign_of_life_ = trusted();
   if (const auto invited = std::exchange(invited_, {})) {
-    server_->hooks.inflow->note_delay(std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited) -
-                                      round_trip().least);
+    note_trip(*server_->hooks.inflow, std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited),
+              round_trip().least);
   }
   if (body_turn_) body_turn_->moved(bytes);
   heard_bytes_ += bytes;
@@ -111,7 +117,7 @@ void ServerConnection::watch_body(Millis now) {
   if (holding_back()) body_.start(now, heard_bytes_);
   const Millis stopped = body_.stalled(now, heard_bytes_);
   if (stopped >= tuning::turn_patience || now - *body_began_ >= tuning::longest_turn) {
-    if (!std::exchange(body_lapsed_, true)) server_->lapses.note(handle_->client());
+    server_->lapses.note(handle_->client(), stopped, body_lapse_);
     body_turn_.reset();
   }
   if (stopped >= tuning::memory_patience && server_->budget.contended())
@@ -124,8 +130,7 @@ void ServerConnection::watch_replies(Millis now) {
     const std::uint64_t total = delivered();
     if (!reply_) reply_.emplace().start(now - std::min(*unconfirmed, tuning::tick), total);
     const Millis stalled = reply_->stalled(now, total);
-    if (stalled >= tuning::turn_patience && !std::exchange(reply_lapsed_, true))
-      server_->lapses.note(handle_->client());
+    if (stalled >= tuning::turn_patience) server_->lapses.note(handle_->client(), stalled, reply_lapse_);
     stopped = std::max(stopped, stalled);
   }
   replies_.expire_turns(now);

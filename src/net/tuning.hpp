@@ -36,6 +36,8 @@ constexpr std::size_t paced_body_bytes = 16 * KiB;
 /// A link's window grows until round trips take this much longer than on an empty link.
 constexpr Millis queue_target = 8ms;
 constexpr std::size_t round_samples = 3;
+/// How long a client's least round trip stands for an empty link. Routes change.
+constexpr std::chrono::minutes distance_memory{5};
 constexpr std::size_t least_inflow_bytes = 192 * KiB;
 constexpr std::size_t inflow_burst_bytes = 448 * KiB;
 /// Long enough for the commit that follows a checkpoint's last shard.
@@ -53,7 +55,9 @@ constexpr std::size_t orderly_waiters = 64;
 constexpr std::size_t most_setbacks = 3;
 /// A peer that does not use its turn for this long stops holding up the others.
 constexpr Millis turn_patience = 200ms;
-/// A transfer that has not moved this much in that time counts as stopped.
+/// One that has stopped for this long is frozen, and not just short of CPU or missing a packet.
+constexpr Millis frozen_after = 800ms;
+/// A transfer that has not moved this much in `turn_patience` counts as stopped.
 constexpr std::size_t stride_bytes = 64 * KiB;
 /// Even a body that moves keeps its turn no longer than this.
 constexpr Millis longest_turn = 1s;

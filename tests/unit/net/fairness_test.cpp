@@ -24,6 +24,13 @@ TEST_F(Fairness, FrozenWritersAreFoundTogetherAndNotOneTurnAtATime) {
   EXPECT_LT(count_sent(Kind::go), 15);
 }
 
+TEST_F(Fairness, NobodyIsNudgedForAWriterThatIsOnlyLate) {
+  const Instant start = Clock::now();
+  queue_writers(20);
+  ASSERT_EQ(crowd.back().read_past_pulses().kind, Kind::nudge);
+  EXPECT_GE(Clock::now() - start, tuning::frozen_after - tuning::tick);
+}
+
 TEST_F(Fairness, AWriterThatWakesGetsItsTurnAndItsNudgesAreItsBodysFirstBytes) {
   queue_writers(20);
   write_some();

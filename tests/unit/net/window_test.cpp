@@ -1,4 +1,5 @@
 // The scheduler alone, with no sockets and a made-up clock.
+#include "net/distances.hpp"
 #include "unit/net/support.hpp"
 
 namespace cairn::net::test {
@@ -40,6 +41,18 @@ class Windows : public testing::Test {
   std::deque<Granted> granted;
   Instant now = Clock::now();
 };
+
+TEST(Distances, AConnectionThatNeverSawAnEmptyLinkIsJudgedByItsClientsLeastTrip) {
+  Distances distances;
+  const Instant now = Clock::now();
+  const Owner near{1}, far{3};
+  EXPECT_EQ(distances.least(near, 1ms, now), 1ms);
+  EXPECT_EQ(distances.least(near, 40ms, now), 1ms);
+  EXPECT_EQ(distances.least(far, 30ms, now), 30ms);
+  EXPECT_EQ(distances.least(Owner::none, 1ms, now), 1ms);
+  EXPECT_EQ(distances.least(Owner::none, 40ms, now), 40ms);
+  EXPECT_EQ(distances.least(near, 40ms, now + tuning::distance_memory), 40ms);
+}
 
 TEST(Lull, ALoneWriteDoesNotHoldBackgroundWorkOffAnIdleLink) {
   const auto window = std::make_shared<Window>(Window::Shape{1000, 0, std::chrono::hours(1)});
