@@ -1,6 +1,9 @@
 #include "archive/archive.hpp"
 
+#include <set>
+
 #include "archive/back_ends.hpp"
+#include "archive/names.hpp"
 #include "base/result.hpp"
 
 namespace cairn::archive {
@@ -10,6 +13,16 @@ std::vector<std::string> Archive::list_after(const std::string& prefix, const st
   std::vector<std::string> names = list(prefix, patience);
   names.erase(names.begin(), std::ranges::upper_bound(names, after));
   return names;
+}
+
+std::vector<std::string> folders_below(const std::string& folder, const std::vector<std::string>& listed) {
+  std::set<std::string> folders;
+  for (const std::string& entry : listed) {
+    const std::size_t slash = entry.find('/', folder.size());
+    if (entry.starts_with(folder) && slash != std::string::npos && is_name(entry.substr(0, slash)))
+      folders.insert(entry.substr(0, slash + 1));
+  }
+  return {folders.begin(), folders.end()};
 }
 
 void check_range(const std::string& name, std::uint64_t size, std::uint64_t offset, std::uint64_t length) {

@@ -58,6 +58,9 @@ class Archive {
   /// The same for the names above `after`. A back end that can skip the others overrides it.
   virtual std::vector<std::string> list_after(const std::string& prefix, const std::string& after,
                                               const Patience& patience);
+  /// The folders just below `folder`, in order, at a cost that does not grow with what they hold. All end in
+  /// a slash. This too may omit some.
+  virtual std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) = 0;
   /// Removing what is not there succeeds.
   virtual void remove(const std::string& name, const Patience& patience) = 0;
 

@@ -71,6 +71,12 @@ class DirectoryArchive final : public Archive {
     return names;
   }
 
+  std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) override {
+    check_prefix(folder);
+    return folders_below(folder,
+                         Effort(patience).persevere([&] { return open_archive().list(folder, false); }));
+  }
+
   void remove(const std::string& name, const Patience& patience) override {
     check_name(name);
     Effort(patience).persevere([&] { open_archive().remove(name); });

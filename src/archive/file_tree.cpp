@@ -112,9 +112,9 @@ std::optional<ObjectFile> FileTree::find(const std::string& name) const {
   return ObjectFile{std::move(file), static_cast<std::uint64_t>(status.st_size), path_ / name};
 }
 
-std::vector<std::string> FileTree::list(const std::string& prefix) const {
+std::vector<std::string> FileTree::list(const std::string& prefix, bool deep) const {
   std::vector<std::string> names;
-  if (can_hold(prefix + "x")) walk(folder_of(prefix), prefix, names);
+  if (can_hold(prefix + "x")) walk(folder_of(prefix), prefix, deep, names);
   std::ranges::sort(names);
   return names;
 }
@@ -135,7 +135,7 @@ void FileTree::remove(const std::string& name) const {
 
 void FileTree::sweep_uploads(std::chrono::seconds older_than) const {
   std::vector<std::string> names;
-  walk(std::string(uploads_folder), "", names);
+  walk(std::string(uploads_folder), "", true, names);
   for (const std::string& name : names) {
     struct stat status{};
     if (::fstatat(root_.get(), name.c_str(), &status, 0) != 0) continue;
@@ -184,7 +184,7 @@ void FileTree::sync(const Descriptor& file, const std::string& name) const {
   check(::fsync(file.get()) == 0, "sync", path_, name);
 }
 
-void FileTree::walk(const std::string& folder, const std::string& prefix,
+void FileTree::walk(const std::string& folder, const std::string& prefix, bool deep,
                     std::vector<std::string>& names) const {
   const Descriptor opened = open_folder(folder);
   if (!opened) return;
@@ -206,7 +206,7 @@ void FileTree::walk(const std::string& folder, const std::string& prefix,
       type = IFTODT(status.st_mode);
     }
     if (type == DT_REG) names.push_back(name);
-    if (type == DT_DIR) walk(name + "/", prefix, names);
+    if (type == DT_DIR) deep ? walk(name + "/", prefix, deep, names) : names.push_back(name + "/");
   }
 }
 

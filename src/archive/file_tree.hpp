@@ -51,8 +51,8 @@ class FileTree {
   static bool can_hold(std::string_view name);
 
   std::optional<ObjectFile> find(const std::string& name) const;
-  /// In order.
-  std::vector<std::string> list(const std::string& prefix) const;
+  /// In order. Unless it is `deep`, a folder's name and a slash stand for all that it holds.
+  std::vector<std::string> list(const std::string& prefix, bool deep = true) const;
   /// Also removes the folders that this leaves empty.
   void remove(const std::string& name) const;
   /// Deletes what crashed writers left. A live upload that it hits fails, and can be tried again.
@@ -67,7 +67,8 @@ class FileTree {
   Descriptor open_folder(const std::string& folder) const;
   Descriptor make_folder(const std::string& folder) const;
   void sync(const Descriptor& file, const std::string& name) const;
-  void walk(const std::string& folder, const std::string& prefix, std::vector<std::string>& names) const;
+  void walk(const std::string& folder, const std::string& prefix, bool deep,
+            std::vector<std::string>& names) const;
 
   std::filesystem::path path_;
   Descriptor root_;

@@ -152,18 +152,17 @@ class S3Archive final : public Archive {
 
   std::vector<std::string> list_after(const std::string& prefix, const std::string& after,
                                       const Patience& patience) override {
-    check_prefix(prefix);
-    S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", bucket_.prefix() + prefix}}};
-    if (!after.empty()) request.query["start-after"] = bucket_.prefix() + after;
-    std::vector<std::string> names;
-    for (bool more = true; more;) {
-      Effort effort(patience);
-      more = effort.persevere([&] { return try_list_page(request, names, effort); });
-    }
-    std::erase_if(names, [&](const std::string& name) { return name <= after || !name.starts_with(prefix); });
+    std::vector<std::string> names = list_pages(prefix, after, true, patience);
+    std::erase_if(names, [&](const std::string& name) {
+      return name <= after || !name.starts_with(prefix) || !is_name(name);
+    });
     std::ranges::sort(names);
     names.erase(std::unique(names.begin(), names.end()), names.end());
     return names;
+  }
+
+  std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) override {
+    return folders_below(folder, list_pages(folder, "", false, patience));
   }
 
   void remove(const std::string& name, const Patience& patience) override {
@@ -250,6 +249,21 @@ class S3Archive final : public Archive {
     return extent->object_size;
   }
 
+  /// Unless it is `deep`, a folder's name and a slash may stand for all that it holds.
+  std::vector<std::string> list_pages(const std::string& prefix, const std::string& after, bool deep,
+                                      const Patience& patience) {
+    check_prefix(prefix);
+    S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", bucket_.prefix() + prefix}}};
+    if (!after.empty()) request.query["start-after"] = bucket_.prefix() + after;
+    if (!deep) request.query["delimiter"] = "/";
+    std::vector<std::string> names;
+    for (bool more = true; more;) {
+      Effort effort(patience);
+      more = effort.persevere([&] { return try_list_page(request, names, effort); });
+    }
+    return names;
+  }
+
   /// Adds one page to `names`. If another follows, points `request` at it and returns true.
   bool try_list_page(S3Request& request, std::vector<std::string>& names, Effort& effort) {
     const HttpReply reply = bucket_.send(request, effort);
@@ -264,12 +278,11 @@ class S3Archive final : public Archive {
     if (more && (token.empty() || (last_token != request.query.end() && last_token->second == token))) {
       fail(Errc::unavailable, "the archive cut a listing short without saying where it goes on");
     }
-    for (const pugi::xml_node object : page.children("Contents")) {
-      std::string_view key = object.child_value("Key");
-      if (!key.starts_with(bucket_.prefix())) continue;
-      key.remove_prefix(bucket_.prefix().size());
-      if (is_name(key)) names.emplace_back(key);
-    }
+    const auto add = [&](std::string_view key) {
+      if (key.starts_with(bucket_.prefix())) names.emplace_back(key.substr(bucket_.prefix().size()));
+    };
+    for (const pugi::xml_node object : page.children("Contents")) add(object.child_value("Key"));
+    for (const pugi::xml_node folder : page.children("CommonPrefixes")) add(folder.child_value("Prefix"));
     request.query["continuation-token"] = token;
     return more;
   }

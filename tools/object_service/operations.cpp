@@ -183,10 +183,11 @@ void delete_object(const Call& call) {
 void list_objects(const Call& call) {
   ++call.conditions.counters.lists;
   const Request& request = call.request;
-  if (request.parameter("list-type") != "2" || !request.parameter("delimiter").empty()) {
-    throw S3Error(501, "NotImplemented", "Only ListObjectsV2 without a delimiter is served.");
+  const std::string delimiter = request.parameter("delimiter");
+  if (request.parameter("list-type") != "2" || (!delimiter.empty() && delimiter != "/")) {
+    throw S3Error(501, "NotImplemented", "Only ListObjectsV2 is served, with no delimiter but a slash.");
   }
-  const std::vector<std::string> keys = call.bucket.list(request.parameter("prefix"));
+  const std::vector<std::string> keys = call.bucket.list(request.parameter("prefix"), delimiter.empty());
   const std::uint64_t most = parse_number(request.parameter("max-keys")).value_or(keys_in_page);
   const auto first = std::ranges::upper_bound(keys, listing_start(request));
   const auto end = first + std::min<std::ptrdiff_t>(keys.end() - first, std::min(most, keys_in_page));
@@ -197,8 +198,13 @@ void list_objects(const Call& call) {
   add_text(page, "IsTruncated", more ? "true" : "false");
   if (more) add_text(page, "NextContinuationToken", hex_of(*(end - 1)));
   for (const std::string& key : std::span(first, end)) {
+    if (call.conditions.strikes(Fault::omit_listing)) continue;
+    if (key.ends_with('/')) {
+      add_text(page.append_child("CommonPrefixes"), "Prefix", key);
+      continue;
+    }
     const auto object = call.bucket.find(key);
-    if (!object || call.conditions.strikes(Fault::omit_listing)) continue;
+    if (!object) continue;
     const pugi::xml_node entry = page.append_child("Contents");
     add_text(entry, "Key", key);
     add_text(entry, "Size", std::to_string(object->size));

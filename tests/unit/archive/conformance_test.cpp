@@ -137,15 +137,19 @@ TEST_P(Conformance, ListsByPrefixInOrder) {
   EXPECT_THAT(archive->list_after("", "data/ab/1", patient),
               ElementsAre("data/b/1", "database", log_name(0)));
   EXPECT_THAT(archive->list("nothing/", patient), IsEmpty());
+  EXPECT_THAT(archive->list_folders("data/", patient), ElementsAre("data/a/", "data/ab/", "data/b/"));
+  EXPECT_THAT(archive->list_folders("nothing/", patient), IsEmpty());
 }
 
 TEST_P(Conformance, ListsMoreThanOnePage) {
   std::vector<std::string> names(1010);
   in_parallel(32, static_cast<int>(names.size()), [&](int i) {
-    names[i] = fmt::format("many/{:04}", i);
+    names[i] = fmt::format("many/{:04}/x", i);
     archive->put(names[i], one_part("x"), patient);
   });
   EXPECT_EQ(archive->list("many/", patient), names);
+  for (std::string& name : names) name.pop_back();
+  EXPECT_EQ(archive->list_folders("many/", patient), names);
 }
 
 TEST_P(Conformance, RefusesBadNames) {
