@@ -36,6 +36,17 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
     spare_base_of(record);
   }
   for (const auto& [version, txn] : run.open) spare_base_of(ledger.at(txn));
+  // An heir can be lost while it is being published as persisted, and a recovery would then bring it back.
+  for (const TxnId txn : ledger.unpublished()) {
+    const Record* heir = &ledger.at(txn);
+    if (heir->state != State::lost || &ledger.run(heir->run) != &run) continue;
+    for (const Record* base = heir; base != nullptr && base->state == State::lost && base->base;
+         base = ledger.find(base->base->txn)) {
+      reasons.emplace(
+          base->base->version,
+          fmt::format("version {} inherits from it, and its loss is not yet in the archive", heir->version));
+    }
+  }
   return reasons;
 }
 
