@@ -69,6 +69,55 @@ A pack that nothing needs is never needed again, so a late or repeated sweep is 
 prune is in the log, since a recovery would bring it back. The index goes last; a sweep that finds it gone knows that the data
 went before. An unpersisted heir's base is spared: if that heir were lost, its table would be too, and the packs would leak.
 
+## Uploads that land after the sweep
+
+A node is cut off while it drains. Others persist the version, it is pruned and swept, and then the node's upload arrives. The
+[second check](promise-check.md#the-second-check) met this once. The simulator had met it too, but its oracle excused such packs.
+
+| Option | Why not |
+|---|---|
+| The drain checks after its upload | The sender may be dead |
+| Delay the sweep, or sweep once more after a fixed time | A paused machine can outlast any delay. A second sweep needs a stored mark, and the index that named the packs is gone |
+| List every swept version's folder, in turn and for ever | 100,000 requests a round for 100,000 pruned versions, nearly all for nothing |
+| List all of `data/` | The example site keeps about a million packs a version |
+| **List the folders of `data/`, then only those of versions that have ended** | Built. It needed listings with a delimiter |
+
+A swept version that lends nothing has no folder, so it costs nothing. The search stores nothing: each term starts it anew, and it never
+ends. A listing only proposes names. A pack goes if the records say that its version has ended and no bordering kept index names it, so an
+omission only delays.
+
+Lenders are the remaining cost. A task for each would walk their patch once each, which is quadratic in a line of heirs, so a patch
+is one task. With 100,000 lenders in a line, that step holds the coordinator for 39 to 53 ms (three runs on a busy machine), once in 2.8 hours. With 100,000 pruned versions that lend
+nothing, the first three hours of a term take 11 listings. `Sweeps.*` in `commit_test` has both cases.
+
+The search uses new stages of the sweep's task. A new kind of task would be unreadable to a node that has not yet been upgraded.
+
+**Lost and unknown versions.** A version that is lost while it drains leaves packs too. Only a prune may delete, so they go when one has taken
+a later version of the run, and when the losses of the version and all its heirs are in the log. Packs of a transaction with no record stay. No
+prune can name their run, and a cluster that has been superseded cannot tell whether its successor took that transaction in from a testimony.
+
+In the simulator, 3% of uploads during faults now land up to 15 s after their sender gave up, and listings omit 30% of their names. The excuse
+is gone from the oracle.
+
+| Build | Failing seeds | Of |
+|---|---|---|
+| No search | 315, with packs left | 2,000 |
+| A search that asks no kept version | 531, deleting what is needed | 2,000 |
+| The search | None on a rule of pruning. It deleted 9,215 strays, 39 of them of lost versions | 30,000 |
+
+Two of those 30,000 failed in the catalog. In one, a recovery on each side of a partition never finished its founding. In the other, which pruned
+nothing, a guarded record was lost after a roll-back and several wiped disks; that seed, 24893, fails at 78d39d1 too.
+
+## Wrong guess: a lost heir leaks
+
+The design review feared for packs that a sweep spares for an heir that is then lost. But only an unpersisted version can be lost, and no prune takes
+its base, so a sweep spares packs only for versions that are in the log. The oracle now demands that. It held in the 30,000 seeds, in which 742 heirs were
+lost; with unpersisted heirs' bases prunable, it fails in 348 of 2,000.
+
+Reading that code showed the opposite danger. An heir can be marked lost while its publication as persisted is under way. Its base could then be pruned, and
+with more than 64 changes waiting, the prune could reach the log before the loss. A recovery at that moment would bring the heir back without its base's
+packs. No seed has shown it. The base is now spared until the loss is in the log.
+
 ## Late orders
 
 Any query may be repeated late. A late "prune by this rule" would take versions written since, so the client first asks for a

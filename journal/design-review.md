@@ -60,7 +60,7 @@ only four were the same to the letter. It found none of the duplicates above, wh
 | `commit::wall_time` | It is the one clock in that folder. Only nodes and commands call it |
 | `cairn up` looks for the words "cairn recover" in a node's problem | It should be a field of the status, which is a change to the public interface |
 | The catalog's CRC-32 | It is another polynomial, and stored |
-| Space after a lost heir | Packs of a pruned version that were spared for an heir stay in the archive if that heir is then lost. This was seen by reading, and not tried |
+| Space after a lost heir | By reading, packs that were spared for an heir seemed to stay if that heir is then lost. When tried, [it could not happen](bases-and-pruning.md#wrong-guess-a-lost-heir-leaks) |
 
 ## Second review: the insides
 

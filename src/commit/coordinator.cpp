@@ -121,6 +121,7 @@ void Coordinator::step() {
     repair_.advance(versions_);
     apply_rules(state_);
     sweep_.advance();
+    strays_.advance();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
   drain_.advance();

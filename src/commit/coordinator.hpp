@@ -4,6 +4,7 @@
 
 #include "commit/admission.hpp"
 #include "commit/drain_plan.hpp"
+#include "commit/stray_plan.hpp"
 #include "commit/sweep_plan.hpp"
 #include "commit/turnover.hpp"
 
@@ -41,6 +42,7 @@ class Coordinator {
   RepairPlan repair_;
   Turnover turnover_{state_, versions_, repair_};
   SweepPlan sweep_{state_};
+  StrayPlan strays_{state_};
   Outbox outbox_;
 
   bool serving_ = false;

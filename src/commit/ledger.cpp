@@ -115,6 +115,10 @@ void Ledger::index(const Record& record) {
 
   if (run.rule.keep) changed_runs_.insert(record.run);
   if (record.gone_for_good() && !record.swept) unswept_.insert(record.txn);
+  if (record.swept) {
+    last_swept_ = record.txn;
+    run.highest_swept = std::max(run.highest_swept, record.version);
+  }
   if (record.state == State::open) run.open[record.version] = record.txn;
   if (record.readable()) run.readable[record.version] = record.txn;
   if (record.state == State::committed) {

@@ -20,6 +20,7 @@ class Ledger {
     std::map<VersionId, TxnId> readable;
     std::map<VersionId, TxnId> open;
     std::multimap<TxnId, TxnId> heirs;  ///< For each base, the attempts that named it.
+    VersionId highest_swept = 0;
     Rule rule;
   };
 
@@ -42,6 +43,8 @@ class Ledger {
   const std::set<TxnId>& unpublished() const { return unpublished_; }
   /// Versions that are gone for good, whose bytes are still to be freed.
   const std::set<TxnId>& unswept() const { return unswept_; }
+  /// The latest version to be swept, or for a ledger just loaded any that is.
+  TxnId last_swept() const { return last_swept_; }
   const std::map<CredentialId, Grant>& grants() const { return grants_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
@@ -73,6 +76,7 @@ class Ledger {
   Totals unpersisted_totals_;
   std::set<TxnId> unpublished_;
   std::set<TxnId> unswept_;
+  TxnId last_swept_ = TxnId::none;
   std::set<std::string> changed_runs_;
   std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
   std::uint64_t bundles_ = 0;

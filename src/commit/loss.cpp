@@ -15,16 +15,30 @@ void lose(CoordinatorState& state, Record record, std::string_view reason) {
   state.announce(record);
 }
 
+// Each comes before those that inherit from it.
+std::vector<TxnId> with_heirs(const Ledger& ledger, const Record& base) {
+  std::vector<TxnId> line{base.txn};
+  for (std::size_t next = 0; next < line.size(); ++next) {
+    const auto [first, end] = ledger.run(base.run).heirs.equal_range(line[next]);
+    for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
+  }
+  return line;
+}
+
 }  // namespace
+
+bool lost_for_good(const Ledger& ledger, const Record& record) {
+  const auto ended = [&](TxnId txn) {
+    const Record& one = ledger.at(txn);
+    return one.state == State::aborted || (one.state == State::lost && one.published >= one.revision);
+  };
+  return record.state == State::lost && std::ranges::all_of(with_heirs(ledger, record), ended);
+}
 
 std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
                                     std::string_view reason) {
   const Record& base = state.ledger.at(txn);
-  std::vector<TxnId> line{txn};
-  for (std::size_t next = 0; next < line.size(); ++next) {
-    const auto [first, end] = state.ledger.run(base.run).heirs.equal_range(line[next]);
-    for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
-  }
+  const std::vector<TxnId> line = with_heirs(state.ledger, base);
   // Heirs go first, so that a crash leaves none without its base.
   const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);
   std::vector<Record> lost;

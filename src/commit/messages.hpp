@@ -134,14 +134,18 @@ struct PublishTask {
   LogPayload payload;
 };
 
-/// Deletes a portion of a pruned version's packs from the archive.
+/// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
+/// transactions that have packs there, and `strays` deletes the packs that are listed under those that have
+/// `ended`. The portion of these two is a swept version's, so a node that does not know them only sweeps its
+/// index again.
 struct SweepTask {
-  enum class Stage : std::uint8_t { data, index };
+  enum class Stage : std::uint8_t { data, index, find, strays };
 
   Portion portion;
   Stage stage = Stage::data;
   std::string run;
   std::vector<format::FrameRef> kept;  ///< The indexes of versions whose packs must stay.
+  std::vector<TxnId> ended;
 };
 
 using TaskId = std::uint64_t;
@@ -156,6 +160,7 @@ struct TaskResult {
   std::uint64_t position = 0;     ///< Publish: the first free one.
   std::vector<Record> met;        ///< Publish: from entries that it had to pass.
   bool superseded = false;        ///< Publish: another cluster has taken the archive.
+  std::vector<TxnId> found;       ///< A sweep's `find`: in order.
 };
 
 struct NodeFacts {

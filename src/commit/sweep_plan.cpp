@@ -9,26 +9,25 @@ constexpr std::size_t most_tried = 32;
 
 }  // namespace
 
-std::vector<format::FrameRef> nearest_kept(const Ledger& ledger, const Record& pruned) {
+Patch patch_of(const Ledger& ledger, const Record& pruned) {
   const Record* top = &pruned;
   while (top->base && ledger.at(top->base->txn).gone_for_good()) top = &ledger.at(top->base->txn);
 
-  std::vector<format::FrameRef> roots;
-  if (top->base) roots.push_back(ledger.at(top->base->txn).root);
+  Patch patch{{top->txn}};
+  if (top->base) patch.kept.push_back(ledger.at(top->base->txn).root);
   const auto& heirs = ledger.run(pruned.run).heirs;
-  for (std::vector<TxnId> bases{top->txn}; !bases.empty();) {
-    const auto [first, end] = heirs.equal_range(bases.back());
-    bases.pop_back();
+  for (std::size_t next = 0; next < patch.pruned.size(); ++next) {
+    const auto [first, end] = heirs.equal_range(patch.pruned[next]);
     for (auto entry = first; entry != end; ++entry) {
       const Record& heir = ledger.at(entry->second);
       if (heir.gone_for_good()) {
-        bases.push_back(heir.txn);
+        patch.pruned.push_back(heir.txn);
       } else if (heir.readable() || heir.state == State::pruned) {
-        roots.push_back(heir.root);
+        patch.kept.push_back(heir.root);
       }
     }
   }
-  return roots;
+  return patch;
 }
 
 void SweepPlan::start(const Record& record, Sweep& sweep) {
@@ -37,7 +36,7 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   sweep.spread.emplace(record, data ? state_.roster.up_nodes().size() : 1,
                        [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
                          SweepTask task{portion, stage, record.run};
-                         if (data) task.kept = nearest_kept(ledger, record);
+                         if (data) task.kept = patch_of(ledger, record).kept;
                          return task;
                        });
 }

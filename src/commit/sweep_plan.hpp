@@ -6,9 +6,15 @@
 
 namespace cairn::commit {
 
-/// The indexes of the nearest versions that are kept and may refer to the same packs as a pruned one.
-/// A pack passes only from a base to its heirs, so if a further version needs one, one of these does too.
-std::vector<format::FrameRef> nearest_kept(const Ledger& ledger, const Record& pruned);
+/// Versions that are gone for good, and are joined to each other as bases and heirs.
+struct Patch {
+  std::vector<TxnId> pruned;
+  /// The indexes of the nearest versions that are kept and may refer to the same packs. A pack passes only
+  /// from a base to its heirs, so if a further version needs one, one of these does too.
+  std::vector<format::FrameRef> kept;
+};
+
+Patch patch_of(const Ledger& ledger, const Record& pruned);
 
 class SweepPlan {
  public:

@@ -1,7 +1,11 @@
 #include "node/sweep.hpp"
 
+#include <charconv>
+#include <random>
 #include <set>
+#include <unordered_set>
 
+#include "client/read/archived_frames.hpp"
 #include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 
@@ -10,12 +14,23 @@ namespace {
 
 constexpr Millis patience = 20s;
 
+// More would not fit in a message.
+constexpr std::size_t most_found = 500'000;
+
 using Packs = std::set<format::PackId>;
+using Stage = commit::SweepTask::Stage;
+
+void visit_borrowed_packs(Resources& node, const format::FrameRef& root, const std::stop_token& stop,
+                          const std::function<void(const format::PackId&)>& visit) {
+  client::SegmentReader reader(node.session, {patience, stop});
+  format::visit_borrowed(client::open_index(reader, root, nullptr),
+                         [&](const format::SegmentRef& segment) { visit(segment.id.pack); });
+}
 
 // The packs that a pruned version refers to, or as many as its index still shows. The index is deleted only
 // after the data, so if some of it is gone, an earlier sweep has done the rest.
 Packs packs_of(Resources& node, const commit::SweepTask& task, const std::stop_token& stop) {
-  const bool data = task.stage == commit::SweepTask::Stage::data;
+  const bool data = task.stage == Stage::data;
   Packs packs;
   const auto note = [&](const format::SegmentRef& segment) {
     const format::PackId& pack = segment.id.pack;
@@ -36,9 +51,7 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
     // It may have been pruned since this task was made, and still have heirs that need its packs.
     std::erase_if(packs, [&](const format::PackId& pack) { return pack.txn == root.segment.id.pack.txn; });
     if (packs.empty()) return;
-    client::SegmentReader reader(node.session, {patience, stop});
-    format::visit_borrowed(client::open_index(reader, root, nullptr),
-                           [&](const format::SegmentRef& segment) { packs.erase(segment.id.pack); });
+    visit_borrowed_packs(node, root, stop, [&](const format::PackId& pack) { packs.erase(pack); });
   }
   // Indexes come from writers, so they could name any pack, another run's too.
   std::map<TxnId, bool> gone;
@@ -52,25 +65,68 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
   });
 }
 
-}  // namespace
-
-void sweep(Resources& node, Background& background, const commit::SweepTask& task,
-           const std::stop_token& stop) {
-  Packs packs = packs_of(node, task, stop);
-  spare_needed(node, task, packs, stop);
-  std::set<std::string> names;
-  for (const format::PackId& pack : packs) names.insert(object_name(pack));
-  if (task.stage == commit::SweepTask::Stage::index) {
-    // An index that is half deleted no longer shows all of its own packs.
-    const std::string name = object_name(task.portion.root.segment.id.pack);
-    const std::string prefix = name.substr(0, name.find('-') + 1);
-    std::ranges::move(node.archive->list(prefix, {patience, stop}), std::inserter(names, names.end()));
-  }
+void remove_all(Resources& node, Background& background, const std::set<std::string>& names,
+                const std::stop_token& stop) {
   std::vector<Background::Job> jobs;
   jobs.reserve(names.size());
   for (const std::string& name : names)
     jobs.push_back({1, [&] { node.archive->remove(name, {patience, stop}); }});
   background.run_all(jobs, stop);
+}
+
+void sweep_pruned(Resources& node, Background& background, const commit::SweepTask& task,
+                  const std::stop_token& stop) {
+  Packs packs = packs_of(node, task, stop);
+  spare_needed(node, task, packs, stop);
+  std::set<std::string> names;
+  for (const format::PackId& pack : packs) names.insert(object_name(pack));
+  if (task.stage == Stage::index) {
+    // An index that is half deleted no longer shows all of its own packs.
+    const std::string name = object_name(task.portion.root.segment.id.pack);
+    const std::string prefix = name.substr(0, name.find('-') + 1);
+    std::ranges::move(node.archive->list(prefix, {patience, stop}), std::inserter(names, names.end()));
+  }
+  remove_all(node, background, names, stop);
+}
+
+std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
+  std::vector<TxnId> all;
+  for (const std::string& folder :
+       node.archive->list_folders(std::string(client::packs_folder), {patience, stop})) {
+    std::uint64_t number = 0;
+    std::from_chars(&folder[client::packs_folder.size()], &folder.back(), number, 16);
+    if (client::folder_name(TxnId{number}) == folder) all.push_back(TxnId{number});
+  }
+  std::vector<TxnId> found;
+  std::ranges::sample(all, std::back_inserter(found), most_found, std::mt19937_64(random_u64()));
+  return found;
+}
+
+// The listings only propose names. It is the records and the kept indexes that say which may go.
+void sweep_strays(Resources& node, Background& background, const commit::SweepTask& task,
+                  const std::stop_token& stop) {
+  // Hashes take less memory than names, and a clash can only spare a pack.
+  const std::hash<std::string> hash;
+  std::unordered_set<std::size_t> needed;
+  for (const format::FrameRef& root : task.kept)
+    visit_borrowed_packs(node, root, stop,
+                         [&](const format::PackId& pack) { needed.insert(hash(object_name(pack))); });
+  for (const TxnId txn : task.ended) {
+    std::set<std::string> strays;
+    for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
+      if (!needed.contains(hash(name))) strays.insert(std::move(name));
+    }
+    remove_all(node, background, strays, stop);
+  }
+}
+
+}  // namespace
+
+commit::TaskResult sweep(Resources& node, Background& background, const commit::SweepTask& task,
+                         const std::stop_token& stop) {
+  if (task.stage == Stage::find) return {.found = find_txns(node, stop)};
+  (task.stage == Stage::strays ? sweep_strays : sweep_pruned)(node, background, task, stop);
+  return {};
 }
 
 }  // namespace cairn::node

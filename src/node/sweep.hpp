@@ -1,4 +1,4 @@
-// Deletes a pruned version's packs from the archive, sparing those that kept versions refer to.
+// Deletes pruned versions' packs from the archive, sparing those that kept versions refer to.
 #pragma once
 
 #include "node/background.hpp"
@@ -6,7 +6,7 @@
 namespace cairn::node {
 
 /// May be repeated, and may run late: a pack that nothing needs is never needed again.
-void sweep(Resources& node, Background& background, const commit::SweepTask& task,
-           const std::stop_token& stop);
+commit::TaskResult sweep(Resources& node, Background& background, const commit::SweepTask& task,
+                         const std::stop_token& stop);
 
 }  // namespace cairn::node

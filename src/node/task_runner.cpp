@@ -31,8 +31,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const std::stop_tok
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
-  if (const auto* pruned = std::get_if<commit::SweepTask>(&task))
-    return sweep(node_, sweeps_, *pruned, stop), commit::TaskResult{};
+  if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) return sweep(node_, sweeps_, *pruned, stop);
   drain(node_, drains_, std::get<commit::DrainTask>(task).portion, stop);
   return {};
 }

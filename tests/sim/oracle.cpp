@@ -15,6 +15,13 @@ bool may_follow(State before, State after) {
   return before == after || (before == State::persisted && after == State::pruned);
 }
 
+bool pruned_above(const std::map<TxnId, Record>& records, const Record& record) {
+  return std::ranges::any_of(records, [&](const auto& entry) {
+    const Record& other = entry.second;
+    return other.run == record.run && other.state == State::pruned && other.version > record.version;
+  });
+}
+
 }  // namespace
 
 void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since) {
@@ -116,7 +123,7 @@ void Oracle::take_record(Book& book, const Record& record) {
            name_of(record));
   } else if (record.state == State::lost) {
     ++world_.counts["versions lost"];
-
+    if (record.base) ++world_.counts["heirs lost"];
     given_up_.insert(record.txn);
   } else if (record.state == State::aborted) {
     ++world_.counts[record.ending.code == Errc::buffer_full ? "aborts for room" : "other aborts"];
@@ -159,6 +166,11 @@ void Oracle::take_prune(Book& book, const Record& record) {
 
 void Oracle::deleting(SegmentNumber number) {
   ++world_.counts["packs deleted"];
+  const TxnId owner = world_.tiers.segment(number).ref.id.pack.txn;
+  const bool lost = logged_.contains(owner) && logged_.at(owner).state == State::lost;
+  if (lost) ++world_.counts["packs of lost versions deleted"];
+  demand(gone_for_good(owner) || (lost && pruned_above(logged_, logged_.at(owner))),
+         "a sweep deletes a pack of {}, which no prune has reached", label(owner));
   const auto check = [&](const Record& record) {
     demand(!record.readable() || gone_for_good(record.txn) ||
                std::ranges::count(world_.tiers.index(record.root).needed(), number) == 0,
@@ -166,6 +178,12 @@ void Oracle::deleting(SegmentNumber number) {
   };
   for (const auto& [txn, record] : logged_) check(record);
   for (const auto& [txn, record] : records()) check(record);
+}
+
+void Oracle::sparing(const format::FrameRef& root) {
+  const TxnId txn = root.segment.id.pack.txn;
+  demand(logged_.contains(txn) && logged_.at(txn).state != State::lost,
+         "a sweep spares packs for {}, which is not persisted", label(txn));
 }
 
 bool Oracle::gone_for_good(TxnId txn) {
@@ -176,11 +194,11 @@ bool Oracle::swept() {
   std::set<SegmentNumber> left;
   for (const bool pruned : {true, false}) {
     for (const auto& [txn, record] : records()) {
-      if (pruned ? record.state != State::pruned : !record.readable()) continue;
+      const bool taken =
+          record.state == State::pruned || (record.state == State::lost && pruned_above(records(), record));
+      if (pruned ? !taken : !record.readable()) continue;
       for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
-        // A drain that nobody waits for any more may upload a pack again.
-        const Segment& segment = world_.tiers.segment(number);
-        if (pruned && segment.archived && !segment.uploaded_late) left.insert(number);
+        if (pruned && world_.tiers.segment(number).archived) left.insert(number);
         if (!pruned) left.erase(number);
       }
     }

@@ -27,6 +27,8 @@ class Oracle {
 
   /// A sweep deletes the segment from the archive.
   void deleting(SegmentNumber number);
+  /// A sweep spares what that index needs.
+  void sparing(const format::FrameRef& root);
 
   // What leaves a coordinator.
   void ruled(Incarnation incarnation, const commit::Verdict& verdict);
@@ -41,7 +43,7 @@ class Oracle {
   void check_data();
   /// Whether every unpersisted version has each shard on its node, where there is room.
   bool repaired();
-  /// Whether the archive holds nothing that only pruned versions refer to.
+  /// Whether the archive holds nothing that only pruned versions refer to, or lost ones below them.
   bool swept();
 
   /// The latest catalog that has been founded, and what it holds.

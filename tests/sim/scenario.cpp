@@ -151,6 +151,7 @@ class Scenario {
   }
 
   std::string leftovers() {
+    if (world_.tiers.late_uploads > 0) return "an upload has yet to land";
     if (!world_.oracle.swept()) return "the archive keeps what only pruned versions need";
     std::uint32_t coordinators = 0;
     for (const auto& node : world_.nodes) {

@@ -7,6 +7,7 @@ namespace cairn::sim {
 namespace {
 
 using commit::TaskResult;
+using Stage = commit::SweepTask::Stage;
 /// Empty to take another step.
 using Step = std::optional<TaskResult>;
 
@@ -115,12 +116,21 @@ class Work : public std::enable_shared_from_this<Work> {
       if (!task.portion.covers(tiers.segment(number).ref.id.pack)) continue;
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
       if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
+      if (!world_.calm && !world_.plan.single_failure && world_.random.percent(3)) return land_late(number);
       if (!std::exchange(tiers.segment(number).archived, true))
         node_.sent_bytes += tiers.segment(number).ref.length;
-      tiers.segment(number).uploaded_late =
-          world_.oracle.gone_for_good(tiers.segment(number).ref.id.pack.txn);
     }
     return TaskResult{};
+  }
+
+  // The upload no longer depends on its sender, who may die meanwhile.
+  TaskResult land_late(SegmentNumber number) {
+    ++world_.tiers.late_uploads;
+    world_.schedule.after(world_.outside, world_.random.between(1ms, 15s), [&world = world_, number] {
+      --world.tiers.late_uploads;
+      if (!std::exchange(world.tiers.segment(number).archived, true)) ++world.counts["uploads landed late"];
+    });
+    return failed(Errc::unavailable, "an upload is not answered");
   }
 
   Step step(const commit::PublishTask& task) {
@@ -153,21 +163,24 @@ class Work : public std::enable_shared_from_this<Work> {
     if (result_) {
       const SegmentNumber number = doomed_.extract(doomed_.begin()).value();
       world_.oracle.deleting(number);
+      if (task.stage == Stage::strays) ++world_.counts["strays deleted"];
       tiers.segment(number).archived = false;
       return {};
     }
-    const Index& index = tiers.index(task.portion.root);
-    const Errc own = read(index.segments.back());
-    if (own == Errc::unavailable) return failed(own, "no index");
-    for (const SegmentNumber number : index.needed()) {
-      const format::PackId& pack = tiers.segment(number).ref.id.pack;
-      const bool data = number != index.segments.back();
-      if (data == (task.stage == commit::SweepTask::Stage::data) && (own == Errc::ok || !data) &&
-          task.portion.covers(pack) && world_.oracle.gone_for_good(pack.txn)) {
-        doomed_.insert(number);
+    if (task.stage == Stage::find) {
+      TaskResult result;
+      for (const auto& [txn, packs] : tiers.archived()) {
+        if (is_listed()) result.found.push_back(txn);
       }
+      return result;
+    }
+    if (task.stage == Stage::strays) {
+      doom_listed(task);
+    } else if (!doom_indexed(task)) {
+      return failed(Errc::unavailable, "no index");
     }
     for (const format::FrameRef& root : task.kept) {
+      world_.oracle.sparing(root);
       const Index& kept = tiers.index(root);
       if (const Errc code = read(kept.segments.back()); code != Errc::ok)
         return failed(code, "no kept index");
@@ -176,6 +189,32 @@ class Work : public std::enable_shared_from_this<Work> {
     result_.emplace();
     return {};
   }
+
+  bool doom_indexed(const commit::SweepTask& task) {
+    const Index& index = world_.tiers.index(task.portion.root);
+    const Errc own = read(index.segments.back());
+    if (own == Errc::unavailable) return false;
+    for (const SegmentNumber number : index.needed()) {
+      const format::PackId& pack = world_.tiers.segment(number).ref.id.pack;
+      const bool data = number != index.segments.back();
+      if (data == (task.stage == Stage::data) && (own == Errc::ok || !data) && task.portion.covers(pack) &&
+          world_.oracle.gone_for_good(pack.txn)) {
+        doomed_.insert(number);
+      }
+    }
+    return true;
+  }
+
+  void doom_listed(const commit::SweepTask& task) {
+    auto packs = world_.tiers.archived();
+    for (const TxnId txn : task.ended) {
+      for (const SegmentNumber number : packs[txn]) {
+        if (is_listed()) doomed_.insert(number);
+      }
+    }
+  }
+
+  bool is_listed() { return world_.calm || world_.random.percent(70); }
 
   bool archive_answers() {
     return world_.tiers.archive_up && !world_.random.percent(world_.schedule.weather.lost);

@@ -42,6 +42,14 @@ format::FrameRef Tiers::add_index(Index index) {
   return indexes_.emplace(format::FrameRef{own, 0, own.length}, std::move(index)).first->first;
 }
 
+std::map<TxnId, std::vector<SegmentNumber>> Tiers::archived() const {
+  std::map<TxnId, std::vector<SegmentNumber>> packs;
+  for (const Segment& segment : segments_) {
+    if (segment.archived) packs[segment.ref.id.pack.txn].push_back(segment.ref.id.pack.number);
+  }
+  return packs;
+}
+
 std::uint64_t Tiers::bytes(NodeId node, bool pinned_only) const {
   std::uint64_t sum = 0;
   for (const auto& [txn, held] : disks[node].txns) {

@@ -18,7 +18,6 @@ using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its slot.
 struct Segment {
   format::SegmentRef ref;
   bool archived = false;
-  bool uploaded_late = false;  ///< After its version was pruned.
   /// Every slot that a node has held, with each life of the node in which it did.
   std::set<std::tuple<std::uint8_t, NodeId, std::uint32_t>> copies;
   std::set<std::uint32_t> blows;  ///< The faults that destroyed one of its shards.
@@ -79,6 +78,9 @@ class Tiers {
   format::FrameRef add_index(Index index);
   const Index& index(const format::FrameRef& root) const { return indexes_.at(root); }
 
+  /// The archive's packs, by their transactions.
+  std::map<TxnId, std::vector<SegmentNumber>> archived() const;
+
   /// Stores a shard, evicting if need be. Fails with BufferFull or IoError.
   Errc put(NodeId node, Shard shard);
   bool holds(NodeId node, Shard shard) const;
@@ -98,6 +100,7 @@ class Tiers {
   std::vector<LogEntry> log{1};
   Incarnation reserved = 1;  ///< The last that the archive has given out.
   bool archive_up = true;
+  std::uint32_t late_uploads = 0;  ///< Given up by their senders, and yet to land.
 
  private:
   std::uint64_t shard_bytes(Shard shard) const { return segments_[shard.first].ref.shard_bytes(); }

@@ -1,15 +1,21 @@
 """Pruning frees the archive's bytes, and never those of a kept version, whatever fails meanwhile."""
 
+from pathlib import Path
+
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, NOT_FOUND, MiB, block, check, content, drain_held, info, put, put_cold,
                      shard_files)
 
 
-def archived_bytes(cluster: Cluster) -> int:
+def archived_packs(cluster: Cluster) -> dict[Path, bytes]:
     try:
-        return sum(file.stat().st_size for file in (cluster.dir / "archive").rglob("data/*/*"))
+        return {file: file.read_bytes() for file in (cluster.dir / "archive").rglob("data/*/*")}
     except FileNotFoundError:  # A sweep is under way.
-        return archived_bytes(cluster)
+        return archived_packs(cluster)
+
+
+def archived_bytes(cluster: Cluster) -> int:
+    return sum(map(len, archived_packs(cluster).values()))
 
 
 def wait_archived(cluster: Cluster, *versions: int, borrowed: int = 0) -> None:
@@ -66,6 +72,31 @@ def test_a_prune_is_finished_after_every_node_crashed_during_it(cluster: Cluster
     for version in (5, 10, 12):
         cluster.run("evict", "r", version)
         check(cluster, "r", version, MiB)
+
+
+def test_uploads_that_land_after_the_sweep_are_deleted_too(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 9 * MiB)
+    lent = archived_packs(cluster)
+    put_on(cluster, 2, 1, "extra")
+    put_on(cluster, 3, 2, "extra")
+    cluster.run("persist", "r", 3)
+    uploads = archived_packs(cluster)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_archived(cluster, 3, borrowed=9 * MiB)
+    wait_for("the indexes to go", lambda: sum("index" in pack.name for pack in archived_packs(cluster)) == 1)
+    wanted = archived_packs(cluster)
+    assert len(uploads) - len(wanted) == 3 and len(wanted.keys() & lent.keys()) == 1
+
+    # No node remembers the sweep, and the catalog has no word on the last of these.
+    cluster.kill(*range(6))
+    unknown = {next(iter(lent)).parent.with_name("0001000000000001") / "0-00000000-0": b"unknown"}
+    for pack, data in {**uploads, **unknown}.items():
+        pack.parent.mkdir(exist_ok=True)
+        pack.write_bytes(data)
+    cluster.up()
+    wait_for("the strays to go", lambda: archived_packs(cluster) == {**wanted, **unknown})
+    cluster.run("evict", "r", 3)
+    assert cluster.run("get", "r", 3, "data").out == content("r", 1, 9 * MiB)
 
 
 def test_nothing_is_deleted_for_versions_that_are_not_yet_persisted(cluster: Cluster) -> None:

@@ -5,9 +5,11 @@
 
 namespace cairn::client {
 
+std::string folder_name(TxnId txn) { return fmt::format("{}{:016x}/", packs_folder, number_of(txn)); }
+
 std::string object_name(const format::PackId& pack) {
   const std::string writer = pack.rank == format::index_rank ? "index" : std::to_string(pack.rank);
-  return fmt::format("data/{:016x}/{}-{:08x}-{}", number_of(pack.txn), writer, pack.nonce, pack.number);
+  return fmt::format("{}{}-{:08x}-{}", folder_name(pack.txn), writer, pack.nonce, pack.number);
 }
 
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience) {

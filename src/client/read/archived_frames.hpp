@@ -6,6 +6,10 @@
 
 namespace cairn::client {
 
+constexpr std::string_view packs_folder = "data/";
+
+/// The folder of a transaction's packs in the archive.
+std::string folder_name(TxnId txn);
 /// The name of a pack's object in the archive.
 std::string object_name(const format::PackId& pack);
 

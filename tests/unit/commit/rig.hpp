@@ -106,6 +106,7 @@ class Rig {
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
   bool log_answers = false;
+  std::function<TaskResult(const SweepTask&)> sweep;
 
  private:
   void store(const std::vector<catalog::Change>& changes) {
@@ -120,6 +121,7 @@ class Rig {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
       return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
     }
+    if (const auto* order = std::get_if<SweepTask>(&task); order != nullptr && sweep) return sweep(*order);
     if (log_answers && std::holds_alternative<PublishTask>(task)) return TaskResult{};
     if (!std::holds_alternative<RepairTask>(task)) return std::nullopt;
     ++repairs;

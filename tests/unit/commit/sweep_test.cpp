@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Stage = SweepTask::Stage;
+
+TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
+format::FrameRef root_of(VersionId version) { return {{{{txn_of(version)}}, 100, Rig::everywhere}, 0, 100}; }
+
+class Sweeps : public testing::Test {
+ protected:
+  Sweeps() {
+    rig.sweep = [this](const SweepTask& task) {
+      tasks[task.stage].push_back(task);
+      return task.stage == Stage::find ? TaskResult{.found = folders} : TaskResult{trouble};
+    };
+  }
+
+  /// The next coordinator finds it in the catalog. If it is gone for good, it is swept.
+  void add(VersionId version, State state, std::optional<VersionId> base = {}, bool published = true) {
+    Record record{txn_of(version), "run", version, "job", 0, 1, state, version};
+    record.root = root_of(version);
+    record.revision = 2;
+    record.published = published ? 2 : 1;
+    record.swept = record.gone_for_good();
+    if (base) record.base = {*base, txn_of(*base)};
+    Ledger ledger({});
+    ledger.save(record);
+    for (const catalog::Change& change : ledger.take_changes()) rig.catalog[change.key] = *change.value;
+  }
+
+  void serve(Millis time) {
+    rig.fail_over();
+    rig.pass(time);
+  }
+
+  std::set<TxnId> ended() {
+    std::set<TxnId> all;
+    for (const SweepTask& task : tasks[Stage::strays]) all.insert(task.ended.begin(), task.ended.end());
+    return all;
+  }
+
+  PruneReport prune() { return rig.ask(query::Prune{"run", {1}, {1, 2, 3, 4}}).prune; }
+
+  Rig rig;
+  std::vector<TxnId> folders;
+  Status trouble;
+  std::map<Stage, std::vector<SweepTask>> tasks;
+};
+
+TEST_F(Sweeps, NothingIsSearchedBeforeAPrune) {
+  add(1, State::lost);
+  add(2, State::persisted);
+  serve(1min);
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+TEST_F(Sweeps, StraysAreSoughtOnlyWhereTheRecordsAllow) {
+  add(1, State::lost);
+  add(2, State::lost, {}, false);
+  add(3, State::lost);
+  add(4, State::lost, 3, false);
+  add(5, State::persisted);
+  add(6, State::pruned);
+  add(7, State::pruned, {}, false);
+  add(8, State::lost);
+  add(9, State::committed);
+  for (VersionId version = 1; version <= 10; ++version) folders.push_back(txn_of(version));
+  serve(10s);
+  EXPECT_THAT(ended(), ElementsAre(txn_of(1), txn_of(6)));
+}
+
+TEST_F(Sweeps, AnUploadIsFoundHoweverLateAndAtLittleCost) {
+  constexpr VersionId pruned = 100'000;
+  for (VersionId version = 1; version <= pruned; ++version) add(version, State::pruned);
+  serve(3h);
+  EXPECT_EQ(tasks[Stage::find].size(), 11);
+  EXPECT_THAT(ended(), IsEmpty());
+  folders = {txn_of(7)};
+  rig.pass(StrayPlan::longest_rest);
+  EXPECT_THAT(ended(), ElementsAre(txn_of(7)));
+}
+
+TEST_F(Sweeps, ALineOfLendersIsOneTaskAndEarnsALongRest) {
+  constexpr VersionId lenders = 100'000;
+  add(1, State::pruned);
+  for (VersionId version = 2; version <= lenders; ++version) add(version, State::pruned, version - 1);
+  add(lenders + 1, State::persisted, lenders);
+  for (VersionId version = 1; version <= lenders + 1; ++version) folders.push_back(txn_of(version));
+  serve(2h);
+  ASSERT_EQ(tasks[Stage::strays].size(), 1);
+  EXPECT_EQ(tasks[Stage::strays][0].ended.size(), lenders);
+  EXPECT_THAT(tasks[Stage::strays][0].kept, ElementsAre(root_of(lenders + 1)));
+}
+
+TEST_F(Sweeps, AFailureHoldsUpNoOtherVersionAndIsSoonTriedAgain) {
+  add(1, State::pruned);
+  add(2, State::pruned);
+  folders = {txn_of(1), txn_of(2)};
+  trouble = {Errc::unavailable, "no index"};
+  serve(3 * StrayPlan::shortest_rest);
+  EXPECT_THAT(ended(), ElementsAre(txn_of(1), txn_of(2)));
+  EXPECT_EQ(tasks[Stage::strays].size(), 4);
+}
+
+TEST_F(Sweeps, NoneSparesPacksForAnHeirThatCanStillBeLost) {
+  add(1, State::persisted);
+  add(2, State::committed, 1);
+  add(3, State::persisted);
+  rig.log_answers = true;
+  serve(1s);
+  EXPECT_THAT(prune().pruned, IsEmpty());
+  rig.ask(query::Lose{txn_of(2), "too many nodes failed"});
+  rig.pass(1s);
+  EXPECT_THAT(prune().pruned, ElementsAre(1));
+  rig.pass(1s);
+  ASSERT_EQ(tasks[Stage::data].size(), 1);
+  EXPECT_THAT(tasks[Stage::data][0].kept, IsEmpty());
+}
+
+TEST_F(Sweeps, ABaseIsSparedUntilTheLossOfEveryHeirIsInTheLog) {
+  add(1, State::persisted);
+  add(2, State::lost, 1);
+  add(3, State::lost, 2, false);
+  add(4, State::persisted);
+  serve(1s);
+  const PruneReport report = prune();
+  EXPECT_THAT(report.pruned, IsEmpty());
+  EXPECT_EQ(report.spared.size(), 1);
+  rig.log_answers = true;
+  serve(1s);
+  EXPECT_THAT(prune().pruned, ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace cairn::commit
