@@ -88,3 +88,44 @@ disk for each file, and was not built.
 
 Large files are handed to the disk every 8 MiB as they are written. The guess was that this would hide the sync, but the total
 is the same as with a sync afterwards. It was not measured on a slow disk or a slow network, where there is more to overlap.
+
+## How far a restore is from the disk
+
+`files_floor` creates the same files from memory, with no modes or times, and syncs. All figures here are from a shared machine, with the
+contenders taking turns.
+
+Of a restore of 100,000 files of 4 KiB, 0.19 s went to loading the list, 0.45 s to creating the files on 16 threads, and 0.8 s to the
+first `syncfs`, in which the kernel writes the files out one by one. We had suspected the second `syncfs`, which takes 1 to 8 ms.
+
+| The bare program | Seconds |
+|---|---|
+| One `syncfs` at the end | 1.18, 1.09 |
+| Each file handed to the disk by its own thread (`sync_file_range`) | 1.58, 1.56 |
+| The same, 48 files at a time | 1.57, 1.87 |
+| **`syncfs` again and again on another thread, and once at the end** | 0.91, 0.85 |
+| That, and a third of the files handed over by their threads | 1.69 |
+
+The guess that 16 threads would write out faster than the kernel's one was wrong. A restore now syncs early whenever 4,096 more small
+files are written. The kernel reports a failed write only once, so a failure of an early sync fails the restore.
+
+The list now loads in 0.13 s: it is decoded while the blocks are listed, and matched with them in order instead of through a hash table. Threads
+work far apart in the tree, since a sixth of the CPU time was spent waiting for a folder's lock. We left the calls for each file alone: creating ends half a second before the
+writing out does.
+
+| Seconds, three rounds at a load of 60 to 70 | Before | Now | The floor | `cp -r` and `sync` |
+|---|---|---|---|---|
+| 4 KiB each | 1.69, 1.31, 1.40 | 1.25, 1.20, 1.09 | 1.00, 1.06, 0.83 | 3.49, 3.89, 3.98 |
+| Skewed sizes | 1.68, 2.10, 1.45 | 1.32, 1.43, 1.25 | 1.05, 1.16, 0.88 | 3.60, 3.44, 4.07 |
+
+By the medians, `restore` went from 2.8 to 3.3 times the speed of `cp`, and from 2.1 to 2.7. The floor is 3.9 and 3.4 times, so no program that we know
+reaches 5 on this file system.
+
+Large files gained nothing. Medians of five rounds of 1 GiB, at a load of 18:
+
+| Seconds | `restore` | Eight streams | Write-back every 2 MiB | Read into memory | The floor's best | `dd` with direct I/O |
+|---|---|---|---|---|---|---|
+| One file | 0.39 | 0.38 | 0.40 | 0.25 | 0.24 | 0.48 |
+| Eight files | 0.29 | 0.28 | 0.29 | 0.22 | 0.19, in an earlier round | |
+
+So just writing the bytes takes at best about as long as just reading them, and a restore that does both would have to hide one wholly behind
+the other. The floor of large files is erratic, up to 3.2 s. Its profile then shows the clearing of fresh pages, which is slow in this virtual machine.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times save and restore against the C++ library and cp, on a local cluster that it starts and removes.
+"""Times save and restore against the C++ library, cp and the disk, on a local cluster of its own.
 
 The contenders take turns, each round has new data, and every restored tree is compared with its source.
 docs/performance-interfaces.md explains the figures.
@@ -68,7 +68,7 @@ class Bench:
         self.run("sync", "-f", self.folder)
         began = time.monotonic()
         outputs = [self.run(*command) for command in commands]
-        own_clock = commands[0][0] == "files_library"
+        own_clock = commands[0][0] in ("files_library", "files_floor")
         self.times[name].append(float(outputs[0]) if own_clock else time.monotonic() - began)
 
     def write(self, name: str, program: list[object], *words: object) -> None:
@@ -110,12 +110,16 @@ class Bench:
         with self.checked_copy():
             self.timed("cp -r and sync", ["cp", "-r", self.source, self.copy], ["sync", "-f", self.copy])
 
+    def floor(self) -> None:
+        with self.checked_copy():
+            self.timed("floor, from memory", ["files_floor", self.source, self.copy])
+
     def case(self, name: str, make: Callable[[Path], None], rival: Callable[[], None], rounds: int) -> None:
         self.times.clear()
         for number in range(rounds):
             self.source.mkdir()
             make(self.source)
-            for contender in (self.save_and_restore, rival)[::1 if number % 2 == 0 else -1]:
+            for contender in (self.save_and_restore, self.floor, rival)[::1 if number % 2 == 0 else -1]:
                 contender()
             self.discard(self.source)
             self.run("cairn", "prune", "bench", "--keep-last", 1)

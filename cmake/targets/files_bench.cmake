@@ -1,4 +1,6 @@
 if(CAIRN_TESTS)
   add_executable(files_library bench/interfaces/files/library.cpp)
   target_link_libraries(files_library PRIVATE cairn_client)
+  add_executable(files_floor bench/interfaces/files/floor.cpp)
+  target_link_libraries(files_floor PRIVATE cairn_files)
 endif()

@@ -120,7 +120,7 @@ void write_large(const Version& version, const Wanted& wanted, const Task& task,
 }  // namespace
 
 void fill(const Version& version, const Wanted& wanted, const std::vector<Task>& share, Folder tree,
-          unsigned threads, const OnBytes& on_bytes) {
+          unsigned threads, Syncer& syncer, const OnBytes& on_bytes) {
   make_folders(wanted, share, tree, on_bytes);
   std::vector<std::vector<Task>> batches;
   std::vector<Task> large;
@@ -143,8 +143,13 @@ void fill(const Version& version, const Wanted& wanted, const std::vector<Task>&
     batches.back().push_back(task);
     batched += entry.size;
   }
-  Workers(tree, threads).for_each(batches.size(), 1, [&](std::size_t i, Folder& own) {
+  // Threads that create files in one folder wait for each other, so those at work together stay far apart.
+  const std::size_t stride = divide_up(batches.size(), threads);
+  Workers(tree, threads).for_each(stride * threads, 1, [&](std::size_t turn, Folder& own) {
+    const std::size_t i = turn % threads * stride + turn / threads;
+    if (i >= batches.size()) return;
     write_batch(version, wanted, batches[i], own, on_bytes);
+    syncer.wrote_files(batches[i].size());
   });
   Workers(tree, std::min(threads, most_streams)).for_each(large.size(), 1, [&](std::size_t i, Folder& own) {
     write_large(version, wanted, large[i], own, on_bytes);

@@ -2,6 +2,7 @@
 
 #include "files/folder.hpp"
 #include "files/shares.hpp"
+#include "files/syncer.hpp"
 #include "files/wanted.hpp"
 
 namespace cairn::files {
@@ -13,6 +14,6 @@ constexpr unsigned most_streams = 4;
 /// Creates one share's folders and symbolic links in `tree`, and writes its files. Other ranks may be doing
 /// the same with theirs. A file in pieces is left without its properties.
 void fill(const Version& version, const Wanted& wanted, const std::vector<Task>& share, Folder tree,
-          unsigned threads, const OnBytes& on_bytes);
+          unsigned threads, Syncer& syncer, const OnBytes& on_bytes);
 
 }  // namespace cairn::files

@@ -21,11 +21,11 @@ Folder make_target(const std::string& path) {
 }
 
 /// This can take minutes, in which the waiting ranks must not give up.
-void sync(Folder folder, Staging& staging) {
+void sync(Syncer& syncer, Staging& staging) {
   const std::jthread pulses = start_thread([&](const std::stop_token& stop) {
     while (sleep_for(10ms, stop)) staging.pulse();
   });
-  folder.sync();
+  syncer.finish();
 }
 
 }  // namespace
@@ -51,15 +51,17 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
   cut_large_files(wanted.entries, alone ? most_streams : team.ranks);
   const auto shares = deal(wanted.entries, team.ranks);
   const auto fill_share = [&](std::uint32_t share) {
-    fill(version, wanted, shares[share], staging.tree(), me.threads, [&](std::uint64_t bytes) {
+    Syncer syncer(target);
+    fill(version, wanted, shares[share], staging.tree(), me.threads, syncer, [&](std::uint64_t bytes) {
       staging.pulse();
       on_bytes(bytes);
     });
-    sync(target, staging);  // Before any file replaces an old one.
+    sync(syncer, staging);  // Before any file replaces an old one.
   };
   const auto place_tree = [&] {
+    Syncer syncer(target);
     place(wanted.entries, staging.tree(), target, [&] { staging.pulse(); });
-    sync(target, staging);  // Before the target stops looking incomplete.
+    sync(syncer, staging);  // Before the target stops looking incomplete.
   };
   staging.take_part({fill_share, place_tree});
   // Every rank does this, so that none returns before it is done. A folder such as /tmp keeps its own mode.

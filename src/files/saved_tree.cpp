@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <deque>
-#include <unordered_map>
 
+#include "base/crew.hpp"
 #include "base/limits.hpp"
 #include "base/serial.hpp"
 #include "base/text.hpp"
@@ -11,13 +11,55 @@
 namespace cairn::files {
 namespace {
 
-using Sizes = std::unordered_map<std::string, std::uint64_t>;
+/// A version's blocks, less those that have been taken.
+class Blocks {
+ public:
+  explicit Blocks(const Version& version) {
+    blocks_.reserve(version.info().blocks);
+    version.list("", [&](const BlockInfo& block) { blocks_.push_back({block.key, block.size}); });
+  }
 
-std::vector<List> read_lists(const Version& version, const Sizes& blocks) {
+  bool contains(std::string_view key) { return find(key) != nullptr; }
+  /// Returns false if there is no such block of that size.
+  bool take(std::string_view key, std::uint64_t size) {
+    Block* block = find(key);
+    if (block == nullptr || block->size != size) return false;
+    block->taken = true;
+    return true;
+  }
+  void for_each(const std::function<void(const std::string& key, std::uint64_t size)>& visit) const {
+    for (const Block& block : blocks_) {
+      if (!block.taken) visit(block.key, block.size);
+    }
+  }
+
+ private:
+  struct Block {
+    std::string key;
+    std::uint64_t size = 0;
+    bool taken = false;
+  };
+
+  // Files come in the order of their keys, so the block after the last is nearly always the one.
+  Block* find(std::string_view key) {
+    if (next_ == blocks_.size() || blocks_[next_].key != key)
+      next_ = std::ranges::lower_bound(blocks_, key, std::less<>(), &Block::key) - blocks_.begin();
+    if (next_ == blocks_.size() || blocks_[next_].key != key) return nullptr;
+    Block& block = blocks_[next_++];
+    return block.taken ? nullptr : &block;
+  }
+
+  std::vector<Block> blocks_;
+  std::size_t next_ = 0;
+};
+
+std::vector<List> read_lists(const Version& version) {
+  std::map<std::string, std::uint64_t> sizes;
+  version.list(list_prefix, [&](const BlockInfo& block) { sizes.emplace(block.key, block.size); });
   std::deque<std::string> encoded;
   std::vector<ReadRequest> requests;
-  for (std::uint32_t rank = 0; blocks.contains(list_key(rank)); ++rank) {
-    std::string& bytes = encoded.emplace_back(blocks.at(list_key(rank)), '\0');
+  for (std::uint32_t rank = 0; sizes.contains(list_key(rank)); ++rank) {
+    std::string& bytes = encoded.emplace_back(sizes.at(list_key(rank)), '\0');
     requests.push_back({list_key(rank), 0, bytes.data(), bytes.size()});
   }
   version.get_many(requests);
@@ -37,19 +79,17 @@ void merge_by_path(std::vector<Entry>& entries) {
   for (Entry& entry : entries) {
     if (kept > 0 && entries[kept - 1].path == entry.path) {
       entries[kept - 1].digests.merge(entry.digests);
-    } else {
-      std::swap(entries[kept++], entry);
+    } else if (Entry& place = entries[kept++]; &place != &entry) {
+      place = std::move(entry);
     }
   }
   entries.resize(kept);
 }
 
 /// Takes a file's blocks out of `blocks`. Returns false if one is not there as the entry describes it.
-bool claim_blocks(const Entry& entry, Sizes& blocks) {
+bool claim_blocks(const Entry& entry, Blocks& blocks) {
   for (std::uint64_t piece = 0; piece < entry.pieces(); ++piece) {
-    const auto block = blocks.find(entry.key_of(piece));
-    if (block == blocks.end() || block->second != entry.size_of(piece)) return false;
-    blocks.erase(block);
+    if (!blocks.take(entry.key_of(piece), entry.size_of(piece))) return false;
   }
   return true;
 }
@@ -59,37 +99,40 @@ bool claim_blocks(const Entry& entry, Sizes& blocks) {
 bool holds_tree(const Version& version) { return version.stat(list_key(0)).has_value(); }
 
 SavedTree load_tree(const Version& version) {
-  Sizes blocks;
-  blocks.reserve(version.info().blocks);
-  version.list("", [&](const BlockInfo& block) { blocks.emplace(block.key, block.size); });
-  std::vector<List> lists = read_lists(version, blocks);
+  std::optional<Blocks> blocks;
+  std::vector<List> lists;
+  Crew(2).for_each(2, [&](std::size_t job, unsigned) {
+    if (job == 0) lists = read_lists(version);
+    if (job == 1) blocks.emplace(version);
+  });
   SavedTree tree{.per_rank = !lists.empty() && lists[0].per_rank,
                  .ranks = static_cast<std::uint32_t>(lists.size())};
   const bool own = !lists.empty() && lists[0].version == version.id();
   if (own && tree.ranks != version.info().ranks)
     fail(Errc::corrupt, "version {} lacks the list of rank {}'s files", version.id(), tree.ranks);
 
-  std::vector<Entry> listed;
-  for (List& list : lists) std::ranges::move(list.entries, std::back_inserter(listed));
-  merge_by_path(listed);
-  std::erase_if(listed, [&](Entry& entry) {
+  for (List& list : lists) {
+    if (tree.entries.empty()) tree.entries.swap(list.entries);
+    std::ranges::move(list.entries, std::back_inserter(tree.entries));
+  }
+  merge_by_path(tree.entries);
+  std::erase_if(tree.entries, [&](Entry& entry) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
     if (!own) entry.digests.clear();
-    const bool replaced = !own && entry.pieces() > 1 && blocks.contains(entry.path);
-    if (!replaced && claim_blocks(entry, blocks)) return false;
+    const bool replaced = !own && entry.pieces() > 1 && blocks->contains(entry.path);
+    if (!replaced && claim_blocks(entry, *blocks)) return false;
     if (own) fail(Errc::corrupt, "version {} lacks bytes of {}", version.id(), quote(entry.path));
     return true;
   });
 
-  for (const auto& [key, size] : blocks) {
+  blocks->for_each([&](const std::string& key, std::uint64_t size) {
     if (lists.empty() || !is_reserved(key)) {
       tree.entries.push_back({.path = key, .size = size});
     } else if (key.starts_with(piece_prefix)) {
       tree.strays.push_back(key);
     }
-  }
-  std::ranges::move(listed, std::back_inserter(tree.entries));
+  });
   merge_by_path(tree.entries);
   return tree;
 }

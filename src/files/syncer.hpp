@@ -1,0 +1,30 @@
+// Gets a restore's files onto the disk. The kernel writes small files out one by one, which takes longer than
+// creating them, so that begins while more are being created.
+#pragma once
+
+#include <atomic>
+
+#include "base/result.hpp"
+#include "base/threads.hpp"
+#include "files/folder.hpp"
+
+namespace cairn::files {
+
+class Syncer {
+ public:
+  explicit Syncer(const Folder& folder);
+
+  /// Safe on any thread.
+  void wrote_files(std::size_t count) { unsynced_ += count; }
+  /// Waits until all that was written would outlive a power cut. Throws IoError if this sync or an earlier
+  /// one failed, as the kernel reports a failed write only once.
+  void finish();
+
+ private:
+  Folder folder_;
+  std::atomic<std::size_t> unsynced_ = 0;
+  Status trouble_;
+  std::jthread early_;
+};
+
+}  // namespace cairn::files

@@ -1,0 +1,43 @@
+#include "files/syncer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace {
+
+std::atomic<int> syncs = 0;
+std::atomic<bool> next_sync_fails = false;
+
+}  // namespace
+
+// Like the kernel, it reports a failed write once.
+extern "C" int syncfs(int) noexcept {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  const bool fails = next_sync_fails.exchange(false);
+  ++syncs;
+  syncs.notify_all();
+  errno = EIO;
+  return fails ? -1 : 0;
+}
+
+namespace cairn::files {
+namespace {
+
+TEST(Syncer, AnEarlySyncDoesNotStandInForTheLast) {
+  syncs = 0;
+  Syncer syncer{Folder(testing::TempDir())};
+  syncer.wrote_files(100'000);
+  syncs.wait(0);
+  syncer.finish();
+  EXPECT_EQ(syncs, 2);
+}
+
+TEST(Syncer, AFailureThatOnlyAnEarlySyncSawIsThrown) {
+  syncs = 0;
+  next_sync_fails = true;
+  Syncer syncer{Folder(testing::TempDir())};
+  syncer.wrote_files(100'000);
+  syncs.wait(0);
+  EXPECT_THROW(syncer.finish(), IoError);
+}
+
+}  // namespace
+}  // namespace cairn::files
