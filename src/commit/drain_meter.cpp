@@ -9,8 +9,6 @@ constexpr Millis sample_period = 250ms;
 constexpr Millis telling_spell = 2s;
 // Nodes report every 100 ms, so less than this is mostly noise.
 constexpr Millis shortest_measure = 300ms;
-// From a drain's start to its first byte on the link.
-constexpr Millis start_up = 250ms;
 constexpr Millis stall = 10s;
 constexpr double longest_forecast_ms = 1e12;
 
@@ -62,11 +60,10 @@ DrainPace DrainMeter::pace() const {
   return pace;
 }
 
-bool DrainMeter::link_is_full(std::uint64_t stored_bytes) const {
-  const DrainPace usual = pace();
-  if (samples_.size() < 2 || usual.time_for(stored_bytes) < start_up) return false;
+bool DrainMeter::link_is_full() const {
+  if (samples_.size() < 2) return false;
   const Sample& lately = samples_.rbegin()[1];
-  return (now_.sent - lately.sent) * 1000 / (now_.at - lately.at).count() > usual.bytes_per_s / 2;
+  return (now_.sent - lately.sent) * 1000 / (now_.at - lately.at).count() > pace().bytes_per_s / 2;
 }
 
 }  // namespace cairn::commit

@@ -28,9 +28,10 @@ class DrainMeter {
 
   /// Its sent_bytes are those of versions that have not wholly drained.
   DrainPace pace() const;
-  /// Whether the one version under way, of that size, still keeps the archive's link full, and will for a
-  /// while.
-  bool link_is_full(std::uint64_t stored_bytes) const;
+  /// Whether seven eighths of the first `stored_bytes` under way have been sent.
+  bool nearly_sent(std::uint64_t stored_bytes) const { return under_way_ >= stored_bytes / 8 * 7; }
+  /// Whether the last half second has kept up half of the usual rate.
+  bool link_is_full() const;
 
  private:
   struct Sample {

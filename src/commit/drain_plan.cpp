@@ -29,13 +29,16 @@ void DrainPlan::drain_data() {
   const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
+  std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
 
-  // A large version starts when the one before begins to wind down. That keeps the archive's link full
-  // without delaying the version that frees room first. Small ones cost only round trips, so they go
-  // side by side in a lane of their own.
+  // A large version starts when the one before nears its end, but is held while that one fills the archive's
+  // link. So the link stays full, and the version that frees room first has it alone. Small ones cost only
+  // round trips, so they go side by side in a lane of their own.
   struct Lane {
     std::size_t places;
     bool open = true;
+    bool holds = false;
+    std::uint64_t bytes = 0;
   };
   Lane large{most_draining};
   Lane small{most_small_draining};
@@ -49,19 +52,31 @@ void DrainPlan::drain_data() {
       lane.open &= lane.places > 0;
       if (!lane.open && ++passed_over > most_passed_over) break;
       if (!lane.open) continue;
-      draining_.try_emplace(txn, record, state_.roster.up_nodes().size(), make_task<DrainTask>);
+      start_draining(record, lane.holds);
     }
     Spread& spread = draining_.at(txn);
+    if (!lane.holds && held_.erase(txn) > 0) spread.release();
     if (spread.advance(state_.tasks, state_.now)) {
       draining_.erase(txn);
       drained_.insert(txn);
       meter_.settle(record.totals.stored_bytes);
     } else if (spread.trouble().code != Errc::lost) {
       lane.places -= lane.places > 0 ? 1 : 0;
-      const bool winding_down = spread.mostly_done() && !meter_.link_is_full(record.totals.stored_bytes);
-      lane.open &= is_small || winding_down || !spread.trouble().ok();
+      if (is_small) continue;
+      lane.bytes += record.totals.stored_bytes;
+      const bool well = spread.trouble().ok();
+      lane.open &= !held_.contains(txn) && (!well || spread.mostly_done() || meter_.nearly_sent(lane.bytes));
+      lane.holds |= well && meter_.link_is_full();
     }
   }
+}
+
+void DrainPlan::start_draining(const Record& record, bool held) {
+  if (held) held_.insert(record.txn);
+  draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(),
+                        [this, txn = record.txn](const Portion& portion) {
+                          return DrainTask{{portion.root}, portion.part, portion.parts, held_.contains(txn)};
+                        });
 }
 
 void DrainPlan::start_publishing() {

@@ -25,12 +25,14 @@ class DrainPlan {
 
  private:
   void drain_data();
+  void start_draining(const Record& record, bool held);
   void start_publishing();
   void finish_publishing(const TaskResult& result);
   void halt(std::string reason);
 
   CoordinatorState& state_;
   std::map<TxnId, Spread> draining_;
+  std::set<TxnId> held_;  ///< Those of them that may not upload yet.
   std::set<TxnId> drained_;
   DrainMeter meter_;
 

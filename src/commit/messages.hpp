@@ -123,8 +123,14 @@ struct RepairTask {
 /// A version or a portion up to this size drains beside the large ones, not behind them.
 constexpr std::size_t small_drain_bytes = 4 * MiB;
 
+/// Uploads one of the equal shares of a portion; see drain_share.hpp. The portion is the whole version, so a
+/// node of a release without shares uploads too much, and never too little.
 struct DrainTask {
   Portion portion;
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
+  bool held =
+      false;  ///< It gathers its first packs, but leaves the link to older versions until it is released.
 };
 
 /// Appends the records to the archive's log, at or after `position`. With none, it only reads to the end.
@@ -226,6 +232,7 @@ struct Ruling {
   std::vector<TxnId> doubted;  ///< Unpersisted versions that may lack shards.
   /// What former holders of its slots have of open versions. Repair will move it here when those commit.
   std::optional<std::uint64_t> bequeathed_bytes;
+  std::vector<TaskId> released;
 };
 
 }  // namespace cairn::commit

@@ -58,6 +58,7 @@ void Relay::receive(Ruling ruling) {
   const auto append = [](auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); };
   append(ruling.started, effects_.started);
   append(ruling.cancelled, effects_.cancelled);
+  append(ruling.released, effects_.released);
   append(ruling.committed, effects_.committed);
   append(ruling.fates, effects_.fates);
   append(ruling.doubted, effects_.doubted);

@@ -20,6 +20,7 @@ class Relay {
     bool cancel_all_tasks = false;   ///< Comes before the next two.
     std::vector<std::pair<TaskId, Task>> started;
     std::vector<TaskId> cancelled;  ///< May name tasks that have just been started.
+    std::vector<TaskId> released;   ///< These too.
     std::vector<Testimony> committed;
     std::vector<Fate> fates;     ///< Come after `committed`.
     std::vector<TxnId> doubted;  ///< These too.

@@ -10,6 +10,11 @@ TaskBoard::Running::~Running() {
   board_.tasks_.erase(id_);
 }
 
+void TaskBoard::Running::release() {
+  const Entry& entry = board_.tasks_.at(id_);
+  if (!entry.result) board_.roster_.ruling(entry.node).released.push_back(id_);
+}
+
 TaskBoard::Handle TaskBoard::start(Task task, std::optional<NodeId> preferred) {
   for (std::uint32_t tried = 0; !preferred || !roster_.map().up(*preferred); ++tried) {
     if (tried == roster_.size()) return nullptr;
@@ -59,6 +64,12 @@ bool Spread::advance(TaskBoard& board, Millis now) {
     }
   }
   return done_ == parts_.size();
+}
+
+void Spread::release() {
+  for (const Part& part : parts_) {
+    if (part.task) part.task->release();
+  }
 }
 
 Status Spread::trouble() const {

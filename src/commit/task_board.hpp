@@ -20,6 +20,8 @@ class TaskBoard {
 
     /// Unavailable if its node went out of touch.
     const std::optional<TaskResult>& result() const { return board_.tasks_.at(id_).result; }
+    /// Lets a held task go on.
+    void release();
 
    private:
     TaskBoard& board_;
@@ -56,6 +58,7 @@ class Spread {
 
   /// Starts and collects portions. Returns whether all have succeeded.
   bool advance(TaskBoard& board, Millis now);
+  void release();
   bool mostly_done() const { return done_ * 4 >= parts_.size() * 3; }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;

@@ -5,15 +5,20 @@
 
 namespace cairn::node {
 
-std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader) {
-  std::vector<format::SegmentRef> segments;
+void visit_portion(const commit::Portion& portion, client::SegmentReader& reader,
+                   const std::function<void(const format::SegmentRef&)>& visit) {
   const auto note = [&](const format::SegmentRef& segment) {
     // The table comes from writers. If it named another version's pack, the drain would overwrite that.
     if (segment.id.pack.txn != portion.root.segment.id.pack.txn)
       fail(Errc::corrupt, "the segment table names another version's segment");
-    if (portion.covers(segment.id.pack)) segments.push_back(segment);
+    if (portion.covers(segment.id.pack)) visit(segment);
   };
   format::visit_segments(client::open_index(reader, portion.root, nullptr), note);
+}
+
+std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader) {
+  std::vector<format::SegmentRef> segments;
+  visit_portion(portion, reader, [&](const format::SegmentRef& segment) { segments.push_back(segment); });
   return segments;
 }
 

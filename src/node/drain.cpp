@@ -1,15 +1,18 @@
 #include "node/drain.hpp"
 
 #include "archive/log.hpp"
+#include "commit/drain_share.hpp"
 
 namespace cairn::node {
 namespace {
 
 constexpr Millis archive_patience = 10s;
+// Held packs take memory, which a late share of the older version may be waiting for.
+constexpr Millis longest_hold = 30s;
 
-using Pack = std::span<const format::SegmentRef>;
+using commit::Pack;
 
-std::uint64_t size_of(Pack pack) {
+std::uint64_t size_of(const Pack& pack) {
   std::uint64_t size = 0;
   for (const format::SegmentRef& segment : pack) {
     if (segment.id.offset != size)
@@ -19,8 +22,8 @@ std::uint64_t size_of(Pack pack) {
   return size;
 }
 
-void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack pack,
-            const archive::Patience& patience) {
+void upload(Resources& node, Drains& drains, client::SegmentReader& reader, const Pack& pack,
+            std::stop_source& hold, const archive::Patience& patience) {
   const std::string name = object_name(pack.front().id.pack);
   if (node.archive->size_of(name, patience) == size_of(pack)) return;
 
@@ -40,25 +43,30 @@ void upload(Resources& node, Drains& drains, client::SegmentReader& reader, Pack
     pending.pop_front();
   }
   gathering = {};
+  if (sleep_for(longest_hold, hold.get_token())) hold.request_stop();
+  check_stop(patience.stop);
   node.archive->put(name, parts, patience);
 }
 
 }  // namespace
 
-void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop) {
+void drain(Resources& node, Drains& drains, const commit::DrainTask& task, std::stop_source hold,
+           const std::stop_token& stop) {
   client::SegmentReader reader(node.session, {background_patience, stop});
-  const std::vector<format::SegmentRef> segments = segments_of(portion, reader);
-  std::vector<Background::Job> jobs;
-  for (auto first = segments.begin(); first != segments.end();) {
-    const auto end = std::find_if(first, segments.end(),
-                                  [&](const auto& other) { return other.id.pack != first->id.pack; });
-    const Pack pack(std::exchange(first, end), end);
-    jobs.push_back(
-        {size_of(pack), [&, pack] { upload(node, drains, reader, pack, {archive_patience, stop}); }});
-  }
+  commit::DrainShare share(task);
+  visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
+  const std::vector<Pack> packs = share.finish();
   std::size_t bytes = 0;
-  for (const Background::Job& job : jobs) bytes += job.memory_bytes;
-  (bytes <= commit::small_drain_bytes ? drains.small : drains.large).run_all(jobs, stop);
+  for (const Pack& pack : packs) bytes += size_of(pack);
+  const bool small = bytes <= commit::small_drain_bytes;
+  if (small || !task.held) hold.request_stop();
+  const std::stop_callback cancelled(stop, [&] { hold.request_stop(); });
+  std::vector<Background::Job> jobs;
+  jobs.reserve(packs.size());
+  for (const Pack& pack : packs)
+    jobs.push_back(
+        {size_of(pack), [&] { upload(node, drains, reader, pack, hold, {archive_patience, stop}); }});
+  (small ? drains.small : drains.large).run_all(jobs, stop);
 }
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,

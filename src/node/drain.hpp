@@ -13,8 +13,10 @@ struct Drains {
   std::mutex gathering;
 };
 
-/// Uploads the portion's packs, without parity. Those that are already there are left alone.
-void drain(Resources& node, Drains& drains, const commit::Portion& portion, const std::stop_token& stop);
+/// Uploads the share's packs, without parity. Those that are already there are left alone. A held task
+/// uploads once `hold` is stopped.
+void drain(Resources& node, Drains& drains, const commit::DrainTask& task, std::stop_source hold,
+           const std::stop_token& stop);
 
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
                            const std::stop_token& stop);

@@ -117,6 +117,7 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
                  });
   }
   for (const commit::TaskId id : effects.cancelled) tasks_.cancel(id);
+  for (const commit::TaskId id : effects.released) tasks_.release(id);
 
   for (commit::Testimony& testimony : effects.committed) housekeeper_.note(std::move(testimony));
   for (const commit::Fate& fate : effects.fates) housekeeper_.settle(fate);

@@ -10,21 +10,23 @@ namespace cairn::node {
 void TaskRunner::start(commit::TaskId id, commit::Task task,
                        std::function<void(commit::TaskResult, const std::stop_token&)> done) {
   const std::lock_guard lock(mutex_);
-  const std::stop_source source = running_[id] = std::stop_source();
-  tasks_.run([this, id, source, task = std::move(task), done = std::move(done)] {
-    auto result = attempt([&] { return run(task, source.get_token()); });
+  const Signals signals = running_[id] = Signals();
+  tasks_.run([this, id, signals, task = std::move(task), done = std::move(done)] {
+    const std::stop_source& source = signals.work;
+    auto result = attempt([&] { return run(task, signals); });
     if (!result.ok() && !source.stop_requested()) {
       constexpr std::array names = {"index build", "repair", "drain", "publication", "sweep"};
       spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
     const std::lock_guard ended(mutex_);
-    if (const auto own = running_.find(id); own != running_.end() && own->second == source)
+    if (const auto own = running_.find(id); own != running_.end() && own->second == signals)
       running_.erase(own);
   });
 }
 
-commit::TaskResult TaskRunner::run(const commit::Task& task, const std::stop_token& stop) {
+commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& signals) {
+  const std::stop_token stop = signals.work.get_token();
   check_stop(stop);
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
   if (const auto* log = std::get_if<commit::PublishTask>(&task)) return publish(*node_.archive, *log, stop);
@@ -32,18 +34,23 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const std::stop_tok
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) return sweep(node_, sweeps_, *pruned, stop);
-  drain(node_, drains_, std::get<commit::DrainTask>(task).portion, stop);
+  drain(node_, drains_, std::get<commit::DrainTask>(task), signals.hold, stop);
   return {};
+}
+
+void TaskRunner::release(commit::TaskId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto task = running_.find(id); task != running_.end()) task->second.hold.request_stop();
 }
 
 void TaskRunner::cancel(commit::TaskId id) {
   const std::lock_guard lock(mutex_);
-  if (const auto task = running_.extract(id)) task.mapped().request_stop();
+  if (const auto task = running_.extract(id)) task.mapped().work.request_stop();
 }
 
 void TaskRunner::cancel_all() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [id, source] : std::exchange(running_, {})) source.request_stop();
+  for (const auto& [id, signals] : std::exchange(running_, {})) signals.work.request_stop();
 }
 
 void TaskRunner::stop() {

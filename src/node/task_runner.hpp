@@ -14,17 +14,25 @@ class TaskRunner {
   /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
   void start(commit::TaskId id, commit::Task task,
              std::function<void(commit::TaskResult, const std::stop_token&)> done);
+  void release(commit::TaskId id);
   void cancel(commit::TaskId id);
   void cancel_all();
   void stop();
 
  private:
-  commit::TaskResult run(const commit::Task& task, const std::stop_token& stop);
+  struct Signals {
+    std::stop_source work;
+    std::stop_source hold;
+
+    bool operator==(const Signals&) const = default;
+  };
+
+  commit::TaskResult run(const commit::Task& task, const Signals& signals);
 
   Resources& node_;
   Indexer& indexer_;
   std::mutex mutex_;
-  std::map<commit::TaskId, std::stop_source> running_;
+  std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.
   Drains drains_{{node_.memory.background / 4 * 3, 8}};
   Background repairs_{node_.memory.background / 4, 4};

@@ -1,5 +1,6 @@
 #include "sim/tasks.hpp"
 
+#include "commit/drain_share.hpp"
 #include "sim/flight.hpp"
 #include "sim/node.hpp"
 
@@ -112,8 +113,10 @@ class Work : public std::enable_shared_from_this<Work> {
     Tiers& tiers = world_.tiers;
     const Index& index = tiers.index(task.portion.root);
     if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
-    for (const SegmentNumber number : index.segments) {
-      if (!task.portion.covers(tiers.segment(number).ref.id.pack)) continue;
+    commit::DrainShare share(task);
+    for (const SegmentNumber number : index.segments) share.add(tiers.segment(number).ref);
+    for (const commit::Pack& pack : share.finish()) {
+      const SegmentNumber number = pack.front().id.pack.number;  // Here each segment is a pack.
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
       if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
       if (!world_.calm && !world_.plan.single_failure && world_.random.percent(3)) return land_late(number);

@@ -115,7 +115,18 @@ TEST_F(Advising, WithANodeDownALargeVersionWaitsForIt) {
   EXPECT_TRUE(advice.fits && advice.must_wait && !advice.wait);
 }
 
-TEST(DrainMeter, TheLinkIsFullUntilTheRateFallsOrTheEndIsNear) {
+TEST_F(Advising, TheNextVersionGathersEarlyButUploadsOnlyWhenTheLinkHasRoom) {
+  commit(1, 800 * MiB, 800 * MiB);
+  commit(2, 800 * MiB, 800 * MiB);
+  drain_for(6s, 100 * MiB);
+  EXPECT_TRUE(rig.held.empty());
+  drain_for(1500ms, 100 * MiB);
+  EXPECT_EQ(rig.held.size(), Rig::nodes);
+  drain_for(600ms, 25 * MiB);
+  EXPECT_TRUE(rig.held.empty());
+}
+
+TEST(DrainMeter, TheLinkIsFullUntilTheRateFalls) {
   DrainMeter meter;
   std::uint64_t sent = 0;
   const auto drain_for = [&](Millis time, std::uint64_t bytes_per_s) {
@@ -124,12 +135,11 @@ TEST(DrainMeter, TheLinkIsFullUntilTheRateFallsOrTheEndIsNear) {
       meter.pass(100ms, true);
     }
   };
-  EXPECT_FALSE(meter.link_is_full(GiB));
+  EXPECT_FALSE(meter.link_is_full());
   drain_for(5s, 100 * MiB);
-  EXPECT_TRUE(meter.link_is_full(GiB));
-  EXPECT_FALSE(meter.link_is_full(510 * MiB));
+  EXPECT_TRUE(meter.link_is_full());
   drain_for(600ms, 25 * MiB);
-  EXPECT_FALSE(meter.link_is_full(GiB));
+  EXPECT_FALSE(meter.link_is_full());
 }
 
 }  // namespace

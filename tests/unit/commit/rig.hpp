@@ -56,7 +56,9 @@ class Rig {
     }
     for (const auto& [id, task] : effects.started) {
       if (const auto result = work(task)) relay.finished(id, *result);
+      if (const auto* drain = std::get_if<DrainTask>(&task); drain != nullptr && drain->held) held.insert(id);
     }
+    for (const TaskId id : effects.released) held.erase(id);
   }
 
   /// Lets the coordinator decide, and passes its rulings to the relays.
@@ -105,6 +107,7 @@ class Rig {
   std::optional<NodeId> deaf;
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
+  std::set<TaskId> held;  ///< Drains that have not been released.
   bool log_answers = false;
   std::function<TaskResult(const SweepTask&)> sweep;
 

@@ -1,0 +1,51 @@
+# The oldest version first
+
+## The problem
+
+With a buffer of two versions and an archive that falls behind, [the third and fourth stalled](lab-run.md#still-missed) for
+45 and 40 s. A version's bytes need 32.3 s, so about 19.5 and 32.3 are possible. In another run a first version was persisted
+after 58 s.
+
+`bench/backlog.sh` models those hosts on one machine: 16 nodes in network namespaces with links of 25 MB/s, 32 ranks, 1.29 GB
+that do not compress, and an archive of 40 MB/s. Its unhindered stall is 3.9 to 4.1 s, as on the hosts. It showed both faults, also with
+the rule that [waits for room on the link](advice.md#what-the-forecast-found-in-the-drain). By the times, that rule leaves the tail of a version with
+uneven portions unprotected: once the rate dips, the next version starts dozens of uploads against the last few.
+
+## What we tried
+
+A version every 10 s. Runs of different designs went side by side on a shared 32-core machine, with their folders in memory.
+
+| Design | Third and fourth stall, s, for each run | First version persisted after, s |
+|---|---|---|
+| Portions by hash; the next starts at three quarters | 48.4, 37.6; 21.4, 56.4; 48.1, 30.1 | 35 to 63 |
+| The same, when the link has room (78d39d1) | 20.8, 32.2; 40.9, 43.1; 40.2, 16.2; 31.1, 21.6; 42.2, 14.1; 47.0, 29.7; 40.3, 42.7 | 35 to 61 |
+| Shares of equal bytes | 19.6, 37.0; 19.7, 36.0; 19.6, 36.6 | 33.4 to 33.6 |
+| And the next starts early, by the time that the first byte took | 19.2, 36.8; 20.0, 36.5; 20.3, 36.2 | 33.1 to 34.1 |
+| By the time that the last node's first byte took | 22.6, 34.5; 24.7, 35.6; 24.1, 35.6 | 36.6 to 38.7 |
+| And a node uploads it only after its own older packs | 20.8, 33.6; 23.9, 34.2; 19.5, 34.3; 21.4, 34.8 | 33.5 to 37.8 |
+| **Equal shares; the next gathers early, and the coordinator releases its uploads** | 25.9, 33.6; 22.0, 33.8; 19.4, 32.3; 19.6, 32.2; 19.9, 31.7 | 33.4 to 37.4 |
+
+The chosen design's two slower runs met a load of 70, which also took their unhindered stalls to 4.9 to 6.2 s. Six earlier runs of
+four of these designs met a load of over 300. Their nodes lost touch or their catalogs lost their quorum, and they are left out.
+
+With a version every 36 s and room for all, where the drain should keep up:
+
+| Design | Persisted after, s, for each run |
+|---|---|
+| 78d39d1 | 33.4, 33.5, 33.0; 61.9, 35.2, 33.4; 33.6, 56.2, 33.9; 59.6, 61.4, 34.8 |
+| The chosen one | 33.6, 33.4, 32.9; 33.1, 33.0, 33.5; 33.3, 33.8, 33.3 |
+
+## Wrong guesses
+
+- **That equal shares would be the whole fix.** They end together, so the next version starts on an empty link. At that moment the
+  waiting checkpoint gets its room and leaves the gathering a sixteenth of each link. The archive idled for 4 s of every 36.
+- **That the time to the first byte tells how early to start.** The first byte is of a tiny pack.
+- **That an early start costs the older version no more than the overlap.** The archive shares its link among uploads, not versions,
+  and the older has few left. Order within a node is not enough either, as nodes finish seconds apart.
+
+## Left as it is
+
+A share that fails, as when its node dies, releases the next version and then competes with it. It also goes whole to one node,
+which then has two. Shares are equal even if nodes' links are not.
+
+A node of 0.2.0 that is given a share uploads the whole version. That is slow, but a cluster of both releases misses no pack.
