@@ -7,6 +7,7 @@
 #include "commit/groups.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
+#include "commit/waiting.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -178,9 +179,7 @@ std::string Turnover::obstacle(NodeId leaving) const {
   if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
     return "the catalog to reach its strength on other nodes";
   for (const auto& [txn, version] : versions_.all()) {
-    if (!awaited_.contains(txn) || !may_need(txn, leaving)) continue;
-    const bool held_back = version.blocked || version.ranks.any_held();
-    return name_of(version.record) + (held_back ? " to get room and commit" : " to commit");
+    if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }
   const auto due = repair_.first_due();
   return due ? name_of(state_.ledger.at(*due)) + " to be persisted, or whole on other nodes" : "";

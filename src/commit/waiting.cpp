@@ -106,4 +106,16 @@ OpenStatus explain(const CoordinatorState& state, const OpenVersion& version, co
   return status;
 }
 
+std::string name_commit(const CoordinatorState& state, const OpenVersions& versions,
+                        const OpenVersion& version) {
+  const std::string name = name_of(version.record);
+  const auto held_back = [](const OpenVersion& open) { return open.blocked || open.ranks.any_held(); };
+  if (held_back(version)) return name + " to get room and commit";
+  for (const auto& [lower, txn] : state.ledger.run(version.record.run).open) {
+    if (lower < version.record.version && held_back(versions.all().at(txn)))
+      return fmt::format("{}, and so for version {}, to get room and commit", name, lower);
+  }
+  return name + " to commit";
+}
+
 }  // namespace cairn::commit

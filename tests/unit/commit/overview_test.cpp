@@ -68,6 +68,33 @@ TEST_F(Overview, EachWaitIsNamed) {
   EXPECT_EQ(activity().open.at(0).waiting_for, Cause::repair);
 }
 
+TEST_F(Overview, ARetirementNamesRoomThoughALowerVersionLacksIt) {
+  report(finished(writer_of(2, 2, 0, 2)));
+  Membership members(Rig::nodes + 1);
+  members[3].tenure = Tenure::leaving;
+  rig.set_members(members);
+  rig.facts[0].catalog_seats = {0, 1, 2, 4};
+  rig.pass(1500ms);
+  // It opens after the node began to leave, so the retirement does not wait for it directly.
+  Report lower = writer_of(1, 1);
+  report(lower);
+  report(finished(writer_of(3, 2, 1, 2)));
+  const auto change = [&] { return rig.ask(query::Health{}).health.changes.at(0); };
+  EXPECT_EQ(change(), R"(node 3 is retiring, and waits for version 2 of run "run" to commit)");
+
+  const char* behind = R"(waits for version 2 of run "run", and so for version 1, to get room and commit)";
+  ++lower.serial;
+  lower.writing->held = true;
+  report(lower);
+  EXPECT_THAT(change(), HasSubstr(behind));
+
+  ++lower.serial;
+  lower.writing->held = false;
+  lower.writing->wanted = 3 * GiB;
+  report(lower);
+  EXPECT_THAT(change(), HasSubstr(behind));
+}
+
 TEST_F(Overview, TimesOutliveTheCoordinator) {
   report(finished(writer_of(1, 1, 1, 2)), "early");
   at(1003s);

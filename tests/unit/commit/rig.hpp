@@ -40,6 +40,14 @@ class Rig {
     for (Relay& relay : relays) relay.follow(term);
   }
 
+  /// A new coordinator finds these in the catalog. Those beyond the four never start.
+  void set_members(const Membership& members) {
+    Ledger ledger(catalog);
+    ledger.save(members);
+    store(ledger.take_changes());
+    fail_over();
+  }
+
   /// A writer's report reaches its home, with its keys if it has finished.
   void report(NodeId home, const Report& report) {
     if (report.writing && report.writing->receipt) relays[home].keys_arrived(report.party, true);
