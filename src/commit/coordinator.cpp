@@ -34,6 +34,7 @@ void Coordinator::receive(Batch batch) {
       if (const auto fate = state_.fate_of(txn)) state_.roster.ruling(node).fates.push_back(*fate);
     }
   }
+  attendance_.hear(node, batch.admitted);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
   for (Report& report : batch.reports) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
@@ -122,6 +123,7 @@ void Coordinator::step() {
     apply_rules(state_);
     sweep_.advance();
     strays_.advance();
+    attendance_.tell();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
   drain_.advance();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commit/admission.hpp"
+#include "commit/attendance.hpp"
 #include "commit/drain_plan.hpp"
 #include "commit/stray_plan.hpp"
 #include "commit/sweep_plan.hpp"
@@ -38,6 +39,7 @@ class Coordinator {
   CoordinatorState state_;
   OpenVersions versions_;
   Admission admission_;
+  Attendance attendance_{state_, versions_};
   DrainPlan drain_;
   RepairPlan repair_;
   Turnover turnover_{state_, versions_, repair_};

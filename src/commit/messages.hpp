@@ -194,6 +194,9 @@ struct SessionMark {
   std::uint64_t number = 0;
 };
 
+/// For each open version, ranks that some coordinator has admitted.
+using Admitted = std::map<TxnId, std::vector<std::uint32_t>>;
+
 /// Node to coordinator.
 struct Batch {
   static constexpr std::uint16_t type = 3;
@@ -204,6 +207,7 @@ struct Batch {
   std::vector<Report> reports;
   std::vector<std::pair<TaskId, TaskResult>> results;
   std::uint64_t rulings = 0;  ///< How many it has heard in this session.
+  Admitted admitted;          ///< In the first batch of a session: all that it has been told.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -233,6 +237,7 @@ struct Ruling {
   /// What former holders of its slots have of open versions. Repair will move it here when those commit.
   std::optional<std::uint64_t> bequeathed_bytes;
   std::vector<TaskId> released;
+  Admitted admitted;  ///< To keep for the next coordinator. No ranks means that the version is not open.
 };
 
 }  // namespace cairn::commit

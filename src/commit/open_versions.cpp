@@ -113,9 +113,12 @@ void OpenVersions::pass(Millis elapsed) {
       if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
       waited += elapsed;
     }
+    // The writers of an earlier term have had a lease's time to find this coordinator.
+    const bool all_back = state_.now > state_.settings.lease;
     if (version.ranks.present().empty()) {
-      if (state_.now > state_.settings.lease)
-        overdue.emplace_back(txn, "all its writers died or lost contact");
+      if (all_back) overdue.emplace_back(txn, "all its writers died or lost contact");
+    } else if (const std::string missing = all_back ? version.ranks.missing() : ""; !missing.empty()) {
+      overdue.emplace_back(txn, missing + " died or lost contact while the coordinator changed");
     } else if (version.finished()) {
       if (!version.trouble.ok()) version.stuck += elapsed;
       if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);

@@ -9,8 +9,16 @@ namespace {
 
 constexpr std::size_t most_named = 12;
 
+using Spans = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
+
+// The rank must be above those before it.
+void append(Spans& spans, std::uint32_t rank) {
+  if (spans.empty() || spans.back().second + 1 != rank) spans.emplace_back(rank, rank);
+  spans.back().second = rank;
+}
+
 // Such as "ranks 2, 5-9".
-std::string name_ranks(const std::vector<std::pair<std::uint32_t, std::uint32_t>>& spans) {
+std::string name_ranks(const Spans& spans) {
   std::vector<std::string> names;
   std::uint64_t unnamed = 0;
   for (const auto& [first, last] : spans) {
@@ -31,6 +39,7 @@ bool RankSet::update(const Report& report, NodeId home) {
   const Writing& writing = *report.writing;
   const auto [place, fresh] = ranks_.try_emplace(writing.rank, Rank{report.party, report.host});
   Rank& rank = place->second;
+  if (fresh && missing_.erase(writing.rank) == 0) newcomers_.push_back(writing.rank);
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
@@ -58,6 +67,22 @@ bool RankSet::unfinish(std::uint32_t number) {
   return true;
 }
 
+void RankSet::expect(std::uint32_t rank) {
+  if (rank < size_ && !ranks_.contains(rank) && missing_.insert(rank).second) newcomers_.push_back(rank);
+}
+
+std::string RankSet::missing() const {
+  Spans spans;
+  for (const std::uint32_t rank : missing_) append(spans, rank);
+  return spans.empty() ? "" : name_ranks(spans);
+}
+
+std::vector<std::uint32_t> RankSet::admitted() const {
+  std::vector numbers(missing_.begin(), missing_.end());
+  for (const auto& [number, rank] : ranks_) numbers.push_back(number);
+  return numbers;
+}
+
 std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
   std::vector<std::uint32_t> granted;
   for (; !wanting_.empty(); wanting_.erase(wanting_.begin())) {
@@ -80,8 +105,8 @@ void RankSet::pass(Millis elapsed) {
 std::string RankSet::overdue(Millis limit) const {
   if (clock_ - all_progressed_ < limit) return {};
   all_progressed_ = ranks_.size() == size_ ? clock_ : 0ms;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> absent;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> stalled;
+  Spans absent;
+  Spans stalled;
   std::set<std::string> hosts;
   std::uint32_t next = 0;
   for (const auto& [number, rank] : ranks_) {
@@ -89,8 +114,7 @@ std::string RankSet::overdue(Millis limit) const {
     next = number + 1;
     if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, rank.progressed);
     if (rank.finished_at || clock_ - rank.progressed < limit) continue;
-    if (stalled.empty() || stalled.back().second + 1 != number) stalled.emplace_back(number, number);
-    stalled.back().second = number;
+    append(stalled, number);
     if (hosts.size() < most_named) hosts.insert(quote(rank.host));
   }
   if (next < size_) absent.emplace_back(next, size_ - 1);

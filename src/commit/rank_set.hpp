@@ -30,6 +30,15 @@ class RankSet {
   bool unfinish(std::uint32_t rank);
   bool all_finished() const { return finished_ == size_; }
 
+  /// An earlier coordinator admitted the rank.
+  void expect(std::uint32_t rank);
+  /// Names the ranks that are expected but not present. Empty if there are none.
+  std::string missing() const;
+  /// Those that are present or expected.
+  std::vector<std::uint32_t> admitted() const;
+  /// Those of them that are new since the last call.
+  std::vector<std::uint32_t> take_newcomers() { return std::exchange(newcomers_, {}); }
+
   std::uint32_t finished() const { return finished_; }
   /// Whether a rank waits for nodes that are down or full.
   bool any_held() const { return held_ > 0; }
@@ -49,6 +58,8 @@ class RankSet {
  private:
   std::uint32_t size_;
   std::map<std::uint32_t, Rank> ranks_;
+  std::set<std::uint32_t> missing_;
+  std::vector<std::uint32_t> newcomers_;
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
   std::uint32_t held_ = 0;

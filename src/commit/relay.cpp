@@ -53,6 +53,7 @@ void Relay::receive(Ruling ruling) {
     // If it has come back meanwhile, the coordinator may count it as present until it hears that it is gone.
     if (const Report& report = *found->second.report; report.gone && report.serial == serial) forget(party);
   }
+  keep_attendance(ruling);
   for (const auto& [id, task] : ruling.started) tasks_.insert(id);
   for (const TaskId id : ruling.cancelled) tasks_.erase(id);
   const auto append = [](auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); };
@@ -63,6 +64,15 @@ void Relay::receive(Ruling ruling) {
   append(ruling.fates, effects_.fates);
   append(ruling.doubted, effects_.doubted);
   if (ruling.bequeathed_bytes) effects_.bequeathed_bytes = ruling.bequeathed_bytes;
+}
+
+void Relay::keep_attendance(const Ruling& ruling) {
+  for (const auto& [txn, ranks] : ruling.admitted) {
+    admitted_[txn].insert(ranks.begin(), ranks.end());
+    if (ranks.empty()) admitted_.erase(txn);
+  }
+  for (const Testimony& testimony : ruling.committed) admitted_.erase(testimony.record.txn);
+  for (const Fate& fate : ruling.fates) admitted_.erase(fate.txn);
 }
 
 void Relay::receive(PeerId peer, ReportNotice notice) {
@@ -139,7 +149,9 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
     if (facts) beaten_ = now_;
     Batch& batch = effects_.batch.emplace(
         Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
-    ++mark_.number;
+    if (mark_.number++ == 0) {
+      for (const auto& [txn, ranks] : admitted_) batch.admitted[txn].assign(ranks.begin(), ranks.end());
+    }
     for (const PartyId party : std::exchange(changed_, {})) {
       Entry& entry = entries_.at(party);
       if (!entry.report) continue;

@@ -136,14 +136,14 @@ def test_a_fence_and_a_restarts_choice_outlive_the_coordinator(cluster: Cluster)
 
 
 def test_a_writer_that_dies_with_the_coordinator_is_still_noticed(cluster: Cluster) -> None:
-    """If that node was also its home, nobody else knew of the writer, and only the deadline is left."""
+    """That node may be its home too. Either way it is known as dead, and not just as overdue."""
     with job_of(cluster, "r", 3) as job:
         begin_and_put(job, 1, deadline_ms=20_000)
         coordinator = cluster.coordinator()
         with cluster.paused(coordinator):
             job.ranks[1].kill()
             for message in fail(commit(job, 1, [0, 2]), "aborted"):
-                assert "rank 1" in message
+                assert "rank 1" in message and "died or lost contact" in message
 
 
 def test_a_new_job_that_arrives_during_a_failover(cluster: Cluster) -> None:

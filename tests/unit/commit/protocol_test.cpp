@@ -167,6 +167,68 @@ TEST_F(Protocol, ARivalWaitsForTheOwnersWritersToFindTheNewCoordinator) {
   EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("has a live writer"));
 }
 
+/// Rank 1 calls the coordinator's node home, so nothing that either knew outlives that node.
+class LostHome : public Protocol {
+ protected:
+  LostHome() {
+    report(1, first);
+    report(0, second);
+    settle();
+    second.writing->txn = verdicts.at(2).txn;
+    ++second.serial;
+  }
+
+  void restart_node(NodeId node) {
+    relays[node] = Relay(node, ++last_boot, lease);
+    relays[node].follow(term);
+  }
+
+  void lose_coordinator() {
+    restart_node(0);
+    fail_over();
+  }
+
+  /// The writers stay in touch meanwhile, at node 1.
+  void live(Millis time, const std::vector<Report>& writers) {
+    for (; time > 0ms; time -= 100ms) {
+      for (const Report& writer : writers) report(1, writer);
+      pass(100ms);
+    }
+  }
+
+  BootId last_boot = 999;
+  Report first = writer_of(1, 1, 0, 3);
+  Report second = writer_of(2, 1, 1, 3);
+};
+
+TEST_F(LostHome, AWriterThatDiedWithItIsMissedAfterALease) {
+  lose_coordinator();
+  live(lease, {first});
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+  live(200ms, {first});
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("rank 1 died or lost contact"));
+}
+
+TEST_F(LostHome, AWriterThatMovesAndOneThatComesLateAbortNothing) {
+  lose_coordinator();
+  live(lease - 200ms, {first});
+  live(3 * lease, {first, second});
+  live(200ms, {finished(first), finished(second), finished(writer_of(3, 1, 2, 3))});
+  EXPECT_EQ(verdicts.at(2).state, State::committed);
+}
+
+TEST_F(LostHome, ADeadWriterIsRememberedThroughRestartsOfEveryNode) {
+  for (const NodeId node : {1, 2, 3}) {
+    lose_coordinator();
+    live(200ms, {first});
+    restart_node(node);
+    live(200ms, {first});
+  }
+  lose_coordinator();
+  live(lease + 200ms, {first});
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("rank 1 died or lost contact"));
+}
+
 TEST_F(Protocol, ANodeThatSpeaksButHearsNothingCountsAsDown) {
   deaf = 3;
   pass(3s);

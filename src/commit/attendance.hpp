@@ -1,0 +1,26 @@
+// Keeps a copy, on a few other nodes, of which ranks each open version has admitted. Without it, a writer
+// that died with its home and the coordinator would look to the next coordinator like one that is yet to
+// come.
+#pragma once
+
+#include "commit/open_versions.hpp"
+
+namespace cairn::commit {
+
+class Attendance {
+ public:
+  Attendance(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {}
+
+  /// Takes in the copy that a node has kept.
+  void hear(NodeId node, const Admitted& copy);
+  /// Brings the copies up to date. Call it after the decisions of a step.
+  void tell();
+
+ private:
+  CoordinatorState& state_;
+  OpenVersions& versions_;
+  std::vector<NodeId> holders_;
+  std::uint64_t chosen_at_upheaval_ = 0;
+};
+
+}  // namespace cairn::commit
