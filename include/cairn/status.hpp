@@ -126,6 +126,7 @@ struct NodeStatus {
   std::string host;
   std::string rack;
   bool leaving = false;
+  bool needs_recovery = false;  ///< It needs an operator, and the cure is `cairn recover`.
 };
 
 struct ClusterStatus {

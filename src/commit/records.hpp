@@ -103,6 +103,10 @@ struct ClusterRecord {
 
 constexpr std::string_view superseded_message =
     "another cluster has been recovered from this archive, so this one has stopped";
+/// Of ClusterRecord::halted. Recovering a superseded cluster would stop the one that has replaced it.
+constexpr bool cured_by_recovery(std::string_view halted) {
+  return !halted.empty() && halted != superseded_message;
+}
 
 /// A committed version as a node notes it, with the incarnation whose coordinator said so.
 struct Testimony {

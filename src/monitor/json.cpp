@@ -14,6 +14,7 @@ Json json_of(const NodeStatus& node) {
           {"serving", node.serving},
           {"problem", node.problem},
           {"needs_operator", node.needs_operator},
+          {"needs_recovery", node.needs_recovery},
           {"catalog_member", node.catalog_member},
           {"capacity_bytes", node.capacity_bytes},
           {"used_bytes", node.used_bytes},

@@ -130,6 +130,8 @@ class Node {
       status.problem = "its disk has failed: " + usage.disk_failure;
     } else {
       status.problem = contact.in_touch ? contact.halted : office_.problem();
+      status.needs_recovery = contact.in_touch ? commit::cured_by_recovery(contact.halted)
+                                               : catalog.needs_recovery && !status.problem.empty();
     }
     status.serving = status.problem.empty();
     status.needs_operator =

@@ -43,7 +43,8 @@ def test_the_archive_alone_rebuilds_a_cluster_of_another_size(cluster: Cluster, 
     put(cluster, "r", 1, LARGE)
     cluster.run("persist", "r", 1)
     cluster.wipe(*range(6))
-    cluster.up("--nodes", nodes)
+    assert "run cairn recover" in cluster.up("--nodes", nodes).text
+    assert all(node["needs_recovery"] for node in cluster.status()["nodes"])
     cluster.run("recover", "--yes")
     check(cluster, "r", 1, LARGE)
     put(cluster, "r", 2, MiB)
@@ -65,6 +66,8 @@ def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Sta
     if put(old, "r", 2, 3 * MiB, "--timeout", "5s", code=None).code == 0:
         assert old.run("persist", "r", 2, "--timeout", "5s", code=None).code in (UNAVAILABLE, REFUSED)
     wait_for("the old cluster to stop", lambda: put(old, "s", 1, 1, "--timeout", "2s", code=None).code == 6)
+    stopped = old.wait_status("its nodes", lambda status: all(n["needs_operator"] for n in status["nodes"]))
+    assert not any(node["needs_recovery"] for node in stopped["nodes"])
     check(new, "r", 1, MiB)
     check(new, "r", 2, 2 * MiB)
     new.run("verify", "r", 2)
@@ -120,6 +123,7 @@ def test_a_catalog_that_is_behind_the_archive_is_refused(cluster: Cluster) -> No
     cluster.up(code=None)
     answer = cluster.run("newest", "r", "--timeout", "5s", code=None)
     assert answer.code == UNAVAILABLE or answer.text == "2\n"
+    assert all(node["needs_recovery"] == node["needs_operator"] for node in cluster.status()["nodes"])
     cluster.run("recover", "--yes")
     assert newest(cluster, "r") == 2
     check(cluster, "r", 1, MiB)

@@ -114,6 +114,8 @@ class NodeStatus:
     host: str
     rack: str
     leaving: bool
+    needs_recovery: bool
+    """It needs an operator, and the cure is `cairn recover`."""
 
 
 @dataclass(frozen=True, slots=True)

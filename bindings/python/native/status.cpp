@@ -90,7 +90,8 @@ py::object to_python(const NodeStatus& node) {
                  {"lost_disks", node.lost_disks},
                  {"host", node.host},
                  {"rack", node.rack},
-                 {"leaving", node.leaving}});
+                 {"leaving", node.leaving},
+                 {"needs_recovery", node.needs_recovery}});
 }
 
 py::object to_python(const ClusterStatus& status) {

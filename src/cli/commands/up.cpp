@@ -133,10 +133,6 @@ std::string why_not_serving(const Folder& folder, const ClusterStatus& status) {
   return lines;
 }
 
-bool awaits_recovery(const NodeStatus& node) {
-  return node.needs_operator && node.problem.find("cairn recover") != std::string::npos;
-}
-
 void up(const Arguments& arguments) {
   const Request request(arguments);
   const Millis timeout = arguments.timeout().value_or(2min);
@@ -155,7 +151,7 @@ void up(const Arguments& arguments) {
     for (const std::string& problem : status.problems) tell(problem);
     print_line("{} nodes are serving. To use them:", status.nodes.size());
   } else if (std::ranges::all_of(status.nodes,
-                                 [](auto& node) { return node.serving || awaits_recovery(node); })) {
+                                 [](auto& node) { return node.serving || node.needs_recovery; })) {
     tell("the nodes are running, but not all can serve:" + why_not_serving(folder, status));
     print_line("To go on, run cairn recover --yes after:");
   } else {
