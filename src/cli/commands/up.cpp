@@ -74,12 +74,12 @@ class Starter {
 };
 
 /// The configuration is written last, so that a folder which has one also has an archive with a log.
-void create_cluster(const Folder& folder, const Request& request, Instant deadline) {
+void create_cluster(const Folder& folder, const Request& request, Ports& ports, Instant deadline) {
   if (folder.holds_node_data()) {
     fail(Errc::refused, "{} has nodes' folders but no cluster.toml; restore that file, or delete the folders",
          folder.path().string());
   }
-  const Settings settings = new_settings(request);
+  const Settings settings = new_settings(request, ports);
   stop(folder.recorded_nodes());
   stop({folder.object_service()});
   try {
@@ -139,10 +139,11 @@ void up(const Arguments& arguments) {
   make_folder(*arguments.text("DIR"));
   const Folder folder(*arguments.text("DIR"));
   const Instant deadline = after(timeout);
-  if (!exists(folder.cluster_file())) create_cluster(folder, request, deadline);
-  ClusterStatus status = start_and_wait(folder, update_settings(folder, request), deadline);
-  if (all_serve(status) && change_nodes(folder, request.nodes, deadline)) {
-    status = start_and_wait(folder, update_settings(folder, request), deadline);
+  Ports ports;
+  if (!exists(folder.cluster_file())) create_cluster(folder, request, ports, deadline);
+  ClusterStatus status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
+  if (all_serve(status) && change_nodes(folder, request.nodes, ports, deadline)) {
+    status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
   } else if (request.nodes.value_or(status.nodes.size()) != status.nodes.size()) {
     tell("nodes are added or retired only while all are serving");
   }

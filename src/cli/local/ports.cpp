@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
-#include "base/file.hpp"
 #include "base/ids.hpp"
 #include "base/result.hpp"
 
@@ -25,14 +25,20 @@ std::uint32_t end_of_ports() {
   return first_ephemeral >= lowest_port + 4096 ? first_ephemeral : usual;
 }
 
-bool is_free(std::uint32_t port) {
-  const Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+/// A socket that is bound to the port, or none if another is.
+Descriptor hold(std::uint32_t port) {
+  Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!probe) fail_errno("socket");
   const sockaddr_in address{
       .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) return true;
-  if (errno != EADDRINUSE) fail_errno("cannot listen on loopback");
-  return false;
+  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    if (errno != EADDRINUSE) fail_errno("cannot listen on loopback");
+    return {};
+  }
+  // Set only now, so that it admits a server, which sets it before binding, but no other probe.
+  const int yes = 1;
+  if (setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) != 0) fail_errno("setsockopt");
+  return probe;
 }
 
 /// The locked file that holds this user's next port. Empty if it cannot be had, or is another user's.
@@ -47,22 +53,23 @@ Descriptor lock_cursor() {
 
 }  // namespace
 
-std::uint16_t claim_ports(std::uint32_t count) {
+std::uint16_t Ports::claim(std::uint32_t count) {
   const std::uint32_t end = end_of_ports();
   const Descriptor cursor = lock_cursor();
   std::uint32_t next = lowest_port + random_u64() % (end - lowest_port);
   const ByteSpan stored = std::as_writable_bytes(std::span(&next, 1));
   if (cursor) read_at(cursor, stored, 0);
 
-  std::uint32_t in_a_row = 0;
-  for (std::uint32_t tried = 0; in_a_row < count; ++tried) {
+  std::vector<Descriptor> row;
+  for (std::uint32_t tried = 0; row.size() < count; ++tried) {
     if (tried == end) fail(Errc::unavailable, "there are no {} free ports in a row below {}", count, end);
     if (next < lowest_port || next >= end) {
       next = lowest_port;
-      in_a_row = 0;
+      row.clear();
     }
-    in_a_row = is_free(next++) ? in_a_row + 1 : 0;
+    if (!row.emplace_back(hold(next++))) row.clear();
   }
+  std::ranges::move(row, std::back_inserter(held_));
   if (cursor) write_at(cursor, stored, 0);
   return static_cast<std::uint16_t>(next - count);
 }

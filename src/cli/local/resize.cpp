@@ -1,12 +1,11 @@
 #include "cli/local/resize.hpp"
 
-#include "cli/local/ports.hpp"
 #include "cli/members.hpp"
 #include "cli/setup.hpp"
 
 namespace cairn::cli::local {
 
-bool change_nodes(const Folder& folder, std::optional<std::uint64_t> nodes, Instant deadline) {
+bool change_nodes(const Folder& folder, std::optional<std::uint64_t> nodes, Ports& ports, Instant deadline) {
   Members members(folder.cluster_file(), until(deadline));
   bool changed = !members.catch_up().empty();
   const Membership before = members.current();
@@ -17,7 +16,7 @@ bool change_nodes(const Folder& folder, std::optional<std::uint64_t> nodes, Inst
   const std::vector<NodeConfig> listed = load_cluster_config(folder.cluster_file()).nodes;
   for (std::size_t added = 0; active.size() + added < wanted; ++added) {
     const NodeConfig& like = listed.at(active.back());
-    const Address address{like.address.host, claim_ports(ports_per_node)};
+    const Address address{like.address.host, ports.claim(ports_per_node)};
     members.add(new_node(address, Folder::node_name(listed.size() + added), like.capacity_bytes),
                 std::nullopt);
   }

@@ -3,7 +3,6 @@
 #include "base/config_table.hpp"
 #include "base/membership.hpp"
 #include "base/units.hpp"
-#include "cli/local/ports.hpp"
 #include "cli/setup.hpp"
 
 namespace cairn::cli::local {
@@ -14,10 +13,10 @@ constexpr std::uint64_t default_capacity_bytes = 4 * GiB;
 constexpr const char* loopback = "127.0.0.1";
 
 /// Nodes that stay keep their ports. Folders are relative, so that the cluster's folder can move.
-void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes) {
+void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes, Ports& ports) {
   const std::uint64_t capacity = node_capacity(total_bytes, count);
   const std::size_t kept = std::min(count, config.nodes.size());
-  std::uint16_t port = count > kept ? claim_ports((count - kept) * ports_per_node) : 0;
+  std::uint16_t port = count > kept ? ports.claim((count - kept) * ports_per_node) : 0;
   config.nodes.resize(count);
   for (NodeId node = 0; node < count; ++node) {
     const Address address = node < kept ? config.nodes[node].address
@@ -65,7 +64,7 @@ void refuse_fixed_changes(const Folder& folder, const Settings& settings, const 
 }
 
 // A cluster that has data changes its nodes later, once it serves, and they keep their size.
-void resize(const Folder& folder, ClusterConfig& config, const Request& request) {
+void resize(const Folder& folder, ClusterConfig& config, const Request& request, Ports& ports) {
   const std::vector<NodeId> nodes = present_nodes(membership_of(config.nodes));
   std::uint64_t current_bytes = 0;
   for (const NodeId node : nodes) current_bytes += config.nodes[node].capacity_bytes;
@@ -84,7 +83,7 @@ void resize(const Folder& folder, ClusterConfig& config, const Request& request)
   node_capacity(total_bytes, count);
   std::erase_if(config.nodes, std::mem_fn(&NodeConfig::retired));
   stop(folder.recorded_nodes(), 0ms);
-  set_nodes(config, count, total_bytes);
+  set_nodes(config, count, total_bytes, ports);
   write_configs(folder.path(), config);
 }
 
@@ -107,13 +106,13 @@ Request::Request(const Arguments& arguments)
   }
 }
 
-Settings new_settings(const Request& request) {
+Settings new_settings(const Request& request, Ports& ports) {
   Settings settings{request.fresh};
   set_nodes(settings.config, request.nodes.value_or(default_nodes),
-            request.capacity_bytes.value_or(default_capacity_bytes));
+            request.capacity_bytes.value_or(default_capacity_bytes), ports);
   if (!settings.config.archive.url.empty()) return settings;
   settings.config.archive = {.url = fmt::format("s3://{}", bucket),
-                             .endpoint = "http://" + to_string({loopback, claim_ports(1)}),
+                             .endpoint = "http://" + to_string({loopback, ports.claim(1)}),
                              .region = "us-east-1",
                              .access_key = random_token(10),
                              .secret_key = random_token(20),
@@ -130,10 +129,10 @@ void save_settings(const Folder& folder, const Settings& settings) {
   write_configs(folder.path(), settings.config);
 }
 
-Settings update_settings(const Folder& folder, const Request& request) {
+Settings update_settings(const Folder& folder, const Request& request, Ports& ports) {
   Settings settings = load_settings(folder);
   refuse_fixed_changes(folder, settings, request);
-  resize(folder, settings.config, request);
+  resize(folder, settings.config, request, ports);
   if (request.archive_bytes_per_s && request.archive_bytes_per_s != settings.throttle->bytes_per_s) {
     stop({folder.object_service()});
     settings.throttle->bytes_per_s = *request.archive_bytes_per_s;

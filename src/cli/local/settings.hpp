@@ -4,6 +4,7 @@
 #include "base/config.hpp"
 #include "cli/command.hpp"
 #include "cli/local/folder.hpp"
+#include "cli/local/ports.hpp"
 
 namespace cairn::cli::local {
 
@@ -37,11 +38,11 @@ struct Request {
 };
 
 /// Chooses ports and secrets, and writes nothing.
-Settings new_settings(const Request& request);
+Settings new_settings(const Request& request, Ports& ports);
 void save_settings(const Folder& folder, const Settings& settings);
 
 /// Loads the settings, and makes the changes that are allowed, stopping the processes that they concern.
 /// Throws Refused for any other change, before making any.
-Settings update_settings(const Folder& folder, const Request& request);
+Settings update_settings(const Folder& folder, const Request& request, Ports& ports);
 
 }  // namespace cairn::cli::local

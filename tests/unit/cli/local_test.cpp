@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -110,13 +111,31 @@ TEST(Ports, ClustersThatStartTogetherGetDifferentOnes) {
   constexpr int clusters = 16;
   constexpr int each = 18;
   std::vector<std::future<std::uint16_t>> claims(clusters);
-  for (auto& claim : claims) claim = std::async(std::launch::async, claim_ports, each);
+  for (auto& claim : claims) claim = std::async(std::launch::async, [] { return Ports().claim(each); });
   std::set<int> ports;
   for (auto& claim : claims) {
     const int first = claim.get();
     for (int i = 0; i < each; ++i) ports.insert(first + i);
   }
   EXPECT_EQ(ports.size(), clusters * each);
+}
+
+TEST(Ports, AClaimedOneIsTakenForAnotherProbeButFreeForItsServer) {
+  const auto listens = [](std::uint16_t port, int as_server) {
+    const Descriptor other(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    setsockopt(other.get(), SOL_SOCKET, SO_REUSEADDR, &as_server, sizeof as_server);
+    const sockaddr_in address{
+        .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    return bind(other.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+           listen(other.get(), 1) == 0;
+  };
+  Ports ports;
+  const std::uint16_t first = ports.claim(3);
+  for (const int port : {first + 0, first + 1, first + 2, int{ports.claim(1)}}) {
+    EXPECT_FALSE(listens(port, 0));
+    EXPECT_TRUE(listens(port, 1));
+    EXPECT_FALSE(listens(port, 0));
+  }
 }
 
 }  // namespace
