@@ -95,7 +95,7 @@ std::vector<std::string> prepare(const ClusterConfig& config, const AddressBook&
 Member::Member(const ClusterConfig& config, const AddressBook& book, const Folder& folder,
                const Roster& roster, const Seat& seat)
     : book_(book),
-      self_(seat.node),
+      seat_(seat),
       log_(folder.file("etcd.log")),
       log_start_(exists(log_) ? file_size(log_) : 0),
       gateway_(config, book, seat.node, roster.catalog),
@@ -103,7 +103,7 @@ Member::Member(const ClusterConfig& config, const AddressBook& book, const Folde
              {"GOMAXPROCS=4"}, log_) {}
 
 Result<etcd::Json> Member::call(const etcd::Request& request) {
-  return gateway_.call(self_, request, call_timeout);
+  return gateway_.call(seat_.node, request, call_timeout);
 }
 
 std::string Member::last_words() const {
@@ -127,6 +127,11 @@ std::optional<Member::Sighting> Member::look(const Roster& lasting) {
   }
 
   auto listed_before = call(etcd::list_members());
+  if (listed_before.ok()) {
+    members_ = etcd::members_of(listed_before.value());
+    // etcd runs on for a second after it has applied its own removal, and panics if asked for its status.
+    if (!members_.ids.contains(seat_.token)) return std::nullopt;
+  }
   auto status = call(etcd::status());
   if (!status.ok()) return std::nullopt;
   const etcd::MemberId leader = etcd::number_field(status.value(), "leader");
@@ -135,7 +140,6 @@ std::optional<Member::Sighting> Member::look(const Roster& lasting) {
 
   // The list does not say as of which index it is, so the index is read between two equal lists.
   auto listed_after = call(etcd::list_members());
-  members_ = etcd::members_of(listed_before.value());
   if (listed_after.ok() && etcd::members_of(listed_after.value()).seats == members_.seats)
     sighting.roster =
         Roster{.index = etcd::number_field(status.value(), "raftAppliedIndex"), .seats = members_.seats};

@@ -36,7 +36,7 @@ class Member {
   Result<etcd::Json> call(const etcd::Request& request);
 
   const AddressBook& book_;
-  NodeId self_;
+  Seat seat_;
   std::filesystem::path log_;
   std::uintmax_t log_start_;  ///< Where this process's output begins.
   Gateway gateway_;

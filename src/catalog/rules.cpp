@@ -149,18 +149,24 @@ std::vector<Seat> dispensable(const View& view) {
 /// may panic at the next request.
 bool steps_down(const View& view) {
   const auto leavers = select(view, dispensable(view), [&](const Seat& seat, const Report& report) {
-    return !active(view, seat.node) && !report.leads;
+    const auto names_it = [&](const auto& entry) {
+      return entry.second.leads && entry.second.crowded_out == seat.token;
+    };
+    return !report.leads && (!active(view, seat.node) || std::ranges::any_of(view.reports, names_it));
   });
   return !leavers.empty() && leavers.front().token == view.own().running;
 }
 
-/// Frees a seat that could be kept: that of a leaving node which cannot step down, or one that would be safer
-/// in another failure domain.
+/// Whether the seat would be safer in the spare's failure domain.
+bool crowded(const View& view, const Seat& seat, const std::optional<Seat>& spare) {
+  return spare && !view.reports.at(spare->node).troubled &&
+         seats_beside(view, seat.node) > seats_beside(view, spare->node) + 1;
+}
+
+/// Frees a seat that could be kept: a leaving or crowded one whose node is silent, and so cannot step down.
 std::optional<SeatChange> vacate(const View& view, const std::optional<Seat>& spare) {
   for (const Seat& seat : dispensable(view)) {
-    const bool crowded = spare && !view.reports.at(spare->node).troubled &&
-                         seats_beside(view, seat.node) > seats_beside(view, spare->node) + 1;
-    if (seat.node != view.self && (active(view, seat.node) ? crowded : !view.reports.contains(seat.node)))
+    if (!view.reports.contains(seat.node) && (!active(view, seat.node) || crowded(view, seat, spare)))
       return SeatChange{SeatChange::Kind::remove, seat};
   }
   const auto next = five_settled(view) && !active(view, view.self) ? heir(view) : std::nullopt;
@@ -364,6 +370,17 @@ std::optional<SeatChange> decide_seats(const View& view, Millis replace_after) {
   if (!dead) dead = longest_silent(view, voters, replace_after);
   if (spare && dead) return SeatChange{remove, *dead};
   return vacate(view, spare);
+}
+
+Token crowded_out(const View& view) {
+  // A leaving node goes first, and may be stopping its member just now.
+  const auto stays = [&](const Seat& seat) { return seat.voter && active(view, seat.node); };
+  if (!view.own().leads || !view.own().serving || !std::ranges::all_of(view.roster().seats, stays)) return 0;
+  const auto spare = free_seat(view);
+  for (const Seat& seat : dispensable(view)) {
+    if (seat.node != view.self && crowded(view, seat, spare)) return seat.token;
+  }
+  return 0;
 }
 
 std::optional<Seat> heir(const View& view) {

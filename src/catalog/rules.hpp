@@ -40,6 +40,7 @@ struct Report {
   std::vector<Token> resumed_with;  ///< If its member resumed: the offers of all who were to resume then.
   bool troubled = false;            ///< Its last member failed, and none has caught up since.
   bool leads = false;
+  Token crowded_out = 0;  ///< If its member leads: the one that is to stop, and give up its seat.
 };
 
 struct View {
@@ -69,7 +70,7 @@ Knowledge learn(const View& view);
 
 enum class MemberAction : std::uint8_t {
   none,
-  stop,    ///< The running member has lost its seat, or gives it up because its node is leaving.
+  stop,    ///< The running member has lost its seat, or gives it up: it is leaving or crowded out.
   take,    ///< Start an empty member in the seat that bears the node's offer, in place of any other.
   resume,  ///< Start the member from its disk.
 };
@@ -96,6 +97,10 @@ struct SeatChange {
 constexpr Millis short_grace = 500ms;
 /// The next change of membership. Only for the node whose member leads.
 std::optional<SeatChange> decide_seats(const View& view, Millis replace_after);
+
+/// The member whose seat would be safer in another failure domain, or 0. It is for the node's report. The
+/// leader's keeper alone chooses, since it is the one to fill the seat, and others may see other spares.
+Token crowded_out(const View& view);
 
 /// A voter on another node that could take the lead from this node's member.
 std::optional<Seat> heir(const View& view);

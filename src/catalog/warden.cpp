@@ -122,6 +122,7 @@ bool Warden::save(const Disk& disk) {
 }
 
 void Warden::act(const View& view) {
+  report_.crowded_out = crowded_out(view);
   const MemberAction action = decide_member(view);
   if (action == MemberAction::none) return;
   if (action == MemberAction::stop) return stop("it has lost its seat, or gives it up");

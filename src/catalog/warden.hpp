@@ -20,7 +20,7 @@ class Warden {
   void watch(const View& view);
   /// Takes the knowledge into the report, and saves it if that is due.
   void know(Knowledge knows);
-  /// Does what decide_member says.
+  /// Does what decide_member says, and puts crowded_out into the report.
   void act(const View& view);
   /// Stops the member, and saves what is still unsaved.
   void close();

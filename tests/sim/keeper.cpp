@@ -135,6 +135,7 @@ std::optional<catalog::Roster> Keeper::founding() {
 
 void Keeper::act() {
   using enum catalog::MemberAction;
+  report_.crowded_out = crowded_out(view_);
   const bool others_serve =
       std::ranges::any_of(view_.reports, [](const auto& entry) { return entry.second.serving; });
   if (report_.serving || !others_serve || !member_.running) hung_at_ = world_.now() + 30s;
@@ -196,6 +197,9 @@ void Keeper::change_seats() {
     if (world_.random.percent(20)) return;
     seat->voter = true;
   } else {
+    const auto heard = view_.reports.find(seat->node);
+    demand(heard == view_.reports.end() || heard->second.running != seat->token || !heard->second.serving,
+           "the member on node {} is removed while it serves, which etcd may not survive", seat->node);
     seats.erase(seat);
   }
   world_.trace("keeper {} {} the member on node {}", node_.id,

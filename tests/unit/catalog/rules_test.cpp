@@ -314,13 +314,43 @@ TEST(Rules, SeatsSpreadOverFailureDomains) {
   const Domains racks{DomainKind::rack, {0, 0, 0, 1, 1, 1, 2, 3}};
   View crowded = view_of("SSSSSEEx", roster_of(5));
   crowded.domains = racks;
-  EXPECT_EQ(decide_seats(crowded, 30s), (SeatChange{Kind::remove, {1, token(1)}}));
-  crowded.reports[6].troubled = true;
-  EXPECT_EQ(decide_seats(crowded, 30s), std::nullopt);
+  EXPECT_EQ(decide_seats(crowded, 30s), std::nullopt) << "it stops its member first";
+  for (const char* states : {"SDSSSEEx", "SxSSSEEx"}) {
+    View stopped = view_of(states, roster_of(5));
+    stopped.domains = racks;
+    EXPECT_EQ(decide_seats(stopped, 30s), (SeatChange{Kind::remove, {1, token(1)}}));
+  }
 
   View short_of_one = view_of("SSSSEEEE", roster_of(4));
   short_of_one.domains = racks;
   EXPECT_EQ(decide_seats(short_of_one, 30s), (SeatChange{Kind::add_learner, {6, offer(6), false}}));
+}
+
+TEST(Rules, ACrowdedMemberStopsWhenTheLeaderNamesItAndFourOthersServe) {
+  const auto seen_by = [](NodeId self, std::string_view states = "SSSSSEEx") {
+    View view = view_of(states, roster_of(5), self);
+    view.domains = {DomainKind::rack, {0, 0, 0, 1, 1, 1, 2, 3}};
+    view.reports[0].leads = true;
+    return view;
+  };
+  EXPECT_EQ(crowded_out(seen_by(0)), token(1));
+  EXPECT_EQ(crowded_out(seen_by(2)), 0U);
+  EXPECT_EQ(crowded_out(seen_by(0, "SSSSSExx")), 0U);
+  View troubled = seen_by(0);
+  troubled.reports[6].troubled = true;
+  EXPECT_EQ(crowded_out(troubled), 0U);
+  View leaving = seen_by(0);
+  leaving.tenures = {Tenure::active, Tenure::active, Tenure::leaving};
+  EXPECT_EQ(crowded_out(leaving), 0U);
+
+  const auto once_named = [](View view) {
+    view.reports[0].crowded_out = token(1);
+    return decide_member(view);
+  };
+  EXPECT_EQ(decide_member(seen_by(1)), MemberAction::none);
+  EXPECT_EQ(once_named(seen_by(1)), MemberAction::stop);
+  EXPECT_EQ(once_named(seen_by(2)), MemberAction::none);
+  EXPECT_EQ(once_named(seen_by(1, "SSSSxEEx")), MemberAction::none);
 }
 
 TEST(Rules, OnlyNodeZeroFoundsAndOnlyWithAllFoundersEmpty) {
