@@ -1,5 +1,6 @@
 #include "catalog/guarded_catalog.hpp"
 
+#include <algorithm>
 #include <span>
 
 #include "base/serial.hpp"
@@ -15,7 +16,9 @@ constexpr std::string_view head_key = "head";
 constexpr std::string_view office_key = "office";
 constexpr std::string_view records_begin = "r/";
 constexpr std::string_view records_end = "r0";
-constexpr std::size_t page_records = 10'000;
+constexpr std::size_t first_page_records = 256;
+constexpr std::size_t most_page_records = 10'000;
+constexpr std::size_t page_bytes = 8 * MiB;
 
 // How long a healthy member may take, before a second one is asked too.
 constexpr Millis usual_request = 15ms;
@@ -163,16 +166,20 @@ class GuardedCatalog final : public Catalog {
 
   std::map<std::string, std::string> load(const std::stop_token& stop) {
     std::map<std::string, std::string> records;
+    std::size_t limit = first_page_records;
     for (std::string from(records_begin);;) {
-      const Json page = quorum_->ask(etcd::read_range(from, records_end, page_records), usual_page, stop);
+      const Json page = quorum_->ask(etcd::read_range(from, records_end, limit), usual_page, stop);
       if (!page.contains("kvs")) return records;
+      std::size_t bytes = 0;
       for (const Json& record : page.at("kvs")) {
         from = etcd::bytes_field(record, "key");
-        records.emplace_hint(records.end(), from.substr(records_begin.size()),
-                             etcd::bytes_field(record, "value"));
+        std::string value = etcd::bytes_field(record, "value");
+        bytes += from.size() + value.size();
+        records.emplace_hint(records.end(), from.substr(records_begin.size()), std::move(value));
       }
       if (!page.value("more", false)) return records;
       from.push_back('\0');
+      limit = next_page(page.at("kvs").size(), bytes);
     }
   }
 
@@ -187,6 +194,11 @@ class GuardedCatalog final : public Catalog {
 };
 
 }  // namespace
+
+std::size_t next_page(std::size_t records, std::size_t bytes) {
+  return std::clamp<std::size_t>(page_bytes * records / std::max<std::size_t>(bytes, 1), 1,
+                                 most_page_records);
+}
 
 std::unique_ptr<Catalog> open_guarded(const ClusterConfig& config, const AddressBook& book, NodeId self,
                                       Bulletin& bulletin) {

@@ -81,7 +81,8 @@ std::vector<std::string> prepare(const ClusterConfig& config, const AddressBook&
   add("snapshot-count", 5000);
   add("max-snapshots", 2);
   add("max-wals", 2);
-  add("quota-backend-bytes", 8 * GiB);
+  // No quota. Records are never dropped, so its alarm would end all writes for good.
+  add("quota-backend-bytes", -1);
   add("max-request-bytes", atomic_bytes + MiB);
   add("logger", "zap");
   add("log-outputs", "stderr");

@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "catalog/gateway.hpp"
+#include "catalog/guarded_catalog.hpp"
 #include "cluster.hpp"
 
 namespace cairn::catalog {
@@ -75,6 +76,12 @@ TEST(Catalog, LongListsAndLargeValuesSurviveAndReachANewMember) {
   cluster.start(0);
   cluster.await_full_strength();
   EXPECT_TRUE(cluster.records(0) == expected);
+}
+
+TEST(Catalog, PagesAreSizedByTheirBytes) {
+  EXPECT_EQ(next_page(256, 64 * MiB), 32U);
+  EXPECT_EQ(next_page(1, atomic_bytes + 1), 1U);
+  EXPECT_EQ(next_page(256, 50 * KiB), 10'000U);
 }
 
 TEST(Catalog, OnePausedMemberStopsNoWrite) {

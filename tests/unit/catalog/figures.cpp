@@ -51,5 +51,18 @@ TEST(Figures, DISABLED_Print) {
   });
 }
 
+// As large as the bundles of 200,000 versions that each have 4 KiB of attributes.
+TEST(Figures, DISABLED_LargeCatalog) {
+  Cluster cluster(4);
+  cluster.found();
+  constexpr std::size_t bundles = 3125;
+  {
+    const auto catalog = cluster.claim(0).first;
+    for (std::size_t i = 0; i < bundles; ++i)
+      persevere([&] { catalog->write({{fmt::format("bundle/{}", i), std::string(270'000, 'x')}}, {}); });
+  }
+  measure("claim with 844 MB", 1, [&] { EXPECT_EQ(cluster.records(1).size(), bundles); });
+}
+
 }  // namespace
 }  // namespace cairn::catalog

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Whether a client that trusts any server gets a page, with these credentials or none.
-bool admitted(const std::string& url, std::optional<Credentials> credentials) {
+/// The page that a client which trusts any server gets, with these credentials or none.
+std::optional<std::string> page_at(const std::string& url, std::optional<Credentials> credentials) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy(curl_easy_init(), curl_easy_cleanup);
   curl_easy_setopt(easy.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(easy.get(), CURLOPT_PROXY, "");
@@ -24,15 +24,24 @@ bool admitted(const std::string& url, std::optional<Credentials> credentials) {
   curl_easy_setopt(easy.get(), CURLOPT_TIMEOUT, 30L);
   curl_easy_setopt(easy.get(), CURLOPT_FAILONERROR, 1L);
   curl_easy_setopt(easy.get(), CURLOPT_SSL_VERIFYPEER, 0L);
-  curl_easy_setopt(
-      easy.get(), CURLOPT_WRITEFUNCTION, +[](char*, std::size_t, std::size_t size, void*) { return size; });
+  std::string page;
+  const auto append = +[](char* bytes, std::size_t, std::size_t size, void* text) {
+    static_cast<std::string*>(text)->append(bytes, size);
+    return size;
+  };
+  curl_easy_setopt(easy.get(), CURLOPT_WRITEFUNCTION, append);
+  curl_easy_setopt(easy.get(), CURLOPT_WRITEDATA, &page);
   if (credentials) {
     curl_blob certificate{credentials->certificate.data(), credentials->certificate.size(), CURL_BLOB_COPY};
     curl_blob key{credentials->key.data(), credentials->key.size(), CURL_BLOB_COPY};
     curl_easy_setopt(easy.get(), CURLOPT_SSLCERT_BLOB, &certificate);
     curl_easy_setopt(easy.get(), CURLOPT_SSLKEY_BLOB, &key);
   }
-  return curl_easy_perform(easy.get()) == CURLE_OK;
+  return curl_easy_perform(easy.get()) == CURLE_OK ? std::optional(page) : std::nullopt;
+}
+
+bool admitted(const std::string& url, std::optional<Credentials> credentials) {
+  return page_at(url, std::move(credentials)).has_value();
 }
 
 TEST(Member, BothPortsAdmitOnlyHoldersOfTheSecret) {
@@ -60,6 +69,40 @@ TEST(Member, BothPortsAdmitOnlyHoldersOfTheSecret) {
   std::string environment;
   std::getline(std::ifstream(fmt::format("/proc/{}/environ", process)), environment);
   EXPECT_EQ(environment, std::string("GOMAXPROCS=4") + '\0');
+}
+
+TEST(Member, HasNoQuotaWhoseAlarmCouldEndAllWrites) {
+  Cluster cluster(4);
+  cluster.found();
+  const auto metrics =
+      page_at(fmt::format("https://127.0.0.1:{}/metrics", cluster.config.nodes[0].catalog_client_port),
+              derive_credentials(cluster.config.secret, cluster.memory(0).roster.catalog, "127.0.0.1"));
+  EXPECT_TRUE(metrics.value().find("\netcd_server_quota_backend_bytes -1\n") != std::string::npos);
+}
+
+TEST(Member, IsNotMadeToPanicByALookAfterItsRemoval) {
+  const Site site(3);
+  const AddressBook& book = site.book();
+  const Roster roster{.incarnation = 1, .catalog = 9, .seats = {{0, 11}, {1, 12}, {2, 13}}};
+  std::list<Folder> folders;
+  std::list<Member> members;
+  for (const Seat& seat : roster.seats) {
+    folders.emplace_back(site.config.nodes[seat.node].folder).save({});
+    members.emplace_back(site.config, book, folders.back(), roster, seat);
+  }
+  // A leader is sure to apply its own removal.
+  auto seat = roster.seats.begin();
+  auto leader = members.begin();
+  await([&] {
+    const auto sighting = leader->look(roster);
+    if (sighting && sighting->leads && sighting->revision) return true;
+    if (++seat, ++leader == members.end()) seat = roster.seats.begin(), leader = members.begin();
+    return false;
+  });
+  (void)attempt([&] { leader->apply({SeatChange::Kind::remove, *seat}, roster); });
+  await([&] { return !leader->look(roster) && !leader->running(); });
+  EXPECT_THAT(read_file(Folder(site.config.nodes[seat->node].folder).file("etcd.log")),
+              testing::Not(testing::HasSubstr("panic")));
 }
 
 TEST(Child, DiesWithTheThreadThatStartedIt) {
