@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (LARGE, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, digests, fail,
-                     info, job_of, members, newest, put, put_cold, succeed)
+from support import (ABORTED, LARGE, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, digests,
+                     fail, info, job_of, members, newest, put, put_cold, start_rank, succeed)
 
 
 @contextlib.contextmanager
@@ -144,6 +144,25 @@ def test_a_writer_that_dies_with_the_coordinator_is_still_noticed(cluster: Clust
             job.ranks[1].kill()
             for message in fail(commit(job, 1, [0, 2]), "aborted"):
                 assert "rank 1" in message and "died or lost contact" in message
+
+
+def test_a_writer_that_dies_with_its_home_and_the_coordinator_is_known_as_dead(start: Start) -> None:
+    cluster = start("--nodes", 4, "--lease", "4s")
+    while (coordinator := cluster.coordinator()) != 0:
+        cluster.stop(coordinator)  # It hands the role down.
+        cluster.up()
+    cluster.wait_healthy()
+    # With wrong addresses for the others, node 0 is the only home that it can find.
+    config = cluster.dir / "node-0-only.toml"
+    wrong = (cluster.dir / "client.toml").read_text().replace('"127.0.0.1:', '"127.0.1.9:')
+    config.write_text(wrong.replace('"127.0.1.9:', '"127.0.0.1:', 1))
+    flags = ("--deadline", "40s")
+    victim = start_rank(cluster, "r", 1, 1, 3, "--config", config, *flags)
+    survivor = start_rank(cluster, "r", 1, 0, 3, *flags)
+    cluster.wait_status("two ranks", lambda status: [each["arrived"] for each in status["open"]] == [2])
+    with cluster.paused(0):
+        victim.kill()
+        assert "rank 1 died or lost contact" in survivor.finish(ABORTED).err
 
 
 def test_a_new_job_that_arrives_during_a_failover(cluster: Cluster) -> None:
