@@ -39,6 +39,23 @@ it gets exercised.
 - **One job's exit races the next one's start.** The old job's closed connection and the new job's claim come
   through different homes. A claim waits 0.5 s for that news before it is refused.
 
+## A writer that dies with its home and the coordinator
+
+Ranks and nodes often share a host, so the three can die at once. Nobody else knew that the rank had begun. The next coordinator took it
+for one that was yet to come, and waited for the deadline, whose clock stops in a full buffer.
+
+| Option | Verdict |
+|---|---|
+| Abort when any rank is absent a lease after a failover | Aborts a job whose ranks come late, as they may |
+| Put the ranks into the open record | Later ranks' `begin` would wait for the catalog. Writing it lazily leaves a gap |
+| Tell each writer how many have come | The last to come may be the one that dies, and a newcomer hides the loss |
+| Tell all nodes | Ranks times nodes |
+| **Tell three nodes, in other failure domains** | Chosen. It leaves in the same step as the admission, and costs three numbers a rank |
+
+The nodes hand their copies to the next coordinator, which gives those ranks a lease, as it does when only a home is lost. If all three
+restart along with the coordinator and the home, the deadline is still what is left. So it is for a rank that dies before it is admitted,
+which nothing tells from a `begin` that timed out and will be repeated.
+
 ## Departures from the starting design
 
 - A finished rank that dies aborts the version if others are still writing. Its data is durable, so it need not;

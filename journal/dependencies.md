@@ -43,6 +43,20 @@ Only 3.4.23 is tested.
 **etcd does not sync its outermost folder.** `wal.Create` syncs `member/`, but nothing synced the folder that holds that, nor the
 parents of a node's new folder. Both are now synced.
 
+**The quota could be reached, and nothing cleared its alarm.** By `op-guide/maintenance.md`, compacted history is reused, so only live data
+counts; past the quota etcd takes only reads and deletions until it is defragmented and disarmed. Cairn deletes no record and limits no count of
+versions. With 4 KiB of attributes each, two million fill 8 GiB.
+
+| Cure | Verdict |
+|---|---|
+| Defragment and disarm | Frees nothing, as the records are live |
+| Forget old aborted and pruned attempts | They answer `outcome` and keep old attempts out. Not built |
+| No quota, which a negative one means in `quota.go` | Chosen. A slow failover is better than no more writes |
+
+A nearer limit was Cairn's own. A claim read 10,000 keys in one request, with 6.5 s for it, and that number dated from before a key held 64
+records. Pages are now sized by their bytes. A claim of 844 MB took 30.4 s before and 8.3 s after, in one run each on a busy machine. Nothing was
+tried near 8 GiB.
+
 ### S3 and libcurl
 
 | The dependency | Cairn did | Now |
@@ -104,6 +118,6 @@ records could pass gRPC's usual 4 MiB.
 
 - If the application used OpenSSL before it loaded Cairn, as a Python program may, OpenSSL still frees itself at exit.
 - A clock that is 15 minutes off is refused by S3, with that reason. Cairn does not correct for it.
-- Nothing frees space in etcd's file or clears its alarm. The quota is 8 GiB, and history is kept for a minute.
+- The catalog never forgets an attempt, so a failover gets slower over a cluster's life.
 - Nothing ran on Lustre or NFS. Where a subfolder of a restore's target has another project quota, a rename into it gets `EXDEV`, and the restore
   fails with that message.

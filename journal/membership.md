@@ -55,6 +55,13 @@ a writer with an old map gets if an emptied slot has gone to another rack.
   seeds 1, 3 and 4 pass). The old node held 16.06 MB of its 16.78, and the successor filled to 16.75 with one version left to
   move, which then waited for an archive that refused uploads. Nothing was lost. It seems that ranks which the full node had held
   back wrote to the empty successor before repair did. A node now [keeps what it is owed](room.md#room-that-repair-is-owed).
+- Seed 3902 waited for a version "to commit" that was behind a lower one which lacked room. The message looked only at
+  the first awaited version, and now also at the lower ones of its run.
+- etcd panicked at the removal of a running member. It runs on for a second after applying that, and its status call then looks itself up
+  (`IsLocalMemberLearner`). The caller was its own keeper, which now first checks that the member lists itself. That leaves the moment between
+  the two calls, so a member that is crowded out of its rack also stops first, as a leaving one does. It could have decided that alone, but if it
+  saw a spare that the leader did not, it would be seated and stop for ever. So the leader's keeper names it. A learner or a stalled member is
+  still removed while it runs, since its keeper may be what hangs.
 
 ## Stripes across racks
 

@@ -29,8 +29,16 @@ unpersisted version, was also stopped and started under 0.2.0; the changelog's u
 
 A fresh clone of 828629e built, and passed its 83 unit suites and cases and 351 system tests. Two more could not start their
 clusters: another user's tests on the same machine had taken their ports. `cairn up` keeps one cursor of ports for each user, so
-two users' can meet between the probe and the listening. That is not fixed. `make test` stopped there, so it has not passed
+two users' could meet between the probe and the listening. `make test` stopped there, so it has not passed
 whole in one go; the tests of the installation had passed at 497d06d with the fixes above.
+
+| Against that race | Verdict |
+|---|---|
+| One cursor for all users | A file that everyone may write, and whose lock anyone may keep |
+| Start again on other ports | The other nodes may have founded a catalog in the archive by then, which only `recover` undoes |
+| **Keep each probe bound until `up` exits** | Chosen. It binds without `SO_REUSEADDR` and sets it afterwards, so other probes fail and our servers do not |
+
+A server that is given one of those ports by number can still take it, as can another user's stopped cluster that starts just then.
 
 ## What the demo installs
 
