@@ -51,11 +51,10 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
 // is kept from them, for indexes and repair, and so is what repair is known to owe this node.
 bool ShardService::full_until_drained(std::size_t bytes) const {
   if (housekeeper_.arrears().awaits_slots()) return true;
-  const std::uint64_t capacity = node_.own().capacity_bytes;
-  const std::optional<std::uint64_t> room = node_.store.room();
-  return room &&
-         *room < bytes + housekeeper_.arrears().owed() + (capacity - commit::writable(capacity)) / 2 &&
-         housekeeper_.knows_unpersisted();
+  const std::optional<store::Room> room = node_.store.room();
+  if (!room) return false;
+  const std::uint64_t kept = (room->capacity_bytes - commit::writable(room->capacity_bytes)) / 2;
+  return room->free_bytes < bytes + housekeeper_.arrears().owed() + kept && housekeeper_.knows_unpersisted();
 }
 
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,

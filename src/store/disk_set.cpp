@@ -137,7 +137,7 @@ void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Prio
                      Callback<Done> done) {
   std::vector<std::uint64_t> ends;
   for (const ShardStore* disk : disks)
-    ends.push_back((ends.empty() ? 0 : ends.back()) + disk->room().value_or(0) + 1);
+    ends.push_back((ends.empty() ? 0 : ends.back()) + disk->room().value_or(Room{}).free_bytes + 1);
   const std::uint64_t draw = mix(format::hash_of(id.segment) + id.index) % ends.back();
   const auto chosen = disks.begin() + (std::ranges::upper_bound(ends, draw) - ends.begin());
   ShardStore& disk = **chosen;
@@ -170,10 +170,13 @@ std::vector<format::ShardId> DiskSet::inventory(TxnId txn) const {
   return all;
 }
 
-std::optional<std::uint64_t> DiskSet::room() const {
-  std::optional<std::uint64_t> sum;
+std::optional<Room> DiskSet::room() const {
+  std::optional<Room> sum;
   for (const auto& disk : disks_) {
-    if (const auto room = disk->room()) sum = sum.value_or(0) + *room;
+    const auto room = disk->room();
+    if (!room) continue;
+    const Room before = sum.value_or(Room{});
+    sum = {before.free_bytes + room->free_bytes, before.capacity_bytes + room->capacity_bytes};
   }
   return sum;
 }

@@ -26,7 +26,7 @@ class DiskSet {
   /// These leave out failed disks, and the failure of one counts as damage, so that its shards are rebuilt.
   std::vector<format::ShardId> inventory(TxnId txn) const;
   Usage usage() const;
-  std::optional<std::uint64_t> room() const;
+  std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
   void drop(TxnId txn);
 

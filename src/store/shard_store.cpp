@@ -88,11 +88,12 @@ Usage ShardStore::usage() const {
           state.holdings.txn_usage()};
 }
 
-std::optional<std::uint64_t> ShardStore::room() const {
+std::optional<Room> ShardStore::room() const {
   State& state = impl_->state;
   const Guard guard(state);
   if (!state.disk_failure.empty()) return std::nullopt;
-  return state.capacity_bytes() - std::min(state.capacity_bytes(), state.holdings.pinned_bytes());
+  const std::uint64_t capacity = state.capacity_bytes();
+  return Room{capacity - std::min(capacity, state.holdings.pinned_bytes()), capacity};
 }
 
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {

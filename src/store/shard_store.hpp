@@ -39,6 +39,11 @@ struct Usage {
   std::vector<TxnUsage> txns;
 };
 
+struct Room {
+  std::uint64_t free_bytes = 0;      ///< With those that may be evicted.
+  std::uint64_t capacity_bytes = 0;  ///< As in Usage.
+};
+
 /// Safe on many threads. No method but the constructor, drop and the destructor waits for the disk.
 /// Callbacks run on the store's threads or the caller's, with no lock held, and must not block.
 /// A put or a read fails with Unavailable if the process has run out of descriptors.
@@ -70,8 +75,8 @@ class ShardStore {
   std::vector<format::ShardId> inventory(TxnId txn) const;
   /// Cheap enough to call many times a second.
   Usage usage() const;
-  /// The bytes that are free or may be evicted. Empty if the disk has failed.
-  std::optional<std::uint64_t> room() const;
+  /// Empty if the disk has failed.
+  std::optional<Room> room() const;
 
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.

@@ -146,12 +146,17 @@ def test_damage_in_the_archive_is_an_error_never_wrong_bytes(cluster: Cluster) -
     cluster.run("verify", "r", 1, code=1)
 
 
-def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
-    cluster.wipe(0)
-    cluster.node_dir(0).mkdir()
+def restart_on_small_disk(cluster: Cluster, node: int) -> None:
+    folder = cluster.node_dir(node)
+    cluster.wipe(node)
+    folder.mkdir()
     script = 'mount -t tmpfs -o size=400m tmpfs "$0" && exec "$@"'
-    cluster.start_node(0, "unshare", "--map-root-user", "--mount", "sh", "-c", script, cluster.node_dir(0))
+    cluster.start_node(node, "unshare", "--map-root-user", "--mount", "sh", "-c", script, folder)
     cluster.wait_healthy()
+
+
+def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
+    restart_on_small_disk(cluster, 0)
     put(cluster, "r", 1, LARGE)
     cluster.run("persist", "r", 1)
     filler = Path(f"/proc/{cluster.group(0)}/root{cluster.node_dir(0)}/filler")
@@ -173,6 +178,18 @@ def test_a_file_system_that_really_fills(cluster: Cluster) -> None:
     assert used_bytes(cluster) > before
     for version in (2, 3) if saved == 0 else (3,):
         check(cluster, "r", version, LARGE)
+
+
+def test_a_small_file_system_keeps_a_reserve_of_its_own_size(start: Start) -> None:
+    """A 24th of the configured capacity is more than the whole file system."""
+    cluster = start("--nodes", 4, "--capacity", "48GiB")
+    for node in (0, 1):
+        cluster.wait_healthy()
+        restart_on_small_disk(cluster, node)
+    with drain_held(cluster):
+        for version in (1, 2, 3):
+            put(cluster, "r", version, 4 * MiB, "--when-full", "refuse")
+        assert cluster.json("verify", "r", 3)["bad_shards"] == 0
 
 
 def restart_on_bad_disk(cluster: Cluster, node: int) -> Path:

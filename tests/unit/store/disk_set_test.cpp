@@ -71,6 +71,7 @@ TEST(DiskSet, AFailedDiskCostsOnlyItsOwnShardsAndNoPut) {
   const Usage usage = disks.set->usage();
   EXPECT_EQ(usage.disk_failure, "");
   EXPECT_EQ(usage.capacity_bytes, 4 * MiB);
+  EXPECT_EQ(disks.set->room().value_or(Room{}).capacity_bytes, 4 * MiB);
   EXPECT_GT(usage.damage, 0U);
   EXPECT_EQ(disks.set->failures().size(), 1U);
   EXPECT_EQ(disks.set->inventory(TxnId{2}).size(), 40U);
