@@ -91,7 +91,8 @@ void Job::finish(const Attempt& attempt) {
                                [&](const Writer* writer) { return writer && writer->outcome() == code; });
   };
   saved_any_ |= any(Errc::ok);
-  if (any(Errc::ok) || script_.probe || world_.calm) return;
+  // With one failure nothing may be refused, and a second attempt could come too late for its turn.
+  if (any(Errc::ok) || script_.probe || world_.calm || world_.plan.single_failure) return;
   if (any(Errc::refused) && world_.random.percent(50)) return kill(true);
   if (world_.random.percent(50)) begin(attempt.version, attempt.number + 1);
 }
@@ -131,9 +132,10 @@ void Job::begin(VersionId version, std::uint32_t number) {
 
 void Job::begin(Rank& rank, const commit::Report& report, Writer** slot) {
   Random& random = world_.random;
+  const bool flawed = !script_.probe && random.percent(world_.plan.flaws);
   const Writer::Script script{static_cast<std::uint32_t>(script_.probe ? 1 : random.one_of({0, 1, 1, 2, 4})),
                               misbehaves() && random.percent(30), misbehaves(),
-                              misbehaves() && random.percent(30)};
+                              flawed ? random.one_of({Flaw::repeated_key, Flaw::overlap}) : Flaw::none};
   const Millis delay = random.between(0ms, slot == nullptr || misbehaves() ? 1500ms : 80ms);
   world_.schedule.after(rank.process, delay, [this, &rank, report, script, slot] {
     Writer& writer = writers_.emplace_back(world_, rank, report, script);

@@ -128,7 +128,12 @@ void Oracle::take_record(Book& book, const Record& record) {
   } else if (record.state == State::aborted) {
     ++world_.counts[record.ending.code == Errc::buffer_full ? "aborts for room" : "other aborts"];
     given_up_.insert(record.txn);
-    demand(!world_.plan.single_failure, "one node failed, and {}", record.ending.message);
+    if (names_flaw(record.txn, record.ending.message)) {
+      ++world_.counts["aborts for a flaw"];
+      aborted_for_flaw_.insert(record.txn);
+    } else {
+      demand(!world_.plan.single_failure, "one node failed, and {}", record.ending.message);
+    }
   }
 }
 
@@ -145,6 +150,8 @@ void Oracle::take_commit(Book& book, const Record& record) {
   for (const auto& [rank, party] : index.authors) {
     demand(!told_unsaved_.contains(party), "{} commits after rank {} was told that it had not",
            name_of(record), rank);
+    demand(!flaws_[record.txn].contains(party), "P2: {} commits with a flaw of rank {}", name_of(record),
+           rank);
     authors_.insert(party);
   }
 }
@@ -334,7 +341,25 @@ void Oracle::settled(const commit::Fate& fate) {
          label(fate.txn));
 }
 
-void Oracle::told(const commit::Report& report, Errc outcome) {
+void Oracle::flawed(const commit::Report& report, Flaw flaw) {
+  flaws_[report.writing->txn][report.party] = flaw;
+}
+
+bool Oracle::names_flaw(TxnId txn, std::string_view reason) {
+  return std::ranges::any_of(flaws_[txn], [&](const auto& flaw) {
+    return reason.ends_with(fmt::format("was aborted: {}", reason_for(flaw.second)));
+  });
+}
+
+void Oracle::told(const commit::Report& report, Errc outcome, std::string_view reason) {
+  const TxnId txn = report.writing->txn;
+  const bool out_of_reach =
+      !world_.plan.single_failure && (outcome == Errc::outcome_unknown || outcome == Errc::lost);
+  if (aborted_for_flaw_.contains(txn) && !out_of_reach) {
+    ++world_.counts["ranks told of a flaw"];
+    return demand(outcome == Errc::aborted && names_flaw(txn, reason),
+                  "a rank of a flawed version gets error {}: {}", static_cast<int>(outcome), reason);
+  }
   const bool author = authors_.contains(report.party);
   if (outcome == Errc::ok) return demand(author, "P1: a writer is told of a commit that lacks its blocks");
   demand(!world_.plan.single_failure, "one node failed, and a writer got error {}",

@@ -35,8 +35,11 @@ class Oracle {
   void shown(Incarnation incarnation, const commit::Record& record);
   void settled(const commit::Fate& fate);
 
+  /// A writer finishes with keys that must never commit.
+  void flawed(const commit::Report& report, Flaw flaw);
+
   // What applications are told.
-  void told(const commit::Report& report, Errc outcome);
+  void told(const commit::Report& report, Errc outcome, std::string_view reason);
   void restarted(Incarnation incarnation, const commit::Report& claim, const commit::Answer& answer);
 
   /// Every readable version is still there, unless it has taken more blows than P1 covers.
@@ -85,6 +88,7 @@ class Oracle {
   void take_owner(Book& book, const std::string& run, const std::string& owner);
   void take_founding(Book& book, Incarnation incarnation);
   void note_choice(Book& book, const std::string& run);
+  bool names_flaw(TxnId txn, std::string_view reason);
 
   World& world_;
   std::map<Incarnation, Book> books_;
@@ -95,6 +99,8 @@ class Oracle {
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;
+  std::map<TxnId, std::map<commit::PartyId, Flaw>> flaws_;
+  std::set<TxnId> aborted_for_flaw_;
 };
 
 }  // namespace cairn::sim

@@ -29,13 +29,14 @@ struct Plan {
         fault_gap(random.one_of({250ms, 700ms, 2000ms})),
         storm(random.between(3000ms, 9000ms)),
         mischief(single_failure ? 0 : random.one_of({0, 3, 10})),
-        based(random.one_of({0, 50, 100})) {}
+        based(random.one_of({0, 50, 100})),
+        flaws(random.one_of({0, 2, 10})) {}
 
   NodeRecord record_of(NodeId node) const {
     return {{std::to_string(node), 1}, 2, 3, std::to_string(node), std::to_string(node % racks)};
   }
 
-  /// One node fails once and nothing else goes wrong, so nothing may be aborted.
+  /// One node fails once and nothing else goes wrong, so only a flawed version may be aborted.
   bool single_failure;
   bool changes;   ///< Nodes are added, replaced and retired meanwhile.
   bool restarts;  ///< They are restarted in turn, which takes the place of the single failure.
@@ -58,6 +59,7 @@ struct Plan {
   Millis storm;       ///< How long faults go on.
   unsigned mischief;  ///< The percent chance of each way for a writer to misbehave.
   unsigned based;     ///< The percent of versions that have a base.
+  unsigned flaws;     ///< The percent of writers that repeat a key or overlap a box.
 };
 
 }  // namespace cairn::sim

@@ -46,7 +46,8 @@ class Work : public std::enable_shared_from_this<Work> {
         const auto keys = shelf.find(party);
         if (keys == shelf.end()) return {Errc::unavailable, "a home lacks a writer's keys"};
         demand(keys->second.txn == task.txn, "P2: an index takes in the keys of another transaction");
-        if (keys->second.clash) return {Errc::invalid, "two ranks wrote one key"};
+        if (keys->second.flaw == Flaw::repeated_key) return {Errc::invalid, reason_for(Flaw::repeated_key)};
+        overlap_ |= keys->second.flaw == Flaw::overlap;
         index_.authors[keys->second.rank] = party;
         std::ranges::copy(keys->second.segments, std::back_inserter(index_.segments));
       }
@@ -71,6 +72,7 @@ class Work : public std::enable_shared_from_this<Work> {
       flight_ = std::make_shared<Flight>(world_, node_.process, *own, [] {});
     }
     if (const auto holding = flight_->advance(map())) {
+      if (overlap_) return failed(Errc::invalid, reason_for(Flaw::overlap));
       const commit::Totals totals{.stored_bytes = 4 * KiB,
                                   .footprint = tiers.footprint(index_.segments.back())};
       return TaskResult{.holdings = {*holding}, .root = tiers.add_index(index_), .totals = totals};
@@ -229,6 +231,7 @@ class Work : public std::enable_shared_from_this<Work> {
   std::shared_ptr<const bool> cancelled_;
   std::function<void(TaskResult)> done_;
   Index index_;
+  bool overlap_ = false;
   std::shared_ptr<Flight> flight_;
   Step result_;
   std::set<SegmentNumber> doomed_;

@@ -26,12 +26,20 @@ struct Segment {
   std::span<const NodeId> holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const;
 };
 
+/// What a build must find. It meets a repeated key as it merges, and boxes that overlap only once the index
+/// is stored.
+enum class Flaw : std::uint8_t { none, repeated_key, overlap };
+
+constexpr const char* reason_for(Flaw flaw) {
+  return flaw == Flaw::overlap ? "two boxes overlap" : "two ranks wrote one key";
+}
+
 /// What a home holds of a writer that has finished.
 struct Keys {
   TxnId txn = TxnId::none;
   std::uint32_t rank = 0;
   std::vector<SegmentNumber> segments;
-  bool clash = false;  ///< It wrote a key of another rank.
+  Flaw flaw = Flaw::none;
 };
 
 struct Index {

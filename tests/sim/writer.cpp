@@ -53,7 +53,8 @@ void Writer::write() {
 
   if (keys_.segments.size() == script_.segments) {
     if (!await_room(receipt_.totals.footprint + 4 * KiB)) return;
-    keys_ = {writing().txn, writing().rank, keys_.segments, script_.clash};
+    keys_ = {writing().txn, writing().rank, keys_.segments, script_.flaw};
+    if (script_.flaw != Flaw::none) world_.oracle.flawed(party_->report, script_.flaw);
     writing().receipt = receipt_;
     party_->changed = true;
     rank_.send(*party_);
@@ -114,7 +115,7 @@ void Writer::end(Errc outcome) {
   world_.trace("process {}, rank {} of {} v{} {}: outcome {} {}", rank_.number, writing().rank,
                party_->report.run, writing().version, label(writing().txn), static_cast<int>(outcome),
                party_->verdict ? party_->verdict->ending.message : "");
-  world_.oracle.told(party_->report, outcome);
+  world_.oracle.told(party_->report, outcome, party_->verdict ? party_->verdict->ending.message : "");
   outcome_ = outcome;
   flight_.reset();
   rank_.leave(*std::exchange(party_, nullptr));

@@ -12,7 +12,7 @@ class Writer {
     std::uint32_t segments = 1;
     bool stalls = false;
     bool aborts = false;  ///< At some moment, which may be after it has finished.
-    bool clash = false;
+    Flaw flaw = Flaw::none;
   };
 
   Writer(World& world, Rank& rank, commit::Report report, const Script& script);
