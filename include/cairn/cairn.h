@@ -211,6 +211,9 @@ typedef struct cairn_write_options {
   int64_t deadline_ms;   ///< How long any rank may go without progress. By default, 60 s.
   int64_t room_wait_ms;  ///< How long the version may wait for room. By default, an hour.
   uint64_t refuse_when_full;
+  size_t agreed_count;
+  /// Two ranks that give one name different values abort the version. These are not stored.
+  const cairn_attribute* agreed;
 } cairn_write_options;
 
 typedef struct cairn_write_stats {
@@ -460,7 +463,11 @@ typedef struct cairn_node_status {
   uint64_t archive_bytes_read;
   uint64_t archive_bytes_written;
   uint64_t archive_reads;
-  const char* page;  ///< The address of its status page. Empty if it has none.
+  const char* page;            ///< The address of its status page. Empty if it has none.
+  cairn_name_list lost_disks;  ///< Why each failed. It serves on with the others.
+  const char* host;
+  const char* rack;
+  bool leaving;
 } cairn_node_status;
 
 typedef struct cairn_cluster_status {
@@ -473,6 +480,8 @@ typedef struct cairn_cluster_status {
   uint64_t unpersisted_versions;
   uint64_t drain_backlog_bytes;
   uint64_t versions_awaiting_repair;
+  const char* survives;     ///< The loss of any one "node", "host" or "rack". Empty without a coordinator.
+  cairn_name_list changes;  ///< Nodes that are being retired or replaced, and what each waits for.
 } cairn_cluster_status;
 CAIRN_API cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** status);
 

@@ -81,6 +81,8 @@ module cairn_c_types
     integer(c_size_t) :: attribute_count = 0
     type(c_ptr) :: attributes = c_null_ptr
     integer(c_int64_t) :: deadline_ms = 0, room_wait_ms = 0, refuse_when_full = 0
+    integer(c_size_t) :: agreed_count = 0
+    type(c_ptr) :: agreed = c_null_ptr
   end type
 
   type, bind(c) :: c_write_stats
@@ -136,6 +138,9 @@ module cairn_c_types
     integer(c_int64_t) :: capacity_bytes, used_bytes, unpersisted_bytes
     integer(c_int64_t) :: archive_bytes_read, archive_bytes_written, archive_reads
     type(c_ptr) :: page
+    type(c_list) :: lost_disks
+    type(c_ptr) :: host, rack
+    logical(c_bool) :: leaving
   end type
 
   type, bind(c) :: c_cluster_status
@@ -143,6 +148,8 @@ module cairn_c_types
     type(c_ptr) :: coordinator
     type(c_list) :: nodes, problems
     integer(c_int64_t) :: open_versions, unpersisted_versions, drain_backlog_bytes, versions_awaiting_repair
+    type(c_ptr) :: survives
+    type(c_list) :: changes
   end type
 
   type, bind(c) :: c_recover_report

@@ -11,6 +11,9 @@ module cairn_cluster
     character(:), allocatable :: address, problem, page
     integer(int64) :: capacity_bytes = 0, used_bytes = 0, unpersisted_bytes = 0
     integer(int64) :: archive_bytes_read = 0, archive_bytes_written = 0, archive_reads = 0
+    type(cairn_text), allocatable :: lost_disks(:)  !< Why each failed. It serves on with the others.
+    character(:), allocatable :: host, rack
+    logical :: leaving = .false.
   end type
 
   type, public :: cairn_cluster_status
@@ -20,6 +23,8 @@ module cairn_cluster
     type(cairn_text), allocatable :: problems(:)
     integer(int64) :: open_versions = 0, unpersisted_versions = 0
     integer(int64) :: drain_backlog_bytes = 0, versions_awaiting_repair = 0
+    character(:), allocatable :: survives  !< The loss of any one 'node', 'host' or 'rack', if that is known.
+    type(cairn_text), allocatable :: changes(:)  !< Nodes that are being retired or replaced.
   end type
 
   type, public :: cairn_recover_report
@@ -107,6 +112,8 @@ contains
       status%unpersisted_versions = theirs%unpersisted_versions
       status%drain_backlog_bytes = theirs%drain_backlog_bytes
       status%versions_awaiting_repair = theirs%versions_awaiting_repair
+      status%survives = text_at(theirs%survives)
+      call read_texts(theirs%changes, status%changes)
       call c_free(result)
     end if
     call finish(code, stat, errmsg)
@@ -154,6 +161,10 @@ contains
     node%archive_bytes_read = theirs%archive_bytes_read
     node%archive_bytes_written = theirs%archive_bytes_written
     node%archive_reads = theirs%archive_reads
+    call read_texts(theirs%lost_disks, node%lost_disks)
+    node%host = text_at(theirs%host)
+    node%rack = text_at(theirs%rack)
+    node%leaving = theirs%leaving
   end subroutine
 
 end module

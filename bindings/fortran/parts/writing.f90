@@ -22,6 +22,11 @@ module cairn_writing
     end subroutine
   end interface
 
+  type :: attribute_holder
+    type(cairn_attribute), allocatable :: texts(:)
+    type(c_attribute), allocatable :: pairs(:)
+  end type
+
   type :: source_holder
     procedure(source_procedure), pointer, nopass :: source
   end type
@@ -29,7 +34,7 @@ module cairn_writing
 contains
 
   subroutine cairn_begin(run, id, transaction, me, step, time, base, attributes, deadline_ms, room_wait_ms, &
-    refuse_when_full, stat, errmsg)
+    refuse_when_full, stat, errmsg, agreed)
     type(cairn_run), intent(in) :: run
     class(*), intent(in) :: id
     type(cairn_transaction), intent(inout) :: transaction
@@ -40,9 +45,11 @@ contains
     logical, intent(in), optional :: refuse_when_full
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
+    !> Two ranks that give one name different values abort the version. It is last, so that a call which
+    !> gives `stat` by position keeps its meaning.
+    type(cairn_attribute), intent(in), optional :: agreed(:)
     character(:), allocatable, target :: job
-    type(cairn_attribute), allocatable, target :: texts(:)
-    type(c_attribute), allocatable, target :: pairs(:)
+    type(attribute_holder), target :: held_attributes, held_agreed
     integer(int64), target :: version, step_number, base_id
     type(c_participant) :: participant
     type(c_write_options) :: options
@@ -59,7 +66,9 @@ contains
     if (present(time)) options%time = c_loc(time)
     base_id = natural_from(base, 'base', code)
     if (present(base)) options%base = c_loc(base_id)
-    if (present(attributes)) call set_attributes(options, attributes, texts, pairs)
+    if (present(attributes)) &
+      call hold_attributes(attributes, held_attributes, options%attribute_count, options%attributes)
+    if (present(agreed)) call hold_attributes(agreed, held_agreed, options%agreed_count, options%agreed)
     options%deadline_ms = natural_from(deadline_ms, 'deadline_ms', code)
     options%room_wait_ms = natural_from(room_wait_ms, 'room_wait_ms', code)
     if (present(refuse_when_full)) options%refuse_when_full = merge(1, 0, refuse_when_full)
@@ -67,22 +76,23 @@ contains
     call finish(code, stat, errmsg)
   end subroutine
 
-  !> `texts` and `pairs` hold what the options then point to.
-  subroutine set_attributes(options, attributes, texts, pairs)
-    type(c_write_options), intent(inout) :: options
+  !> Gives C a list of attributes, which lasts as long as `holder`.
+  subroutine hold_attributes(attributes, holder, count, list)
     type(cairn_attribute), intent(in) :: attributes(:)
-    type(cairn_attribute), allocatable, target, intent(out) :: texts(:)
-    type(c_attribute), allocatable, target, intent(out) :: pairs(:)
+    type(attribute_holder), target, intent(out) :: holder
+    integer(c_size_t), intent(out) :: count
+    type(c_ptr), intent(out) :: list
     integer :: i
 
-    allocate (texts(size(attributes)), pairs(size(attributes)))
+    count = size(attributes)
+    allocate (holder%texts(count), holder%pairs(count))
     do i = 1, size(attributes)
-      texts(i)%name = c_text(attributes(i)%name)
-      texts(i)%value = c_text(attributes(i)%value)
-      pairs(i) = c_attribute(c_loc(texts(i)%name), c_loc(texts(i)%value))
+      holder%texts(i)%name = c_text(attributes(i)%name)
+      holder%texts(i)%value = c_text(attributes(i)%value)
+      holder%pairs(i) = c_attribute(c_loc(holder%texts(i)%name), c_loc(holder%texts(i)%value))
     end do
-    options%attribute_count = size(pairs)
-    if (size(pairs) > 0) options%attributes = c_loc(pairs)
+    list = c_null_ptr
+    if (count > 0) list = c_loc(holder%pairs)
   end subroutine
 
   subroutine put_memory(transaction, key, place, borrow, stat, errmsg)

@@ -45,7 +45,11 @@ cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** s
                                              .archive_bytes_read = node.archive_bytes_read,
                                              .archive_bytes_written = node.archive_bytes_written,
                                              .archive_reads = node.archive_reads,
-                                             .page = node.page.c_str()});
+                                             .page = node.page.c_str(),
+                                             .lost_disks = arena.view(node.lost_disks),
+                                             .host = node.host.c_str(),
+                                             .rack = node.rack.c_str(),
+                                             .leaving = node.leaving});
       };
       const ClusterStatus& cluster = arena.keep(of(store).status());
       return cairn_cluster_status{.healthy = cluster.healthy,
@@ -56,7 +60,9 @@ cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** s
                                   .open_versions = cluster.open_versions,
                                   .unpersisted_versions = cluster.unpersisted_versions,
                                   .drain_backlog_bytes = cluster.drain_backlog_bytes,
-                                  .versions_awaiting_repair = cluster.versions_awaiting_repair};
+                                  .versions_awaiting_repair = cluster.versions_awaiting_repair,
+                                  .survives = cluster.survives.c_str(),
+                                  .changes = arena.view(cluster.changes)};
     });
   });
 }

@@ -7,14 +7,22 @@ using namespace cairn::c;
 
 namespace {
 
+Attributes attributes_from(std::span<const cairn_attribute> theirs) {
+  Attributes ours;
+  for (const auto& [name, value] : theirs)
+    ours[std::string(text(name, "an attribute's name"))] = text(value, "an attribute's value");
+  return ours;
+}
+
 WriteOptions options_from(const cairn_write_options* options) {
   const auto theirs = read_sized(options, "cairn_write_options");
   WriteOptions ours;
   set_duration(ours.deadline, theirs.deadline_ms, "deadline_ms");
   set_duration(ours.room_wait, theirs.room_wait_ms, "room_wait_ms");
   if (theirs.refuse_when_full != 0) ours.when_full = WhenFull::refuse;
-  for (const auto& [name, value] : given(theirs.attributes, theirs.attribute_count, "the list of attributes"))
-    ours.attributes[std::string(text(name, "an attribute's name"))] = text(value, "an attribute's value");
+  ours.attributes =
+      attributes_from(given(theirs.attributes, theirs.attribute_count, "the list of attributes"));
+  ours.agreed = attributes_from(given(theirs.agreed, theirs.agreed_count, "the list of agreed facts"));
   ours.step = optional_from(theirs.step);
   ours.time = optional_from(theirs.time);
   ours.base = optional_from(theirs.base);

@@ -51,7 +51,8 @@ _Static_assert(AT(struct_size, 0, 8) && AT(rank, 8, 4) && AT(ranks, 12, 4) && AT
 #define T cairn_write_options
 _Static_assert(AT(struct_size, 0, 8) && AT(step, 8, 8) && AT(time, 16, 8) && AT(base, 24, 8) &&
                    AT(attribute_count, 32, 8) && AT(attributes, 40, 8) && AT(deadline_ms, 48, 8) &&
-                   AT(room_wait_ms, 56, 8) && AT(refuse_when_full, 64, 8),
+                   AT(room_wait_ms, 56, 8) && AT(refuse_when_full, 64, 8) && AT(agreed_count, 72, 8) &&
+                   AT(agreed, 80, 8),
                "");
 #undef T
 #define T cairn_write_stats
@@ -113,13 +114,15 @@ _Static_assert(AT(node, 0, 4) && AT(reachable, 4, 1) && AT(serving, 5, 1) && AT(
                    AT(catalog_member, 7, 1) && AT(address, 8, 8) && AT(problem, 16, 8) &&
                    AT(capacity_bytes, 24, 8) && AT(used_bytes, 32, 8) && AT(unpersisted_bytes, 40, 8) &&
                    AT(archive_bytes_read, 48, 8) && AT(archive_bytes_written, 56, 8) &&
-                   AT(archive_reads, 64, 8) && AT(page, 72, 8),
+                   AT(archive_reads, 64, 8) && AT(page, 72, 8) && AT(lost_disks, 80, 16) && AT(host, 96, 8) &&
+                   AT(rack, 104, 8) && AT(leaving, 112, 1),
                "");
 #undef T
 #define T cairn_cluster_status
 _Static_assert(AT(healthy, 0, 1) && AT(coordinator, 8, 8) && AT(node_count, 16, 8) && AT(nodes, 24, 8) &&
                    AT(problems, 32, 16) && AT(open_versions, 48, 8) && AT(unpersisted_versions, 56, 8) &&
-                   AT(drain_backlog_bytes, 64, 8) && AT(versions_awaiting_repair, 72, 8),
+                   AT(drain_backlog_bytes, 64, 8) && AT(versions_awaiting_repair, 72, 8) &&
+                   AT(survives, 80, 8) && AT(changes, 88, 16),
                "");
 #undef T
 #define T cairn_recover_report

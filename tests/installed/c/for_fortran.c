@@ -1,4 +1,4 @@
-// Reads version 1, which fortran/languages.f90 wrote, and writes version 2 for it to read.
+// Reads version 1, which fortran/languages.f90 wrote, and writes two more for it to read.
 #include "check.h"
 
 int main(void) {
@@ -29,6 +29,11 @@ int main(void) {
   OK(cairn_put(transaction, "unsigned", block, sizeof block, &(cairn_layout){CAIRN_U32, 2, {2, 3}}));
   OK(cairn_put(transaction, "untyped", block, sizeof block, NULL));
   OK(cairn_put_box(transaction, "array", &(cairn_box){2, {1, 1}, {3, 2}}, &(cairn_cells){cells, CAIRN_U32}));
+  commit(transaction);
+
+  // An ID that Fortran's integers cannot hold.
+  OK(cairn_begin(run, (UINT64_C(1) << 63) + 5, &me, NULL, &transaction));
+  OK(cairn_put(transaction, "untyped", block, sizeof block, NULL));
   commit(transaction);
   cairn_close_run(run);
 }

@@ -64,6 +64,34 @@ static void aborts(const cairn_run* run) {
   commit(transaction);
 }
 
+static cairn_code commit_two(const cairn_run* run, uint64_t id, const char* second_grid, size_t struct_size) {
+  cairn_transaction* ranks[2] = {NULL, NULL};
+  cairn_code code = CAIRN_OK;
+  for (uint32_t rank = 0; rank < 2 && code == CAIRN_OK; ++rank) {
+    const cairn_attribute agreed[] = {{"code", "v2"}, {"grid", rank == 0 ? "64" : second_grid}};
+    const cairn_write_options options = {struct_size, .agreed_count = 2, .agreed = agreed};
+    const cairn_participant me = {sizeof me, rank, 2, "job"};
+    code = cairn_begin(run, id, &me, &options, &ranks[rank]);
+    if (code == CAIRN_OK) code = cairn_commit_async(ranks[rank]);
+  }
+  if (code == CAIRN_OK) code = cairn_commit(ranks[1]);
+  cairn_close_transaction(ranks[0]);
+  cairn_close_transaction(ranks[1]);
+  return code;
+}
+
+static void agreed_facts(void) {
+  cairn_run* run = open_run("c-agreed");
+  OK(commit_two(run, 1, "64", sizeof(cairn_write_options)));
+  FAILS(commit_two(run, 2, "32", sizeof(cairn_write_options)), CAIRN_ABORTED, "grid");
+  // What lies beyond an older program's struct is not read.
+  OK(commit_two(run, 3, "32", offsetof(cairn_write_options, agreed_count)));
+  cairn_transaction* transaction;
+  const cairn_write_options options = {sizeof options, .agreed_count = 1};
+  FAILS(cairn_begin(run, 4, NULL, &options, &transaction), CAIRN_INVALID, "agreed facts");
+  cairn_close_run(run);
+}
+
 static void marks_and_tiers(const cairn_run* run) {
   uint64_t id = 0;
   bool found = true;
@@ -133,6 +161,9 @@ static void cluster(void) {
   const cairn_cluster_status* status;
   OK(cairn_status(store, &status));
   CHECK(status->node_count == 4 && status->nodes[3]->node == 3 && strchr(status->nodes[3]->address, ':'));
+  CHECK(same(status->survives, "node") && status->changes.count == 0);
+  const cairn_node_status* node = status->nodes[3];
+  CHECK(*node->host != '\0' && same(node->rack, "") && !node->leaving && node->lost_disks.count == 0);
   cairn_free(status);
   const cairn_recover_report* report;
   OK(cairn_recover(store, &report));
@@ -145,6 +176,7 @@ int main(void) {
   cairn_run* run = open_run("c-versions");
   two_ranks(run);
   aborts(run);
+  agreed_facts();
   marks_and_tiers(run);
   pruning(run);
   cluster();

@@ -5,6 +5,8 @@ program languages
   integer, parameter :: a(3, 2) = reshape([11, 21, 31, 12, 22, 32], [3, 2])
   type(cairn_array) :: array
   integer :: unsigned(3, 2), untyped(3, 2), cells(3, 2)
+  integer(int64) :: id
+  logical :: found
 
   call start('fortran-and-c')
   call cairn_begin(run, 1, tx)
@@ -20,4 +22,14 @@ program languages
   call cairn_open_array(version, 'array', array)
   call cairn_read(array, cells, [1, 1])
   call check(all(unsigned == a) .and. all(untyped(3:1:-1, :) == a) .and. all(cells == a), 'from C')
+
+  call cairn_newest(run, id)
+  call check(id == -huge(id) + 4, 'the ID 2**63 + 5 comes back less 2**64')
+  call cairn_open_version(run, id, version, stat, message)
+  call failed(cairn_invalid, 'must not be negative')
+  call cairn_restart(run, version, found, cairn_participant(job='heir', take_over=.true.))
+  call cairn_get(version, 'untyped', untyped)
+  call check(found .and. version%info%id == id .and. all(untyped == a), 'a restart from that ID')
+  call cairn_begin(run, huge(id), tx, cairn_participant(job='heir'), stat=stat, errmsg=message)
+  call failed(cairn_refused, '9223372036854775813')
 end program

@@ -11,6 +11,7 @@ program versions
   call errors()
   call marks_and_tiers()
   call pruning()
+  call agreed_facts()
   call cluster()
 
 contains
@@ -170,6 +171,24 @@ contains
     call check(.not. advice%fits .and. advice%wait_ms == -1, 'a version that cannot fit')
   end subroutine
 
+  subroutine agreed_facts()
+    type(cairn_transaction) :: second
+    character(2), parameter :: grids(4:5) = ['64', '32']
+    integer :: next
+
+    do next = 4, 5
+      call cairn_begin(run, next, tx, cairn_participant(0, 2, 'job-2', take_over=.true.), &
+        attributes=[cairn_attribute('solver', 'ppm')], agreed=[cairn_attribute('grid', '64')])
+      call cairn_commit_async(tx)
+      call cairn_begin(run, next, second, cairn_participant(1, 2, 'job-2', take_over=.true.), &
+        agreed=[cairn_attribute('grid', grids(next))], stat=stat, errmsg=message)
+      if (stat == cairn_ok) call cairn_commit(second, stat=stat, errmsg=message)
+    end do
+    call failed(cairn_aborted, 'grid')
+    call cairn_open_version(run, 4, version)
+    call check(size(version%info%attributes) == 1, 'agreed facts are not stored')
+  end subroutine
+
   subroutine cluster()
     type(cairn_text), allocatable :: names(:)
     type(cairn_cluster_status) :: status
@@ -181,6 +200,11 @@ contains
     call cairn_status(store, status)
     call check(size(status%nodes) == 4 .and. status%nodes(4)%node == 3, 'the nodes')
     call check(index(status%nodes(4)%address, ':') > 0 .and. any(status%nodes%capacity_bytes > 0), 'a node')
+    call check(status%survives == 'node' .and. size(status%changes) == 0, 'what it survives')
+    associate (node => status%nodes(4))
+      call check(len(node%host) > 0 .and. len(node%rack) == 0, 'where a node is')
+      call check(.not. node%leaving .and. size(node%lost_disks) == 0, 'a sound node')
+    end associate
     call cairn_recover(store, report)
     call check(.not. report%rebuilt_catalog .and. size(report%lost_versions) == 0, 'nothing to recover')
   end subroutine
