@@ -96,6 +96,8 @@ struct Held {
   std::uint64_t shard_bytes = 0;
   std::uint64_t staged_bytes = 0;
   bool trimmed = false;
+  std::uint64_t shard_sum = 0;  ///< These two are the node's parts of those in commit::Totals.
+  std::uint64_t staged_sum = 0;
 };
 
 struct ListHeld {
@@ -117,6 +119,13 @@ struct GetStatus {
 struct Recover {
   static constexpr std::uint16_t type = 20;
   using Reply = RecoverReport;
+};
+
+/// Replies with the places in the list of those that the node holds. They are all of one transaction.
+struct FindShards {
+  static constexpr std::uint16_t type = 21;
+  using Reply = std::vector<std::uint32_t>;
+  std::vector<format::ShardId> shards;
 };
 
 }  // namespace cairn::protocol

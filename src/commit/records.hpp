@@ -14,12 +14,18 @@ struct Totals {
   std::uint64_t stored_bytes = 0;  ///< Segments' lengths.
   std::uint64_t footprint = 0;     ///< Disk bytes in the buffer, parity included.
   std::uint64_t blocks = 0;
+  /// Wrapping sums of the hashes of the IDs of its shards, and of those that its staged copies would have.
+  /// A buffer whose sum is the same holds exactly those. Zero if not known.
+  std::uint64_t shard_sum = 0;
+  std::uint64_t staged_sum = 0;
 
   Totals& operator+=(const Totals& other) {
     bytes += other.bytes;
     stored_bytes += other.stored_bytes;
     footprint += other.footprint;
     blocks += other.blocks;
+    shard_sum += other.shard_sum;
+    staged_sum += other.staged_sum;
     return *this;
   }
   bool operator==(const Totals&) const = default;

@@ -82,6 +82,8 @@ struct ShardId {
   auto operator<=>(const ShardId&) const = default;
 };
 
+constexpr std::uint64_t hash_of(const ShardId& id) { return mix(hash_of(id.segment) + id.index); }
+
 /// One frame's stored bytes.
 struct FrameRef {
   SegmentRef segment;

@@ -30,5 +30,12 @@ constexpr std::uint64_t disk_bytes(std::uint64_t length) {
 constexpr std::uint64_t footprint_of(const SegmentRef& segment) {
   return segment.placement.shards() * disk_bytes(segment.shard_bytes());
 }
+/// The wrapping sum of the hashes of a segment's data and parity shards.
+constexpr std::uint64_t shard_sum_of(const SegmentRef& segment) {
+  std::uint64_t sum = 0;
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index)
+    sum += hash_of(ShardId{segment.id, static_cast<std::uint8_t>(index)});
+  return sum;
+}
 
 }  // namespace cairn::format

@@ -20,6 +20,13 @@ TxnId txn_in(const ReadShared& request) { return request.range.segment.id.pack.t
 TxnId txn_in(const VerifyArchived& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const StageSegment& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const Evict& request) { return request.txn; }
+TxnId txn_in(const FindShards& request) {
+  const auto txn = [](const format::ShardId& id) { return id.segment.pack.txn; };
+  if (request.shards.empty() ||
+      std::ranges::adjacent_find(request.shards, std::not_equal_to(), txn) != request.shards.end())
+    fail(Errc::invalid, "the shards to find must be of one transaction");
+  return txn(request.shards.front());
+}
 
 template <class Request>
 TxnId txn_of(const net::Incoming& message) {
@@ -48,6 +55,8 @@ Demand demand_of(std::uint16_t type) {
       return {Access::read, txn_of<VerifyArchived>};
     case StageSegment::type:
       return {Access::read, txn_of<StageSegment>};
+    case FindShards::type:
+      return {Access::read, txn_of<FindShards>};
     case PutShard::type:
       return {Access::write, txn_of_shard};
     case Evict::type:

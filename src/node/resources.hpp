@@ -59,7 +59,7 @@ void serve_on(Pool& pool, net::Router& router, Work work) {
 /// The same for work that does not block.
 template <class Request, class Work>
 void serve_now(net::Router& router, Work work) {
-  router.on_call<Request>([work = std::move(work)](Request request, const net::Call<Request>& call) {
+  router.on_call<Request>([work = std::move(work)](Request&& request, const net::Call<Request>& call) {
     call.reply(work(std::move(request)));
   });
 }

@@ -41,10 +41,13 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
   serve_now<ListHeld>(router, [this](ListHeld) {
     std::vector<Held> held;
     for (const store::TxnUsage& txn : node_.store.usage().txns) {
-      held.push_back({txn.txn, txn.shard_bytes, txn.staged_bytes, txn.trimmed});
+      held.push_back(
+          {txn.txn, txn.shard_bytes, txn.staged_bytes, txn.trimmed, txn.shard_sum, txn.staged_sum});
     }
     return held;
   });
+  serve_now<FindShards>(router,
+                        [this](const FindShards& request) { return node_.store.find(request.shards); });
 }
 
 // Ranks can overshoot their grants, most of all when a node dies under them. The last half of the reserve

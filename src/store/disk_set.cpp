@@ -50,6 +50,8 @@ std::vector<double> weights_of(const std::vector<fs::path>& folders) {
 void add_to(TxnUsage& sum, const TxnUsage& part) {
   sum.shard_bytes += part.shard_bytes;
   sum.staged_bytes += part.staged_bytes;
+  sum.shard_sum += part.shard_sum;
+  sum.staged_sum += part.staged_sum;
   sum.trimmed |= part.trimmed;
   sum.evictable &= part.evictable;
   sum.age = std::max(sum.age, part.age);
@@ -138,7 +140,7 @@ void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Prio
   std::vector<std::uint64_t> ends;
   for (const ShardStore* disk : disks)
     ends.push_back((ends.empty() ? 0 : ends.back()) + disk->room().value_or(Room{}).free_bytes + 1);
-  const std::uint64_t draw = mix(format::hash_of(id.segment) + id.index) % ends.back();
+  const std::uint64_t draw = format::hash_of(id) % ends.back();
   const auto chosen = disks.begin() + (std::ranges::upper_bound(ends, draw) - ends.begin());
   ShardStore& disk = **chosen;
   disks.erase(chosen);
@@ -168,6 +170,16 @@ std::vector<format::ShardId> DiskSet::inventory(TxnId txn) const {
   std::vector<format::ShardId> all;
   for (const ShardStore* disk : working()) std::ranges::copy(disk->inventory(txn), std::back_inserter(all));
   return all;
+}
+
+std::vector<std::uint32_t> DiskSet::find(const std::vector<format::ShardId>& ids) const {
+  const Disks disks = working();
+  std::vector<std::uint32_t> places;
+  for (std::uint32_t place = 0; place < ids.size(); ++place) {
+    if (std::ranges::any_of(disks, [&](const ShardStore* disk) { return disk->holds(ids[place]); }))
+      places.push_back(place);
+  }
+  return places;
 }
 
 std::optional<Room> DiskSet::room() const {

@@ -25,6 +25,8 @@ class DiskSet {
   bool holds(const format::ShardId& id) const;
   /// These leave out failed disks, and the failure of one counts as damage, so that its shards are rebuilt.
   std::vector<format::ShardId> inventory(TxnId txn) const;
+  /// The places in `ids` of those that it holds.
+  std::vector<std::uint32_t> find(const std::vector<format::ShardId>& ids) const;
   Usage usage() const;
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);

@@ -99,6 +99,7 @@ void Holdings::publish(File& file, const Entry& entry) {
   txns_.at(file.name.txn).index.insert(Place{&file, slot, hash});
   ++file.held;
   group_of(file).shard_bytes += entry.length();
+  group_of(file).hash_sum += format::hash_of(entry.id(file.name.txn));
 }
 
 const Place* Holdings::find(const format::ShardId& id) const {
@@ -116,6 +117,7 @@ bool Holdings::forget(File& file, std::uint32_t slot) {
   index.erase(found);
   --file.held;
   group_of(file).shard_bytes -= file.entries[slot].length();
+  group_of(file).hash_sum -= format::hash_of(file.entries[slot].id(file.name.txn));
   return true;
 }
 
@@ -216,7 +218,7 @@ std::vector<TxnUsage> Holdings::txn_usage() const {
   usage.reserve(txns_.size());
   for (const auto& [id, txn] : txns_) {
     usage.push_back({id, txn.shards.shard_bytes, txn.staged.shard_bytes, txn.trimmed, txn.age.has_value(),
-                     txn.age.value_or(0)});
+                     txn.age.value_or(0), txn.shards.hash_sum, txn.staged.hash_sum});
   }
   return usage;
 }

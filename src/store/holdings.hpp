@@ -108,7 +108,7 @@ class Holdings {
     using is_transparent = void;
     std::size_t operator()(const Place& place) const { return place.hash; }
     std::size_t operator()(const format::ShardId& id) const {
-      return static_cast<std::uint32_t>(mix(format::hash_of(id.segment) + id.index));
+      return static_cast<std::uint32_t>(format::hash_of(id));
     }
   };
   struct SameShard {
@@ -124,6 +124,7 @@ class Holdings {
     std::vector<File*> open;
     std::uint64_t charge = 0;
     std::uint64_t shard_bytes = 0;
+    std::uint64_t hash_sum = 0;
   };
   struct Txn {
     Group shards;

@@ -27,7 +27,9 @@ struct TxnUsage {
   std::uint64_t staged_bytes = 0;  ///< Lengths of its staged copies.
   bool trimmed = false;            ///< Eviction took some of its data or parity shards. Survives a restart.
   bool evictable = false;
-  std::uint64_t age = 0;  ///< As given to allow_eviction.
+  std::uint64_t age = 0;         ///< As given to allow_eviction.
+  std::uint64_t shard_sum = 0;   ///< Of the hashes of its data and parity shards' IDs. It wraps.
+  std::uint64_t staged_sum = 0;  ///< The same for its staged copies.
 };
 
 struct Usage {

@@ -1,9 +1,10 @@
 """Drain, eviction, staging and room."""
 
 from faults.cluster import Cluster, wait_for
-from support import (ABORTED, FULL, LARGE, NOT_FOUND, TWO_VERSIONS, UNAVAILABLE, MiB, Start,
+from support import (ABORTED, FULL, LARGE, NOT_FOUND, TWO_VERSIONS, UNAVAILABLE, KiB, MiB, Start,
                      archive_bytes_read, begin_and_put, block, check, commit, content, digests, fail, fill,
-                     info, job_of, put, put_cold, start_put, start_rank, succeed, used_bytes, wait_state)
+                     info, job_of, members, put, put_cold, shard_files, start_put, start_rank, succeed,
+                     used_bytes, wait_state)
 
 
 def test_a_version_is_persisted_after_its_job_has_gone(cluster: Cluster) -> None:
@@ -24,6 +25,56 @@ def test_evict_and_stage_change_only_where_the_version_is(cluster: Cluster) -> N
         check(cluster, "r", 1, LARGE)
     for command in ("persist", "evict", "stage", "verify"):
         cluster.run(command, "r", 2, code=NOT_FOUND)
+
+
+def test_three_of_many_nodes_take_a_version_out_of_the_buffer(start: Start) -> None:
+    """They hold fewer of its bytes than its parity adds, but three shards of some segment."""
+    nodes, sizes = 17, (300 * KiB, 30 * KiB)  # One segment has 16 shards, and the other three copies.
+    cluster = start("--nodes", nodes, "--capacity", "1GiB")
+    cluster.wait_healthy()
+    for writer in [start_rank(cluster, "r", 1, rank, 2, size=size) for rank, size in enumerate(sizes)]:
+        writer.finish()
+    cluster.wait_healthy()
+    held = {node: sum(file.stat().st_size for file in shard_files(cluster, node))
+            for node in set(range(nodes)) - set(members(cluster))}
+    trio = sorted((node for node in held if held[node] > sizes[0] / 16), key=lambda node: held[node])[:3]
+    assert held[trio[-1]] < sizes[1]
+    put(cluster, "r", 2, 100, "--base", 1)
+    cluster.run("persist", "r", 2)
+
+    def buffered() -> list[bool]:
+        return [entry["buffered"] for entry in cluster.json("ls", "r")]
+
+    for node in trio:
+        assert buffered() == [True, True]
+        cluster.wipe(node)
+    cluster.up()
+    assert buffered() == [False, False]
+    cluster.run("stage", "r", 2)
+    assert buffered() == [True, True]
+    with cluster.paused("archive"):
+        for rank, size in enumerate(sizes):
+            same = cluster.run("get", "r", 2, f"rank-{rank}").out == content("r", 1, size, f"rank-{rank}")
+            assert same
+
+
+def test_a_version_is_buffered_while_parity_and_staged_copies_cover_it(cluster: Cluster) -> None:
+    for version, size in enumerate((100, 40 * KiB, LARGE)):
+        put(cluster, "r", version, size)
+    cluster.run("persist", "r", 2)
+    cluster.wait_healthy()
+    cluster.kill(1)
+    assert [entry["buffered"] for entry in cluster.json("ls", "r")] == [True] * 3
+
+    # Others keep the dead node's staged copies, and it gets its own when it is back.
+    cluster.wait_status("the node to be missed", lambda status: not status["healthy"])
+    cluster.run("evict", "r", 2)
+    for _ in range(2):
+        cluster.run("stage", "r", 2)
+        assert info(cluster, "r", 2)["buffered"]
+        cluster.up()
+    with cluster.paused("archive"):
+        check(cluster, "r", 2, LARGE)
 
 
 def test_the_archive_holds_no_parity(cluster: Cluster) -> None:

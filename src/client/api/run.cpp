@@ -120,10 +120,10 @@ std::vector<VersionInfo> Run::versions() const {
     records.insert(records.end(), page.begin(), page.end());
     next.after = page.back().version;
   }
-  client::Census census(*handle_->context);
+  const std::vector<bool> buffered = client::Census(*handle_->context).buffered(records);
   std::vector<VersionInfo> infos;
-  for (const commit::Record& record : records)
-    infos.emplace_back(commit::describe(record)).buffered = census.buffered(record);
+  for (std::size_t i = 0; i < records.size(); ++i)
+    infos.emplace_back(commit::describe(records[i])).buffered = buffered[i];
   return infos;
 }
 

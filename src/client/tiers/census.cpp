@@ -4,6 +4,15 @@
 #include "format/entry.hpp"
 
 namespace cairn::client {
+namespace {
+
+// A listing must not wait long for a node, or for an index that is being evicted or pruned.
+constexpr Millis patience = 2s;
+constexpr unsigned versions_at_once = 16;
+
+bool sums_agree(std::uint64_t written, std::uint64_t held) { return written != 0 && written == held; }
+
+}  // namespace
 
 const commit::Record& Owners::of(TxnId txn) {
   if (!records_.contains(txn)) {
@@ -15,43 +24,99 @@ const commit::Record& Owners::of(TxnId txn) {
 }
 
 Census::Census(Context& context) : context_(context) {
-  for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {2s})) {
+  for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {patience})) {
     all_answered_ &= node.ok() || node.code() == Errc::not_found;
+    answering_.push_back(node.ok());
     if (!node.ok()) continue;
     for (const protocol::Held& held : node.value()) {
       protocol::Held& sum = sums_[held.txn];
       sum.shard_bytes += held.shard_bytes;
       sum.staged_bytes += held.staged_bytes;
       sum.trimmed |= held.trimmed;
+      sum.shard_sum += held.shard_sum;
+      sum.staged_sum += held.staged_sum;
     }
+  }
+  for (auto& [txn, sum] : sums_) {
+    if (sum.trimmed) sum.shard_bytes = 0;
   }
 }
 
-bool Census::holds_all_of(TxnId txn) {
-  const commit::Record& record = owners_.of(txn);
-  const protocol::Held& sum = sums_[txn];
-  const std::uint64_t whole = record.totals.stored_bytes;
-  // Nothing evicts an unpersisted version, so a silent node is taken to have its shards still.
-  return (!sum.trimmed && sum.shard_bytes >= whole) || sum.staged_bytes >= whole ||
-         (record.state == State::committed && !all_answered_);
+std::vector<bool> Census::buffered(const std::vector<commit::Record>& records) {
+  for (const commit::Record& record : records) owners_.note(record);
+  std::vector<std::uint8_t> answers(records.size());
+  Crew(versions_at_once).for_each(records.size(), [&](std::size_t item, unsigned) {
+    answers[item] = holds_version(records[item]) ? 1 : 0;
+    check_interrupt();  // An interrupted survey has no answer.
+  });
+  return {answers.begin(), answers.end()};
 }
 
-bool Census::buffered(const commit::Record& record) {
-  owners_.note(record);
-  if (!record.readable() || !holds_all_of(record.txn)) return false;
-  if (!record.base) return true;
+bool Census::holds_all_of(TxnId txn) {
+  const commit::Record& record = record_of(txn);
+  const protocol::Held held = held_of(txn);
+  // Nothing evicts an unpersisted version, so a silent node is taken to have its shards still.
+  if (record.state == State::committed && !all_answered_) return true;
+  if (held.shard_bytes + held.staged_bytes < record.totals.stored_bytes) return false;
+  if (sums_agree(record.totals.shard_sum, held.shard_sum)) return true;
 
-  // A listing must not wait long for an index that is being evicted or pruned.
-  std::map<TxnId, std::uint64_t> borrowed;
-  const auto read = attempt([&] {
-    SegmentReader reader(context_.session, {2s});
-    format::visit_borrowed(
-        open_index(reader, record.root, &context_.pages),
-        [&](const format::SegmentRef& segment) { borrowed[segment.id.pack.txn] += segment.length; });
-  });
-  return read.ok() && std::ranges::all_of(borrowed, [this](const auto& need) {
-           return sums_[need.first].staged_bytes >= need.second || holds_all_of(need.first);
-         });
+  std::unique_lock lock(mutex_);
+  if (const auto known = surveyed_.find(txn); known != surveyed_.end()) return known->second;
+  lock.unlock();
+  const bool whole = survey_own(record);
+  lock.lock();
+  return surveyed_[txn] = whole;
+}
+
+const commit::Record& Census::record_of(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  return owners_.of(txn);
+}
+
+protocol::Held Census::held_of(TxnId txn) const {
+  const auto found = sums_.find(txn);
+  return found == sums_.end() ? protocol::Held{} : found->second;
+}
+
+bool Census::holds_anywhere(TxnId txn) {
+  return sums_agree(record_of(txn).totals.staged_sum, held_of(txn).staged_sum) || holds_all_of(txn);
+}
+
+bool Census::holds_version(const commit::Record& record) {
+  if (!record.readable() || !holds_anywhere(record.txn)) return false;
+  if (!record.base) return true;
+  return attempt([&] {
+           SegmentReader reader(context_.session, {patience});
+           Survey survey(context_.session.links, answering_, {patience});
+           std::map<TxnId, bool> whole;
+           format::visit_borrowed(open_index(reader, record.root, &context_.pages),
+                                  [&](const format::SegmentRef& segment) {
+                                    const auto [owner, fresh] = whole.try_emplace(segment.id.pack.txn);
+                                    if (fresh) owner->second = holds_anywhere(owner->first);
+                                    if (!owner->second) add_to(survey, segment);
+                                  });
+           survey.settle();
+         })
+      .ok();
+}
+
+bool Census::survey_own(const commit::Record& record) {
+  return attempt([&] {
+           // The root goes first, since reading an index that has left the buffer would ask the archive.
+           Survey survey(context_.session.links, answering_, {patience});
+           add_to(survey, record.root.segment);
+           survey.settle();
+           SegmentReader reader(context_.session, {patience});
+           format::visit_segments(open_index(reader, record.root, &context_.pages),
+                                  [&](const format::SegmentRef& segment) { add_to(survey, segment); });
+           survey.settle();
+         })
+      .ok();
+}
+
+void Census::add_to(Survey& survey, const format::SegmentRef& segment) const {
+  const protocol::Held held = held_of(segment.id.pack.txn);
+  survey.add(segment, held.shard_bytes > 0, held.staged_bytes > 0);
 }
 
 }  // namespace cairn::client

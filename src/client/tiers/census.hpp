@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/context.hpp"
-#include "client/protocol.hpp"
+#include "client/tiers/survey.hpp"
 
 namespace cairn::client {
 
@@ -20,20 +20,37 @@ class Owners {
   std::map<TxnId, commit::Record> records_;
 };
 
+/// A segment is in the buffer if nodes that answer hold k of its shards, or a staged copy. Once a node has
+/// evicted some of a transaction's shards to make room, the rest are about to go, and do not count.
+///
+/// The nodes' sums settle the usual cases: everything is there, or far too little. Only the others are
+/// surveyed.
 class Census {
  public:
   explicit Census(Context& context);
 
-  /// Whether the buffer holds all of the version, with what it borrows.
-  bool buffered(const commit::Record& record);
-  /// Whether it holds all the segments that the transaction wrote.
+  /// For each version, whether the buffer holds all of it, with what it borrows.
+  std::vector<bool> buffered(const std::vector<commit::Record>& records);
+  /// Whether reads of the segments that the transaction wrote all stay in the buffer.
   bool holds_all_of(TxnId txn);
 
  private:
+  const commit::Record& record_of(TxnId txn);
+  protocol::Held held_of(TxnId txn) const;
+  bool holds_version(const commit::Record& record);
+  /// Also true if a staged copy is on a node that readers no longer ask for it.
+  bool holds_anywhere(TxnId txn);
+  bool survey_own(const commit::Record& record);
+  void add_to(Survey& survey, const format::SegmentRef& segment) const;
+
   Context& context_;
-  Owners owners_{context_};
   std::map<TxnId, protocol::Held> sums_;
+  std::vector<bool> answering_;
   bool all_answered_ = true;
+
+  std::mutex mutex_;
+  Owners owners_{context_};
+  std::map<TxnId, bool> surveyed_;
 };
 
 }  // namespace cairn::client

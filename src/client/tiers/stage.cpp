@@ -27,7 +27,7 @@ void evict(Context& context, const commit::Record& record) {
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
   Census census(context);
-  if (!record.base && census.buffered(record)) return;
+  if (!record.base && census.holds_all_of(record.txn)) return;
   Owners owners(context);
   for_segments(context, record, [&](const format::SegmentRef& segment) -> Finish {
     const TxnId owner = segment.id.pack.txn;

@@ -42,7 +42,10 @@ ByteSpan SegmentWriter::open(std::size_t capacity) {
 
 format::SegmentRef SegmentWriter::seal(std::uint32_t length) {
   const format::SegmentRef segment{id_, length, *await_nodes([&] { return placer_.place(id_, length); })};
-  totals_ += {.stored_bytes = length, .footprint = format::footprint_of(segment)};
+  totals_ += {.stored_bytes = length,
+              .footprint = format::footprint_of(segment),
+              .shard_sum = format::shard_sum_of(segment),
+              .staged_sum = format::hash_of(format::ShardId{id_, format::staged_copy})};
   setup_.await_room(totals_.footprint);
   sender_->send(segment, std::exchange(bytes_, {}), std::move(piece_));
 

@@ -22,7 +22,7 @@ void PageWriter::finish(protocol::BuiltRange& built) {
 
 void PageWriter::finish_scratch(protocol::BuiltRange& built) {
   segments_.finish();
-  built.totals.footprint += segments_.totals().footprint;
+  built.totals += {.footprint = segments_.totals().footprint, .shard_sum = segments_.totals().shard_sum};
 }
 
 std::vector<format::FrameRef> PageWriter::store(const std::vector<std::string>& pages) {

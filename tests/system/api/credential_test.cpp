@@ -123,6 +123,13 @@ TEST_F(Scoped, NamingAnotherRunsSegmentReachesNoBytes) {
   EXPECT_EQ(put(writer, {fresh, 0}), Errc::not_found);
   EXPECT_EQ(put(writer, {own.segment.id, format::staged_copy}), Errc::refused);
 
+  const auto find = [&](std::vector<format::ShardId> shards) {
+    return writer.links.start(0, client::Lane::small, FindShards{std::move(shards)}, {60s, 60s}).get().code();
+  };
+  EXPECT_EQ(find({{own.segment.id, 0}}), Errc::ok);
+  EXPECT_EQ(find({{other.segment.id, 0}}), Errc::refused);
+  EXPECT_EQ(find({{own.segment.id, 0}, {other.segment.id, 0}}), Errc::invalid);
+
   std::set<TxnId> listed;
   for (auto& node : writer.links.ask_all(ListHeld{}, {60s, 60s})) {
     for (const Held& held : node.value()) listed.insert(held.txn);

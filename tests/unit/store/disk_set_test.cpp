@@ -76,6 +76,12 @@ TEST(DiskSet, AFailedDiskCostsOnlyItsOwnShardsAndNoPut) {
   EXPECT_EQ(disks.set->failures().size(), 1U);
   EXPECT_EQ(disks.set->inventory(TxnId{2}).size(), 40U);
   EXPECT_NEAR(disks.set->inventory(TxnId{1}).size(), 50, 20);
+  std::vector<ShardId> put(100);
+  for (std::uint32_t number = 0; number < put.size(); ++number) put[number] = shard(1, number);
+  std::uint64_t sum = 0;
+  for (const std::uint32_t place : disks.set->find(put)) sum += format::hash_of(put[place]);
+  EXPECT_EQ(disks.set->find(put).size(), disks.set->inventory(TxnId{1}).size());
+  EXPECT_EQ(usage.txns.at(0).shard_sum, sum);
   for (std::uint32_t number = 0; number < 100; ++number) ASSERT_EQ(disks.put(shard(1, number)), Errc::ok);
   EXPECT_EQ(disks.set->inventory(TxnId{1}).size(), 100U);
 
