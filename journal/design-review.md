@@ -96,12 +96,43 @@ of lines were declarations, lists of fields and Fortran's argument boilerplate, 
 | The budget | With 16 MiB, strided puts and reads of 488 MiB raised the peak memory by under 40 MiB |
 | 55 variants of the two configuration files | 12 were refused, each for a cause that the message names or locates. Four changed the secret's own text. The rest gave the expected result |
 
+### Seen by reading, and then reproduced
+
+| Bug | Fix | Test |
+|---|---|---|
+| `buffered` added up bytes, parity included. A version with a segment on three wiped nodes of 17 was listed as buffered, and `stage` did nothing. Staged bytes were likewise counted without asking which segments they were | Sums of hashes in the record, and a survey when they differ | `test_three_of_many_nodes_take_a_version_out_of_the_buffer` |
+| A node's reserve was a 24th of its configured capacity. On a file system smaller than that, it took no shard while any version was unpersisted, and the second version was aborted as full | It is a 24th of what the working disks can hold | `test_a_small_file_system_keeps_a_reserve_of_its_own_size` |
+| C and Fortran lacked `agreed` and six fields of the status | Added at the structs' ends | `versions.c`, `versions.f90`, `abi.c` |
+
+No count of bytes can settle `buffered`. Comparing disk bytes with the footprint fails too: shards that repair has moved are
+there twice, and can make up for missing ones to the page. Surveying always would cost the lab's versions 80 million lookups each.
+
+`cairn ls` on six local nodes, on a busy machine, one run each:
+
+| Versions | Before | After | Before, one node dead | After, one node dead |
+|---|---|---|---|---|
+| 10,000 small ones, 44 of them buffered | 0.25 s | 0.26 s | 0.19 s | 0.25 s |
+| A chain of 3,000 on bases, all buffered | 3.9 s | 0.68 s | 4.0 s | 0.78 s |
+
+The chain gains because 16 indexes are now read at once.
+
+The simulator could repeat a key, but its oracle did not know, and no build failed after storing its index, as one that finds
+overlapping boxes does. Both flaws now come in every kind of seed. A flawed version must never commit, and its ranks must be
+told "aborted" with the cause. With one failure, nothing else may end it. Seeds 0 to 4,999 pass, with about 5,800 such aborts.
+
+| Planted bug | Failing seeds |
+|---|---|
+| The coordinator retries a build that found a flaw | 36 of 300 |
+| It does so only after an earlier build has failed | 2 of 5,000 |
+| It passes on the build's code, `invalid`, in place of `aborted` | 114 of 300 |
+| One node's builds, in the model, skip the check of boxes | 38 of 300 |
+
 ### Left
 
 | What | Why |
 |---|---|
-| `buffered` adds up bytes, parity included. With more than 16 nodes, three that each evict all they had of a version leave the sum high enough | Seen by reading. An exact answer needs the segment table for each listed version. Reads are not affected |
-| A node's reserve is a 24th of its configured capacity, even when failed disks or a small file system leave it less | Seen by reading. Writers then wait for the drain sooner than they need to |
-| C and Fortran lack `agreed`, and their status has no activity, racks or lost disks | The structs can grow when someone needs them. `problems` has the causes as text |
-| Fortran cannot name a version ID of 2^63 or more | It has no unsigned integers. `cairn_restart` still opens one |
-| The simulator has no arrays | It models the commit protocol, and never puts a box. The fault harness and the checker have them |
+| A survey of a very large version is slow | It asks about 2,048 segments a round, and the lab's versions have 5 million. It was not timed at that size. It happens only while a version is nearly whole, or if its record has no sums |
+| An unpersisted version is listed as buffered whenever a node is silent | Nothing evicts it, and `status` reports its exposure |
+| The status in C and Fortran has no activity | `cairn status --json` has it |
+| Fortran cannot name a version ID of 2^63 or more | It has no unsigned integers. Its page says what happens, and `languages.f90` checks that |
+| The simulator's boxes have no coordinates | It models what the protocol sees of them. The fault harness and the checker have real ones |

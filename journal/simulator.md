@@ -12,7 +12,8 @@ catalog's rules have no I/O, so `tests/sim` runs them unchanged on a simulated c
 A seed draws its limits (4 to 20 nodes, capacity, lease, how long a catalog write may be before it is
 cut) and its own mix of 18 faults. It runs jobs and readers through 3 to 9 s of faults, heals, and then
 demands repair, a new commit in each run, an empty drain, and no debris or forgotten party. In a
-quarter of the seeds only one node fails, and nothing may be aborted. A seed takes about 9 ms of CPU.
+quarter of the seeds only one node fails, and nothing may be aborted but a version with a repeated key
+or overlapping boxes. A seed takes about 9 ms of CPU.
 
 | Real code | Modelled by hand |
 |---|---|
