@@ -6,6 +6,20 @@ namespace cairn::sim {
 
 using catalog::Seat;
 
+namespace {
+
+/// Each seat is its node and the end of its token. A learner's has a question mark.
+std::string text_of(const std::vector<Seat>& seats, std::uint64_t index) {
+  std::string text;
+  for (const Seat& seat : seats)
+    text += fmt::format("{}:{:02x}{} ", seat.node, seat.token & 0xff, seat.voter ? "" : "?");
+  return fmt::format("[{}at {}]", text, index);
+}
+
+std::string text_of(const catalog::Roster& roster) { return text_of(roster.seats, roster.index); }
+
+}  // namespace
+
 Keeper::Keeper(World& world, Node& node) : world_(world), node_(node), member_(world.raft.members[node.id]) {
   const Memory& memory = node.memory;
   report_ = {.knows = {.roster = memory.roster,
@@ -43,10 +57,23 @@ void Keeper::end_round() {
   world_.oracle.was_whole |= health_.full_strength && world_.oracle.disasters == 0;
   if (member_.leads) change_seats();
 
+  if (world_.traced != nullptr) trace_state();
   if (state() != before) quick_until_ = world_.now() + 200ms;
   const Millis idle =
       health_.full_strength || (report_.running == 0 && health_.problem.empty()) ? 600ms : 200ms;
   world_.schedule.after(node_.process, world_.now() < quick_until_ ? 40ms : idle, [this] { begin_round(); });
+}
+
+void Keeper::trace_state() {
+  const catalog::Knowledge& knows = report_.knows;
+  const Entry* applied = member_.data.applied;
+  const std::string state =
+      fmt::format("of {} nodes, incarnation {}: knows {}, settled at {}, disk {:02x} {}, {}", view_.nodes,
+                  knows.roster.incarnation, text_of(knows.roster), knows.settled.index,
+                  report_.disk.token & 0xff, text_of(report_.disk.roster), member_.running ? "runs" : "stopped");
+  if (std::exchange(traced_state_, state) == state) return;
+  world_.trace("keeper {} {}, floor {}, applied {}", node_.id, state, knows.floor,
+               applied != nullptr ? text_of(*applied->seats, applied->index) : "nothing");
 }
 
 void Keeper::watch() {

@@ -39,6 +39,7 @@ class Keeper {
  private:
   void begin_round();
   void end_round();
+  void trace_state();
   void watch();
   void survey();
   void adopt(catalog::Knowledge knows);
@@ -65,6 +66,7 @@ class Keeper {
   Millis quick_until_{0};
   Millis hung_at_{0};
   Incarnation refounding_ = 0;
+  std::string traced_state_;
 };
 
 }  // namespace cairn::sim
