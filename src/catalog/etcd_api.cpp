@@ -121,6 +121,10 @@ std::optional<std::string> value_of(const Json& range) {
   return bytes_field(range.at("kvs").at(0), "value");
 }
 
+std::uint64_t revision_of_value(const Json& range) {
+  return number_field(range.at("kvs").at(0), "mod_revision");
+}
+
 Request read_revision() { return read(unused_key); }
 Request write_nothing() { return {"/v3/kv/deleterange", key_only(unused_key).dump()}; }
 

@@ -58,6 +58,8 @@ Request read_locally(std::string_view key);
 Request read_range(std::string_view from, std::string_view to, std::size_t limit);
 /// The value in the reply to `read` or `get`, if the key exists.
 std::optional<std::string> value_of(const Json& range);
+/// The revision that wrote it. The key must exist.
+std::uint64_t revision_of_value(const Json& range);
 /// A linearizable read of only the header, and so of the revision.
 Request read_revision();
 /// Adds an entry to the log, but changes neither a key nor the revision.

@@ -114,6 +114,8 @@ void Quorum::guard(const etcd::Json& reply, std::string_view key,
   const Roster noted = etcd::noted_promotion(reply);
   std::map<NodeId, Source> holders{{favourite_, Source(reply)}};
   std::optional<etcd::Members> live;
+  // The reply to a repeat may have the revision of a later note, which is not guarded.
+  std::uint64_t revision = 0;
   Turns turns;
   Instant next_listing = start;
   gateway_.forget();
@@ -153,12 +155,13 @@ void Quorum::guard(const etcd::Json& reply, std::string_view key,
       // A node may have become another member since it answered.
       std::erase_if(holders, [&](const auto& other) { return tokens_of(*live, {other}).empty(); });
     } else if (shows_record(answer->reply.value())) {
+      revision = etcd::revision_of_value(answer->reply.value());
       holders.insert_or_assign(answer->node, Source(answer->reply.value()));
     } else {
       turns.put_off(answer->node, std::chrono::duration_cast<Millis>(Clock::now() - start) / 8);
     }
   }
-  bulletin_.raise_floor(catalog(), etcd::revision_of(reply));
+  bulletin_.raise_floor(catalog(), revision);
 }
 
 }  // namespace cairn::catalog

@@ -42,6 +42,21 @@ TEST_F(Holders, AsHighARevisionIsNotTheRecord) {
   EXPECT_THROW(guard(ours, "ours"), Unavailable);
 }
 
+TEST_F(Holders, ARepeatRaisesTheFloorOnlyToItsRecord) {
+  const auto request = etcd::transaction(etcd::if_absent("key"),
+                                         etcd::Json::array({etcd::put("key", "ours")}), etcd::get("key"));
+  etcd::Json first;
+  etcd::Json repeat;
+  persevere([&] { first = quorum->ask(request, 10s, {}); });
+  // No guard waits for the note, so one old disk may lose it. A floor above the record would then condemn
+  // a catalog that has every record.
+  persevere([&] { quorum->ask(etcd::note_promotion(roster), 10s, {}); });
+  persevere([&] { repeat = quorum->ask(request, 10s, {}); });
+  ASSERT_GT(etcd::revision_of(repeat), etcd::revision_of(first));
+  persevere([&] { guard(repeat, "ours"); });
+  EXPECT_EQ(bulletin.read().floor, etcd::revision_of(first));
+}
+
 TEST_F(Holders, AreAskedAgainWhenAnotherRosterSettles) {
   Roster earlier = roster;
   earlier.seats[0].token = earlier.seats[1].token = 0;
