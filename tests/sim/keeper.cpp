@@ -67,10 +67,10 @@ void Keeper::end_round() {
 void Keeper::trace_state() {
   const catalog::Knowledge& knows = report_.knows;
   const Entry* applied = member_.data.applied;
-  const std::string state =
-      fmt::format("of {} nodes, incarnation {}: knows {}, settled at {}, disk {:02x} {}, {}", view_.nodes,
-                  knows.roster.incarnation, text_of(knows.roster), knows.settled.index,
-                  report_.disk.token & 0xff, text_of(report_.disk.roster), member_.running ? "runs" : "stopped");
+  const std::string state = fmt::format(
+      "of {} nodes, incarnation {}: knows {}, settled at {}, disk {:02x} {}, {}", view_.nodes,
+      knows.roster.incarnation, text_of(knows.roster), knows.settled.index, report_.disk.token & 0xff,
+      text_of(report_.disk.roster), member_.running ? "runs" : "stopped");
   if (std::exchange(traced_state_, state) == state) return;
   world_.trace("keeper {} {}, floor {}, applied {}", node_.id, state, knows.floor,
                applied != nullptr ? text_of(*applied->seats, applied->index) : "nothing");
@@ -279,8 +279,9 @@ bool Keeper::guard(const Entry& entry) {
   const catalog::Roster noted = entry.noted != nullptr ? *entry.noted : catalog::Roster{};
   if (listing == nullptr || !guarded({.seats = *listing->seats}, report_.knows.settled, noted, holders))
     return false;
-  report_.knows.floor = std::max(report_.knows.floor, entry.revision);
-  world_.oracle.guarded(report_.knows.roster.incarnation, entry);
+  const Entry& write = entry.last_write();
+  report_.knows.floor = std::max(report_.knows.floor, write.revision);
+  world_.oracle.guarded(report_.knows.roster.incarnation, write);
   return true;
 }
 

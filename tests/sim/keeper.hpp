@@ -25,7 +25,7 @@ class Keeper {
 
   /// A leader's node, through some member that answers at or above the floor.
   std::optional<NodeId> ask();
-  /// Whether a committed entry is on enough disks. If so, it becomes the floor.
+  /// Whether the last write up to a committed entry is on enough disks. If so, it becomes the floor.
   bool guard(const Entry& entry);
   /// Replaces the catalog.
   void refound(Incarnation incarnation) { refounding_ = incarnation; }

@@ -23,6 +23,12 @@ std::pair<std::uint64_t, std::uint64_t> freshness(const MemberData& data) {
 
 }  // namespace
 
+const Entry& Entry::last_write() const {
+  const Entry* entry = this;
+  while (entry->parent != nullptr && entry->parent->head == head) entry = entry->parent;
+  return *entry;
+}
+
 std::map<std::string, std::string> Entry::records() const {
   std::map<std::string, std::optional<std::string>> latest;
   for (const Entry* entry = this; entry != nullptr; entry = entry->parent) {
@@ -73,9 +79,11 @@ void Raft::note_promotion(NodeId leader, const catalog::Roster& roster) {
   entry.noted = &notes_.emplace_back(roster);
 }
 
+// One token may have a seat in two catalogs, but etcd's ports admit only the certificates of their own.
 bool Raft::in_touch(NodeId from, const Seat& seat) {
   const Member& member = members[seat.node];
   return member.running && member.data.token == seat.token &&
+         member.data.catalog == members[from].data.catalog &&
          world_.schedule.answers(world_.node(from).process, world_.node(seat.node).process);
 }
 
@@ -127,8 +135,7 @@ std::optional<NodeId> Raft::serve(NodeId node) {
   Member& own = members[node];
   for (NodeId leader = 0; leader < members.size(); ++leader) {
     const Member& other = members[leader];
-    if (!other.leads || other.data.catalog != own.data.catalog || !in_touch(node, {leader, other.data.token}))
-      continue;
+    if (!other.leads || !in_touch(node, {leader, other.data.token})) continue;
     // The second round tells the followers what the first committed.
     if (replicate(leader) && (own.data.applied == other.data.last || replicate(leader)) &&
         own.data.applied == other.data.last) {

@@ -33,6 +33,8 @@ struct Entry {
   const catalog::Roster* noted = nullptr;  ///< For the last promotion.
   std::vector<catalog::Change> changes;
 
+  /// The entry that wrote this one's head. Those after it are empty, notes, or changes of members.
+  const Entry& last_write() const;
   std::map<std::string, std::string> records() const;
 };
 
