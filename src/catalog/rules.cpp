@@ -134,11 +134,12 @@ bool five_settled(const View& view) {
          same_voters(view.roster(), view.own().knows.settled);
 }
 
-/// The seats that the catalog can do without: it has five settled voters, and the other four serve.
+/// The seats that the catalog can do without: it has five settled voters, and the other four serve from
+/// current disks. One that lagged would be two changes behind after the removal.
 std::vector<Seat> dispensable(const View& view) {
   if (!five_settled(view)) return {};
   auto voters = view.roster().voters();
-  const auto serving = select(view, voters, serves);
+  const auto serving = select(view, select(view, voters, serves), applied(view.own().knows));
   std::erase_if(voters, [&](const Seat& seat) {
     return serving.size() - std::ranges::count(serving, seat) < full_members - 1;
   });
@@ -394,6 +395,12 @@ std::vector<NodeId> settled_seats(const View& view) {
   const Roster& roster = view.roster();
   std::vector<NodeId> nodes;
   if (roster.seats != roster.voters() || !same_voters(roster, view.own().knows.settled)) return nodes;
+  // Such a disk may have to see the removed member stopped before it resumes, so that node must not retire.
+  const auto misses_removal = [&](const Seat& seat, const Report& report) {
+    return has_disk(seat, report) && !report.resting &&
+           !view.own().knows.removed_since(report.disk.roster).empty();
+  };
+  if (count_voters(view, roster, misses_removal) > 0) return nodes;
   for (const Seat& seat : roster.seats) nodes.push_back(seat.node);
   return nodes;
 }

@@ -104,7 +104,8 @@ Token crowded_out(const View& view);
 
 /// A voter on another node that could take the lead from this node's member.
 std::optional<Seat> heir(const View& view);
-/// The nodes of the voters, or none while a change of seats is under way.
+/// The nodes of the voters. None while a change of seats is under way, or a voter's disk has yet to show a
+/// removal. No node retires until there are some.
 std::vector<NodeId> settled_seats(const View& view);
 
 struct Health {

@@ -303,6 +303,37 @@ TEST(Rules, OneLeavingNodeAtATimeStopsItsMemberAndNeverTheLeader) {
   EXPECT_EQ(action("SSDSS", 3), MemberAction::none);
 }
 
+TEST(Rules, ALeavingNodeKeepsItsMemberWhileAnotherDiskLags) {
+  View view = view_of("SSSSS", roster_of(5, 11), 2);
+  view.tenures.resize(5);
+  view.tenures[2] = Tenure::leaving;
+  EXPECT_EQ(decide_member(view), MemberAction::stop);
+  view.reports[3].disk.roster = roster_of(4);
+  EXPECT_EQ(decide_member(view), MemberAction::none);
+}
+
+TEST(Rules, NoNodeRetiresWhileADiskMayNeedToSeeItsMemberStopped) {
+  // Node 4 was promoted and removed again, and the disk of node 0 shows neither.
+  const auto lagging = [](std::string_view states) {
+    View view = view_of(states, roster_of(4, 12));
+    view.reports[0].disk.roster = roster_of(4);
+    view.reports[0].knows.hear_of(roster_of(5, 11));
+    return view;
+  };
+  View one_gone_back = lagging("DDDDx");
+  one_gone_back.reports[1].disk.roster = roster_of(4);
+  EXPECT_THAT(resumers(one_gone_back), UnorderedElementsAre(2, 3)) << "without node 4 they are no majority";
+
+  View view = lagging("SSSSD");
+  EXPECT_THAT(settled_seats(view), IsEmpty());
+  view.reports[0].disk.roster = view.roster();
+  EXPECT_THAT(settled_seats(view), UnorderedElementsAre(0, 1, 2, 3));
+
+  View broken = lagging("DSSSD");
+  broken.reports[0].resting = true;
+  EXPECT_THAT(settled_seats(broken), UnorderedElementsAre(0, 1, 2, 3)) << "it may never run again";
+}
+
 TEST(Rules, ARetiredNodeThatIsOffLosesItsSeatWithoutTheUsualWait) {
   View view = view_of("SSSxE", roster_of(4));
   view.tenures.resize(5);
