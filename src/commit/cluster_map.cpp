@@ -19,6 +19,12 @@ std::span<const NodeId> ClusterMap::holders(const format::SegmentRef& segment, s
   return slot < group.size() ? std::span(group[slot]) : std::span<const NodeId>();
 }
 
+std::vector<NodeId> ClusterMap::down_nodes() const {
+  std::vector<NodeId> down = present_nodes(members);
+  std::erase_if(down, [this](NodeId node) { return up(node); });
+  return down;
+}
+
 void ClusterMap::set_groups(std::vector<Group> changed) {
   groups = std::move(changed);
   restamp(*this);

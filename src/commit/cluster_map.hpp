@@ -36,6 +36,8 @@ struct ClusterMap {
   bool takes_shards(NodeId node) const {
     return up(node) && (node >= members.size() || members[node].active());
   }
+  /// Those that are not up, and have not retired.
+  std::vector<NodeId> down_nodes() const;
   AddressBook::Edition edition() const { return {stamp.term, stamp.serial}; }
   /// Empty if they have retired, or the segment was placed by a cluster of another size.
   std::span<const NodeId> holders(const format::SegmentRef& segment, std::uint32_t shard) const;

@@ -6,6 +6,7 @@
 
 #include "archive/log.hpp"
 #include "base/file.hpp"
+#include "commit/timing.hpp"
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
 #include "node/gate.hpp"
@@ -78,8 +79,15 @@ class Node {
 
   /// Sees to its own part in changes of the membership until the stop, and then hands over.
   void run(const std::stop_token& stop) {
+    Instant next_reminder = after(commit::timing::map_reminder);
     while (sleep_for(100ms, stop)) {
-      if (!relay_.contact().in_touch) registry_.inquire();
+      const RelayHost::Contact contact = relay_.contact();
+      if (!contact.in_touch) {
+        registry_.inquire();
+      } else if (contact.coordinator.coordinator == node_.self && Clock::now() >= next_reminder) {
+        next_reminder = after(commit::timing::map_reminder);
+        registry_.remind();
+      }
       if (registry_.tenure() != Tenure::active) office_.hand_over();
     }
     office_.step_down();

@@ -101,6 +101,13 @@ struct GetKeptMap {
   commit::MapStamp known;
 };
 
+/// For a node that is down, in case it knows the address of no node that runs.
+struct KeepMap {
+  static constexpr std::uint16_t type = 108;
+  using Reply = Done;
+  commit::ClusterMap map;
+};
+
 /// The coordinator asks a node to claim the next term at once.
 struct TakeOver {
   static constexpr std::uint16_t type = 150;

@@ -9,6 +9,7 @@ namespace cairn::node {
 namespace {
 
 using protocol::GetKeptMap;
+using protocol::KeepMap;
 
 bool has_retired(NodeId node, const commit::ClusterMap& map) {
   return node < map.members.size() && map.members[node].retired();
@@ -29,6 +30,10 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(no
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{};
+  });
+  serve_now<KeepMap>(router, [this](const KeepMap& request) {
+    note(request.map);
+    return Done{};
   });
 }
 
@@ -64,6 +69,13 @@ void Registry::inquire() {
              [this](Result<commit::ClusterMap> map) {
                if (map.ok()) note(map.value());
              });
+}
+
+void Registry::remind() {
+  client::Links& links = node_.links();
+  const auto map = links.map();
+  for (const NodeId node : map->down_nodes())
+    links.call(node, client::Lane::small, KeepMap{*map}, {2s}, [](const Result<Done>&) {});
 }
 
 std::optional<Tenure> Registry::tenure() const {

@@ -23,6 +23,8 @@ class Registry {
   void learn(const Membership& members, AddressBook::Edition edition);
   /// Asks some node for a later map.
   void inquire();
+  /// Sends this node's map to those that are down.
+  void remind();
   /// This node's. Empty if the latest map lacks it.
   std::optional<Tenure> tenure() const;
 

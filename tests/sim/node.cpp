@@ -1,5 +1,6 @@
 #include "sim/node.hpp"
 
+#include "commit/timing.hpp"
 #include "sim/job.hpp"
 #include "sim/tasks.hpp"
 
@@ -86,6 +87,13 @@ void Node::tick(Millis last) {
     const std::vector<NodeId> known = present_nodes(*book().read());
     const NodeId other = known[world_.random.below(known.size())];
     if (world_.schedule.answers(process, world_.node(other).process)) note(*world_.tiers.disks[other].map);
+  }
+  const Millis period = commit::timing::map_reminder;
+  if (relay().in_touch() && running_->coordinator == id && world_.now() / period != last / period) {
+    for (const NodeId other : relay().map().down_nodes()) {
+      if (world_.schedule.answers(process, world_.node(other).process))
+        world_.node(other).note(relay().map());
+    }
   }
   if (!book().at(id).active()) running_->office.hand_over();
   running_->office.tick();

@@ -150,6 +150,21 @@ def test_replacing_moves_unpersisted_shards_and_recover_finds_them(start: Start)
     assert numbers(cluster) == [1, 2, 4, 5]
 
 
+def test_a_wiped_node_is_found_though_its_file_lists_only_retired_nodes(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
+    old = Path(shutil.copy(cluster.dir / "cluster.toml", cluster.dir / "old.toml"))
+    put(cluster, "r", 1, MiB)
+    cluster.up("--nodes", 7)
+    cluster.run("wait")
+    admin(cluster, "retire", 1, 2, 3)
+    cluster.wipe(0, 1, 2, 3)
+    cluster.wait_status("its absence", lambda status: not status["nodes"][0]["serving"])
+    cluster.start_node(0, config=old)
+    cluster.run("wait", "--timeout", "30s")
+    assert members(cluster) == [0, 4, 5, 6]
+    check(cluster, "r", 1, MiB)
+
+
 def test_all_nodes_restart_in_turn(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "512MiB")
     with drain_held(cluster), checkpoints(cluster), job_of(cluster, "slow", 1) as slow:
