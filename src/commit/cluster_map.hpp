@@ -15,6 +15,10 @@ struct MapStamp {
   std::uint64_t groups = 0;  ///< A digest of the map's groups and members.
 
   auto operator<=>(const MapStamp&) const = default;
+  /// Whether it is later, and by more than which nodes are up or how full.
+  bool outdates(const MapStamp& other) const {
+    return *this > other && (term != other.term || groups != other.groups);
+  }
 };
 
 struct NodeView {

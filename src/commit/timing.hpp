@@ -25,7 +25,7 @@ constexpr Millis cold_archive_check = 3s;  ///< How long a starting cluster wait
 /// How long past its deadline a finished version may lack an index or enough live shards.
 constexpr Millis seal_grace = 10s;
 
-/// How often the coordinator's node sends its map to the nodes that are down.
+/// How often the coordinator's node compares maps with the nodes that are down.
 constexpr Millis map_reminder = 2s;
 
 }  // namespace cairn::commit::timing

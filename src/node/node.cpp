@@ -83,10 +83,10 @@ class Node {
     while (sleep_for(100ms, stop)) {
       const RelayHost::Contact contact = relay_.contact();
       if (!contact.in_touch) {
-        registry_.inquire();
+        registry_.compare_with(node_.links().any_node());
       } else if (contact.coordinator.coordinator == node_.self && Clock::now() >= next_reminder) {
         next_reminder = after(commit::timing::map_reminder);
-        registry_.remind();
+        for (const NodeId down : node_.links().map()->down_nodes()) registry_.compare_with(down);
       }
       if (registry_.tenure() != Tenure::active) office_.hand_over();
     }

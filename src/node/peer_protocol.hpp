@@ -94,14 +94,14 @@ struct GetTestimonies {
   using Reply = std::vector<commit::Testimony>;
 };
 
-/// The map that the node has kept, or an empty one unless it is later than `known`.
+/// The map that the node has kept, or only its stamp unless it is later than `known`.
 struct GetKeptMap {
   static constexpr std::uint16_t type = 107;
   using Reply = commit::ClusterMap;
   commit::MapStamp known;
 };
 
-/// For a node that is down, in case it knows the address of no node that runs.
+/// For a node with an earlier map. It may know the address of no node that it could ask.
 struct KeepMap {
   static constexpr std::uint16_t type = 108;
   using Reply = Done;

@@ -29,7 +29,7 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(no
   if (has_retired(node_.self, kept_)) log_retirement(node_.self);
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
-    return kept_.stamp > request.known ? kept_ : commit::ClusterMap{};
+    return kept_.stamp > request.known ? kept_ : commit::ClusterMap{.stamp = kept_.stamp};
   });
   serve_now<KeepMap>(router, [this](const KeepMap& request) {
     note(request.map);
@@ -44,9 +44,7 @@ void Registry::learn(const Membership& members, AddressBook::Edition edition) {
 
 void Registry::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
-  if (map.stamp <= kept_.stamp ||
-      (map.stamp.term == kept_.stamp.term && map.stamp.groups == kept_.stamp.groups))
-    return;
+  if (!map.stamp.outdates(kept_.stamp)) return;
   if (has_retired(node_.self, map) && !has_retired(node_.self, kept_)) log_retirement(node_.self);
   kept_ = map;
   node_.links().book().learn(map.members, map.edition());
@@ -63,19 +61,21 @@ commit::MapStamp Registry::kept_stamp() const {
   return kept_.stamp;
 }
 
-void Registry::inquire() {
-  client::Links& links = node_.links();
-  links.call(links.any_node(), client::Lane::small, GetKeptMap{kept_stamp()}, {2s},
-             [this](Result<commit::ClusterMap> map) {
-               if (map.ok()) note(map.value());
-             });
+void Registry::compare_with(NodeId node) {
+  node_.links().call(node, client::Lane::small, GetKeptMap{kept_stamp()}, {2s},
+                     [this, node](Result<commit::ClusterMap> map) {
+                       if (!map.ok()) return;
+                       note(map.value());
+                       offer(node, map.value().stamp);
+                     });
 }
 
-void Registry::remind() {
-  client::Links& links = node_.links();
-  const auto map = links.map();
-  for (const NodeId node : map->down_nodes())
-    links.call(node, client::Lane::small, KeepMap{*map}, {2s}, [](const Result<Done>&) {});
+void Registry::offer(NodeId node, const commit::MapStamp& theirs) {
+  std::unique_lock lock(mutex_);
+  if (!kept_.stamp.outdates(theirs)) return;
+  const KeepMap request{kept_};
+  lock.unlock();
+  node_.links().call(node, client::Lane::small, request, {2s}, [](const Result<Done>&) {});
 }
 
 std::optional<Tenure> Registry::tenure() const {

@@ -21,10 +21,8 @@ class Registry {
   /// These do not wait.
   void note(const commit::ClusterMap& map);
   void learn(const Membership& members, AddressBook::Edition edition);
-  /// Asks some node for a later map.
-  void inquire();
-  /// Sends this node's map to those that are down.
-  void remind();
+  /// Whichever of the two nodes has the earlier map gets the later.
+  void compare_with(NodeId node);
   /// This node's. Empty if the latest map lacks it.
   std::optional<Tenure> tenure() const;
 
@@ -34,6 +32,7 @@ class Registry {
 
  private:
   commit::MapStamp kept_stamp() const;
+  void offer(NodeId node, const commit::MapStamp& theirs);
 
   Resources& node_;
   const std::filesystem::path file_;

@@ -50,9 +50,7 @@ void Node::follow(const Announcement& announcement) {
 
 void Node::note(const commit::ClusterMap& map) {
   auto& kept = world_.tiers.disks[id].map;
-  if (map.stamp <= kept->stamp ||
-      (map.stamp.term == kept->stamp.term && map.stamp.groups == kept->stamp.groups))
-    return;
+  if (!map.stamp.outdates(kept->stamp)) return;
   kept = std::make_shared<commit::ClusterMap>(map);
   book().learn(map.members, map.edition());
 }
@@ -80,20 +78,21 @@ void Node::disconnected(Rank& rank, std::uint64_t stay) {
   carry_out();
 }
 
+void Node::compare_maps(NodeId other) {
+  if (!world_.schedule.answers(process, world_.node(other).process)) return;
+  note(*world_.tiers.disks[other].map);
+  world_.node(other).note(*world_.tiers.disks[id].map);
+}
+
 void Node::tick(Millis last) {
   running_->relay.pass(world_.now() - last);
   carry_out();
   if (!relay().in_touch()) {
     const std::vector<NodeId> known = present_nodes(*book().read());
-    const NodeId other = known[world_.random.below(known.size())];
-    if (world_.schedule.answers(process, world_.node(other).process)) note(*world_.tiers.disks[other].map);
-  }
-  const Millis period = commit::timing::map_reminder;
-  if (relay().in_touch() && running_->coordinator == id && world_.now() / period != last / period) {
-    for (const NodeId other : relay().map().down_nodes()) {
-      if (world_.schedule.answers(process, world_.node(other).process))
-        world_.node(other).note(relay().map());
-    }
+    compare_maps(known[world_.random.below(known.size())]);
+  } else if (const Millis period = commit::timing::map_reminder;
+             running_->coordinator == id && world_.now() / period != last / period) {
+    for (const NodeId down : relay().map().down_nodes()) compare_maps(down);
   }
   if (!book().at(id).active()) running_->office.hand_over();
   running_->office.tick();

@@ -61,6 +61,7 @@ class Node {
     std::map<commit::TaskId, std::shared_ptr<bool>> cancelled;
   };
 
+  void compare_maps(NodeId other);
   void tick(Millis last);
   void carry_out();
   void start(commit::TaskId task_id, commit::Task task);

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
                      check, commit, digests, drain_held, job_of, members, put, shard_files, succeed)
@@ -150,7 +151,9 @@ def test_replacing_moves_unpersisted_shards_and_recover_finds_them(start: Start)
     assert numbers(cluster) == [1, 2, 4, 5]
 
 
-def test_a_wiped_node_is_found_though_its_file_lists_only_retired_nodes(start: Start) -> None:
+@pytest.mark.parametrize("catalog_lost", [False, True])
+def test_a_wiped_node_is_found_though_its_file_lists_only_retired_nodes(start: Start,
+                                                                        catalog_lost: bool) -> None:
     cluster = start("--nodes", 4, "--capacity", "512MiB")
     old = Path(shutil.copy(cluster.dir / "cluster.toml", cluster.dir / "old.toml"))
     put(cluster, "r", 1, MiB)
@@ -158,8 +161,15 @@ def test_a_wiped_node_is_found_though_its_file_lists_only_retired_nodes(start: S
     cluster.run("wait")
     admin(cluster, "retire", 1, 2, 3)
     cluster.wipe(0, 1, 2, 3)
-    cluster.wait_status("its absence", lambda status: not status["nodes"][0]["serving"])
+    if catalog_lost:
+        cluster.kill(4)
+        shutil.rmtree(cluster.node_dir(4) / "catalog")
+        cluster.start_node(4)
+    else:
+        cluster.wait_status("its absence", lambda status: not status["nodes"][0]["serving"])
     cluster.start_node(0, config=old)
+    if catalog_lost:
+        cluster.run("recover", "--yes")
     cluster.run("wait", "--timeout", "30s")
     assert members(cluster) == [0, 4, 5, 6]
     check(cluster, "r", 1, MiB)
