@@ -152,9 +152,13 @@ struct Keeper::Impl {
     health = assess(view, permit.denied());
     const Report& own = view.own();
     const Seat* seat = view.roster().find(own.running);
-    KeeperStatus now{view.roster().incarnation, seat != nullptr && seat->voter,
-                     health.full_strength,      health.problem,
-                     health.needs_recovery,     settled_seats(view)};
+    KeeperStatus now{view.roster().incarnation,
+                     seat != nullptr && seat->voter,
+                     health.full_strength,
+                     health.problem,
+                     health.needs_recovery,
+                     settled_seats(view),
+                     witnesses(view)};
     const std::string& cause = view.roster().exists() ? warden.trouble() : permit.trouble();
     if (!now.problem.empty() && !cause.empty()) now.problem += " (" + cause + ")";
 

@@ -11,12 +11,13 @@
 namespace cairn::catalog {
 
 struct KeeperStatus {
-  Incarnation incarnation = 0;  ///< 0 while it knows of no catalog.
-  bool member = false;          ///< This node runs a voting member.
-  bool full_strength = false;   ///< Five voting members (four of four nodes) are up and caught up.
-  std::string problem;          ///< Why the catalog cannot be used from here. Empty if it can.
-  bool needs_recovery = false;  ///< The nodes that answer prove that only `cairn recover` can help.
-  std::vector<NodeId> seats;    ///< The nodes of the voters. Empty while they are changing.
+  Incarnation incarnation = 0;    ///< 0 while it knows of no catalog.
+  bool member = false;            ///< This node runs a voting member.
+  bool full_strength = false;     ///< Five voting members (four of four nodes) are up and caught up.
+  std::string problem;            ///< Why the catalog cannot be used from here. Empty if it can.
+  bool needs_recovery = false;    ///< The nodes that answer prove that only `cairn recover` can help.
+  std::vector<NodeId> seats;      ///< The nodes of the voters. Empty while they are changing.
+  std::vector<NodeId> witnesses;  ///< Former voters' nodes that a lagging disk may need to hear.
 };
 
 class Keeper {

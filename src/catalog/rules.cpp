@@ -395,14 +395,23 @@ std::vector<NodeId> settled_seats(const View& view) {
   const Roster& roster = view.roster();
   std::vector<NodeId> nodes;
   if (roster.seats != roster.voters() || !same_voters(roster, view.own().knows.settled)) return nodes;
-  // Such a disk may have to see the removed member stopped before it resumes, so that node must not retire.
-  const auto misses_removal = [&](const Seat& seat, const Report& report) {
-    return has_disk(seat, report) && !report.resting &&
-           !view.own().knows.removed_since(report.disk.roster).empty();
-  };
-  if (count_voters(view, roster, misses_removal) > 0) return nodes;
   for (const Seat& seat : roster.seats) nodes.push_back(seat.node);
   return nodes;
+}
+
+std::vector<NodeId> witnesses(const View& view) {
+  const Knowledge& knows = view.own().knows;
+  std::set<NodeId> nodes;
+  for (const Seat& seat : knows.roster.voters()) {
+    const auto found = view.reports.find(seat.node);
+    if (found == view.reports.end()) {
+      // Its disk may be of any age.
+      for (const auto& [node, departure] : knows.departures) nodes.insert(node);
+    } else if (has_disk(seat, found->second)) {
+      nodes.merge(knows.removed_since(found->second.disk.roster));
+    }
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 Health assess(const View& view, bool founded_before) {

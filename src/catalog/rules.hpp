@@ -104,9 +104,11 @@ Token crowded_out(const View& view);
 
 /// A voter on another node that could take the lead from this node's member.
 std::optional<Seat> heir(const View& view);
-/// The nodes of the voters. None while a change of seats is under way, or a voter's disk has yet to show a
-/// removal. No node retires until there are some.
+/// The nodes of the voters, or none while a change of seats is under way.
 std::vector<NodeId> settled_seats(const View& view);
+/// The nodes that have lost a voter which another's disk may still list. That disk may be unable to resume
+/// unless they answer, so they should not retire yet.
+std::vector<NodeId> witnesses(const View& view);
 
 struct Health {
   bool full_strength = false;

@@ -181,6 +181,7 @@ struct NodeFacts {
   std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
   std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
   std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
+  std::vector<NodeId> catalog_witnesses;      ///< Former voters' nodes that a lagging disk may need to hear.
 
   /// What it will have pinned when repair is done.
   std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }

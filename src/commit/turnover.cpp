@@ -171,13 +171,21 @@ bool Turnover::may_need(TxnId open, NodeId leaving) const {
          std::ranges::count(state_.roster.facts(leaving).unsettled, open) > 0;
 }
 
+bool Turnover::long_dead(NodeId node) const {
+  const Roster& roster = state_.roster;
+  return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
+}
+
 std::string Turnover::obstacle(NodeId leaving) const {
   if (leaving == state_.settings.self) return "another node to become the coordinator";
-  const std::vector<NodeId>& seats = state_.roster.facts(state_.settings.self).catalog_seats;
+  const NodeFacts& own = state_.roster.facts(state_.settings.self);
+  const std::vector<NodeId>& seats = own.catalog_seats;
   const std::size_t wanted =
       std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::full_members);
   if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
     return "the catalog to reach its strength on other nodes";
+  if (std::ranges::count(own.catalog_witnesses, leaving) > 0 && !long_dead(leaving))
+    return "every member of the catalog to answer and catch up";
   for (const auto& [txn, version] : versions_.all()) {
     if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }
@@ -196,9 +204,7 @@ void Turnover::retire_those_done() {
 
 void Turnover::regroup_nodes() {
   const Roster& roster = state_.roster;
-  const auto long_dead = [&](NodeId node) {
-    return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
-  };
+  const auto long_dead = std::bind_front(&Turnover::long_dead, this);
   const bool moved = awaited_.empty() && !repair_.first_due();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved);
   if (seen == at_rest_) return;

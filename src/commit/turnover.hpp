@@ -30,6 +30,7 @@ class Turnover {
   void tell_bequests();
   /// From now on, waits for the versions that are open, whose writers may have an older map.
   void await_open_versions();
+  bool long_dead(NodeId node) const;
   bool may_need(TxnId open, NodeId leaving) const;
   /// What its retirement waits for, or nothing.
   std::string obstacle(NodeId leaving) const;

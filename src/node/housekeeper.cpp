@@ -122,6 +122,7 @@ void Housekeeper::evict_small_versions() {
 commit::NodeFacts Housekeeper::facts() {
   const store::Usage usage = node_.store.usage();
   const std::uint64_t owed = arrears_.recount(usage);
+  catalog::KeeperStatus keeper = keeper_.status();
   std::set<TxnId> unsettled;
   std::map<TxnId, std::uint64_t> open;
   const std::lock_guard lock(mutex_);
@@ -138,10 +139,11 @@ commit::NodeFacts Housekeeper::facts() {
           {unsettled.begin(), unsettled.end()},
           record_of(node_.own()).host,
           node_.own().rack,
-          keeper_.status().seats,
+          std::move(keeper.seats),
           node_.archive->counters.bytes_sent,
           owed,
-          std::move(open)};
+          std::move(open),
+          std::move(keeper.witnesses)};
 }
 
 }  // namespace cairn::node

@@ -53,6 +53,7 @@ void Keeper::end_round() {
   }
   act();
   seats_ = settled_seats(view_);
+  witnesses_ = catalog::witnesses(view_);
   health_ = assess(view_, world_.tiers.log.size() > 1);
   world_.oracle.was_whole |= health_.full_strength && world_.oracle.disasters == 0;
   if (member_.leads) change_seats();

@@ -35,6 +35,7 @@ class Keeper {
   const catalog::Report& report() const { return report_; }
   const catalog::Health& health() const { return health_; }
   const std::vector<NodeId>& seats() const { return seats_; }
+  const std::vector<NodeId>& witnesses() const { return witnesses_; }
 
  private:
   void begin_round();
@@ -55,6 +56,7 @@ class Keeper {
   std::shared_ptr<const Membership> members_;
   std::set<NodeId> usual_;
   std::vector<NodeId> seats_;
+  std::vector<NodeId> witnesses_;
   catalog::View view_;
   catalog::Health health_{.problem = "starting"};
   std::map<NodeId, Millis> silent_since_;

@@ -162,6 +162,7 @@ commit::NodeFacts Node::facts() const {
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
   facts.sent_bytes = sent_bytes;
   facts.catalog_seats = running_->keeper.seats();
+  facts.catalog_witnesses = running_->keeper.witnesses();
   return facts;
 }
 

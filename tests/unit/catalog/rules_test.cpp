@@ -312,7 +312,7 @@ TEST(Rules, ALeavingNodeKeepsItsMemberWhileAnotherDiskLags) {
   EXPECT_EQ(decide_member(view), MemberAction::none);
 }
 
-TEST(Rules, NoNodeRetiresWhileADiskMayNeedToSeeItsMemberStopped) {
+TEST(Rules, ARemovedMembersNodeIsNeededUntilEveryDiskShowsTheRemoval) {
   // Node 4 was promoted and removed again, and the disk of node 0 shows neither.
   const auto lagging = [](std::string_view states) {
     View view = view_of(states, roster_of(4, 12));
@@ -325,13 +325,11 @@ TEST(Rules, NoNodeRetiresWhileADiskMayNeedToSeeItsMemberStopped) {
   EXPECT_THAT(resumers(one_gone_back), UnorderedElementsAre(2, 3)) << "without node 4 they are no majority";
 
   View view = lagging("SSSSD");
-  EXPECT_THAT(settled_seats(view), IsEmpty());
+  EXPECT_THAT(witnesses(view), UnorderedElementsAre(4));
   view.reports[0].disk.roster = view.roster();
-  EXPECT_THAT(settled_seats(view), UnorderedElementsAre(0, 1, 2, 3));
-
-  View broken = lagging("DSSSD");
-  broken.reports[0].resting = true;
-  EXPECT_THAT(settled_seats(broken), UnorderedElementsAre(0, 1, 2, 3)) << "it may never run again";
+  EXPECT_THAT(witnesses(view), IsEmpty());
+  view.reports.erase(3);
+  EXPECT_THAT(witnesses(view), UnorderedElementsAre(4)) << "a silent voter's disk may be of any age";
 }
 
 TEST(Rules, ARetiredNodeThatIsOffLosesItsSeatWithoutTheUsualWait) {
