@@ -24,6 +24,10 @@ void Coordinator::receive(Batch batch) {
   if (arrival == Roster::Arrival::new_session) {
     lose_touch(node);
     for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+      // A catalog that was founded halted has never served. The next recovery would take its testimony as
+      // proof that it had, and drop the versions that it did not hear of.
+      if (!state_.ledger.cluster().halted.empty() && incarnation_of(txn) < state_.settings.incarnation)
+        continue;
       state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
     }
   }

@@ -260,6 +260,27 @@ TEST(Outbox, AnAnswerNeedsAFlushThatBeganAfterItsQuestion) {
   EXPECT_EQ(outbox.release().answers.size(), 1);
 }
 
+TEST(Founding, ACatalogThatHaltsAtOnceLeavesNoSignOfHavingServed) {
+  const auto testimonies_given = [](bool superseded) {
+    Record old = sample_record();
+    old.txn = make_txn(1, 0);
+    old.state = State::committed;
+    old.base.reset();
+    Ledger ledger({});
+    found(ledger, {.testimonies = {{1, old}}, .last_incarnation = 1, .superseded = superseded},
+          Membership(Rig::nodes));
+    Rig rig;
+    const Term term = (Term{2} << 32) + 1;
+    rig.coordinator.emplace(Settings{0, term, 2, 0, false, Rig::lease, 600s, term}, std::move(ledger));
+    rig.relays[0].follow(term);
+    rig.upward(0);
+    rig.downward();
+    return rig.relays[0].take(std::nullopt).committed.size();
+  };
+  EXPECT_EQ(testimonies_given(false), 1U);
+  EXPECT_EQ(testimonies_given(true), 0U);
+}
+
 TEST(Founding, OldTestimonyCountsUntilALaterIncarnationHasServed) {
   Record old = sample_record();
   old.state = State::committed;
