@@ -52,6 +52,7 @@ class Oracle {
   /// The latest catalog that has been founded, and what it holds.
   Incarnation incarnation() const { return current_; }
   const std::map<TxnId, commit::Record>& records() { return books_[current_].records; }
+  const Membership& members() { return books_[current_].members; }
   /// Version 0 with no txn if there is none.
   commit::Record newest(const std::string& run);
   bool readable(Incarnation incarnation, TxnId txn);

@@ -65,7 +65,9 @@ class Scenario {
     if (!world_.calm || (node.process.alive && node.relay().in_touch())) served_at_ = world_.now();
     const bool in_vain = !world_.plan.single_failure && world_.now() - served_at_ > 20s;
     world_.tiers.archive_up |= in_vain;
-    if (in_vain && node.id < Keeper::first_nodes) served_at_ = world_.now();
+    // `cairn recover` goes on to the next node if one is off or has retired.
+    const bool takes_it = node.process.alive && !node.book().at(node.id).retired();
+    if (in_vain && takes_it && node.id < Keeper::first_nodes) served_at_ = world_.now();
     if (node.id < Keeper::first_nodes) recover_catalog(world_, node, in_vain);
     if (world_.calm || world_.random.percent(30)) give_up_unreadable(world_);
   }
@@ -156,6 +158,7 @@ class Scenario {
     std::uint32_t coordinators = 0;
     for (const auto& node : world_.nodes) {
       if (!node->process.alive) continue;
+      if (!world_.schedule.awake(node->process)) return fmt::format("node {} is still paused", node->id);
       const Disk& disk = world_.tiers.disks[node->id];
       if (world_.tiers.bytes(node->id, true) > 0) return fmt::format("node {} holds debris", node->id);
       if (!disk.testimonies.empty()) return fmt::format("node {} keeps a testimony", node->id);
@@ -165,6 +168,7 @@ class Scenario {
       if (coordinator == nullptr) continue;
       ++coordinators;
       if (coordinator->parties() > 0) return "the coordinator keeps a party";
+      if (!node->relay().map().down_nodes().empty()) return "the coordinator counts a node as down";
     }
     return coordinators == 1 ? not_serving() : fmt::format("there are {} coordinators", coordinators);
   }
