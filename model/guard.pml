@@ -32,6 +32,7 @@
 #define shown_settles BIT(16)     /* No change settles until the guard count of disks show it. */
 #define noted_promotion BIT(17)   /* A record must also be guarded among the voters of the last promotion. */
 #define regrown_settles BIT(18)   /* A second promotion does not excuse three voters from the first. */
+#define witnesses BIT(19)         /* A node retires only when every voter's disk shows its removal. */
 
 /* Goals. */
 #define acknowledged_after_rejoin 1
@@ -90,7 +91,8 @@ typedef Node {
   byte log;
   byte knows;    /* The roster that its keeper has saved. */
   byte seen[3];  /* By token: the settled rosters when it was last seen to have the watched record. */
-  bool runs
+  bool runs;
+  bool retired   /* It may be switched off, and then does not come back from a power cut. */
 }
 Node nodes[NODES];
 
@@ -165,7 +167,8 @@ inline change_voters() {
      voters[NEW] = voters[roster[e]] + 1;
      grown[NEW] = NEW;
      nodes[n].seats[2] = BIT(NEW);
-     nodes[n].disk = 2; nodes[n].log = NEW; nodes[n].knows = NEW; nodes[n].runs = true
+     nodes[n].disk = 2; nodes[n].log = NEW; nodes[n].knows = NEW; nodes[n].runs = true;
+     nodes[n].retired = false
   fi
 }
 
@@ -270,8 +273,7 @@ inline resume() {
 hidden byte rounds, elected;
 inline restart_everything() {
   printf("every node restarts\n");
-  each(i) { nodes[i].runs = false }
-  chosen = BIT(NODES) - 1;
+  each(i) { nodes[i].runs = false; chosen = chosen | (!nodes[i].retired << i) }
   for (rounds : 0 .. CHANGES) {
     each(i) {
       e = (nodes[i].knows > e -> nodes[i].knows : e);
@@ -284,7 +286,7 @@ inline restart_everything() {
   each(i) { can_win(); elected = elected || found }
   /* A bad disk may leave too few, and the keepers ask for `cairn recover`; two voters can spare none. */
   count_nodes(disk_votes(j, e));
-  promise(restart_elects, elected || (WITHOUT) || BAD_DISKS > 1 ||
+  promise(restart_elects, elected || ((WITHOUT) & ~witnesses) || BAD_DISKS > 1 ||
                           (bad_disks > 0 && (count < guard_count(voters[e]) || voters[e] == 2)))
 }
 
@@ -314,6 +316,19 @@ inline settle() {
                          HAS(path[r], three) && (settled & path[r]) >> (three + 1) == 0)
     }
     settled = settled | ((HAS(saved, r) && found) << r)
+  }
+  skip
+}
+
+/* Turnover::obstacle, for any former voter's node. It uses the disks' rosters that `settle` has found. */
+#define misses_removal_of(k) \
+  (disk_votes(j, r) && ((nodes[k].seats[1] | nodes[k].seats[2]) & path[r]) >> disk_roster[j] != 0)
+inline retire() {
+  r = roster[NEW];
+  each(i) {
+    count_nodes(rule(witnesses) && misses_removal_of(i));
+    nodes[i].retired = nodes[i].retired || (nodes[i].seats[1] && !node_votes(i, r) && HAS(settled, r) &&
+                                            voters[r] >= 4 && count == 0)
   }
   skip
 }
@@ -386,7 +401,8 @@ inline sort_nodes() {
       if
       :: rank(j) < rank(j + 1) ->
          exchange(seats[1]); exchange(seats[2]); exchange(disk); exchange(log);
-         exchange(knows); exchange(seen[1]); exchange(seen[2]); exchange(runs)
+         exchange(knows); exchange(seen[1]); exchange(seen[2]); exchange(runs);
+         exchange(retired)
       :: else
       fi
     }
@@ -396,6 +412,7 @@ inline sort_nodes() {
 
 inline conclude() {
   settle();
+  retire();
   if
   :: watched && !acknowledged -> guard()
   :: else
