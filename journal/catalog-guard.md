@@ -131,6 +131,60 @@ One object was not enough. On a service that ignores "create only", six rivals g
 back proves nothing about a later write. A second object and a last look at the first make it Lamport's splitter, which
 needs only that a read shows the last write.
 
+## Rare failures in long campaigns
+
+Each came in about one seed of 100,000. The traces showed only what keepers did, so they now also show what each knows.
+
+### The lost record was an empty entry
+
+Seed 24893 at 54c09ae reported a lost record after a roll-back and wipes. The first guesses were the two bad disks, and
+a promotion that had not settled. Neither mattered. The write was entry 45, and every voter had it throughout. Behind
+it came a promotion's note (46), the promotion (47) and an empty entry (48). The simulated coordinator passed the
+*last* entry of the leader's log to the oracle, which then demanded all 48. Two voters that lagged and the old disk
+had 47, and rightly elected a leader. The real guard claims only the write, so the oracle now gets the entry that wrote
+`head`. What follows it holds no record, and is demanded as soon as a later write is guarded.
+
+The same slip was in the real code, in a milder form. The floor was the revision of the *reply*. If a write is repeated
+after a note has landed, that is the note's revision, which nobody has guarded. One old disk could lose the note, and a
+catalog with every record would ask for a recovery. The floor is now the revision that wrote `head`.
+
+### One token in two catalogs
+
+In seed 12867 two recoveries seated the same offer of node 1. The simulated Raft knew members by token alone, so
+incarnation 2 took node 1's vote and overwrote its log, though that member ran for incarnation 3. Real members refuse
+each other's certificates (`Member.BothPortsAdmitOnlyHoldersOfTheSecret`), and now the simulated ones do.
+
+### A retired node that the catalog still needed
+
+A disk two changes behind resumes only when it sees the removed voters stopped (`removed_stopped`). That was noted as a
+limit for dead nodes, but `cairn retire` made such nodes by itself. In seed 47170, and five more of 170,000, one voter lagged
+through a promotion and a removal, the removed node retired, the power failed, and another disk went back. Two of four
+could resume. That is one bad disk, so it broke the promise.
+
+| Option | Verdict |
+|---|---|
+| Take a retired node's member for stopped | Unsafe: a node that is cut off can be retired while its member runs |
+| Store and spread "seen stopped" with each departure | It changes a rule that safety rests on, and the node can still be switched off before anyone sees it |
+| Give up a seat by choice only when the other four disks are current | Done. It cures all six seeds, but a member that merely restarts is removed regardless |
+| Do not retire the node while a disk may need it | Done (`witnesses`). It too cures all six, and only delays |
+
+The first form of the last looked only at voters that answer. Seed 89435 then had a voter that was down through the removal. So
+a silent voter's disk is taken to be of any age. A node that has been dead for `replace_after` retires anyway: waiting cannot
+make it answer.
+
+### A node that knew nobody
+
+In seed 55621 a wiped node restarted with a file in which every other node had retired. The others called it and gave it the
+learner's seat, but nodes only ever *asked* for maps, and it had no address to ask. It was a documented limit, but P6 says that
+an empty node catches up. The first cure had the coordinator send its map to nodes that are down. Seed 17658 had two such nodes and
+no catalog, so no coordinator, and every recovery seated them in vain. Now a node that asks for a map also hands over its own if that is later.
+
+### A catalog that never served
+
+In seed 157240 a recovery was founded halted, since another cluster had taken the archive, and it missed two versions whose
+testimony it could not fetch. Its coordinator still sent testimony for the rest, under its own incarnation. The next recovery took that as
+proof that it had served, and dropped the two. A halted coordinator now gives no testimony for what it only inherited.
+
 ## Still open
 
 - A claim loads about 36,000 records a second from one member. Pages could be fetched from several at once.
