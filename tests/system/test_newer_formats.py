@@ -108,7 +108,7 @@ def test_in_the_archive(cluster: Cluster) -> None:
 def test_in_a_nodes_folder(cluster: Cluster) -> None:
     folder, config = cluster.node_dir(0), cluster.dir / "cluster.toml"
     with drain_held(cluster):
-        put(cluster, "r", 1, 100)
+        put(cluster, "r", 1, 300 * 1024)  # Enough for a shard on every node.
         testimony = wait_for("the node's note", lambda: list(folder.glob("committed/" + "?" * 16)))[0]
         cluster.kill(0)
 
