@@ -88,6 +88,7 @@ class ClientConnection final : public Connection {
     answer(ticket, link_->problem(Errc::unavailable, why));
   }
 
+  void greet() { send(Kind::pulse, 0, {}); }
   void drop() { finish({Errc::unavailable, "the channel was closed"}); }
 
  private:
@@ -217,6 +218,13 @@ class LoopChannel final : public Channel {
     const auto link = link_;
     link->loop->post([link, notice = std::move(notice)]() mutable {
       ClientConnection::of(link)->notify(std::move(notice));
+    });
+  }
+
+  void open() override {
+    link_->loop->post([link = link_] {
+      // The server answers a pulse, so this connection is timed and checked like any other.
+      if (link->current.expired()) ClientConnection::of(link)->greet();
     });
   }
 

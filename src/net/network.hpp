@@ -88,6 +88,8 @@ class Channel {
   void cancel(std::uint64_t ticket) { abandon(ticket, "the call was cancelled"); }
   /// May be lost. It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
+  /// Makes the connection ahead of its use.
+  virtual void open() = 0;
 
   /// How long calls have been outstanding with no byte from the server; zero if there are none. A server
   /// sends a sign of life every 100 ms while it is receiving, holding back or working on a call, so a long

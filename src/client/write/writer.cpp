@@ -185,6 +185,9 @@ void Writer::run() {
 }
 
 void Writer::write(SegmentWriter& segments) {
+  // The keys come last. A packet that is lost while connecting takes a second, which all ranks would wait
+  // for.
+  context_.session.links.channel(seat_->standing().home, Lane::bulk_write)->open();
   Packer packer(context_, segments);
   while (const auto batch = intake_.take()) {
     packer.add(batch->pieces);

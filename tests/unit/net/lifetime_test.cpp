@@ -25,6 +25,18 @@ TEST_F(Lifetime, AChannelReconnectsToARestartedServer) {
   expect_serving();
 }
 
+TEST_F(Lifetime, AChannelThatIsOpenedEarlyStaysConnectedWhileIdle) {
+  std::atomic<int> admitted = 0;
+  ServerHooks hooks = server_hooks();
+  hooks.admit = [&](CredentialId) { ++admitted; };
+  const auto early = connect(loopback(server.listen(loopback(0), hooks)));
+  early->open();
+  ASSERT_TRUE(eventually([&] { return admitted == 1; }));
+  std::this_thread::sleep_for(tuning::patience + 5 * tuning::tick);
+  EXPECT_TRUE(ask(*early, {echo}).ok());
+  EXPECT_EQ(admitted, 1);
+}
+
 TEST_F(Lifetime, ListeningOnATakenPortOrAStoppedNetworkFails) {
   EXPECT_THAT([&] { client.listen(address, server_hooks()); },
               testing::ThrowsMessage<IoError>(HasSubstr(to_string(address) + ": Address already in use")));
