@@ -27,6 +27,7 @@ void Admission::consider(Party& party) {
   if (known != TxnId::none && party.txn == TxnId::none) return continue_version(party, ledger.at(known));
   if (halted) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
   if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
+  if (report.gone && party.admitted) returns_by_[report.run] = state_.now + timing::return_grace;
   if (report.gone) return state_.parties.dismiss(party);
 
   if (!report.writing) {
@@ -120,8 +121,8 @@ bool Admission::claim(Party& party) {
     const Record* picked = pick ? state_.ledger.find(pick->txn) : nullptr;
     const bool deserted = !report.admitted && owners(Standing::present) + owners(Standing::orphaned) == 0;
     if (picked == nullptr || !picked->unfit || !deserted) return true;
-    if (state_.now <= state_.settings.lease) {
-      // Its processes may be on their way to this coordinator.
+    if (state_.now <= state_.settings.lease || state_.now < returns_by_[report.run]) {
+      // Its processes may be on their way to this coordinator, or from one home to another.
       waiting_.insert(report.party);
       return false;
     }

@@ -25,6 +25,8 @@ class Admission {
   OpenVersions& versions_;
   std::set<PartyId> waiting_;
   std::set<std::string> claimed_;  ///< Runs that changed hands early in this term.
+  /// By run: until when a process whose connection has closed may turn up at another home.
+  std::map<std::string, Millis> returns_by_;
 };
 
 }  // namespace cairn::commit

@@ -153,6 +153,21 @@ TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
   EXPECT_TRUE(verdicts.empty());
 }
 
+TEST_F(Protocol, ARestartsChoiceOutlivesTheResetOfItsOnlyConnection) {
+  pass(2 * lease);
+  const Report claim = restart_then_mark();
+  relays[1].disconnected(claim.party);
+  settle();
+  report(2, claim_of(4, "next"));
+  pass(200ms);
+  Report moved = claim;
+  moved.serial += 2;
+  report(3, moved);
+  pass(200ms);
+  EXPECT_TRUE(verdicts.contains(4));
+  EXPECT_EQ(restart(), 2);
+}
+
 TEST_F(Protocol, ARivalWaitsForTheOwnersWritersToFindTheNewCoordinator) {
   Report owner = claim_of(1, "job");
   report(1, owner);
