@@ -133,7 +133,8 @@ needs only that a read shows the last write.
 
 ## Rare failures in long campaigns
 
-Each came in about one seed of 100,000. The traces showed only what keepers did, so they now also show what each knows.
+None came in more than four seeds of 100,000; `journal/simulator.md` says at which commits they replay. The traces showed only
+what keepers did, so they now also show what each knows.
 
 ### The lost record was an empty entry
 
@@ -170,7 +171,7 @@ could resume. That is one bad disk, so it broke the promise.
 
 The first form of the last looked only at voters that answer. Seed 89435 then had a voter that was down through the removal. So
 a silent voter's disk is taken to be of any age. A node that has been dead for `replace_after` retires anyway: waiting cannot
-make it answer.
+make it answer. The model now lets nodes retire, and without this rule its restart elects nobody.
 
 ### A node that knew nobody
 

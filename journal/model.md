@@ -10,8 +10,8 @@ by chance. So two Spin models try every order of events within small bounds. `mo
 |---|---|---|
 | Commit | 2 writers, 2 terms, the deposed coordinator runs on: with a takeover; one job; a reader | 196,673; 372,414; 134,319 |
 | Commit | 3 writers, 3 terms, the deposed one is dead: with a takeover; a second attempt | 298,368; 170,944 |
-| Guard | 5 members: 2 changes of voters and 1 record; 1 and 2 | 545,426; 53,943 |
-| Guard | Up to 5 members and 2 changes, from 4 founders; from 3 | 436,550; 340,540 |
+| Guard | 5 members: 2 changes of voters and 1 record; 1 and 2 | 550,642; 54,195 |
+| Guard | Up to 5 members and 2 changes, from 4 founders; from 3 | 436,928; 340,540 |
 | Guard | 4 members: 3 changes; 2 with a spare node | 362,482; 114,004 |
 | Guard | 3 members, 3 changes | 42,273 |
 | Guard, run once | 2 records: 4 members and 3 changes; up to 5 from 4 founders and 2 changes | 3,304,183; 3,888,142 |

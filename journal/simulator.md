@@ -28,8 +28,35 @@ model's own.
 
 ## The campaign
 
-Seeds 0 to 99,999 pass, in 160 s on 10 threads of a busy machine. They cover 1.2 million simulated seconds,
-861,524 faults, 2.1 million commits, 212,949 terms, 25,970 disks rolled back and 17,558 recoveries.
+At fbed9e3, seeds 0 to 299,999 pass, in under 5 minutes on 13 threads of a busy machine. They cover 4.1 million simulated
+seconds, 2.5 million faults, 5.9 million commits, 744,211 terms, 76,812 disks rolled back, 62,412 recoveries and 291,747
+retirements.
+
+Any change to the system shifts what a seed does, so a failure replays only at its commit. These came from 1.6 million runs
+on the way there. `journal/catalog-guard.md` has the catalog's in full.
+
+| Seed | At | Cause | Wrong was |
+|---|---|---|---|
+| 24893 | 54c09ae | An empty entry behind a guarded write was demanded too | The oracle. The real floor had a like slip |
+| 12867 | 54c09ae | Members of two catalogs with one token exchanged logs | The simulated Raft |
+| 47170, 81112, 86027, 126006, 163357, 169331 | 54c09ae | A node retired that a lagging disk needed | The system |
+| 55621 | 78d39d1 | A wiped node knew the address of no running node | The system |
+| 17658, 89435 | No commit | The first cures of those two were too narrow | The system |
+| 157240 | c63c0b1 | A catalog that was founded halted passed for one that had served | The system |
+| 95522 | c63c0b1 | The operator tried a node that was off, and then waited another 20 s, three times over | The scenario |
+| 52233, 177327; 120022 | c63c0b1 | An idle buffer's room was judged by a file that lacked a late retirement; or with a node still paused | The scenario |
+| 298783, 441704, 754135 | 9b3bd0b | A reset connection made a job look deserted, and its ranks got different versions after an `unfit` mark | The system |
+
+With the mended oracle, a guard of a plain majority fails 36 of 10,000 seeds, the same number as when the oracle is given the
+last entry again.
+
+Two failures are open:
+
+- Seed 364564 at fbed9e3 has two shards in one rack. A writer got its verdict before the notice with the new map, and used the
+  slot of a retired node, which another rack had taken. The simulated link loses and reorders notices, which one connection
+  does not. The same check failed in two more seeds with such weather just after a retirement.
+- Once, the last jobs' ranks began so often at nodes that were switched off that they ran out of patience four times. Five of
+  eleven had retired. That was read from the trace alone, on code between two commits, and has not come again.
 
 ## Bugs that it found
 
@@ -85,8 +112,7 @@ races of that width need staging too.
 - A node that died too recently for the coordinator to know still counts toward k+1.
 - One lost disk may force a recovery while the catalog has three members, or before its founders have
   all caught up.
-- Only one disk in a seed goes back in time, and the operator runs one recovery at a time. Two at once,
-  across a partition, found two catalogs with one incarnation and equal terms.
+- Only one disk in a seed goes back in time.
 - The operator recovers after 20 s with no catalog, as the command does. Without that, 3 seeds in 100,000
   stayed stuck while no node said that a recovery was needed. In the two that were traced, at least two
   disks had been wiped or rolled back.
