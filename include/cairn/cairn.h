@@ -468,6 +468,7 @@ typedef struct cairn_node_status {
   const char* host;
   const char* rack;
   bool leaving;
+  bool needs_recovery;  ///< It needs an operator, and the cure is cairn_recover.
 } cairn_node_status;
 
 typedef struct cairn_cluster_status {

@@ -140,7 +140,7 @@ module cairn_c_types
     type(c_ptr) :: page
     type(c_list) :: lost_disks
     type(c_ptr) :: host, rack
-    logical(c_bool) :: leaving
+    logical(c_bool) :: leaving, needs_recovery
   end type
 
   type, bind(c) :: c_cluster_status

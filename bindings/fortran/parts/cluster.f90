@@ -14,6 +14,7 @@ module cairn_cluster
     type(cairn_text), allocatable :: lost_disks(:)  !< Why each failed. It serves on with the others.
     character(:), allocatable :: host, rack
     logical :: leaving = .false.
+    logical :: needs_recovery = .false.  !< It needs an operator, and the cure is cairn_recover.
   end type
 
   type, public :: cairn_cluster_status
@@ -165,6 +166,7 @@ contains
     node%host = text_at(theirs%host)
     node%rack = text_at(theirs%rack)
     node%leaving = theirs%leaving
+    node%needs_recovery = theirs%needs_recovery
   end subroutine
 
 end module

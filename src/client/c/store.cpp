@@ -49,7 +49,8 @@ cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** s
                                              .lost_disks = arena.view(node.lost_disks),
                                              .host = node.host.c_str(),
                                              .rack = node.rack.c_str(),
-                                             .leaving = node.leaving});
+                                             .leaving = node.leaving,
+                                             .needs_recovery = node.needs_recovery});
       };
       const ClusterStatus& cluster = arena.keep(of(store).status());
       return cairn_cluster_status{.healthy = cluster.healthy,

@@ -115,7 +115,7 @@ _Static_assert(AT(node, 0, 4) && AT(reachable, 4, 1) && AT(serving, 5, 1) && AT(
                    AT(capacity_bytes, 24, 8) && AT(used_bytes, 32, 8) && AT(unpersisted_bytes, 40, 8) &&
                    AT(archive_bytes_read, 48, 8) && AT(archive_bytes_written, 56, 8) &&
                    AT(archive_reads, 64, 8) && AT(page, 72, 8) && AT(lost_disks, 80, 16) && AT(host, 96, 8) &&
-                   AT(rack, 104, 8) && AT(leaving, 112, 1),
+                   AT(rack, 104, 8) && AT(leaving, 112, 1) && AT(needs_recovery, 113, 1),
                "");
 #undef T
 #define T cairn_cluster_status

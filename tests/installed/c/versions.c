@@ -164,6 +164,7 @@ static void cluster(void) {
   CHECK(same(status->survives, "node") && status->changes.count == 0);
   const cairn_node_status* node = status->nodes[3];
   CHECK(*node->host != '\0' && same(node->rack, "") && !node->leaving && node->lost_disks.count == 0);
+  CHECK(!node->needs_recovery);
   cairn_free(status);
   const cairn_recover_report* report;
   OK(cairn_recover(store, &report));

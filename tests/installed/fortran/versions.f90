@@ -204,6 +204,7 @@ contains
     associate (node => status%nodes(4))
       call check(len(node%host) > 0 .and. len(node%rack) == 0, 'where a node is')
       call check(.not. node%leaving .and. size(node%lost_disks) == 0, 'a sound node')
+      call check(.not. node%needs_recovery, 'a node with a catalog')
     end associate
     call cairn_recover(store, report)
     call check(.not. report%rebuilt_catalog .and. size(report%lost_versions) == 0, 'nothing to recover')
