@@ -90,8 +90,6 @@ Lenders are the remaining cost. A task for each would walk their patch once each
 is one task. With 100,000 lenders in a line, that step holds the coordinator for 39 to 53 ms (three runs on a busy machine), once in 2.8 hours. With 100,000 pruned versions that lend
 nothing, the first three hours of a term take 11 listings. `Sweeps.*` in `commit_test` has both cases.
 
-The search uses new stages of the sweep's task. A new kind of task would be unreadable to a node that has not yet been upgraded.
-
 **Lost and unknown versions.** A version that is lost while it drains leaves packs too. Only a prune may delete, so they go when one has taken
 a later version of the run, and when the losses of the version and all its heirs are in the log. Packs of a transaction with no record stay. No
 prune can name their run, and a cluster that has been superseded cannot tell whether its successor took that transaction in from a testimony.

@@ -47,5 +47,3 @@ With a version every 36 s and room for all, where the drain should keep up:
 
 A share that fails, as when its node dies, releases the next version and then competes with it. It also goes whole to one node,
 which then has two. Shares are equal even if nodes' links are not.
-
-A node of 0.2.0 that is given a share uploads the whole version. That is slow, but a cluster of both releases misses no pack.
