@@ -163,13 +163,23 @@ std::string HttpReply::header(const std::string& name) const {
   return found == headers.end() ? "" : found->second;
 }
 
+std::string foreign_authorities(const std::filesystem::path& root) {
+  std::error_code ignored;
+  if (exists(root / "etc/ssl/certs/ca-certificates.crt", ignored)) return "";
+  for (const char* file : {"etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "etc/ssl/ca-bundle.pem"}) {
+    if (exists(root / file, ignored)) return root / file;
+  }
+  return "";
+}
+
 /// The multi handle keeps the socket open between requests.
 struct HttpClient::Connection {
   std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi{curl_multi_init(), curl_multi_cleanup};
   std::unique_ptr<CURL, void (*)(CURL*)> easy{curl_easy_init(), curl_easy_cleanup};
 };
 
-HttpClient::HttpClient(std::string ca_file, bool direct) : ca_file_(std::move(ca_file)), direct_(direct) {
+HttpClient::HttpClient(std::string ca_file, bool direct)
+    : ca_file_(ca_file.empty() ? foreign_authorities() : std::move(ca_file)), direct_(direct) {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   require(started == CURLE_OK, "libcurl starts");
 }

@@ -1,6 +1,7 @@
 // Blocking HTTP requests over a pool of kept connections.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <mutex>
 
@@ -37,6 +38,10 @@ struct HttpRequest {
   std::span<const ByteView> body;  ///< Sent end to end, for PUT.
   Receiver receiver;               ///< Without one, the whole body is kept.
 };
+
+/// The file of authorities on a Red Hat or SUSE system, where the Debian libcurl in the bundle and the wheel
+/// would find none. Otherwise empty, which leaves the choice to libcurl.
+std::string foreign_authorities(const std::filesystem::path& root = "/");
 
 /// Safe on many threads. It follows no redirect and raises no signal.
 class HttpClient {

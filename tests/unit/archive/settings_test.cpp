@@ -1,6 +1,7 @@
 // How settings are found and URLs are made. Nothing here sends a request.
 #include <gmock/gmock.h>
 
+#include "archive/http.hpp"
 #include "archive/s3_settings.hpp"
 #include "servers.hpp"
 
@@ -35,6 +36,23 @@ class Settings : public testing::Test {
   std::map<std::string, std::string> variables = {{"HOME", home.path}};
   ArchiveConfig config{.url = "s3://bucket/a/b/", .access_key = "id", .secret_key = "secret"};
 };
+
+TEST(Authorities, AreSoughtInOtherSystemsPlacesOnlyWithoutDebians) {
+  const Scratch root;
+  const auto add = [&](const char* name) {
+    const fs::path file = root.path / name;
+    fs::create_directories(file.parent_path());
+    write_file_durably(file, "");
+    return file.string();
+  };
+  EXPECT_EQ(foreign_authorities(root.path), "");
+  for (const char* name : {"etc/ssl/ca-bundle.pem", "etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem"}) {
+    const std::string file = add(name);
+    EXPECT_EQ(foreign_authorities(root.path), file);
+  }
+  add("etc/ssl/certs/ca-certificates.crt");
+  EXPECT_EQ(foreign_authorities(root.path), "");
+}
 
 TEST_F(Settings, AwsBucketsAreVirtualHostsUnlessTheyHaveDots) {
   EXPECT_EQ(resolve().url(), "https://bucket.s3.us-east-1.amazonaws.com");
