@@ -53,6 +53,8 @@ class FakeDisk::FakeHandle final : public Handle {
       }
       resize(end);
       std::ranges::copy(piece, node_->bytes.data() + offset);
+      node_->doomed.erase(node_->doomed.lower_bound(offset),
+                          node_->doomed.lower_bound(offset + piece.size()));
       offset += piece.size();
       if (error != 0) throw DiskError(error, name_);
     }
@@ -67,20 +69,20 @@ class FakeDisk::FakeHandle final : public Handle {
   // It covers only what was written before it began.
   void sync() override {
     std::unique_lock lock(disk_.mutex_);
+    // The lost pages leave the cache as well.
+    for (const std::uint64_t at : std::exchange(node_->doomed, {})) {
+      if (at < node_->bytes.size())
+        std::fill_n(&node_->bytes[at], std::min(page_bytes, node_->bytes.size() - at), std::byte{0});
+    }
     Bytes covered = node_->bytes;
     lock.unlock();
     const int error = disk_.begin(Op::sync, name_);
     lock.lock();
     if (error != 0) {
-      node_->doomed_end = node_->bytes.size();
+      for (std::uint64_t at = node_->durable.size(); at < node_->bytes.size(); at += page_bytes)
+        node_->doomed.insert(at);
       throw DiskError(error, name_);
     }
-    // The lost pages leave the cache as well.
-    for (Bytes* bytes : {&covered, &node_->bytes}) {
-      const std::uint64_t end = std::min(node_->doomed_end, bytes->size());
-      for (std::uint64_t at = node_->durable.size(); at < end; ++at) (*bytes)[at] = std::byte{0};
-    }
-    node_->doomed_end = 0;
     node_->durable = std::move(covered);
   }
 

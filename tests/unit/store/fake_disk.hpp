@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "store/disk.hpp"
 
@@ -55,7 +56,8 @@ class FakeDisk final : public Disk {
   struct Node {
     Bytes bytes;
     Bytes durable;
-    std::uint64_t doomed_end = 0;  ///< No sync makes durable what a failed one left before this.
+    /// The pages that a failed sync left. No sync makes one durable unless it is written again.
+    std::set<std::uint64_t> doomed;
   };
   using Names = std::map<std::string, std::shared_ptr<Node>>;
 

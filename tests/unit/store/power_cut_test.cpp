@@ -120,6 +120,28 @@ class Trial {
   bool drops_are_durable_ = false;
 };
 
+// A recycled file writes over the pages of its former life, those of a failed sync too.
+TEST(PowerCut, TheFakeDiskLosesAFailedSyncsPagesUnlessTheyAreWrittenAgain) {
+  const Buffer page = Buffer::allocate(page_bytes);
+  std::ranges::fill(page.span(), std::byte{1});
+  const std::array<ByteView, 2> pages = {page, page};
+  FakeDisk disk;
+  const auto file = disk.open("file", Access::create);
+  disk.sync_folder();
+  file->write(pages, 0);
+  disk.set_hook([](Op, const auto&) { return ENOSPC; });
+  EXPECT_THROW(file->sync(), DiskError);
+  disk.set_hook({});
+  file->write(std::span(pages).first(1), page_bytes);
+  file->sync();
+
+  const auto durable = disk.durable_part();
+  for (const std::uint8_t number : {0, 1}) {
+    ASSERT_EQ(durable->open("file", Access::read)->read(page.span(), number * page_bytes), page_bytes);
+    EXPECT_EQ(std::ranges::count(page.span(), std::byte{number}), page_bytes);
+  }
+}
+
 TEST(PowerCut, EveryAcknowledgedShardSurvivesAndNothingWrongIsServed) {
   spdlog::set_level(spdlog::level::critical);
   std::size_t survivors = 0;
