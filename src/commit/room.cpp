@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "commit/timing.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -53,8 +54,10 @@ std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
   return unevenness - std::min(unevenness, elsewhere);
 }
 
-std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line) {
+std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line,
+                                                         const Room& room) {
   const std::uint64_t whole = writable(state.roster.full_capacity());
+  std::uint64_t needed = room.unpersisted + room.open;
   for (const OpenVersion* version : line) {
     if (!version->blocked) continue;
     const TxnId txn = version->record.txn;
@@ -64,7 +67,11 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
                             "enlarge the buffer",
                             format_size(whole))}};
     }
-    if (version->options.when_full == WhenFull::refuse) {
+    // Nodes report at different moments, so one that fills fast seems fuller than the rest. Unevenness alone
+    // refuses a version only when all have had time to report again.
+    needed += version->ranks.shortfall();
+    const bool surely_full = needed > room.limit || version->record.times.room_wait > timing::node_silence;
+    if (version->options.when_full == WhenFull::refuse && surely_full) {
       return {
           {txn,
            "the buffer is full of data that is not yet persisted; try again when the drain has caught up"}};
@@ -114,7 +121,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     }
     for (OpenVersion* version : line) set_slack(versions, *version, free / line.size());
 
-    const auto victim = find_victim(state, line);
+    const auto victim = find_victim(state, line, survey_room(state, versions));
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

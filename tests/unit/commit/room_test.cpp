@@ -23,7 +23,40 @@ class UnevenRoom : public testing::Test, public Rig {
   }
 
   std::uint64_t free_bytes() { return ask(query::Health{}).health.activity.room.free_bytes; }
+
+  /// Begins a version that would rather be refused than wait, and asks for its room.
+  void ask_without_waiting(std::uint64_t bytes) {
+    Report writer = writer_of(2, 2);
+    writer.writing->options.when_full = WhenFull::refuse;
+    report(0, writer);
+    settle();
+    writer.writing->txn = verdicts.at(2).txn;
+    writer.writing->wanted = bytes;
+    ++writer.serial;
+    report(0, writer);
+    settle();
+  }
 };
+
+TEST_F(UnevenRoom, ANodeThatOnlyReportedFirstRefusesNoVersion) {
+  ask_without_waiting(100 * MiB);
+  EXPECT_EQ(verdicts.at(2).allowed, 0);
+  for (NodeFacts& node : facts) node.pinned_bytes = 950 * MiB;
+  pass(2s);
+  EXPECT_EQ(verdicts.at(2).state, State::open);
+  EXPECT_GE(verdicts.at(2).allowed, 100 * MiB);
+}
+
+TEST_F(UnevenRoom, ANodeThatStaysFullerRefusesIt) {
+  ask_without_waiting(100 * MiB);
+  pass(1200ms);
+  EXPECT_EQ(verdicts.at(2).ending.code, Errc::buffer_full);
+}
+
+TEST_F(UnevenRoom, WhatEvenNodesWouldNotHoldIsRefusedAtOnce) {
+  ask_without_waiting(500 * MiB);
+  EXPECT_EQ(verdicts.at(2).ending.code, Errc::buffer_full);
+}
 
 TEST_F(UnevenRoom, ASuccessorThatHasYetToStartFreesNone) {
   ASSERT_EQ(free_bytes(), 0);
