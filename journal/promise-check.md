@@ -4,11 +4,11 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made twice, and changed no product code itself.
+each promise were broken. It has been made three times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -70,16 +70,102 @@ Read at commit a8f44bf. Rules are those of [the checker](../docs/testing.md#the-
 | **Advice** knows what can never fit | `advice_knows_what_fits` | `test_a_full_buffer_is_foreseen_...` |
 | `watch` misses no kept version | `visible_in_order`, for the call under it | `test_it_follows_through_a_failover_...` |
 | C, Fortran and Python give the same answers | None | `tests/installed/` |
+| Replacing disks in turn, each after `cairn wait`, aborts nothing | `one_failure_costs_only_time`, if a version stays open that long | None. **[Broken](#an-open-version-is-not-repaired)** |
+| The library works at exit, under traps and under signals | None | `tests/installed/c/process.c` |
+| Ranks that differ in an agreed fact abort | None | `tests/installed/c/versions.c`, `tests/python/test_runs.py` |
+| A newer format in an archive, a folder or the catalog is refused | None | `test_newer_formats.py` |
+| **Strays** under a pruned version are deleted, however late; nothing borrowed or unknown is | `archive_holds_just_what_is_needed`, `absence_is_true`, in long runs | `test_uploads_that_land_...`, `Sweeps.*`, oracle |
+| A lost heir's base is spared until the loss is logged | None | `Sweeps.ABaseIsSpared...` |
+| **The drain's** shares cover each pack | `kept_is_read_from_the_archive`, for versions of 16 MiB or more | `DrainShare.*`, the simulator |
+| The oldest large version has the link, and the next is released in time | None | `Advising.TheNextVersionGathers...` |
+| A writer that dies with its home and the coordinator is missed after a lease; a live one is not | `one_failure_costs_only_time`, for the live | `LostHome.*`, `test_a_writer_that_dies_with_its_home_...` |
+| `buffered` means that every segment can be read without the archive | None | `test_three_of_many_nodes_...`, `test_a_version_is_buffered_while_...` |
+| A node's reserve fits its real file system | None | `test_a_small_file_system_...` |
+| A frozen client holds up no other, and a late one is not taken for frozen | None | `Fairness.*`, `Distances.*` |
+| **The catalog** has no quota, and a lost seat makes no etcd panic | None | `Member.HasNoQuota...`, `Member.IsNotMadeToPanic...` |
+| A retirement leaves the catalog able to restart | None | `Rules.ARemovedMembersNode...`, `model/guard.pml` |
+| A wiped node is found, though its file lists only retired nodes | None | `test_a_wiped_node_is_found_...` |
+| A retirement that waits for room says so | The harness demands it | `Overview.ARetirementNamesRoom...` |
+| A power cut leaves no torn file in a restore that looks complete | None | `test_nothing_is_replaced_before_...`, `Syncer.*` |
 
 ## What nothing checks
 
 - **The syncs of the directory archive.** Only the object service's power was cut.
 - **Stand-ins under random faults on real processes.** The harness starts at most 8 nodes, and slots move only above 16.
   The simulator and one test in `test_edges.py` cover them.
-- **Versions of many packs under random faults.** One run had versions of about 12 MB; the rest, 0.5 MB.
+- **Drains of several shares, and held uploads, in the usual campaign.** A version has a second share from 16 MiB or 16 ranks, and is
+  held only above 4 MiB. The load's have 0.5 MB and at most 4 ranks. The simulator deals shares, but its uploads ignore a hold.
+- **The search for strays in a short run.** The archive rejects uploads for the first six faults, and the census does not wait for a search.
+- **The code after fce027d under real power cuts,** and a restore under one at all.
+- **`buffered` under random faults.** The histories record it, but no rule reads it.
 - **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
+
+## The third check
+
+It came after the search for strays, the drain's shares and the last changes to the catalog's guard (78d39d1 to 56fa8cb). No run lost an
+acknowledged version or gave a wrong byte. One promise of the manual is broken, and the check ended there. It had no run on real machines, as
+none could be started.
+
+### An open version is not repaired
+
+[Operations](../docs/operations.md) says that replacing nodes aborts no version, and that `cairn wait` returns when a replaced node's shards are
+rebuilt. But `RepairPlan` covers only committed versions. An open one is first repaired in `decide`, once it is finished and indexed. Until
+then it does not count against `healthy`, so its losses add up.
+
+In seed 4300, a version waited 33 s for room while the archive was down. Four nodes lost their disks meanwhile, one at a time, each when the status
+was healthy. The version was then aborted, against `one_failure_costs_only_time`. The same happens on purpose, with no load:
+
+1. On six local nodes, `cairn put` reads 40 MiB from a pipe that stays open.
+2. For nodes 1, 2 and 3 in turn: `cairn wait`, stop the node, delete its folder, `cairn up`, `cairn wait`.
+3. Close the pipe. The status was healthy, but `put` exits 4. With two nodes it exits 0.
+
+The message is wrong too. It says that the version "lost more shards than its parity covers before it was persisted; `cairn recover` accepts
+the loss", though nothing was committed and nothing needs recovery. The [reasons for an abort](../docs/promises.md#the-life-of-a-version) name
+only nodes that *stay* down. Neither `decision.cpp` nor `repair_plan.cpp` changed in these commits. **Open.**
+
+### The changed tests
+
+| Change | As strict as before? |
+|---|---|
+| `planted.py`: the sweep's bug also turns the search off | Yes for the rule. But a fault in the first sweep alone can now be mended before the census, so the harness may miss it |
+| Oracle: late uploads, lost versions' packs, what a sweep deletes and spares | Stricter. Late uploads were excused |
+| Oracle: flawed versions may abort under one failure | Stricter. Only an abort that names a planted flaw is excused; such a version must not commit, and each rank must be told |
+| Simulated keeper: a guard covers its write, not the empty entries after it | Looser, and right: the real guard compares only `head`. `SimulatedCatalog.AGuardCovers...` shows that a lost write still fails |
+| Simulated Raft: members of two catalogs cannot talk | One fault fewer, and right: `Member.BothPortsAdmit...` shows that real etcd refuses another catalog's certificate |
+| Scenario: the operator passes over a node that is off; the last checks wait for paused nodes and late uploads | Yes. The limits are unchanged, and no node may be left counted as down |
+| Advice is judged by the catalog's members, not the file's | Yes. The bound falls only by nodes that really retired |
+| `model/`: retired nodes do not return from a power cut | Stricter, with a control that must fail |
+| `tests/unit/catalog` | Yes. A crowded member must now stop first, and the case of a troubled spare moved to a new test |
+| `test_newer_formats.py` writes 300 KiB instead of 100 bytes | Yes. It needs a shard on node 0, and asserts the same |
+| The other system tests | Stricter. They only gain assertions and cases |
+| `DrainMeter` lost its case for the end of a version | That rule left the function. `Advising.TheNextVersionGathers...` covers the start of the next |
+| The fake disk keeps a page that is written again after a failed sync | Looser, and right. A new test shows that the other pages are still lost |
+
+All eight planted bugs were caught at fbed9e3. Two more were tried on the new code, and are not in `planted.py`:
+
+| Bug | Missed by | Caught by |
+|---|---|---|
+| The search forgets what kept versions borrow | 8 faults, seed 11: uploads worked for only the last 7 s, with two failovers | 25 faults, seed 4000 |
+| A drain's second share uploads nothing | 3 faults, seed 11: no version had two shares | The same with 12 MB versions, in 3 of 194 |
+
+### Every run
+
+Each ran once. A seed repeats the choices but not the timing, so the first two rows alone prove no fix.
+
+| Commit | Seeds | Kinds | Faults | Outcome |
+|---|---|---|---|---|
+| fbed9e3 | 3600 | Usual | 25 | Passed |
+| fbed9e3 | 3902 | Usual | 25 | Passed |
+| fbed9e3 | 4000, 4001 | Usual | 50 | Passed |
+| fbed9e3 | 4100 to 4102 | Changes, and during them | 30 | Passed |
+| fbed9e3 | 4200, 4201 | Racks and disks | 24 | Passed |
+| 56fa8cb | 4002 | Usual | 40 | Passed |
+| 56fa8cb | 4300, 4301 | Usual, with 12 MB versions | 40 | **4300 failed**, on the open version |
+
+One more run, at 56fa8cb, was scripted with the harness's parts: a full buffer with larger versions, prunes past an isolated node, kills of all
+nodes, and a recovery. It passed, and [testing](../docs/testing.md#results) has its figures. Whether an upload landed late in it was not observed.
 
 ## The second check
 
@@ -115,18 +201,18 @@ All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and on
 
 | Found at | Finding | Since |
 |---|---|---|
-| a8f44bf, seed 3003 | etcd panicked on a node that was retiring | 0574013 stops the member first. A member that loses its seat to a crowded rack can still panic |
+| a8f44bf, seed 3003 | etcd panicked on a node that was retiring | 0574013 stops the member first. ffd39e0 does so for one in a crowded rack too |
 | 862051f, seeds 3300 and 3301 | A nearly full node lost a disk while the archive was down. Repair had no room, `cairn wait` never returned, and nothing said why | A true limit. Status names it (22304be), and the manual and the harness then restart the node without waiting |
 | d138eb1, nine machines | Commits on a base stalled for 14 to 60 s after faults, while others went on. Their bases were surveyed behind up to 2,000 other versions | fce027d surveys them first. In the second run, with up to 1,415, the worst was 6.7 s |
 | 8c78f94, seed 3602 | `retire` was refused in a full buffer whose drain worked | Fixed by 22304be |
-| 8c78f94, seed 3600 | The packs of one pruned version stayed in the archive | **Open.** See below |
-| fce027d, seed 3902 | A replacement in a full buffer waited for a version "to commit" that was behind one waiting for room. Status did not say so, the harness kept the archive down, and a save timed out | **Open.** The wait is in the manual; the message is at fault |
+| 8c78f94, seed 3600 | The packs of one pruned version stayed in the archive | See below. Fixed by [54c09ae](bases-and-pruning.md) |
+| fce027d, seed 3902 | A replacement in a full buffer waited for a version "to commit" that was behind one waiting for room. Status did not say so, the harness kept the archive down, and a save timed out | The wait is in the manual; the message was at fault. Fixed by fbff219 |
 
 **The leak.** A node was isolated while it drained. Two versions with just those ranks' packs were persisted by the others and pruned within 2 s
 of its return, so the guess was an upload that landed after the sweep. That run's archive was gone, but the mechanism was then shown on
 purpose: drop one node's large packets to the archive, kill it, persist, prune, and let the packets through. Two packs appeared, and
 stayed. Delaying the requests inside the object service had not shown it. The sender is dead, so no check in the drain can help; it takes a second
-sweep, later. It costs only space, and [the manual](../docs/versions.md#pruning) states it. The rule is unchanged, so a long campaign can fail on it.
+sweep, later. It cost only space, and the cluster now [searches for such packs](../docs/versions.md#stray-packs).
 
 Three failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. Seed 3701 retired every node
 that the credentials' files listed, after which they are not promised to work. With the files kept fresh, it did the same to the process with the
