@@ -3,8 +3,8 @@
 import pytest
 from faults.cluster import Cluster
 from support import (ABORTED, FULL, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, Start, begin_and_put, check,
-                     commit, digests, drain_held, fill, info, job_of, newest, put, put_cold, start_put,
-                     start_rank, succeed, wait_state)
+                     commit, digests, drain_held, fail, fill, info, job_of, newest, put, put_cold,
+                     start_put, start_rank, succeed, wait_state)
 
 
 @pytest.fixture
@@ -48,6 +48,25 @@ def test_p2_reads_see_neither_an_open_nor_an_aborted_version(tight: Cluster) -> 
         succeed(commit(job, 2, attempt=1))
     assert digests(tight, "r", 2) == second != first
     assert digests(tight, "r", 1) == first
+
+
+def test_p2_an_open_version_that_loses_three_disks_in_turn_is_aborted(tight: Cluster) -> None:
+    with job_of(tight, "r", 1) as job:
+        begin_and_put(job, 1)
+        begin_and_put(job, 2, LARGE // 2)
+        succeed(job.step("finish", version=2))
+        wait_state(tight, "r", 2, "finished")
+        for node in range(3):
+            tight.wipe(node)
+            tight.up()
+            tight.wait_healthy()
+        succeed(job.step("abort", version=1))
+        [message] = fail(job.step("wait", version=2), "aborted")
+        assert "while it was open; write it again" in message
+        tight.run("get", "r", 2, "0/noise", code=NOT_FOUND)
+        second = begin_and_put(job, 2, attempt=1)
+        succeed(commit(job, 2, attempt=1))
+    assert digests(tight, "r", 2) == second
 
 
 def test_p3_a_finished_version_waits_for_a_lower_open_one(tight: Cluster) -> None:

@@ -160,6 +160,10 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
                    from_archive.message);
   }
+  if (record.state == State::open || record.state == State::finished) {
+    return failure(Errc::lost, "{} lost more shards than its parity covers while it was open; write it again",
+                   commit::name_of(record));
+  }
   return failure(Errc::lost,
                  "{} lost more shards than its parity covers before it was persisted; "
                  "`cairn recover` accepts the loss",
