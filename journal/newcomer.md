@@ -25,12 +25,10 @@ Fortran and Python snippets were cut out of the pages as they stood and wrapped 
 All the snippets ran, where we had expected most of the trouble. A cluster written by 0.1.0, with a persisted and an
 unpersisted version, was also stopped and started under 0.2.0; the changelog's upgrade steps come from that.
 
-## The last run
+## Ports
 
-A fresh clone of 828629e built, and passed its 83 unit suites and cases and 351 system tests. Two more could not start their
-clusters: another user's tests on the same machine had taken their ports. `cairn up` keeps one cursor of ports for each user, so
-two users' could meet between the probe and the listening. `make test` stopped there, so it has not passed
-whole in one go; the tests of the installation had passed at 497d06d with the fixes above.
+At 828629e two system tests could not start their clusters: another user's tests on the same machine had taken their ports.
+`cairn up` keeps one cursor of ports for each user, so two users' could meet between the probe and the listening.
 
 | Against that race | Verdict |
 |---|---|
@@ -39,6 +37,41 @@ whole in one go; the tests of the installation had passed at 497d06d with the fi
 | **Keep each probe bound until `up` exits** | Chosen. It binds without `SO_REUSEADDR` and sets it afterwards, so other probes fail and our servers do not |
 
 A server that is given one of those ports by number can still take it, as can another user's stopped cluster that starts just then.
+
+## The runs before the release
+
+Each of the first three had a new root and a fresh clone, and ran `make demo` and `make test` with `JOBS=12` on a shared 32-core machine. The
+demo passed each time. The roots had no MinIO or AMReX, so those tests were skipped.
+
+| Commit | `make test` | Cause |
+|---|---|---|
+| fbed9e3 | 93 of 94 unit suites and cases. `PowerCut` found a damaged shard | The fake disk |
+| 56fa8cb | All of those, and 371 of 372 system tests. A version that fitted was refused as "buffer full" | Late reports |
+| a6b459b | The same counts. The fault harness saw an abort with no cause | Disks lost in turn |
+| fba3bda, pulled into the third root | 93 of 94: `OldDisk.AStaleHalfOfFourWaitsAndThenFindsTheWrite` waited in vain. The system tests, run apart, passed all 373 | A seat that changed |
+
+So `make test` has still not passed whole in one go in a clean root.
+
+**The fake disk** zeroed the pages of a failed sync at the next sync, even if they had been written again, as in a recycled file.
+Seed 58 showed it in 2 of over 1,400 tries, and seed 1019 in five of five. It now keeps a page that is written again. A store that is
+changed to repeat a failed sync still fails the test.
+
+**Late reports.** Nodes report their use every 100 ms, each at its own moment, and every node counts as being as full as the fullest. A version of
+32 MiB takes less than that, so one fresh report beside five old ones held back 40 MiB. A version that asked not to wait now gets a second
+if only unevenness holds it back. Of pairs of versions written into a buffer for two, 3 of 122 were refused before, and none of 308 after; two of those waited.
+
+**Disks lost in turn.** Two versions stayed open for 12 s, one waiting for room and the other behind it, while three nodes lost their disks.
+The cluster was healthy before each loss, since it repairs no version until that is next to commit, and an unfinished one has no index to repair by.
+Both were aborted, and nothing acknowledged was lost. The manual now states that limit, a test sets the scene, and the message no longer asks for
+`cairn recover`. The gap itself is open, and the checker is unchanged, so `test_the_promises_hold_under_faults[2-wipe roll-back]` can fail this way again.
+To close it, health would have to wait for the versions that were open when a disk was lost, also under a later coordinator.
+
+**A seat that changed.** The test copies node 1's disk, restarts all four, and later puts the copy back. At that restart the leader removed node 1's
+member just as it caught up, and seated a new one. The copy then had no seat, so only two of the three started nodes had a voter's disk, and the
+catalog waited for the fourth, as its rules say. The log does not say why the member was removed. Neither the test nor the keeper has been changed.
+
+The README's commands, the examples of `building.md`, the main snippets of the four languages and the tests of the installation passed at 56fa8cb and
+a6b459b. The manual's other commands for one machine ran at fbed9e3.
 
 ## What the demo installs
 
@@ -53,4 +86,4 @@ would then compile everything again.
 ## Not tried
 
 The roots shared the host's kernel and ran no systemd, so the unit and the masking of etcd's service were not exercised here.
-The commands that need `ssh`, several hosts or Slurm were not run. Benchmarks were only started.
+The commands that need `ssh`, several hosts or Slurm were not run. `bench/advice.py` and the catalog's figures were not measured again.
