@@ -93,3 +93,17 @@ alternated. The machine was very busy (load 70 to 90 on 32 cores), so only the d
 One store for each disk, behind the same interface, left the write path as it was. The disk is drawn by a hash of the shard,
 weighted by free room. Always taking the emptiest would send a burst to one disk, and every staged copy too, since those pin
 no room. A failed disk counts as damage, which already made the coordinator survey and repair.
+
+## An open version and lost disks
+
+Repair walks a version's index, and an open version has none. A fault campaign replaced four disks under one that waited 33 s for room,
+each while the status said healthy, and the version was aborted. Nothing acknowledged was lost, but `cairn wait` had said that a node could be spared.
+
+| Option | Verdict |
+|---|---|
+| Repair open versions | It needs every writer's list of segments at the nodes as they are written, which is the per-key traffic that receipts avoid. Not built |
+| Wait for every version that was open when a node restarted | Each step of a rolling restart would wait for a checkpoint, or in a full buffer for the archive, though no byte was lost. Not built |
+| **Wait for a version of which a node reports fewer bytes than before** | Chosen. Nodes report those bytes already. It sees an empty disk, an old one, one of several, and a dead node's retirement |
+
+The highest report is soft state. When the coordinator's own disk goes, its successor never heard one, and takes the node to have held
+whatever all the others hold. It misses a small version then, and forgets a loss if the coordinator changes again. A version survives one such miss.

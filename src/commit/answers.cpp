@@ -4,6 +4,7 @@
 #include "commit/advice.hpp"
 #include "commit/lookups.hpp"
 #include "commit/loss.hpp"
+#include "commit/open_losses.hpp"
 #include "commit/overview.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
@@ -107,6 +108,7 @@ struct Answerer : Lookups {
     for (const auto& [name, run] : ledger.runs()) answer.health.readable_versions += run.readable.size();
     plans.drain.describe(answer.health);
     plans.repair.describe(answer.health);
+    describe_open_losses(state, versions, answer.health);
     plans.sweep.describe(answer.health);
     answer.health.activity =
         overview(state, versions, plans.drain, plans.repair, query.lists,

@@ -4,6 +4,7 @@
 
 #include "commit/answers.hpp"
 #include "commit/decision.hpp"
+#include "commit/open_losses.hpp"
 #include "commit/retention.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
@@ -31,7 +32,10 @@ void Coordinator::receive(Batch batch) {
       state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
     }
   }
-  if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
+  if (batch.facts) {
+    drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
+    note_open_shards(versions_, node, *batch.facts);
+  }
   // A catalog that may be behind the archive must not have anything deleted on its word.
   if (batch.facts && serving_ && state_.ledger.cluster().halted.empty()) {
     for (const TxnId txn : batch.facts->unsettled) {

@@ -20,6 +20,8 @@ struct OpenVersion {
   bool blocked = false;
   bool watched = false;  ///< It opened in this term, so its ranks' reports come as things happen.
 
+  std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported in this term.
+
   TaskBoard::Handle build;
   Millis build_at{0};
   std::set<Holding> holdings;

@@ -237,3 +237,23 @@ def test_a_rack_can_be_lost_with_its_catalog_seats(start: Start) -> None:
             cluster.run("wait")
             cluster.wipe(0, 1, 2)
         check(cluster, "r", 1, LARGE)
+
+
+@pytest.mark.parametrize("coordinator", [False, True])
+def test_a_wiped_node_is_not_whole_until_the_open_version_is(cluster: Cluster, coordinator: bool) -> None:
+    with drain_held(cluster), job_of(cluster, "r", 2) as job:
+        parts = begin_and_put(job, 1, LARGE)
+        wait_for("its shards", lambda: all(shard_files(cluster, node) for node in numbers(cluster)))
+        cluster.stop(cluster.coordinator())
+        cluster.up()
+        admin(cluster, "wait")  # It has lost nothing.
+
+        node = cluster.coordinator() if coordinator else (cluster.coordinator() + 2) % len(numbers(cluster))
+        cluster.wipe(node)
+        cluster.up()
+        cause = f"node {node} lacks shards of an open version"
+        cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
+        assert cause in admin(cluster, "wait", "--timeout", "1s", code=UNAVAILABLE)
+        succeed(commit(job, 1))
+        admin(cluster, "wait")
+        assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts

@@ -59,7 +59,8 @@ def test_p2_an_open_version_that_loses_three_disks_in_turn_is_aborted(tight: Clu
         for node in range(3):
             tight.wipe(node)
             tight.up()
-            tight.wait_healthy()
+            tight.wait_status("all but the open versions to be whole",
+                              lambda status: status["healthy"] or status["problems"][0].endswith(" repair"))
         succeed(job.step("abort", version=1))
         [message] = fail(job.step("wait", version=2), "aborted")
         assert "while it was open; write it again" in message

@@ -34,7 +34,7 @@ def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace
         ending.callback(cluster.set_archive, "clear=1", "rate=0")
         for number in range(args.faults):
             # A prompt drain would hide what the buffer loses, so at times the archive rejects all uploads.
-            cluster.set_archive(f"damage_upload={int(number % 10 < 6)}")
+            nemesis.reject_uploads(number % 10 < 6)
             nemesis.strike()
     cluster.wait_healthy()
     load.settle()

@@ -2,11 +2,13 @@
 
 import contextlib
 import random
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from .history import Recorder
 from .hosts import HostedCluster
@@ -26,6 +28,16 @@ IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
 WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS], 3)}
 
 
+def repaired(status: dict[str, Any]) -> bool:
+    """Healthy, but for open versions that lack shards. One of them must be waiting for room."""
+    if status["healthy"]:
+        return True
+    still_open = [problem for problem in status["problems"] if "lacks shards of an open version" in problem]
+    # The count of those that await repair is the last of the causes, so it is first only if it is alone.
+    alone = re.fullmatch(rf"{len(still_open)} versions? awaits? repair", status["problems"][0])
+    return bool(alone) and any("to get room" in problem for problem in still_open)
+
+
 class Nemesis:
     def __init__(self, cluster: HostedCluster, recorder: Recorder, seed: int, kinds: list[str]):
         self.cluster = cluster
@@ -33,6 +45,19 @@ class Nemesis:
         self.random = random.Random(seed)
         self.kinds = kinds
         self.snapshots: dict[int, Path] = {}
+        self.rejecting = False
+
+    def reject_uploads(self, rejecting: bool) -> None:
+        self.rejecting = rejecting
+        self.cluster.set_archive(f"damage_upload={int(rejecting)}")
+
+    def wait_healthy(self) -> None:
+        """All committed versions must be repaired without the archive. An open one is repaired only when it
+        finishes, for which a full buffer must drain."""
+        if not self.cluster.wait_status("a healthy cluster", repaired)["healthy"]:
+            self.cluster.set_archive("damage_upload=0")
+            self.cluster.wait_healthy()
+            self.reject_uploads(self.rejecting)
 
     def strike(self) -> None:
         """The draws depend only on the seed; which node is the coordinator does not."""
@@ -49,7 +74,7 @@ class Nemesis:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
-            self.cluster.wait_healthy()
+            self.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
         if kind in CHANGES:
             self.change(kind, node)
@@ -62,7 +87,7 @@ class Nemesis:
         self.recorder.got(*record, {})
 
         if kind in DESTRUCTIVE or settle:
-            self.cluster.wait_healthy()
+            self.wait_healthy()
         self.cluster.wait_serving()
 
     def change(self, kind: str, node: int) -> None:
@@ -75,7 +100,7 @@ class Nemesis:
             self.cluster.add()
         elif kind == "retire":
             # With no node to take its shards, it waits for the drain.
-            self.cluster.set_archive("damage_upload=0")
+            self.reject_uploads(False)
             self.cluster.retire(node)
         else:
             if kind == "replace-dead":
@@ -84,10 +109,10 @@ class Nemesis:
             # Only a version that is half written on a live node, in a full buffer, may need the archive.
             # That wait is named first and would hide the other, so repair must have ended too.
             status = self.cluster.wait_status("the successor to take over", lambda status: all(
-                kind == "replace" and "to get room" in change and status["healthy"]
+                kind == "replace" and "to get room" in change and repaired(status)
                 for change in status["changes"]))
             if status["changes"]:
-                self.cluster.set_archive("damage_upload=0")
+                self.reject_uploads(False)
             self.cluster.retire(node)
 
     def disturb_change(self, kind: str, node: int, seconds: float) -> None:
@@ -113,7 +138,7 @@ class Nemesis:
             shutil.rmtree(disk.rename(self.cluster.dir / "lost-disk"))
             self.cluster.wait_status("the loss of a disk", lambda status: status["nodes"][node]["lost_disks"])
             # What does not fit on its other disk has nowhere to go until the node has its room back.
-            self.cluster.wait_status("repair", lambda status: status["healthy"] or any(
+            self.cluster.wait_status("repair", lambda status: repaired(status) or any(
                 f"node {node} lacks room" in problem for problem in status["problems"]))
             self.cluster.stop(node)
             self.cluster.start_node(node)

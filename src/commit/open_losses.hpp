@@ -1,0 +1,14 @@
+// Finds the open versions of which a node has lost shards. Repair goes by a version's index, so it cannot
+// mend them before they finish, and until then the cluster must not be said to have a disk to spare.
+#pragma once
+
+#include "commit/open_versions.hpp"
+
+namespace cairn::commit {
+
+void note_open_shards(OpenVersions& versions, NodeId node, const NodeFacts& facts);
+
+/// Adds them to those that await repair.
+void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health);
+
+}  // namespace cairn::commit
