@@ -123,14 +123,13 @@ struct RepairTask {
 /// A version or a portion up to this size drains beside the large ones, not behind them.
 constexpr std::size_t small_drain_bytes = 4 * MiB;
 
-/// Uploads one of the equal shares of a portion; see drain_share.hpp. The portion is the whole version, so a
-/// node of a release without shares uploads too much, and never too little.
+/// Uploads one of the equal shares of a portion; see drain_share.hpp.
 struct DrainTask {
   Portion portion;
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
-  bool held =
-      false;  ///< It gathers its first packs, but leaves the link to older versions until it is released.
+  /// It gathers its first packs, but leaves the link to older versions until it is released.
+  bool held = false;
 };
 
 /// Appends the records to the archive's log, at or after `position`. With none, it only reads to the end.
@@ -142,8 +141,7 @@ struct PublishTask {
 
 /// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
 /// transactions that have packs there, and `strays` deletes the packs that are listed under those that have
-/// `ended`. The portion of these two is a swept version's, so a node that does not know them only sweeps its
-/// index again.
+/// `ended`. These two have no portion.
 struct SweepTask {
   enum class Stage : std::uint8_t { data, index, find, strays };
 

@@ -40,7 +40,6 @@ void StrayPlan::advance() {
 }
 
 void StrayPlan::start(SweepTask task) {
-  task.portion.root = state_.ledger.at(last_swept_).root;
   reads_ += std::ssize(task.ended) + std::ssize(task.kept);
   task_ = state_.tasks.start(std::move(task));
   if (!task_) rest_ = shortest_rest;
