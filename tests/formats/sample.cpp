@@ -236,7 +236,7 @@ void act(const std::string& action) {
   if (action == "write-unpersisted") {
     // Uncompressed, it is large enough for the nodes to seal its files, and still small in the sample.
     Draft draft(Store::connect({.compress = false}).run("unpersisted"), 7);
-    draft.put("large", noise(1000) + std::string(3 * MiB, 'y'));
+    draft.put("large", noise(1000) + std::string(8 * MiB, 'y'));
     draft.put_box<float>("pressure", {{0, 0}, {16, 16}}, Order::fortran);
     draft.commit();
     return draft.report();
