@@ -1,5 +1,7 @@
 #include "commit/attendance.hpp"
 
+#include "commit/timing.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -18,11 +20,11 @@ std::vector<NodeId> choose_holders(const CoordinatorState& state) {
 
 }  // namespace
 
-void Attendance::hear(NodeId node, const Admitted& copy) {
-  for (const auto& [txn, ranks] : copy) {
+void Attendance::hear(const Batch& batch) {
+  for (const auto& [txn, ranks] : batch.admitted) {
     const auto open = versions_.all().find(txn);
     if (open == versions_.all().end()) {
-      state_.roster.ruling(node).admitted.try_emplace(txn);
+      state_.roster.ruling(batch.node).admitted.try_emplace(txn);
       continue;
     }
     for (const std::uint32_t rank : ranks) open->second.ranks.expect(rank);
@@ -34,7 +36,12 @@ void Attendance::tell() {
   const bool afresh =
       std::exchange(chosen_at_upheaval_, state_.roster.upheavals()) != state_.roster.upheavals();
   if (afresh) holders_ = choose_holders(state_);
+  const bool bytes_due = state_.now - bytes_told_at_ >= timing::node_beat;
+  if (bytes_due) bytes_told_at_ = state_.now;
   for (auto& [txn, version] : versions_.all()) {
+    if (afresh || (bytes_due && std::exchange(version.bytes_rose, false))) {
+      for (const NodeId node : holders_) state_.roster.ruling(node).most_bytes[txn] = version.most_bytes;
+    }
     std::vector<std::uint32_t> ranks = version.ranks.take_newcomers();
     if (afresh) ranks = version.ranks.admitted();
     if (ranks.empty()) continue;

@@ -1,6 +1,7 @@
 // Keeps a copy, on a few other nodes, of which ranks each open version has admitted. Without it, a writer
 // that died with its home and the coordinator would look to the next coordinator like one that is yet to
-// come.
+// come. The bytes that each node has had go with it, or the loss of the coordinator's own disk would not
+// show.
 #pragma once
 
 #include "commit/open_versions.hpp"
@@ -12,7 +13,7 @@ class Attendance {
   Attendance(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {}
 
   /// Takes in the copy that a node has kept.
-  void hear(NodeId node, const Admitted& copy);
+  void hear(const Batch& batch);
   /// Brings the copies up to date. Call it after the decisions of a step.
   void tell();
 
@@ -21,6 +22,7 @@ class Attendance {
   OpenVersions& versions_;
   std::vector<NodeId> holders_;
   std::uint64_t chosen_at_upheaval_ = 0;
+  Millis bytes_told_at_{0};
 };
 
 }  // namespace cairn::commit

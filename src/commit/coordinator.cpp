@@ -32,17 +32,15 @@ void Coordinator::receive(Batch batch) {
       state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
     }
   }
-  if (batch.facts) {
-    drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
-    note_open_shards(versions_, node, *batch.facts);
-  }
+  if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
   // A catalog that may be behind the archive must not have anything deleted on its word.
   if (batch.facts && serving_ && state_.ledger.cluster().halted.empty()) {
     for (const TxnId txn : batch.facts->unsettled) {
       if (const auto fate = state_.fate_of(txn)) state_.roster.ruling(node).fates.push_back(*fate);
     }
   }
-  attendance_.hear(node, batch.admitted);
+  attendance_.hear(batch);
+  note_open_shards(versions_, batch);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
   for (Report& report : batch.reports) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);

@@ -195,6 +195,8 @@ struct SessionMark {
 
 /// For each open version, ranks that some coordinator has admitted.
 using Admitted = std::map<TxnId, std::vector<std::uint32_t>>;
+/// For each open version, the most bytes of its shards that each node has reported.
+using MostBytes = std::map<TxnId, std::map<NodeId, std::uint64_t>>;
 
 /// Node to coordinator.
 struct Batch {
@@ -207,6 +209,7 @@ struct Batch {
   std::vector<std::pair<TaskId, TaskResult>> results;
   std::uint64_t rulings = 0;  ///< How many it has heard in this session.
   Admitted admitted;          ///< In the first batch of a session: all that it has been told.
+  MostBytes most_bytes;       ///< Likewise.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -236,7 +239,8 @@ struct Ruling {
   /// What former holders of its slots have of open versions. Repair will move it here when those commit.
   std::optional<std::uint64_t> bequeathed_bytes;
   std::vector<TaskId> released;
-  Admitted admitted;  ///< To keep for the next coordinator. No ranks means that the version is not open.
+  Admitted admitted;     ///< To keep for the next coordinator. No ranks means that the version is not open.
+  MostBytes most_bytes;  ///< To keep with those.
 };
 
 }  // namespace cairn::commit

@@ -6,7 +6,8 @@
 
 namespace cairn::commit {
 
-void note_open_shards(OpenVersions& versions, NodeId node, const NodeFacts& facts);
+/// Takes in what the node holds now, and the copy that it has kept for all; see Attendance.
+void note_open_shards(OpenVersions& versions, const Batch& batch);
 
 /// Adds them to those that await repair.
 void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health);

@@ -20,7 +20,8 @@ struct OpenVersion {
   bool blocked = false;
   bool watched = false;  ///< It opened in this term, so its ranks' reports come as things happen.
 
-  std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported in this term.
+  std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
+  bool bytes_rose = false;                     ///< Since the copies of those were made.
 
   TaskBoard::Handle build;
   Millis build_at{0};

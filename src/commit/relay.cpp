@@ -67,12 +67,19 @@ void Relay::receive(Ruling ruling) {
 }
 
 void Relay::keep_attendance(const Ruling& ruling) {
+  const auto drop = [this](TxnId txn) {
+    admitted_.erase(txn);
+    most_bytes_.erase(txn);
+  };
   for (const auto& [txn, ranks] : ruling.admitted) {
     admitted_[txn].insert(ranks.begin(), ranks.end());
-    if (ranks.empty()) admitted_.erase(txn);
+    if (ranks.empty()) drop(txn);
   }
-  for (const Testimony& testimony : ruling.committed) admitted_.erase(testimony.record.txn);
-  for (const Fate& fate : ruling.fates) admitted_.erase(fate.txn);
+  for (const auto& [txn, nodes] : ruling.most_bytes) {
+    if (admitted_.contains(txn)) most_bytes_[txn] = nodes;
+  }
+  for (const Testimony& testimony : ruling.committed) drop(testimony.record.txn);
+  for (const Fate& fate : ruling.fates) drop(fate.txn);
 }
 
 void Relay::receive(PeerId peer, ReportNotice notice) {
@@ -151,6 +158,7 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
         Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
     if (mark_.number++ == 0) {
       for (const auto& [txn, ranks] : admitted_) batch.admitted[txn].assign(ranks.begin(), ranks.end());
+      batch.most_bytes = most_bytes_;
     }
     for (const PartyId party : std::exchange(changed_, {})) {
       Entry& entry = entries_.at(party);

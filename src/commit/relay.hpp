@@ -92,6 +92,7 @@ class Relay {
   std::map<PartyId, Entry> entries_;
   std::set<PartyId> changed_;
   std::map<TxnId, std::set<std::uint32_t>> admitted_;  ///< At any home. See Attendance.
+  MostBytes most_bytes_;                               ///< Of those versions.
   std::set<TaskId> tasks_;
   std::vector<std::pair<TaskId, TaskResult>> results_;
   Effects effects_;

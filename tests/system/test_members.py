@@ -5,6 +5,7 @@ import itertools
 import re
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +14,7 @@ from typing import Any
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
-                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed)
+                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed, wait_state)
 
 
 @contextlib.contextmanager
@@ -253,7 +254,27 @@ def test_a_wiped_node_is_not_whole_until_the_open_version_is(cluster: Cluster, c
         cluster.up()
         cause = f"node {node} lacks shards of an open version"
         cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
+        more = succeed(job.step("put", version=1, sizes={"more": 2 * LARGE}))  # It does not hide the loss.
+        parts.update({key: digests for part in more for key, digests in part.items()})
         assert cause in admin(cluster, "wait", "--timeout", "1s", code=UNAVAILABLE)
         succeed(commit(job, 1))
         admin(cluster, "wait")
         assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts
+
+
+def test_a_small_open_version_is_missed_on_a_wiped_coordinator(cluster: Cluster) -> None:
+    """Each has shards on only three nodes, and no other node saw what the coordinator's own had."""
+    with drain_held(cluster), job_of(cluster, "r", 1) as job:
+        node, version = cluster.coordinator(), 1
+        succeed(job.step("begin", version=1))  # The others stay open behind it.
+        while not shard_files(cluster, node):
+            version += 1
+            succeed(job.step("begin", version=version))
+            succeed(job.step("put", version=version, sizes={"noise": 100}))
+            succeed(job.step("finish", version=version))
+            wait_state(cluster, "r", version, "finished")
+        time.sleep(1)  # For the node's report, and then its copy.
+        cluster.wipe(node)
+        cluster.up()
+        cause = f"node {node} lacks shards of an open version"
+        cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
