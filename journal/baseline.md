@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 23e1782eaf02bd864f85089a1e817825fcd07fd8: the first that ran the main job, the demo and the p4est
+`baseline` is commit 23e1782eaf02bd864f85089a1e817825fcd07fd8: the first that ran the main job, the demo and the p4est
 restart. It has the codec already, and no scheduling of links.
 
 16 nodes on separate machines with links capped at 25 MB/s, 32 ranks, so a limit of 5.0 s:

@@ -30,9 +30,9 @@ dozen round trips, three of them to all 64 homes, each as slow as its slowest li
 host. We have not timed the links of that chain. Sending keys to their range's builder as each rank finishes, with ranges taken
 from the version before, would take the sampling and the fetch out of it.
 
-Nodes drain a version's packs by hash. With 64 packs on 16 nodes some get one and some eight, so the next version starts while
-the first has far to go, and both finish late. Waiting for three quarters of the portions in place of any one took the third
-version's stall only from 49 to 45 s, where 26 is possible. Portions of equal bytes would be the real fix.
+Packs went to portions by hash. With 64 packs on 16 nodes some got one and some eight, so the next version started while
+the first had far to go, and both finished late. Waiting for three quarters of the portions in place of any one took the third
+version's stall only from 49 to 45 s. [Equal shares and a held start](drain-order.md) took it to 20 s in a model of these hosts.
 
 ## Slower with credentials and fairness
 

@@ -65,3 +65,15 @@ Writers that really are late remain. With 667 ranks on each 4 cores, and TLS:
 
 The gain in time is within the noise, but thousands of packets to hosts that are already behind can only hurt. Nudges now wait 800 ms, which
 covers a packet that is lost twice. The first version there is bound by the handshakes' CPU: some take over 5 s, are closed and begin again.
+
+## At full size
+
+On 64 nodes with 8,000 ranks the median stall was then [5.09 s against 5.32 for 0.1.0](../docs/performance.md#against-010), where it had been 77% longer.
+
+In four of five new clusters the first commit took 1.28 or 1.29 s after the last rank had finished, though the coordinator's own log gave 0.07 s for one
+of them. So a receipt came late. A rank sends its keys to its home last, and beyond 16 nodes the home is seldom in its group, so that takes a new connection
+on a full link. The kernel repeats a lost SYN after 1 s, and a rank repeats its keys after 1 s. That fits, but no packet was captured. Ranks now open that
+connection when they begin. No 64 machines could be had to measure it.
+
+With a backlog the commit takes 0.4 to 0.55 s, and without one 0.12 to 0.18. Our guess is that nodes that finish early resume the drain, and the index's
+dozen round trips queue behind it.
