@@ -14,7 +14,8 @@ from typing import Any
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
-                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed, wait_state)
+                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed,
+                     wait_state)
 
 
 @contextlib.contextmanager
