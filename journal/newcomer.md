@@ -40,7 +40,7 @@ A server that is given one of those ports by number can still take it, as can an
 
 ## The runs before the release
 
-Each of the first three had a new root and a fresh clone, and ran `make demo` and `make test` with `JOBS=12` on a shared 32-core machine. The
+Each but the fourth had a new root and a fresh clone, and ran `make demo` and `make test` on a shared 32-core machine, with `JOBS=12` (the last with 16). The
 demo passed each time. The roots had no MinIO or AMReX, so those tests were skipped.
 
 | Commit | `make test` | Cause |
@@ -49,8 +49,9 @@ demo passed each time. The roots had no MinIO or AMReX, so those tests were skip
 | 56fa8cb | All of those, and 371 of 372 system tests. A version that fitted was refused as "buffer full" | Late reports |
 | a6b459b | The same counts. The fault harness saw an abort with no cause | Disks lost in turn |
 | fba3bda, pulled into the third root | 93 of 94: `OldDisk.AStaleHalfOfFourWaitsAndThenFindsTheWrite` waited in vain. The system tests, run apart, passed all 373 | A seat that changed |
+| c4cb519 | **Passed**: 94 of 94, 375 system tests and 14 of the installation. One more system test needs root and was skipped | |
 
-So `make test` has still not passed whole in one go in a clean root.
+So `make test` has passed whole in a clean root once, on the only try at c4cb519. With their downloads, the demo took 99 s and the tests 7 minutes.
 
 **The fake disk** zeroed the pages of a failed sync at the next sync, even if they had been written again, as in a recycled file.
 Seed 58 showed it in 2 of over 1,400 tries, and seed 1019 in five of five. It now keeps a page that is written again. A store that is
@@ -61,19 +62,37 @@ changed to repeat a failed sync still fails the test.
 if only unevenness holds it back. Of pairs of versions written into a buffer for two, 3 of 122 were refused before, and none of 308 after; two of those waited.
 
 **Disks lost in turn.** Two versions stayed open for 12 s, one waiting for room and the other behind it, while three nodes lost their disks.
-The cluster was healthy before each loss, since it repairs no version until that is next to commit, and an unfinished one has no index to repair by.
-Both were aborted, and nothing acknowledged was lost. The manual now states that limit, a test sets the scene, and the message no longer asks for
-`cairn recover`. The gap itself is open, and the checker is unchanged, so `test_the_promises_hold_under_faults[2-wipe roll-back]` can fail this way again.
-To close it, health would have to wait for the versions that were open when a disk was lost, also under a later coordinator.
+The cluster was called healthy before each loss, though it repairs no version until that is next to commit, and an unfinished one has no index to repair by.
+Both were aborted, and nothing acknowledged was lost. A test sets the scene, and the message no longer asks for `cairn recover`.
+Since 9e6ba0d, `healthy` and `cairn wait` wait for an open version that has lost shards, and since e9d0ee3 a new coordinator inherits the reports
+that show such a loss ([the design](membership.md#an-open-version-and-lost-disks)). Disks that are lost without that wait still abort the version.
 
 **A seat that changed.** The test copies node 1's disk, restarts all four, and later puts the copy back. At that restart the leader removed node 1's
 member just as it caught up, and seated a new one. The copy then had no seat, so only two of the three started nodes had a voter's disk, and the
 catalog waited for the fourth, as its rules say. By the rules, a leader reseats any voter that it last saw stopped, so one that resumes a moment
 after the others is reseated. That is safe, and no rule can avoid it for a node that starts late. The test was wrong to assume that the seat lasts. It now
-takes the copy again until it does, and its demands are the same.
+takes the copy again until it does (151fa30).
 
 The README's commands, the examples of `building.md`, the main snippets of the four languages and the tests of the installation passed at 56fa8cb and
 a6b459b. The manual's other commands for one machine ran at fbed9e3.
+
+## Are the two changed tests as strict?
+
+**`old_disk_test.cpp` in 151fa30: yes.** Only the preparation changed, and the test was at fault, not the catalog: `decide_seats` removes a vacated voter, and
+`resumers` counts only a disk that has its seat. With `resumers` changed to want one disk fewer, all three of the guard's cases fail with "did not wait".
+But 151fa30 left two flaws. Starting one node late on purpose, once for each of nodes 0 to 3 in both `AStale` cases, showed the first.
+
+| Flaw at 151fa30 | Effect |
+|---|---|
+| The loop watches only node 1's seat | If node 0 is the late one, both cases wait in vain for 90 s. The copy is then two changes behind, so by the rules it needs node 0, which is not started |
+| The loop has no bound, and the cases have no timeout | A catalog that always reseated node 1 would hang the test instead of failing it |
+
+Repeating within `await` until the copy's roster has the same voters as the current one closes both. With that, all eight trials passed.
+
+**`test_promises.py` in 9e6ba0d: yes.** The abort, its message, the failed read and the digests of the second attempt are checked as before. Only the wait between
+wipes changed, as the cluster is rightly no longer healthy there. It now also ends when the first problem is the count of versions that await repair. That is
+listed after every other cause of ill health, so all nodes must still be back and the catalog at full strength. The count could hide a committed version, but this
+test has none. The wait accepts `healthy` too, so the new behaviour rests on `test_members.py`.
 
 ## What the demo installs
 
