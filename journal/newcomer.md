@@ -87,7 +87,7 @@ But 151fa30 left two flaws. Starting one node late on purpose, once for each of 
 | The loop watches only node 1's seat | If node 0 is the late one, both cases wait in vain for 90 s. The copy is then two changes behind, so by the rules it needs node 0, which is not started |
 | The loop has no bound, and the cases have no timeout | A catalog that always reseated node 1 would hang the test instead of failing it |
 
-Repeating within `await` until the copy's roster has the same voters as the current one closes both. With that, all eight trials passed.
+Repeating within `await` until the copy's roster has the same voters as the current one closes both. With that, all eight trials passed, and the test now does so.
 
 **`test_promises.py` in 9e6ba0d: yes.** The abort, its message, the failed read and the digests of the second attempt are checked as before. Only the wait between
 wipes changed, as the cluster is rightly no longer healthy there. It now also ends when the first problem is the count of versions that await repair. That is

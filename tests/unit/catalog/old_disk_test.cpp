@@ -51,15 +51,16 @@ TEST(OldDisk, PlainEtcdLosesAnAcknowledgedWrite) {
 void play(Cluster& cluster, std::initializer_list<NodeId> laggards) {
   cluster.found();
   cluster.put(0, "version", "1");
-  // A member that is late to resume rejoins in a new seat. The copy would then be no old disk, but an empty
-  // one.
-  for (Token copied = 0; copied == 0 || copied != cluster.memory(1).disk.token;) {
+  // A member that is late to resume rejoins in a new seat. The copy would then be older than this story
+  // needs.
+  await([&] {
     cluster.stop_all();
     cluster.copy_disk(1);
-    copied = cluster.memory(1).disk.token;
+    const Roster copied = cluster.memory(1).disk.roster;
     cluster.start_all();
     cluster.await_full_strength();
-  }
+    return same_voters(copied, cluster.memory(1).roster);
+  });
   for (const NodeId node : laggards) cluster.stop(node);
   cluster.put(0, "version", "2");
   cluster.stop_all();
