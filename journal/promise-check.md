@@ -4,7 +4,7 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made three times, and changed no product code itself.
+each promise were broken. It has been made four times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
@@ -70,7 +70,7 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
 | **Advice** knows what can never fit | `advice_knows_what_fits` | `test_a_full_buffer_is_foreseen_...` |
 | `watch` misses no kept version | `visible_in_order`, for the call under it | `test_it_follows_through_a_failover_...` |
 | C, Fortran and Python give the same answers | None | `tests/installed/` |
-| Replacing disks in turn, each after `cairn wait`, aborts nothing | `one_failure_costs_only_time`, if a version stays open that long | None. **[Broken](#an-open-version-is-not-repaired)** |
+| Replacing disks in turn, each after `cairn wait`, aborts nothing | `one_failure_costs_only_time`, if a version stays open that long | `test_a_wiped_node_is_not_whole_...`, `test_a_small_open_version_...`. Holds since e9d0ee3, [unless all nodes restart](#what-is-left-open) |
 | The library works at exit, under traps and under signals | None | `tests/installed/c/process.c` |
 | Ranks that differ in an agreed fact abort | None | `tests/installed/c/versions.c`, `tests/python/test_runs.py` |
 | A newer format in an archive, a folder or the catalog is refused | None | `test_newer_formats.py` |
@@ -96,11 +96,89 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
 - **Drains of several shares, and held uploads, in the usual campaign.** A version has a second share from 16 MiB or 16 ranks, and is
   held only above 4 MiB. The load's have 0.5 MB and at most 4 ranks. The simulator deals shares, but its uploads ignore a hold.
 - **The search for strays in a short run.** The archive rejects uploads for the first six faults, and the census does not wait for a search.
-- **The code after fce027d under real power cuts,** and a restore under one at all.
+- **A restore under a real power cut,** and racks under one after fce027d.
+- **An archive connection that dies silently.** The object service's faults all close the connection or answer.
 - **`buffered` under random faults.** The histories record it, but no rule reads it.
 - **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
+
+## The fourth check
+
+It ran the fix of the third check's finding, and had real machines. No run lost an acknowledged version or gave a wrong byte.
+
+### The first fix was not enough
+
+At 9e6ba0d, the third check's three steps no longer abort the version: the first `cairn wait` after a lost disk returns only when the `put` has ended.
+Seed 4300 passed too. But seed 4402 failed in the old way. A version of 7 MB on five nodes waited 39 s for its commit while the archive was down:
+
+| Time | Event |
+|---|---|
+| 1 s | A node is added. It holds nothing of the version |
+| 3 s | The coordinator, node 0, is wiped |
+| 23 s | The status has been healthy. The coordinator, now node 2, is wiped |
+| 36 s | The status has been healthy. Node 1 dies and is replaced, and the version is aborted |
+
+A new coordinator took its predecessor to have held shards only if *all* other nodes did. The added node defeated that guess, and so did each node that
+it had missed. The cause was then shown without load, under an open `put` of 40 MiB on six nodes. Each case takes up to three turns, and stops if `cairn wait` does not return:
+
+| Each turn | 9e6ba0d | f1675fe |
+|---|---|---|
+| Kill and wipe the coordinator | Waits | Not run |
+| The same, after a node was added | **Returns; aborted** | Waits |
+| Either of those with SIGTERM, so that it first hands on its role | Waits | Not run |
+| Wipe another node, then restart the coordinator with its disk | **Returns; aborted** | Waits |
+| Wipe another node, then `cairn down` and `cairn up` | Not run | **Returns; aborted** |
+
+Commit e9d0ee3 replaced the guess with [copies of the reports](membership.md#an-open-version-and-lost-disks). On real machines, the loss of the coordinator's
+disk then held up `cairn wait`, and still did after the next coordinator's power was cut.
+
+### What is left open
+
+- **A restart of all nodes forgets the loss,** since the copies are only in memory. That is the table's last row. It takes three lost disks and restarts of the whole
+  cluster under one open version, and costs only that version.
+- **A request to the archive that meets silence is not sent again.** The archive's host lost power for 6 s. Two reads of the archive alone, which had begun just
+  before, said "no answer in time" after their whole 90 s, while later ones worked. `Exchange::transfer` waits until the operation's own limit, and sets no
+  keep-alive. The answer is allowed, and `--outages` does not judge it. It was not reproduced on purpose.
+
+One more wait was long, but within the manual. A rank aborted its version just as all nodes lost power, so the store never heard of it. The other rank was told
+98 s after the next coordinator took office, with a deadline of 60 s. The deadline's clock stops during each write to the catalog, which probably explains it: the load never paused.
+`cairn wait` was held up meanwhile, as a node had lost unsynced shards of that version.
+
+### The changed harness
+
+Commit 9e6ba0d changed no rule, limit or draw. It changed how the harness waits for health.
+
+| Change | As strict as before? |
+|---|---|
+| Uploads resume if only open versions await repair, and one waits for room | Looser, and needed: such a version cannot finish otherwise. Committed versions must still be repaired with the archive down, since the count of those that await repair must be the first problem and equal the open ones. Full health is still demanded afterwards |
+| That drain comes before the next fault | A weaker load: the next wipe may meet fewer unpersisted versions. Nothing counts how often. The wait can also take its three minutes twice |
+| A replacement and a lost disk accept the same state | Yes for committed versions, by the same count |
+| `test_p2_an_open_version_...` no longer waits for health | It cannot. It still demands the abort, its message and the second attempt |
+
+A loss that the status misses still fails a run, as seed 4402 shows. One that it reports falsely would not; `test_a_wiped_node_is_not_whole_...` covers a clean restart.
+The planted bugs were not run again.
+
+### Every run
+
+Each ran once. A seed repeats the choices but not the timing, so the evidence for the fix is the table above, not the second pass of 4402.
+
+| Commit | Seeds | Kinds | Faults | Outcome |
+|---|---|---|---|---|
+| 9e6ba0d | 4300, 4301 | Usual, with 12 MB versions | 40 | Passed |
+| 9e6ba0d | 4400 to 4403 | Usual | 100 | **4402 failed** |
+| f1675fe | 4402 | Usual | 25 | Passed |
+| f1675fe | 4500 to 4502 | Usual | 75 | Passed |
+
+A rehearsal of the scripts at b9062d9, in a network namespace with one replacement, acknowledged 297 versions and passed.
+
+The real machines ran one cluster through the first six rows in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, and all passed.
+
+- The load ran until it was told to stop, through the same `Load` class as `load`. The fifth row had one generator, and the others two.
+- The bundle changed at the recovery, so the full buffer and the isolated drains ran only at 9e6ba0d. The read after the recovery overlapped the fifth row's first lost disk.
+- The fifth row's `settle` was killed by the sixth row's power cut, by a mistake in the schedule, and was run again. Both histories were checked.
+- Each isolation lasted 28 s, and the version that was draining was pruned 15 s into it. Whether an upload landed late was not observed.
+- The censuses found 11,739, 11,739 and 13,857 indexes, and the packs of 729, 729 and 845 pruned versions, all as expected.
 
 ## The third check
 
@@ -123,7 +201,8 @@ was healthy. The version was then aborted, against `one_failure_costs_only_time`
 
 The message is wrong too. It says that the version "lost more shards than its parity covers before it was persisted; `cairn recover` accepts
 the loss", though nothing was committed and nothing needs recovery. The [reasons for an abort](../docs/promises.md#the-life-of-a-version) name
-only nodes that *stay* down. Neither `decision.cpp` nor `repair_plan.cpp` changed in these commits. **Open.**
+only nodes that *stay* down. Neither `decision.cpp` nor `repair_plan.cpp` changed in these commits.
+**Fixed** by fba3bda, 9e6ba0d and e9d0ee3, but for [one case](#what-is-left-open).
 
 ### The changed tests
 
@@ -165,7 +244,7 @@ Each ran once. A seed repeats the choices but not the timing, so the first two r
 | 56fa8cb | 4300, 4301 | Usual, with 12 MB versions | 40 | **4300 failed**, on the open version |
 
 One more run, at 56fa8cb, was scripted with the harness's parts: a full buffer with larger versions, prunes past an isolated node, kills of all
-nodes, and a recovery. It passed, and [testing](../docs/testing.md#results) has its figures. Whether an upload landed late in it was not observed.
+nodes, and a recovery. It passed, with 1,977 versions acknowledged and the 1,714 that were kept read again. Whether an upload landed late in it was not observed.
 
 ## The second check
 
@@ -241,7 +320,8 @@ Each ran once, unless it is listed again. [Testing](../docs/testing.md#results) 
 | fce027d | 3900 to 3902 | Usual | 64 | The retirement's message |
 | fce027d | 3320 | Racks and disks | 12 | Passed |
 
-The second run on real machines, at fce027d, is in [testing](../docs/testing.md#results). The first was at d138eb1:
+The second run on real machines, at fce027d, had no violation. It acknowledged 2,886 versions under 15 single faults, 1,152 under three power cuts of all
+nodes, and 753 under faults of racks; the 3,576 that were kept were read again after `recover`. The first was at d138eb1:
 
 | Faults | Acknowledged | Outcome |
 |---|---|---|
