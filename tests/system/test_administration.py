@@ -72,6 +72,6 @@ def test_a_host_that_the_file_lacks_is_told_to_get_the_new_file(shared: Cluster,
 
 def test_the_benchmark_tells_a_user_how_to_name_a_run_of_their_own(shared: Cluster, tmp_path: Path) -> None:
     file = tmp_path / "ada.toml"
-    shared.run("credential", "issue", "ada", "--access", "write", "--prefix", "ada/", "--output", file)
+    shared.run("credential", "issue", "timer", "--access", "write", "--prefix", "ada/", "--output", file)
     refusal = shared.run("bench", "--ranks", 1, "--bytes", "1MiB", "--config", file, code=REFUSED)
     assert "with --run" in refusal.err
