@@ -14,6 +14,7 @@ constexpr std::size_t idle_connections = 64;
 constexpr std::size_t kept_body_bytes = 1 * GiB;
 constexpr long copy_buffer_bytes = 64 * KiB;
 constexpr long connect_limit_ms = 10'000;
+constexpr long probe_period_s = 10;
 
 int set_socket_options(void*, curl_socket_t socket, curlsocktype) {
   // Progress is seen only as the kernel takes bytes. If it took megabytes at once, a slow upload would
@@ -204,6 +205,10 @@ HttpReply HttpClient::send(const HttpRequest& request, Effort& effort) {
   // HTTP/2 would only add a flow-control window to each bulk transfer.
   curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, connect_limit_ms);
+  // A server that lost power after it took a request says so only when it is next sent something.
+  curl_easy_setopt(easy, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(easy, CURLOPT_TCP_KEEPIDLE, probe_period_s);
+  curl_easy_setopt(easy, CURLOPT_TCP_KEEPINTVL, probe_period_s);
   curl_easy_setopt(easy, CURLOPT_BUFFERSIZE, copy_buffer_bytes);
   curl_easy_setopt(easy, CURLOPT_UPLOAD_BUFFERSIZE, copy_buffer_bytes);
   curl_easy_setopt(easy, CURLOPT_SOCKOPTFUNCTION, &set_socket_options);
