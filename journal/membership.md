@@ -106,6 +106,6 @@ each while the status said healthy, and the version was aborted. Nothing acknowl
 | **Wait for a version of which a node reports fewer bytes than before** | Chosen. Nodes report those bytes already. It sees an empty disk, an old one, one of several, and a dead node's retirement |
 
 The highest report is soft state, and goes with the coordinator's own disk. At first (9e6ba0d) its successor took that node to have held whatever
-all the others hold. That misses a small version, and we reasoned that a version survives one miss. The next campaign (seed 4402) wiped two
-coordinators in turn under one small version, and it was aborted. The reports are now copied, ten times a second, to the three nodes that keep the list of
+all the others hold. We reasoned that this misses only a small version, which survives one miss. But a node that has just been added holds none either. The next
+campaign (seed 4402) added one and then wiped two coordinators in turn, and a version of 7 MB was aborted. The reports are now copied, ten times a second, to the three nodes that keep the list of
 admitted ranks, and the guess is gone. A loss is also remembered, since the node's later shards of that version would soon make up the bytes.

@@ -137,9 +137,10 @@ disk then held up `cairn wait`, and still did after the next coordinator's power
 
 - **A restart of all nodes forgets the loss,** since the copies are only in memory. That is the table's last row. It takes three lost disks and restarts of the whole
   cluster under one open version, and costs only that version.
-- **A request to the archive that meets silence is not sent again.** The archive's host lost power for 6 s. Two reads of the archive alone, which had begun just
-  before, said "no answer in time" after their whole 90 s, while later ones worked. `Exchange::transfer` waits until the operation's own limit, and sets no
-  keep-alive. The answer is allowed, and `--outages` does not judge it. It was not reproduced on purpose.
+- **A request to the archive that met silence was not sent again.** The archive's host lost power for 6 s. Two reads of the archive alone, which had begun just
+  before, said "no answer in time" after their whole 90 s, while later ones worked. The answer is allowed, and `--outages` does not judge it. It has since been
+  fixed with TCP keep-alive. In a network namespace, a server took a request and dropped its socket unheard: the old client stayed silent for 25 s, and the
+  new one asked again after 9 s. No committed test does that.
 
 One more wait was long, but within the manual. A rank aborted its version just as all nodes lost power, so the store never heard of it. The other rank was told
 98 s after the next coordinator took office, with a deadline of 60 s. The deadline's clock stops during each write to the catalog, which probably explains it: the load never paused.
