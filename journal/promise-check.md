@@ -4,7 +4,7 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made four times, and changed no product code itself.
+each promise were broken. It has been made five times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
@@ -103,6 +103,41 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
 
+## The fifth check
+
+It repeated part of the fourth on the last code, with a new cluster. It found nothing new. The fix for seed 4402 holds, but for
+[a restart of all nodes](#what-is-left-open), which was not tried again.
+
+### The fix
+
+Three of [the cases without load](#the-first-fix-was-not-enough) ran: a wiped coordinator, the same after a node was added, and a wiped node followed by a
+failover. Each ran once on a development build of the fix, and once on the bundle at bb4718d, whose source is e9d0ee3's. All six times, the first
+`cairn wait` after the loss exited 6, and the `put` exited 0.
+
+The tests that e9d0ee3 changed are stricter. One gains a later `put`, which must not hide the loss, and the other is new. Their three cases pass at bb4718d.
+Against the program at 9e6ba0d, two failed, and the new test had not ended when the run was stopped at 150 s. Neither test changes the coordinator
+*after* a loss is known; only the third case above and the real machines did. The new test also trusts a fixed second for the report to be copied.
+
+### Every run
+
+Each ran once. These two were made with the fix, on a crowded machine, and not repeated for this check:
+
+| Commit | Seeds | Kinds | Faults | Outcome |
+|---|---|---|---|---|
+| e9d0ee3 | 4400 to 4403 | Usual | 100 | Passed |
+| e9d0ee3 | 4500, 4501 | `wipe roll-back replace-dead restart-all` | 50 | Passed |
+
+The real machines ran the rows at bb4718d and 7b0cdec in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, and all passed.
+
+- Two generators ran `load` for 250 s with seeds 4600 and 4601, and then for 45 s with 4610 and 4611. The first pair was checked without `--outages`.
+- Twice the coordinator lost its disk under an open `put` of 40 MiB, and `cairn wait` timed out and named that version. The first time, the next coordinator's power was cut
+  too, and it still did. Both versions then committed and read back right. Every other single fault came when the status was healthy.
+- The first final read took 135 s. The archive's cap and rejections were lifted for its last 9 s, to save time.
+- The bundle changed at the first cut of all nodes; the object service's, at its own cut. The read after the three cuts was also judged with the earlier final read
+  discounted, and got 5,755 versions.
+- The archive was down for about 5 s of `settle`, and no call of that took over 4.7 s. So no request met silence, and this says nothing about the keep-alive.
+- There was no census, no `recover` and no change of the nodes.
+
 ## The fourth check
 
 It ran the fix of the third check's finding, and had real machines. No run lost an acknowledged version or gave a wrong byte.
@@ -167,7 +202,7 @@ Each ran once. A seed repeats the choices but not the timing, so the evidence fo
 | Commit | Seeds | Kinds | Faults | Outcome |
 |---|---|---|---|---|
 | 9e6ba0d | 4300, 4301 | Usual, with 12 MB versions | 40 | Passed |
-| 9e6ba0d | 4400 to 4403 | Usual | 100 | **4402 failed** |
+| 9e6ba0d | 4400 to 4403 | Usual | 100 | **4402 failed**; fixed by e9d0ee3 |
 | f1675fe | 4402 | Usual | 25 | Passed |
 | f1675fe | 4500 to 4502 | Usual | 75 | Passed |
 
