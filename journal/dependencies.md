@@ -121,3 +121,12 @@ records could pass gRPC's usual 4 MiB.
 - The catalog never forgets an attempt, so a failover gets slower over a cluster's life.
 - Nothing ran on Lustre or NFS. Where a subfolder of a restore's target has another project quota, a rename into it gets `EXDEV`, and the restore
   fails with that message.
+
+## libstdc++: compiling a regular expression is not thread-safe
+
+ThreadSanitizer failed one run of CI, in one node of one system test, under `std::regex`'s constructor in `members_of`. The code looked safe: both of
+the catalog's expressions were function-local statics. But each has its own guard, and a member's thread compiled one while the coordinator's compiled the other.
+A program of three lines, in which two threads compile those two expressions, gave a report in each of three runs, at a global inside libstdc++.
+
+A suppression would have hidden it, as would compiling both before any thread starts. Neither text needs an expression, so both are now read with `sscanf`.
+The library has one expression left, for a message about bad TOML, and compiles it once.

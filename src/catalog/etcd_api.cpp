@@ -3,7 +3,8 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <regex>
+#include <cinttypes>
+#include <cstdio>
 
 #include "base/result.hpp"
 #include "base/serial.hpp"
@@ -140,15 +141,14 @@ Request move_leader(MemberId id) {
 }
 
 Members members_of(const Json& reply) {
-  static const std::regex seat_in_url("^https://([0-9]{1,9})-([0-9a-f]{16})@");
   Members members;
   for (const Json& member : reply.at("members")) {
     const std::string url = member.at("peerURLs").at(0);
-    std::smatch parts;
-    if (!std::regex_search(url, parts, seat_in_url))
+    Seat seat{0, 0, !member.value("isLearner", false)};
+    // Not std::regex: threads that compile one at the same time race on a cache in libstdc++'s locale.
+    if (std::sscanf(url.c_str(), "https://%9" SCNu32 "-%16" SCNx64, &seat.node, &seat.token) != 2 ||
+        !url.starts_with(fmt::format("https://{}@", member_name(seat))))
       fail(Errc::corrupt, "the catalog has a foreign member at {}", url);
-    const Seat seat{static_cast<NodeId>(std::stoul(parts[1])), std::stoull(parts[2], nullptr, 16),
-                    !member.value("isLearner", false)};
     members.seats.push_back(seat);
     members.ids[seat.token] = number_field(member, "ID");
   }

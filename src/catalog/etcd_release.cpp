@@ -2,7 +2,8 @@
 
 #include <sys/mman.h>
 
-#include <regex>
+#include <algorithm>
+#include <cstdio>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -29,16 +30,16 @@ std::string version_text(const std::filesystem::path& program) {
 }  // namespace
 
 std::filesystem::path checked_etcd(std::filesystem::path program) {
-  static const std::regex line(R"(etcd Version: (([0-9]+\.[0-9]+)\.([0-9]{1,4})))");
   const std::string text = version_text(program);
-  std::smatch found;
-  if (!std::regex_search(text, found, line))
+  const char* const line = text.c_str() + std::min(text.find("etcd Version: "), text.size());
+  unsigned major = 0, minor = 0, patch = 0;
+  if (std::sscanf(line, "etcd Version: %4u.%4u.%4u", &major, &minor, &patch) != 3)
     fail(Errc::io, "{} does not tell etcd's version: {}", program.string(), text.substr(0, 200));
   // Only these have `shouldWaitWALSync`, on which Quorum::guard rests.
-  const int patch = std::stoi(found[3]);
-  if ((found[2] == "3.4" && patch >= 21) || (found[2] == "3.5" && patch >= 5)) return program;
-  fail(Errc::io, "{} is etcd {}, which the catalog cannot rely on; use 3.4 from 3.4.21, or 3.5 from 3.5.5",
-       program.string(), found.str(1));
+  if (major == 3 && ((minor == 4 && patch >= 21) || (minor == 5 && patch >= 5))) return program;
+  fail(Errc::io,
+       "{} is etcd {}.{}.{}, which the catalog cannot rely on; use 3.4 from 3.4.21, or 3.5 from 3.5.5",
+       program.string(), major, minor, patch);
 }
 
 }  // namespace cairn::catalog
