@@ -125,7 +125,8 @@ records could pass gRPC's usual 4 MiB.
 ## libstdc++: compiling a regular expression is not thread-safe
 
 ThreadSanitizer failed one run of CI, in one node of one system test, under `std::regex`'s constructor in `members_of`. The code looked safe: both of
-the catalog's expressions were function-local statics. But each has its own guard, and a member's thread compiled one while the coordinator's compiled the other.
+the catalog's expressions were function-local statics. But each has its own guard, so two threads can compile them at once. The log kept only one side
+of the race; the other can only have been the check of etcd's version, as a node compiled no third expression.
 A program of three lines, in which two threads compile those two expressions, gave a report in each of three runs, at a global inside libstdc++.
 
 A suppression would have hidden it, as would compiling both before any thread starts. Neither text needs an expression, so both are now read with `sscanf`.
