@@ -23,7 +23,7 @@ def status_code(source: str, tls: bool) -> int:
 
 def main(folder: Path) -> None:
     subprocess.run(["ip", "-batch", "-"], text=True, check=True,
-                   input=f"link set lo up\naddress add {OWN}/32 dev lo\naddress add {OTHER}/32 dev lo\n")
+                   input=f"address add {OWN}/32 dev lo\naddress add {OTHER}/32 dev lo\n")
     cluster = Cluster(folder)
     cluster.run("init", folder, "--hosts", ",".join(f"{OWN}:{7420 + 10 * node}" for node in range(4)),
                 "--folder", folder, "--capacity", "64MiB", "--archive", folder / "archive")

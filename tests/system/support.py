@@ -3,13 +3,15 @@
 import contextlib
 import json
 import random
+import subprocess
+import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from faults.client import Client, Job
-from faults.cluster import Cluster, Command, wait_for
+from faults.cluster import ROOT, Cluster, Command, wait_for
 from faults.history import Call
 
 KiB = 1 << 10
@@ -21,6 +23,13 @@ LARGE = 32 * MiB
 TWO_VERSIONS = ("--nodes", 6, "--capacity", "140MiB")
 
 Start = Callable[..., Cluster]
+
+
+def in_own_network(script: str, *args: object) -> str:
+    """Runs a script of this folder in a new network namespace with only loopback. Returns its output."""
+    argv = ["unshare", "--net", "--map-root-user", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+            "env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable, Path(__file__).with_name(script), *args]
+    return subprocess.check_output(list(map(str, argv)), text=True)
 
 
 def content(run: str, version: int, size: int, key: str = "data") -> bytes:

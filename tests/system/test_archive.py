@@ -1,9 +1,11 @@
 """A bad archive costs time. It never makes a version count as persisted, or as missing."""
 
+from pathlib import Path
+
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (LARGE, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, check, fill, info, newest, put,
-                     put_cold, start_put, wait_state)
+from support import (LARGE, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, check, fill, in_own_network, info,
+                     newest, put, put_cold, start_put, wait_state)
 
 
 def test_through_an_outage_commits_go_on_then_wait_then_resume(start: Start) -> None:
@@ -70,3 +72,7 @@ def test_an_unreachable_archive_is_never_taken_for_an_empty_one(cluster: Cluster
     cluster.up()
     cluster.run("recover", "--yes")
     check(cluster, "r", 1, MiB)
+
+
+def test_a_request_that_the_archive_forgot_is_sent_again(tmp_path: Path) -> None:
+    assert in_own_network("forgotten_request.py", tmp_path / "cluster") == "the right bytes\n"

@@ -5,14 +5,13 @@ import re
 import shutil
 import socket
 import subprocess
-import sys
 import urllib.parse
 from pathlib import Path
 from typing import Any
 
 from faults.cluster import ROOT, Cluster, wait_for
 from monitoring import HOSTILE, get, issue, owner_secret, pages, release_only
-from support import KiB, Start, put, start_rank
+from support import KiB, Start, in_own_network, put, start_rank
 
 EXAMPLES = ROOT / "examples" / "prometheus"
 PATHS = ("", "page.js", "status.json", "metrics", "absent")
@@ -42,9 +41,7 @@ def test_a_credential_shows_its_own_runs_and_nothing_shows_without_one(shared: C
 
 
 def test_another_host_is_asked_for_a_secret_only_over_tls(tmp_path: Path) -> None:
-    argv = ["unshare", "--net", "--map-root-user", "env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable,
-            str(Path(__file__).with_name("from_afar.py")), str(tmp_path / "cluster")]
-    assert subprocess.check_output(argv, text=True).split() == ["401", "403", "401"]
+    assert in_own_network("from_afar.py", tmp_path / "cluster").split() == ["401", "403", "401"]
 
 
 def test_a_node_serves_though_its_http_port_is_taken(start: Start) -> None:
