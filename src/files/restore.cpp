@@ -20,12 +20,12 @@ Folder make_target(const std::string& path) {
   return Folder(path);
 }
 
-/// This can take minutes, in which the waiting ranks must not give up.
-void sync(Syncer& syncer, Staging& staging) {
+/// A sync can take minutes, in which the waiting ranks must not give up.
+void while_pulsing(Staging& staging, const std::function<void()>& sync) {
   const std::jthread pulses = start_thread([&](const std::stop_token& stop) {
     while (sleep_for(10ms, stop)) staging.pulse();
   });
-  syncer.finish();
+  sync();
 }
 
 }  // namespace
@@ -56,12 +56,11 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
       staging.pulse();
       on_bytes(bytes);
     });
-    sync(syncer, staging);  // Before any file replaces an old one.
+    while_pulsing(staging, [&] { syncer.finish(); });  // Before any file replaces an old one.
   };
   const auto place_tree = [&] {
-    Syncer syncer(target);
     place(wanted.entries, staging.tree(), target, [&] { staging.pulse(); });
-    sync(syncer, staging);  // Before the target stops looking incomplete.
+    while_pulsing(staging, [&] { target.sync(); });  // Before the target stops looking incomplete.
   };
   staging.take_part({fill_share, place_tree});
   // Every rank does this, so that none returns before it is done. A folder such as /tmp keeps its own mode.
