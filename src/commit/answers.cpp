@@ -110,6 +110,7 @@ struct Answerer : Lookups {
     plans.repair.describe(answer.health);
     describe_open_losses(state, versions, answer.health);
     plans.sweep.describe(answer.health);
+    plans.strays.describe(answer.health);
     answer.health.activity =
         overview(state, versions, plans.drain, plans.repair, query.lists,
                  [this](const std::string& run) { return caller.allows(Access::read, run); });

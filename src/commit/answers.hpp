@@ -4,6 +4,7 @@
 #include "commit/open_versions.hpp"
 #include "commit/queries.hpp"
 #include "commit/repair_plan.hpp"
+#include "commit/stray_plan.hpp"
 #include "commit/sweep_plan.hpp"
 #include "commit/turnover.hpp"
 
@@ -14,6 +15,7 @@ struct Plans {
   const DrainPlan& drain;
   const RepairPlan& repair;
   const SweepPlan& sweep;
+  const StrayPlan& strays;
   const Turnover& turnover;
 };
 

@@ -153,7 +153,7 @@ void Coordinator::tell_events() {
 
 void Coordinator::answer_all() {
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, turnover_}, ask);
+    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, strays_, turnover_}, ask);
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }

@@ -32,11 +32,17 @@ void StrayPlan::advance() {
     resting_since_ = state_.now;
     if (task_ && task_->result()) collect();
     if (!task_) visit_found();
+    if (!task_ && next_ == found_.size() && !pass_failed_) trouble_ = {};
   } else if (state_.now - resting_since_ >= std::max(rest_, reads_ * rest_per_read)) {
     rest_ = std::min(2 * rest_, longest_rest);
     reads_ = 0;
+    pass_failed_ = false;
     start({.stage = SweepTask::Stage::find});
   }
+}
+
+void StrayPlan::describe(Health& health) const {
+  if (!trouble_.ok()) health.problems.push_back("the search for stray packs failed: " + trouble_.message);
 }
 
 void StrayPlan::start(SweepTask task) {
@@ -48,7 +54,11 @@ void StrayPlan::start(SweepTask task) {
 void StrayPlan::collect() {
   const TaskResult& result = *task_->result();
   // What failed is left to the next pass, so it keeps no other version's strays.
-  if (!result.status.ok()) rest_ = shortest_rest;
+  if (!result.status.ok()) {
+    rest_ = shortest_rest;
+    pass_failed_ = true;
+    trouble_ = result.status;
+  }
   if (!result.found.empty()) {
     found_ = result.found;
     visited_.assign(found_.size(), false);

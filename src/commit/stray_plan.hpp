@@ -18,6 +18,7 @@ class StrayPlan {
   explicit StrayPlan(CoordinatorState& state) : state_(state) {}
 
   void advance();
+  void describe(Health& health) const;
 
  private:
   void start(SweepTask task);
@@ -29,6 +30,7 @@ class StrayPlan {
   TxnId last_swept_ = TxnId::none;
   Millis rest_ = shortest_rest;
   Millis resting_since_{0};
+  Status trouble_;  ///< The latest failure, until a whole pass has had none.
 
   // The pass under way, or the last.
   TaskBoard::Handle task_;
@@ -36,6 +38,7 @@ class StrayPlan {
   std::vector<bool> visited_;
   std::size_t next_ = 0;
   std::int64_t reads_ = 0;
+  bool pass_failed_ = false;
 };
 
 }  // namespace cairn::commit

@@ -17,7 +17,8 @@ class Sweeps : public testing::Test {
   Sweeps() {
     rig.sweep = [this](const SweepTask& task) {
       tasks[task.stage].push_back(task);
-      return task.stage == Stage::find ? TaskResult{.found = folders} : TaskResult{trouble};
+      return task.stage == Stage::find ? TaskResult{.status = listing_trouble, .found = folders}
+                                       : TaskResult{trouble};
     };
   }
 
@@ -45,11 +46,13 @@ class Sweeps : public testing::Test {
     return all;
   }
 
+  std::vector<std::string> problems() { return rig.ask(query::Health{}).health.problems; }
   PruneReport prune() { return rig.ask(query::Prune{"run", {1}, {1, 2, 3, 4}}).prune; }
 
   Rig rig;
   std::vector<TxnId> folders;
   Status trouble;
+  Status listing_trouble;
   std::map<Stage, std::vector<SweepTask>> tasks;
 };
 
@@ -106,6 +109,35 @@ TEST_F(Sweeps, AFailureHoldsUpNoOtherVersionAndIsSoonTriedAgain) {
   serve(3 * StrayPlan::shortest_rest);
   EXPECT_THAT(ended(), ElementsAre(txn_of(1), txn_of(2)));
   EXPECT_EQ(tasks[Stage::strays].size(), 4);
+}
+
+TEST_F(Sweeps, AFailedListingIsAProblemUntilOneSucceeds) {
+  add(1, State::pruned);
+  listing_trouble = {Errc::refused, "no right to list"};
+  serve(2 * StrayPlan::shortest_rest);
+  EXPECT_THAT(problems(), ElementsAre("the search for stray packs failed: no right to list"));
+  listing_trouble = {};
+  rig.pass(2 * StrayPlan::shortest_rest);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(Sweeps, AFailureIsNotHiddenByThePartsOfASearchThatSucceed) {
+  add(1, State::pruned);
+  add(2, State::pruned);
+  folders = {txn_of(1), txn_of(2)};
+  trouble = {Errc::refused, "no right to delete"};
+  rig.sweep = [usual = rig.sweep](const SweepTask& task) {
+    const TaskResult result = usual(task);
+    return task.ended == std::vector{txn_of(2)} ? TaskResult{} : result;
+  };
+  serve(2 * StrayPlan::shortest_rest);
+  while (tasks[Stage::find].size() < 4) {
+    ASSERT_THAT(problems(), ElementsAre("the search for stray packs failed: no right to delete"));
+    rig.pass(100ms);
+  }
+  trouble = {};
+  rig.pass(2 * StrayPlan::shortest_rest);
+  EXPECT_THAT(problems(), IsEmpty());
 }
 
 TEST_F(Sweeps, NoneSparesPacksForAnHeirThatCanStillBeLost) {
