@@ -134,5 +134,5 @@ told "aborted" with the cause. With one failure, nothing else may end it. Seeds 
 | A survey of a very large version is slow | It asks about 2,048 segments a round, and the lab's versions have 5 million. It was not timed at that size. It happens only while a version is nearly whole, or if its record has no sums |
 | An unpersisted version is listed as buffered whenever a node is silent | Nothing evicts it, and `status` reports its exposure |
 | The status in C and Fortran has no activity | `cairn status --json` has it |
-| Fortran cannot name a version ID of 2^63 or more | It has no unsigned integers. Its page says what happens, and `languages.f90` checks that |
+| Fortran cannot write a version ID of 2^63 or more, or use one as a bound | It has no unsigned integers, and a mistaken -1 would take the run's last ID. It names an existing version by the same 64 bits; `languages.f90` checks both |
 | The simulator's boxes have no coordinates | It models what the protocol sees of them. The fault harness and the checker have real ones |

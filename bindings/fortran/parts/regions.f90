@@ -147,8 +147,8 @@ contains
     integer :: code
 
     code = cairn_ok
-    from = natural_from(first, 'first', code)
-    to = natural_from(last, 'last', code, highest_id)
+    from = id_from(first, 'first', code)
+    to = id_from(last, 'last', code, highest_id)
     if (code == cairn_ok) code = c_history(run%handle, c_text(array), size(at), at, from, to, result)
     if (code == cairn_ok) then
       call c_f_pointer(result, list)

@@ -5,7 +5,7 @@ module cairn_support
   use cairn_constants
   implicit none
   private
-  public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, read_id, ask, tell
+  public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, id_from, read_id, ask, tell
   public :: pointers_in, numbers_in
 
 contains
@@ -98,12 +98,30 @@ contains
     if (number < 0) code = failure(cairn_invalid, name//' must not be negative')
   end function
 
+  !> A new ID, or a bound on IDs.
+  integer(int64) function id_from(argument, name, code, default) result(id)
+    class(*), intent(in), optional :: argument
+    character(*), intent(in) :: name
+    integer, intent(inout) :: code
+    integer, intent(in), optional :: default
+
+    id = natural_from(argument, name, code, default)
+    if (present(argument) .and. id < 0) &
+      code = failure(cairn_invalid, name//' must not be negative, nor stand for an ID of 2**63 or more')
+  end function
+
+  !> The ID of a version that should exist. One of 2**63 or more is the int64 with the same bits. A mistaken
+  !> negative one is then just not found, whereas as a new ID it would end the run, and as a bound hide it.
   subroutine read_id(argument, id, code)
     class(*), intent(in) :: argument
     integer(int64), intent(out) :: id
     integer, intent(out) :: code
+
     code = cairn_ok
-    id = natural_from(argument, 'a version''s ID', code)
+    select type (argument)
+    type is (integer(int64)); id = argument
+    class default; id = id_from(argument, 'a version''s ID', code)
+    end select
   end subroutine
 
   !> Stands in for an optional `found`. C sees a null pointer where the caller did not ask.

@@ -53,7 +53,7 @@ contains
     integer :: code
 
     code = cairn_ok
-    if (present(after)) seen = natural_from(after, 'after', code)
+    if (present(after)) seen = id_from(after, 'after', code)
     limit = natural_from(limit_ms, 'limit_ms', code, forever)
     call ask(found, answer)
     if (code == cairn_ok) code = c_wait_next(run%handle, seen, limit, id, answer)

@@ -56,7 +56,8 @@ contains
     integer :: code
 
     call cairn_close(transaction)
-    call read_id(id, version, code)
+    code = cairn_ok
+    version = id_from(id, 'a new version''s ID', code)
     participant = c_participant_from(me, job, code)
     options%struct_size = c_sizeof(options)
     if (present(step)) then
@@ -64,7 +65,7 @@ contains
       options%step = c_loc(step_number)
     end if
     if (present(time)) options%time = c_loc(time)
-    base_id = natural_from(base, 'base', code)
+    base_id = id_from(base, 'base', code)
     if (present(base)) options%base = c_loc(base_id)
     if (present(attributes)) &
       call hold_attributes(attributes, held_attributes, options%attribute_count, options%attributes)
