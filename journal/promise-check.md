@@ -70,7 +70,7 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
 | **Advice** knows what can never fit | `advice_knows_what_fits` | `test_a_full_buffer_is_foreseen_...` |
 | `watch` misses no kept version | `visible_in_order`, for the call under it | `test_it_follows_through_a_failover_...` |
 | C, Fortran and Python give the same answers | None | `tests/installed/` |
-| Replacing disks in turn, each after `cairn wait`, aborts nothing | `one_failure_costs_only_time`, if a version stays open that long | `test_a_wiped_node_is_not_whole_...`, `test_a_small_open_version_...`. Holds since e9d0ee3, [unless all nodes restart](#what-is-left-open) |
+| Replacing disks in turn, each after `cairn wait`, aborts nothing | `one_failure_costs_only_time`, if a version stays open that long | `test_a_wiped_node_is_not_whole_...`, `test_a_small_open_version_...`. Holds since e9d0ee3, and [now also if all nodes restart](open-losses.md): `test_an_open_version_is_still_awaited_...` |
 | The library works at exit, under traps and under signals | None | `tests/installed/c/process.c` |
 | Ranks that differ in an agreed fact abort | None | `tests/installed/c/versions.c`, `tests/python/test_runs.py` |
 | A newer format in an archive, a folder or the catalog is refused | None | `test_newer_formats.py` |
@@ -171,7 +171,7 @@ disk then held up `cairn wait`, and still did after the next coordinator's power
 ### What is left open
 
 - **A restart of all nodes forgets the loss,** since the copies are only in memory. That is the table's last row. It takes three lost disks and restarts of the whole
-  cluster under one open version, and costs only that version.
+  cluster under one open version, and costs only that version. It has since been [fixed](open-losses.md#a-restart-of-all-nodes).
 - **A request to the archive that met silence was not sent again.** The archive's host lost power for 6 s. Two reads of the archive alone, which had begun just
   before, said "no answer in time" after their whole 90 s, while later ones worked. The answer is allowed, and `--outages` does not judge it. It has since been
   fixed with TCP keep-alive. In a network namespace, a server took a request and dropped its socket unheard: the old client stayed silent for 25 s, and the
@@ -238,7 +238,7 @@ was healthy. The version was then aborted, against `one_failure_costs_only_time`
 The message is wrong too. It says that the version "lost more shards than its parity covers before it was persisted; `cairn recover` accepts
 the loss", though nothing was committed and nothing needs recovery. The [reasons for an abort](../docs/promises.md#the-life-of-a-version) name
 only nodes that *stay* down. Neither `decision.cpp` nor `repair_plan.cpp` changed in these commits.
-**Fixed** by fba3bda, 9e6ba0d and e9d0ee3, but for [one case](#what-is-left-open).
+**Fixed** by fba3bda, 9e6ba0d and e9d0ee3, and [its last case](open-losses.md#a-restart-of-all-nodes) later.
 
 ### The changed tests
 

@@ -13,6 +13,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -77,7 +78,7 @@ void put(std::string& out, const T& value) {
   } else if constexpr (std::is_same_v<T, std::string>) {
     put_varint(out, value.size());
     out += value;
-  } else if constexpr (is<T, std::vector> || is<T, std::map>) {
+  } else if constexpr (is<T, std::vector> || is<T, std::set> || is<T, std::map>) {
     put_varint(out, value.size());
     for (const auto& element : value) put(out, element);
   } else if constexpr (is<T, std::pair>) {
@@ -117,6 +118,10 @@ void get(Reader& in, T& value) {
   } else if constexpr (is<T, std::vector>) {
     value.clear();
     for (auto count = in.varint(in.rest().size()); count > 0; --count) get(in, value.emplace_back());
+  } else if constexpr (is<T, std::set>) {
+    std::vector<typename T::key_type> keys;
+    get(in, keys);
+    value = T(keys.begin(), keys.end());
   } else if constexpr (is<T, std::map>) {
     value.clear();
     for (auto count = in.varint(in.rest().size()); count > 0; --count) {

@@ -20,7 +20,7 @@ class Attendance {
  private:
   CoordinatorState& state_;
   OpenVersions& versions_;
-  std::vector<NodeId> holders_;
+  std::vector<NodeId> chosen_;
   std::uint64_t chosen_at_upheaval_ = 0;
   Millis bytes_told_at_{0};
 };

@@ -40,7 +40,7 @@ void Coordinator::receive(Batch batch) {
     }
   }
   attendance_.hear(batch);
-  note_open_shards(versions_, batch);
+  note_open_shards(state_.roster, versions_, batch);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
   for (Report& report : batch.reports) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);

@@ -193,10 +193,14 @@ struct SessionMark {
   std::uint64_t number = 0;
 };
 
-/// For each open version, ranks that some coordinator has admitted.
-using Admitted = std::map<TxnId, std::vector<std::uint32_t>>;
-/// For each open version, the most bytes of its shards that each node has reported.
-using MostBytes = std::map<TxnId, std::map<NodeId, std::uint64_t>>;
+/// What a node keeps of an open version for the next coordinator, or an addition to that. See Attendance.
+struct OpenCopy {
+  std::set<std::uint32_t> ranks;  ///< That some coordinator has admitted.
+  /// The most bytes of its shards that each node has reported. Only one who knows them all gives them.
+  std::optional<std::map<NodeId, std::uint64_t>> most_bytes;
+
+  bool empty() const { return ranks.empty() && !most_bytes; }
+};
 
 /// Node to coordinator.
 struct Batch {
@@ -207,9 +211,8 @@ struct Batch {
   std::optional<NodeFacts> facts;  ///< At least in the first batch of a session.
   std::vector<Report> reports;
   std::vector<std::pair<TaskId, TaskResult>> results;
-  std::uint64_t rulings = 0;  ///< How many it has heard in this session.
-  Admitted admitted;          ///< In the first batch of a session: all that it has been told.
-  MostBytes most_bytes;       ///< Likewise.
+  std::uint64_t rulings = 0;         ///< How many it has heard in this session.
+  std::map<TxnId, OpenCopy> copies;  ///< In the first batch of a session: all that it keeps.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -239,8 +242,7 @@ struct Ruling {
   /// What former holders of its slots have of open versions. Repair will move it here when those commit.
   std::optional<std::uint64_t> bequeathed_bytes;
   std::vector<TaskId> released;
-  Admitted admitted;     ///< To keep for the next coordinator. No ranks means that the version is not open.
-  MostBytes most_bytes;  ///< To keep with those.
+  std::map<TxnId, OpenCopy> copies;  ///< To add to those that it keeps. An empty one drops that copy.
 };
 
 }  // namespace cairn::commit

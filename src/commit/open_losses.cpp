@@ -16,36 +16,47 @@ void raise_most(OpenVersion& version, NodeId node, std::uint64_t bytes) {
   version.bytes_rose = true;
 }
 
-std::optional<NodeId> loser(const Membership& members, const OpenVersion& version) {
+void compare(OpenVersion& version, NodeId node, const NodeFacts& facts) {
+  const auto held = facts.open_bytes.find(version.record.txn);
+  const std::uint64_t bytes = held == facts.open_bytes.end() ? 0 : held->second;
+  const auto most = version.most_bytes.find(node);
+  raise_most(version, node, most != version.most_bytes.end() && bytes < most->second ? some_lost : bytes);
+}
+
+// Empty if the version lacks nothing.
+std::string name_loss(const Membership& members, const OpenVersion& version) {
   for (const auto& [node, most] : version.most_bytes) {
-    if (most == some_lost || (node < members.size() && members[node].retired())) return node;
+    if (most == some_lost || (node < members.size() && members[node].retired()))
+      return fmt::format("node {} lacks shards of an open version", node);
   }
-  return {};
+  if (version.bytes_known) return {};
+  return "after a restart it is not known whether a node lacks shards of an open version";
 }
 
 }  // namespace
 
-void note_open_shards(OpenVersions& versions, const Batch& batch) {
+void note_open_shards(const Roster& roster, OpenVersions& versions, const Batch& batch) {
   if (!batch.facts) return;
   for (auto& [txn, version] : versions.all()) {
-    if (const auto copy = batch.most_bytes.find(txn); copy != batch.most_bytes.end()) {
-      for (const auto& [node, bytes] : copy->second) raise_most(version, node, bytes);
+    if (const auto copy = batch.copies.find(txn); copy != batch.copies.end() && copy->second.most_bytes) {
+      version.bytes_known = true;
+      for (const auto& [node, bytes] : *copy->second.most_bytes) {
+        raise_most(version, node, bytes);
+        // It may have reported before the copy came.
+        if (node < roster.size() && roster.connected(node)) compare(version, node, roster.facts(node));
+      }
     }
-    const auto held = batch.facts->open_bytes.find(txn);
-    const std::uint64_t bytes = held == batch.facts->open_bytes.end() ? 0 : held->second;
-    const auto most = version.most_bytes.find(batch.node);
-    raise_most(version, batch.node,
-               most != version.most_bytes.end() && bytes < most->second ? some_lost : bytes);
+    compare(version, batch.node, *batch.facts);
   }
 }
 
 void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health) {
   for (const auto& [txn, version] : versions.all()) {
-    const std::optional<NodeId> node = loser(state.ledger.members(), version);
-    if (!node) continue;
+    const std::string loss = name_loss(state.ledger.members(), version);
+    if (loss.empty()) continue;
     ++health.versions_awaiting_repair;
-    health.problems.push_back(fmt::format("node {} lacks shards of an open version, so repair waits for {}",
-                                          *node, name_commit(state, versions, version)));
+    health.problems.push_back(
+        fmt::format("{}, so repair waits for {}", loss, name_commit(state, versions, version)));
   }
 }
 

@@ -51,6 +51,7 @@ TxnId OpenVersions::open(const Report& report) {
   OpenVersion& version = versions_.try_emplace(record.txn, record).first->second;
   version.damages = state_.roster.damages();
   version.watched = true;
+  version.bytes_known = true;
   return record.txn;
 }
 

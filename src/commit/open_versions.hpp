@@ -21,7 +21,9 @@ struct OpenVersion {
   bool watched = false;  ///< It opened in this term, so its ranks' reports come as things happen.
 
   std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
-  bool bytes_rose = false;                     ///< Since the copies of those were made.
+  bool bytes_known = false;  ///< Those go back to its opening: it opened in this term, or a copy has come.
+  bool bytes_rose = false;   ///< Since the copies of those were made.
+  std::set<NodeId> keepers;  ///< The nodes that have had a copy; see Attendance.
 
   TaskBoard::Handle build;
   Millis build_at{0};

@@ -39,7 +39,7 @@ bool RankSet::update(const Report& report, NodeId home) {
   const Writing& writing = *report.writing;
   const auto [place, fresh] = ranks_.try_emplace(writing.rank, Rank{report.party, report.host});
   Rank& rank = place->second;
-  if (fresh && missing_.erase(writing.rank) == 0) newcomers_.push_back(writing.rank);
+  if (fresh && missing_.erase(writing.rank) == 0) newcomers_.insert(writing.rank);
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
@@ -68,7 +68,7 @@ bool RankSet::unfinish(std::uint32_t number) {
 }
 
 void RankSet::expect(std::uint32_t rank) {
-  if (rank < size_ && !ranks_.contains(rank) && missing_.insert(rank).second) newcomers_.push_back(rank);
+  if (rank < size_ && !ranks_.contains(rank) && missing_.insert(rank).second) newcomers_.insert(rank);
 }
 
 std::string RankSet::missing() const {
@@ -77,9 +77,9 @@ std::string RankSet::missing() const {
   return spans.empty() ? "" : name_ranks(spans);
 }
 
-std::vector<std::uint32_t> RankSet::admitted() const {
-  std::vector numbers(missing_.begin(), missing_.end());
-  for (const auto& [number, rank] : ranks_) numbers.push_back(number);
+std::set<std::uint32_t> RankSet::admitted() const {
+  std::set numbers = missing_;
+  for (const auto& [number, rank] : ranks_) numbers.insert(numbers.end(), number);
   return numbers;
 }
 

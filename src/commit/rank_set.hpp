@@ -35,9 +35,9 @@ class RankSet {
   /// Names the ranks that are expected but not present. Empty if there are none.
   std::string missing() const;
   /// Those that are present or expected.
-  std::vector<std::uint32_t> admitted() const;
+  std::set<std::uint32_t> admitted() const;
   /// Those of them that are new since the last call.
-  std::vector<std::uint32_t> take_newcomers() { return std::exchange(newcomers_, {}); }
+  std::set<std::uint32_t> take_newcomers() { return std::exchange(newcomers_, {}); }
 
   std::uint32_t finished() const { return finished_; }
   /// Whether a rank waits for nodes that are down or full.
@@ -59,7 +59,7 @@ class RankSet {
   std::uint32_t size_;
   std::map<std::uint32_t, Rank> ranks_;
   std::set<std::uint32_t> missing_;
-  std::vector<std::uint32_t> newcomers_;
+  std::set<std::uint32_t> newcomers_;
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
   std::uint32_t held_ = 0;

@@ -53,7 +53,7 @@ void Relay::receive(Ruling ruling) {
     // If it has come back meanwhile, the coordinator may count it as present until it hears that it is gone.
     if (const Report& report = *found->second.report; report.gone && report.serial == serial) forget(party);
   }
-  keep_attendance(ruling);
+  keep_copies(ruling);
   for (const auto& [id, task] : ruling.started) tasks_.insert(id);
   for (const TaskId id : ruling.cancelled) tasks_.erase(id);
   const auto append = [](auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); };
@@ -66,20 +66,15 @@ void Relay::receive(Ruling ruling) {
   if (ruling.bequeathed_bytes) effects_.bequeathed_bytes = ruling.bequeathed_bytes;
 }
 
-void Relay::keep_attendance(const Ruling& ruling) {
-  const auto drop = [this](TxnId txn) {
-    admitted_.erase(txn);
-    most_bytes_.erase(txn);
-  };
-  for (const auto& [txn, ranks] : ruling.admitted) {
-    admitted_[txn].insert(ranks.begin(), ranks.end());
-    if (ranks.empty()) drop(txn);
+void Relay::keep_copies(const Ruling& ruling) {
+  for (const auto& [txn, news] : ruling.copies) {
+    OpenCopy& copy = copies_[txn];
+    copy.ranks.insert(news.ranks.begin(), news.ranks.end());
+    if (news.most_bytes) copy.most_bytes = news.most_bytes;
+    if (news.empty()) copies_.erase(txn);
   }
-  for (const auto& [txn, nodes] : ruling.most_bytes) {
-    if (admitted_.contains(txn)) most_bytes_[txn] = nodes;
-  }
-  for (const Testimony& testimony : ruling.committed) drop(testimony.record.txn);
-  for (const Fate& fate : ruling.fates) drop(fate.txn);
+  for (const Testimony& testimony : ruling.committed) copies_.erase(testimony.record.txn);
+  for (const Fate& fate : ruling.fates) copies_.erase(fate.txn);
 }
 
 void Relay::receive(PeerId peer, ReportNotice notice) {
@@ -156,10 +151,7 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
     if (facts) beaten_ = now_;
     Batch& batch = effects_.batch.emplace(
         Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
-    if (mark_.number++ == 0) {
-      for (const auto& [txn, ranks] : admitted_) batch.admitted[txn].assign(ranks.begin(), ranks.end());
-      batch.most_bytes = most_bytes_;
-    }
+    if (mark_.number++ == 0) batch.copies = copies_;
     for (const PartyId party : std::exchange(changed_, {})) {
       Entry& entry = entries_.at(party);
       if (!entry.report) continue;

@@ -67,7 +67,7 @@ class Relay {
   };
 
   void restart_session();
-  void keep_attendance(const Ruling& ruling);
+  void keep_copies(const Ruling& ruling);
   void notify(PartyId party, Entry& entry);
   /// Whether the newer report can wait: the rank only got on with its work, well within its room.
   static bool routine(const Entry& entry, const Report& newer);
@@ -91,8 +91,7 @@ class Relay {
 
   std::map<PartyId, Entry> entries_;
   std::set<PartyId> changed_;
-  std::map<TxnId, std::set<std::uint32_t>> admitted_;  ///< At any home. See Attendance.
-  MostBytes most_bytes_;                               ///< Of those versions.
+  std::map<TxnId, OpenCopy> copies_;
   std::set<TaskId> tasks_;
   std::vector<std::pair<TaskId, TaskResult>> results_;
   Effects effects_;

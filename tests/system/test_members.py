@@ -279,3 +279,26 @@ def test_a_small_open_version_is_missed_on_a_wiped_coordinator(cluster: Cluster)
         cluster.up()
         cause = f"node {node} lacks shards of an open version"
         cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
+
+
+@pytest.mark.parametrize("seen", [True, False])
+def test_an_open_version_is_still_awaited_after_all_nodes_restart(cluster: Cluster, seen: bool) -> None:
+    """The disk is lost either while the others run, or while all are down, so that none sees it."""
+    with drain_held(cluster), job_of(cluster, "r", 2) as job:
+        parts = begin_and_put(job, 1, LARGE)
+        wait_for("its shards", lambda: all(shard_files(cluster, node) for node in numbers(cluster)))
+        if seen:
+            cluster.wipe(3)
+            cluster.up()
+        cluster.kill(*range(6))
+        if not seen:
+            cluster.wipe(3)
+        cluster.up()
+        cluster.wait_status("all else to be whole",
+                            lambda status: status["healthy"] or status["problems"][0].endswith(" repair"))
+        why = admin(cluster, "wait", "--timeout", "1s", code=UNAVAILABLE)
+        assert "lacks shards of an open version" in why
+        succeed(commit(job, 1))
+        admin(cluster, "wait")
+        assert cluster.json("verify", "r", 1)["bad_shards"] == 0
+        assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts

@@ -124,6 +124,12 @@ TEST(Serial, AHugeCountIsRefusedBeforeAnythingIsAllocated) {
   EXPECT_THROW(decode<decltype(Sample::table)>(count), Corrupt);
 }
 
+TEST(Serial, ASetIsAListInOrder) {
+  using Set = std::set<std::uint32_t>;
+  EXPECT_EQ(encode(Set{300, 2}), encode(std::vector{2U, 300U}));
+  EXPECT_EQ(decode<Set>(encode(std::vector{300U, 2U, 300U})), (Set{2, 300}));
+}
+
 TEST(Serial, DurationsRunFromZeroToForever) {
   EXPECT_EQ(decode<Millis>(encode(-5ms)), 0ms);
   EXPECT_EQ(decode<Millis>(encode(Millis::max())), Millis::max());

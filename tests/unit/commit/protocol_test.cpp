@@ -8,7 +8,10 @@
 namespace cairn::commit {
 namespace {
 
+using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 class Protocol : public testing::Test, public Rig {
  protected:
@@ -242,6 +245,71 @@ TEST_F(LostHome, ADeadWriterIsRememberedThroughRestartsOfEveryNode) {
   lose_coordinator();
   live(lease + 200ms, {first});
   EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("rank 1 died or lost contact"));
+}
+
+/// Every node has shards of the open version.
+class OpenLosses : public LostHome {
+ protected:
+  OpenLosses() {
+    for (NodeId node = 0; node < nodes; ++node) set_bytes(node, 100);
+    live(300ms, {first, second});
+  }
+
+  void set_bytes(NodeId node, std::uint64_t bytes) { facts[node].open_bytes[second.writing->txn] = bytes; }
+
+  /// Under the boots that the rig's repairs name.
+  void restart_all() {
+    for (NodeId node = 0; node < nodes; ++node) relays[node] = Relay(node, boot_of(node), lease);
+    fail_over();
+    live(300ms, {first, second});
+  }
+
+  std::vector<std::string> problems() { return ask(query::Health{}).health.problems; }
+};
+
+TEST_F(OpenLosses, AFailoverAloneRaisesNoDoubt) {
+  lose_coordinator();
+  settle();
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(OpenLosses, NorDoesOneBeforeTheFirstShard) {
+  report(1, writer_of(9, 2));
+  settle();
+  lose_coordinator();
+  settle();
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(OpenLosses, TheCoordinatorsOwnLossShowsAsSoonAsACopyComes) {
+  set_bytes(0, 0);
+  lose_coordinator();
+  settle();
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 0 lacks shards")));
+}
+
+TEST_F(OpenLosses, ARestartOfAllLeavesADoubtThatOnlyTheCommitEnds) {
+  restart_all();
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
+  lose_coordinator();
+  live(300ms, {first, second});
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
+  live(300ms, {finished(first), finished(second), finished(writer_of(3, 1, 2, 3))});
+  EXPECT_EQ(verdicts.at(2).state, State::committed);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(OpenLosses, ACopyThatIsNoLongerNeededIsStillKeptUp) {
+  Membership members(nodes);
+  members[2].tenure = Tenure::leaving;  // So it is not chosen again.
+  set_members(members);
+  set_bytes(3, 200);
+  live(300ms, {first, second});
+  set_bytes(3, 150);
+  for (const NodeId node : {1, 3}) restart_node(node);
+  lose_coordinator();
+  live(300ms, {first, second});
+  EXPECT_THAT(problems(), Contains(HasSubstr("node 3 lacks shards")));
 }
 
 TEST_F(Protocol, ANodeThatSpeaksButHearsNothingCountsAsDown) {

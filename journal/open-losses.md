@@ -1,0 +1,34 @@
+# Open versions: forgotten losses and a stretched deadline
+
+Both were left open by [the check of the promises](promise-check.md#what-is-left-open).
+
+## A restart of all nodes
+
+An open version is not repaired until it is next to commit, so [`cairn wait` waits for one that has lost shards](membership.md#an-open-version-and-lost-disks).
+The loss shows against the most bytes that the node has reported, which the coordinator and three other nodes keep in memory. After a restart of all
+nodes, `cairn wait` returned, and three such rounds aborted the version.
+
+We first took this for one case, a known loss that is forgotten. There is a second: the disk is lost while all nodes are down, so nobody ever sees the loss.
+
+| Option | Verdict |
+|---|---|
+| Mark a known loss in the open record | It misses the second case, and adds a stored field |
+| Write each node's bytes to the open record, or to the keepers' disks | Up to ten synced writes a second during every checkpoint. In the catalog, each holds back all rulings |
+| Have writers report what each node took | Exact, as a version outlives a coordinator only with all its writers. But each report grows with the number of nodes |
+| **Doubt a version of which no node has a copy** | Chosen. It stores nothing and covers both cases |
+
+A coordinator knows a version's bytes if it opened the version, or if a node brings a copy. Otherwise the version counts as awaiting repair until it ends.
+Such a coordinator hands out no copy of the bytes, so the doubt passes to its successors without a mark.
+
+The price is a wait that may be needless: after a restart of all nodes that lost nothing, or if a coordinator dies between writing the open record and
+sending the first copy. That wait ends with the commit, or after a lease if the writers are gone. A rolling restart does not cause it.
+
+Reading the code for this showed two smaller gaps:
+
+- A node that had kept the copy for a while, in place of one that was down, kept it unchanged afterwards. A successor would have believed it. Every node that has a copy is now kept up to date.
+  One that is cut off still falls behind, which matters only if the coordinator and all other keepers then restart together.
+- If a wiped node reported before the copy came, its loss showed only with its next heartbeat. It now shows with the copy.
+
+`test_an_open_version_is_still_awaited_after_all_nodes_restart` has both cases. At f33a332 each fails, as `cairn wait` exits 0, and with the fix each passes.
+
+The admitted ranks and the bytes now travel as one `OpenCopy`. That changes two messages of protocol 2, which is new in 0.2.0.
