@@ -32,3 +32,33 @@ Reading the code for this showed two smaller gaps:
 `test_an_open_version_is_still_awaited_after_all_nodes_restart` has both cases. At f33a332 each fails, as `cairn wait` exits 0, and with the fix each passes.
 
 The admitted ranks and the bytes now travel as one `OpenCopy`. That changes two messages of protocol 2, which is new in 0.2.0.
+
+## A busy catalog stretched the deadline
+
+A rank was told of a deadline of 60 s after 98 s. Every open version's clock stopped while any write to the catalog was under way, on the reasoning
+that writes are rare and hold back all rulings. With other runs committing, one is nearly always under way.
+
+On six local nodes of a crowded machine, a version with a deadline of 2 s got one of its two ranks, while other runs committed empty versions in a loop. Each ran once.
+
+| Other runs | Aborted after, at f33a332 | With the fix |
+|---|---|---|
+| 0 | 2.2 s | 2.1 s |
+| 2 | 11.9 s, at 50 commits a second | 2.3 s, at 35 |
+| 12 | Not within 40 s, at 176 | 2.3 s, at 120 |
+
+The same pause stretched the limit on the wait for room, and kept a version open whose writers had died in a failover.
+
+| Option | Verdict |
+|---|---|
+| Never stop the clock | A rank that waits for its admission or its room behind a write would be blamed |
+| Stop it while any verdict to the version's ranks is held | Slack changes as other versions open and end, so a stalled rank gets verdicts without end |
+| Stop it only once a write is slow | A deadline may be shorter than any such limit |
+| **Stop it while an admission or a grant of room is held, and once a write has taken 0.5 s** | Chosen |
+
+The second half is for ranks that wait on the store in a way that their version cannot see, as for a query or an earlier commit. Behind faster
+writes such a wait counts, as the build of that earlier version's index always has. Each write lets the clock run for up to 0.5 s, so even a catalog that is
+always slow stretches a deadline only in proportion.
+
+A finished version that cannot commit still has its clock stopped by every write. It waits for tasks, which the store does hold back.
+
+Three `BusyCatalog.*` tests fail at f33a332. The other three guard the pause, and each fails if its half of the rule is taken out.

@@ -178,7 +178,7 @@ disk then held up `cairn wait`, and still did after the next coordinator's power
   new one asked again after 9 s. No committed test does that.
 
 One more wait was long, but within the manual. A rank aborted its version just as all nodes lost power, so the store never heard of it. The other rank was told
-98 s after the next coordinator took office, with a deadline of 60 s. The deadline's clock stops during each write to the catalog, which probably explains it: the load never paused.
+98 s after the next coordinator took office, with a deadline of 60 s. The deadline's clock stops during each write to the catalog, which probably explains it: the load never paused. That was so, and has since been [fixed](open-losses.md#a-busy-catalog-stretched-the-deadline).
 `cairn wait` was held up meanwhile, as a node had lost unsynced shards of that version.
 
 ### The changed harness

@@ -75,6 +75,8 @@ void Coordinator::pass(Millis elapsed) {
     confirmed_ = state_.now;
     outbox_.want_confirmation();
   }
+  if (std::exchange(flushes_seen_, outbox_.done()) != outbox_.done() || !outbox_.writing())
+    flowed_ = state_.now;
   if (!serving_) return;
 
   for (const PartyId id : state_.parties.take_lapsed(state_.now)) {
@@ -86,8 +88,8 @@ void Coordinator::pass(Millis elapsed) {
       versions_.lapsed(*party);
     }
   }
-  // While a write to the catalog is under way, it is the store that holds the ranks back.
-  if (!outbox_.writing()) versions_.pass(elapsed);
+  // Behind a slow write, any rank may be waiting for the store: for an answer, or for another version.
+  if (state_.now - flowed_ <= timing::slow_write) versions_.pass(elapsed, outbox_);
 }
 
 bool Coordinator::may_serve() const {
@@ -135,6 +137,7 @@ void Coordinator::step() {
   drain_.advance();
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
+  versions_.hold_until(outbox_.last_write());
   tell_events();
   state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.now);
 }

@@ -51,6 +51,8 @@ class Coordinator {
   std::set<PartyId> unread_;  ///< Parties whose reports came before it was serving.
   std::vector<std::pair<Ticket, Ask>> asked_;
   Millis confirmed_{0};
+  std::uint64_t flushes_seen_ = 0;
+  Millis flowed_{0};  ///< When a flush last ended, or no write was under way.
   MapStamp told_map_;
   std::set<NodeId> told_down_;
 };

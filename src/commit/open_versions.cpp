@@ -83,6 +83,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
   }
 
   state_.parties.admit(party, txn);
+  version.answered |= !party.told;
   const Millis deadline = version.options.deadline;
   if (version.ranks.present().empty() || writing.rank == 0) version.options = writing.options;
   if (version.ranks.update(report, party.home)) version.build.reset();
@@ -106,7 +107,7 @@ void OpenVersions::lapsed(const Party& party) {
                     quote(party.report.host)));
 }
 
-void OpenVersions::pass(Millis elapsed) {
+void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
   std::vector<std::pair<TxnId, std::string>> overdue;
   for (auto& [txn, version] : versions_) {
     const Millis deadline = version.options.deadline;
@@ -121,9 +122,10 @@ void OpenVersions::pass(Millis elapsed) {
     } else if (const std::string missing = all_back ? version.ranks.missing() : ""; !missing.empty()) {
       overdue.emplace_back(txn, missing + " died or lost contact while the coordinator changed");
     } else if (version.finished()) {
-      if (!version.trouble.ok()) version.stuck += elapsed;
+      // The tasks that would mend it wait behind every write.
+      if (!version.trouble.ok() && !outbox.writing()) version.stuck += elapsed;
       if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);
-    } else {
+    } else if (version.held_until <= outbox.done()) {
       version.ranks.pass(elapsed);
       if (const std::string ranks = version.ranks.overdue(deadline); !ranks.empty()) {
         overdue.emplace_back(txn, fmt::format("the deadline of {} passed with no progress from {}",
@@ -132,6 +134,19 @@ void OpenVersions::pass(Millis elapsed) {
     }
   }
   for (const auto& [txn, reason] : overdue) abort(txn, Errc::aborted, reason);
+}
+
+void OpenVersions::hold_until(std::uint64_t flush) {
+  for (auto& [txn, version] : versions_) {
+    if (std::exchange(version.answered, false)) version.held_until = flush;
+  }
+}
+
+void OpenVersions::grant(OpenVersion& version, std::uint64_t& free) {
+  for (const std::uint32_t rank : version.ranks.grant(free)) {
+    version.answered = true;
+    tell_room(version, rank);
+  }
 }
 
 void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {

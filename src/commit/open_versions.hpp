@@ -18,7 +18,9 @@ struct OpenVersion {
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   bool blocked = false;
-  bool watched = false;  ///< It opened in this term, so its ranks' reports come as things happen.
+  bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
+  bool answered = false;         ///< In this step, a rank was admitted or granted room.
+  std::uint64_t held_until = 0;  ///< The flush that the last such answer waits for.
 
   std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
   bool bytes_known = false;  ///< Those go back to its opening: it opened in this term, or a copy has come.
@@ -54,9 +56,13 @@ class OpenVersions {
   void orphaned(const Party& party);
   /// The party did not come back in time.
   void lapsed(const Party& party);
-  /// Runs the deadlines.
-  void pass(Millis elapsed);
+  /// Runs the deadlines, but for those of versions that wait for what the outbox holds.
+  void pass(Millis elapsed, const Outbox& outbox);
+  /// The answers that ranks got in this step leave with that flush.
+  void hold_until(std::uint64_t flush);
 
+  /// Meets the wants of the version's ranks while `free` lasts, and tells them.
+  void grant(OpenVersion& version, std::uint64_t& free);
   /// Tells a rank how much room it has.
   void tell_room(const OpenVersion& version, std::uint32_t rank);
   /// These record the outcome, tell the ranks, and destroy the OpenVersion.

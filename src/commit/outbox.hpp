@@ -34,6 +34,9 @@ class Outbox {
   std::optional<std::vector<catalog::Change>> begin_flush();
   /// That write is durable.
   void end_flush() { done_ = begun_; }
+  /// Flushes are numbered from 1. A ruling that is added now leaves when this one is done.
+  std::uint64_t last_write() const { return last_write_; }
+  std::uint64_t done() const { return done_; }
   bool writing() const { return done_ < last_write_; }
 
   Output release();
@@ -45,7 +48,7 @@ class Outbox {
     Item item;
   };
 
-  std::uint64_t begun_ = 0;  ///< Flushes are numbered from 1.
+  std::uint64_t begun_ = 0;
   std::uint64_t done_ = 0;
   std::uint64_t last_write_ = 0;
   bool wanted_ = false;

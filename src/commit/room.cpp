@@ -115,7 +115,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     const Line line = form_line(state, versions);
     std::uint64_t free = survey_room(state, versions).free();
     for (OpenVersion* version : line) {
-      for (const std::uint32_t rank : version->ranks.grant(free)) versions.tell_room(*version, rank);
+      versions.grant(*version, free);
       version->blocked = version->ranks.shortfall() > 0;
       if (version->blocked) free = 0;
     }

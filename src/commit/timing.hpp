@@ -19,6 +19,9 @@ constexpr Millis home_silence = 600ms;  ///< Then a writer picks another home.
 constexpr Millis return_grace = 1s;     ///< For a writer that left one home to turn up at another.
 constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.
 
+/// A write to the catalog that takes longer holds back every version, not just those with news behind it.
+constexpr Millis slow_write = 500ms;
+
 constexpr Millis task_retry = 250ms;
 constexpr Millis repair_retry = 5s;
 constexpr Millis cold_archive_check = 3s;  ///< How long a starting cluster waits to compare with the archive.

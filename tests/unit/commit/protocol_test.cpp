@@ -312,6 +312,99 @@ TEST_F(OpenLosses, ACopyThatIsNoLongerNeededIsStillKeptUp) {
   EXPECT_THAT(problems(), Contains(HasSubstr("node 3 lacks shards")));
 }
 
+/// Another run opens a version as each write ends, so that one is always under way.
+class BusyCatalog : public Protocol {
+ protected:
+  BusyCatalog() { slow_catalog = true; }
+
+  void begin(Millis deadline) {
+    writer.writing->options.deadline = deadline;
+    report(0, writer);
+    settle(1);
+  }
+
+  /// Lets that many writes end, each after that time.
+  void churn(int writes, Millis each) {
+    for (; writes > 0; --writes) {
+      Report other = writer_of(others.size() + 2, others.size());
+      other.run = "other";
+      others.push_back(other);
+      for (Millis time = 0ms; time < each; time += 100ms) {
+        report(0, writer);
+        for (const Report& alive : others) report(1, alive);
+        settle(1);
+        pass(100ms);
+      }
+      end_write();
+      settle(2);
+    }
+  }
+
+  State recorded() {
+    slow_catalog = false;
+    settle();
+    return verdicts.at(1).state;
+  }
+
+  Report writer = writer_of(1, 1);
+  std::vector<Report> others;
+};
+
+TEST_F(BusyCatalog, DoesNotStretchTheDeadlineOfAStalledVersion) {
+  begin(2s);
+  churn(20, 100ms);
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+  churn(4, 100ms);
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("the deadline of 2s passed"));
+}
+
+TEST_F(BusyCatalog, DoesNotKeepAVersionWhoseWritersDiedInAFailover) {
+  begin(1h);
+  churn(1, 100ms);
+  relays[0] = Relay(0, 999, lease);
+  fail_over();
+  writer = claim_of(1000, "job");
+  churn(lease / 100ms + 4, 100ms);
+  EXPECT_TRUE(Ledger(catalog).run("run").open.empty());
+}
+
+TEST_F(BusyCatalog, DoesNotStretchTheWaitForRoom) {
+  Report earlier = writer_of(1000, 1);
+  earlier.run = "earlier";
+  earlier.writing->spent = earlier.writing->wanted = 3 * GiB;
+  others.push_back(earlier);
+  report(1, earlier);
+  settle(1);
+  writer.writing->wanted = GiB;
+  writer.writing->options.room_wait = 1s;
+  begin(1h);
+  churn(14, 100ms);
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("the buffer stayed full"));
+}
+
+TEST_F(BusyCatalog, AbortsNoRankThatWaitsForItsAdmission) {
+  begin(200ms);
+  churn(1, 400ms);
+  EXPECT_EQ(recorded(), State::open);
+}
+
+TEST_F(BusyCatalog, AbortsNoRankThatWaitsToHearOfItsRoom) {
+  begin(300ms);
+  churn(2, 100ms);
+  writer.writing->wanted = 3 * GiB;
+  ++writer.serial;
+  churn(2, 400ms);
+  EXPECT_EQ(recorded(), State::open);
+  EXPECT_GE(verdicts.at(1).allowed, 3 * GiB);
+}
+
+TEST_F(BusyCatalog, AWriteThatHangsStopsEveryDeadline) {
+  begin(1s);
+  churn(1, 100ms);
+  churn(1, 4s);
+  EXPECT_EQ(recorded(), State::open);
+}
+
 TEST_F(Protocol, ANodeThatSpeaksButHearsNothingCountsAsDown) {
   deaf = 3;
   pass(3s);

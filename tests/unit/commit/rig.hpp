@@ -1,4 +1,4 @@
-// A coordinator and four relays, joined by a perfect network and a catalog that writes at once.
+// A coordinator and four relays, joined by a perfect network and a catalog that by default writes at once.
 #pragma once
 
 #include "commit/coordinator.hpp"
@@ -36,6 +36,7 @@ class Rig {
   /// A new coordinator takes office, and has heard nothing yet.
   void fail_over() {
     ++term;
+    write_.reset();
     coordinator.emplace(Settings{0, term, 1, 0, false, lease, 600s, term}, Ledger(catalog));
     for (Relay& relay : relays) relay.follow(term);
   }
@@ -72,15 +73,20 @@ class Rig {
   /// Lets the coordinator decide, and passes its rulings to the relays.
   void downward() {
     coordinator->step();
-    if (const auto changes = coordinator->outbox().begin_flush()) {
-      store(*changes);
-      coordinator->outbox().end_flush();
-    }
+    if (auto changes = coordinator->outbox().begin_flush()) write_ = std::move(changes);
+    if (!slow_catalog) end_write();
     Output output = coordinator->outbox().release();
     for (auto& [node, ruling] : output.rulings) {
       if (node != deaf) relays[node].receive(std::move(ruling));
     }
     for (auto& [ticket, reply] : output.answers) answer = std::move(reply);
+  }
+
+  /// The write under way, if there is one, becomes durable.
+  void end_write() {
+    if (!write_) return;
+    store(*std::exchange(write_, {}));
+    coordinator->outbox().end_flush();
   }
 
   /// Exchanges messages until a commit has had time to happen. No time passes.
@@ -113,6 +119,7 @@ class Rig {
   std::map<PartyId, Verdict> verdicts;  ///< The last that each party heard.
   Answer answer;
   std::optional<NodeId> deaf;
+  bool slow_catalog = false;  ///< A write lasts until `end_write`.
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
   std::set<TaskId> held;  ///< Drains that have not been released.
@@ -138,6 +145,8 @@ class Rig {
     ++repairs;
     return TaskResult{.holdings = {held_by(shards_after_repair)}};
   }
+
+  std::optional<std::vector<catalog::Change>> write_;
 };
 
 inline Report claim_of(PartyId party, const std::string& job) { return {party, 0, "run", job, "host"}; }
