@@ -56,6 +56,7 @@ void Admission::consider(Party& party) {
 }
 
 void Admission::reconsider() {
+  std::erase_if(returns_by_, [this](const auto& entry) { return entry.second <= state_.now; });
   for (const PartyId id : std::exchange(waiting_, {})) {
     Party* party = state_.parties.find(id);
     if (party != nullptr && party->standing == Standing::present) consider(*party);
@@ -121,7 +122,7 @@ bool Admission::claim(Party& party) {
     const Record* picked = pick ? state_.ledger.find(pick->txn) : nullptr;
     const bool deserted = !report.admitted && owners(Standing::present) + owners(Standing::orphaned) == 0;
     if (picked == nullptr || !picked->unfit || !deserted) return true;
-    if (state_.now <= state_.settings.lease || state_.now < returns_by_[report.run]) {
+    if (state_.now <= state_.settings.lease || returns_by_.contains(report.run)) {
       // Its processes may be on their way to this coordinator, or from one home to another.
       waiting_.insert(report.party);
       return false;

@@ -11,7 +11,7 @@ class Admission {
 
   /// Acts on a party's newest report.
   void consider(Party& party);
-  /// Looks again at those who wait to see whether a run's owner is alive.
+  /// Looks again at those who wait to see whether a run's owner is alive. Call it in every step.
   void reconsider();
 
  private:
