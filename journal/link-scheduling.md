@@ -45,7 +45,23 @@ writer delays its own bytes, but a queue delays everyone's.
 - Gathering three packs at once on each node meant that none was ready for 9 s, with the archive idle.
 - The drain was made to wait 250 ms after any write, to keep it out of the commit's way. On eight real machines a trickle of
   small versions then held repair to a fifteenth of that trickle, on idle links: 1,580 versions would have taken 20 minutes,
-  and a second disk was wiped after 50 s, which lost one version. The wait is now an eighth of the time for which the link was busy.
+  and a second disk was wiped after 50 s, which lost one version. The wait then became an eighth of the time for which the link was busy.
+
+## A longer lull
+
+On 64 nodes with 8,000 ranks, a backlog made the commit three times slower. We guessed that nodes which finish early let the drain back in after their 250 ms,
+and that the index's dozen round trips then queue behind it. A build with that limit at 1 s (here an eighth of 4 s) tested the guess. Three versions 12 s apart,
+TLS off, in turn on new clusters; the first version has no backlog:
+
+| Longest lull | Stalls, s | Commits, s |
+|---|---|---|
+| 250 ms (f33a332) | 4.87, 5.09, 5.11; 4.90, 5.04, 4.99; 4.87, 5.12, 5.04 | 0.14, 0.46, 0.54; 0.14, 0.40, 0.45; 0.14, 0.48, 0.42 |
+| 1 s | 4.95, 4.75, 4.76; 4.92, 4.74, 4.79; 4.90, 4.78, 4.81 | 0.20, 0.13, 0.15; 0.14, 0.13, 0.15; 0.15, 0.15, 0.16 |
+
+The guess held, but that build was not safe to keep. "Busy" meant the time since the last lull ended, so after one checkpoint a small write every half second
+would have renewed the lull for ever: the starvation above, by another door. The old limit had the same hole for writes under 250 ms apart. We found it by reading,
+not in a run. Now only time with a turn outstanding counts, and idle time is taken off, so a link must be over half busy to hold the background off for long.
+The eighth became a sixth, to give the same half second here.
 
 ## What it costs
 

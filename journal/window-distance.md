@@ -73,7 +73,6 @@ On 64 nodes with 8,000 ranks the median stall was then [5.09 s against 5.32 for 
 In four of five new clusters the first commit took 1.28 or 1.29 s after the last rank had finished, though the coordinator's own log gave 0.07 s for one
 of them. So a receipt came late. A rank sends its keys to its home last, and beyond 16 nodes the home is seldom in its group, so that takes a new connection
 on a full link. The kernel repeats a lost SYN after 1 s, and a rank repeats its keys after 1 s. That fits, but no packet was captured. Ranks now open that
-connection when they begin. No 64 machines could be had to measure it.
+connection when they begin. In seven new clusters since, the first commit took 0.14 to 0.20 s.
 
-With a backlog the commit takes 0.4 to 0.55 s, and without one 0.12 to 0.18. Our guess is that nodes that finish early resume the drain, and the index's
-dozen round trips queue behind it.
+With a backlog the commit took 0.4 to 0.55 s, and without one 0.12 to 0.18. [The drain came back too soon](link-scheduling.md#a-longer-lull).

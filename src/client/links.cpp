@@ -31,7 +31,7 @@ std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
 
 void Links::poll_inflow() {
   if (polling_.test_and_set()) return;
-  network_.schedule(net::tuning::inflow_lull / 8, [this] {
+  network_.schedule(net::tuning::lull_poll, [this] {
     polling_.clear();
     if (inflow_->poll()) poll_inflow();
   });

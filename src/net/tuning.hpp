@@ -40,10 +40,12 @@ constexpr std::size_t round_samples = 3;
 constexpr std::chrono::minutes distance_memory{5};
 constexpr std::size_t least_inflow_bytes = 192 * KiB;
 constexpr std::size_t inflow_burst_bytes = 448 * KiB;
-/// Long enough for the commit that follows a checkpoint's last shard.
-constexpr Millis inflow_lull = 250ms;
-/// A lull lasts at most the time for which the link was busy, over this.
-constexpr int busy_per_lull = 8;
+/// Long enough for the slowest node's last shard and the commit that follows.
+constexpr Millis inflow_lull = 1s;
+/// A lull lasts at most the time for which the link was busy, less that for which it was idle, over this.
+constexpr int busy_per_lull = 6;
+/// How often waiting background work looks for the end of a lull.
+constexpr Millis lull_poll = 30ms;
 /// A reply counts until all of it is confirmed, so a second must fit beside a full shard.
 constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;

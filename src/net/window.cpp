@@ -55,13 +55,13 @@ Window::Line* Window::next_foreground_line() {
 }
 
 Window::Line* Window::next_line() {
-  const bool idle = foreground_.outstanding + laggards_.outstanding == 0;
+  const Instant now = Clock::now();
+  lull_.pass(busy(), now);
   if (background_.waiting.empty()) {
     background_credit_ = 0;
   } else if (background_.outstanding < size_) {
     const std::size_t bytes = background_.waiting.front().bytes;
-    const bool quiet =
-        foreground_.waiting.empty() && laggards_.waiting.empty() && idle && Clock::now() >= quiet_at_;
+    const bool quiet = foreground_.waiting.empty() && laggards_.waiting.empty() && !busy() && lull_.over(now);
     if (background_credit_ >= bytes || quiet) {
       background_credit_ = 0;
       return &background_;
@@ -70,16 +70,14 @@ Window::Line* Window::next_line() {
   Line* line = next_foreground_line();
   if (line == nullptr) return nullptr;
   background_credit_ += line->waiting.front().bytes / tuning::foreground_weight;
-  // The lull is earned by keeping the link busy, or a trickle of small writes would starve the background.
-  const Instant now = Clock::now();
-  if (idle && now >= quiet_at_) busy_since_ = now;
-  quiet_at_ = now + std::min<Clock::duration>(shape_.lull, (now - busy_since_) / tuning::busy_per_lull);
+  lull_.renew();
   return line;
 }
 
 // One thread grants at a time, so a waiter that drops its turn at once does not recurse.
 void Window::release(Line& released, std::size_t bytes) {
   std::unique_lock lock(mutex_);
+  lull_.pass(busy(), Clock::now());
   released.outstanding -= bytes;
   if (std::exchange(granting_, true)) return;
   while (Line* line = next_line()) {

@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/priority.hpp"
+#include "net/lull.hpp"
 #include "net/tuning.hpp"
 
 namespace cairn::net {
@@ -45,7 +46,7 @@ class Window : public std::enable_shared_from_this<Window> {
     Millis lull{0};
   };
 
-  explicit Window(Shape shape) : shape_(shape), size_(shape.least_bytes) {}
+  explicit Window(Shape shape) : shape_(shape), lull_(shape.lull), size_(shape.least_bytes) {}
   explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes) : Window(Shape{least_bytes}) {}
 
   /// Calls `granted` on this thread or another, with no lock held. It must not block. The turns of
@@ -73,6 +74,7 @@ class Window : public std::enable_shared_from_this<Window> {
   };
 
   void release(Line& line, std::size_t bytes);
+  bool busy() const { return foreground_.outstanding + laggards_.outstanding > 0; }
   Line* next_line();
   Line* next_foreground_line();
 
@@ -81,8 +83,7 @@ class Window : public std::enable_shared_from_this<Window> {
   std::uint64_t arrivals_ = 0;
   std::size_t background_credit_ = 0;
   const Shape shape_;
-  Instant busy_since_;
-  Instant quiet_at_;
+  Lull lull_;
   std::size_t size_;
   bool granting_ = false;
 
