@@ -167,10 +167,8 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
 
 void Relay::notify(PartyId party, Entry& entry) {
   VerdictNotice notice{party, entry.verdict, in_touch(), lease_, entry.has_keys};
-  if (entry.map < map_.stamp) {
-    notice.map = map_.news_for(entry.map);
-    entry.map = map_.stamp;
-  }
+  // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.
+  if (entry.map < map_.stamp) notice.map = map_.news_for(entry.map);
   effects_.notices.emplace_back(entry.peer, std::move(notice));
 }
 

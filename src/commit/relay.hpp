@@ -59,7 +59,7 @@ class Relay {
     PeerId peer = 0;
     Millis heard{0};
     bool has_keys = false;
-    MapStamp map;
+    MapStamp map;  ///< What its last report said that it has.
     std::optional<Verdict> verdict;
     Millis passed_on{0};
     std::uint64_t wanted = 0;  ///< As last passed on.

@@ -111,6 +111,9 @@ void Oracle::take_record(Book& book, const Record& record) {
     demand(book.owners[record.run] == record.job && !book.fenced.contains({record.run, record.job}),
            "job {} writes {} without owning the run", record.job, name_of(record));
   }
+  for (NodeId node = 0; fresh && node < book.members.size(); ++node) {
+    if (!book.members[node].active()) shunned_[record.txn].insert(node);
+  }
   if (before.state == State::open && record.readable()) take_commit(book, record);
   if (before.state != State::pruned && record.state == State::pruned) take_prune(book, before);
   place->second = record;
@@ -230,6 +233,12 @@ void Oracle::take_members(Book& book, const Membership& members) {
              "a node retires while {} lacks a shard without it", name_of(record));
     }
   }
+}
+
+// A retirement waits only for the versions that were open when it began.
+void Oracle::placed(TxnId txn, NodeId node) {
+  demand(!shunned_[txn].contains(node), "{} is placed on node {}, which began to leave before it opened",
+         label(txn), node);
 }
 
 void Oracle::check_racks(const Record& record) {

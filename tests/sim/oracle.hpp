@@ -35,6 +35,8 @@ class Oracle {
   void shown(Incarnation incarnation, const commit::Record& record);
   void settled(const commit::Fate& fate);
 
+  /// A new segment is to have a shard on that node.
+  void placed(TxnId txn, NodeId node);
   /// A writer finishes with keys that must never commit.
   void flawed(const commit::Report& report, Flaw flaw);
 
@@ -94,8 +96,9 @@ class Oracle {
   World& world_;
   std::map<Incarnation, Book> books_;
   Incarnation current_ = 0;
-  bool racks_suffice_ = true;               ///< In every membership so far.
-  std::map<TxnId, commit::Record> logged_;  ///< The highest revision in the archive's log.
+  bool racks_suffice_ = true;                  ///< In every membership so far.
+  std::map<TxnId, commit::Record> logged_;     ///< The highest revision in the archive's log.
+  std::map<TxnId, std::set<NodeId>> shunned_;  ///< The nodes that were leaving or retired when it opened.
   std::set<TxnId> given_up_;
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;

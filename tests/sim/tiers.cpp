@@ -30,6 +30,8 @@ std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId t
   const format::Placement placement{group, choice.draw(std::min(wanted, choice.width()), random.next())};
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
+  for (const std::uint8_t slot : segments_.back().slots())
+    world_.oracle.placed(txn, map.groups[group][slot].front());
   return number;
 }
 

@@ -116,6 +116,23 @@ TEST_F(Protocol, ALateDismissalDoesNotLeaveAClaimAliveForEver) {
   EXPECT_EQ(verdicts.at(2).state, State::open);
 }
 
+TEST_F(Protocol, AnAdmissionBringsTheMapThoughAnEarlierNoticeWasDropped) {
+  report(1, writer_of(1, 1));
+  Relay::Effects dropped = relays[1].take(std::nullopt);
+  coordinator->receive(std::move(dropped.batch.value()));
+  downward();
+
+  const auto notices = relays[1].take(std::nullopt).notices;
+  ASSERT_FALSE(notices.empty());
+  const VerdictNotice& admission = notices.front().second;
+  EXPECT_EQ(admission.verdict.value().state, State::open);
+  ASSERT_TRUE(admission.map);
+  EXPECT_EQ(admission.map->groups, relays[1].map().groups);
+
+  relays[1].receive(1, {writer_of(1, 1), admission.map->stamp});
+  EXPECT_FALSE(relays[1].take(std::nullopt).notices.at(0).second.map);
+}
+
 TEST_F(Protocol, AFormerHomeForgetsAWriterThatMoved) {
   Report writer = writer_of(1, 1);
   report(0, writer);
