@@ -83,6 +83,10 @@ NodeId Links::next_usable(NodeId node) const {
   return next == nodes.end() ? nodes.front() : *next;
 }
 
+NodeId Links::next_in(NodeSearch& search, NodeId failed) const {
+  return search.next(failed, *book_.read(), std::bind_front(&Links::usable, this), random_u64());
+}
+
 NodeId Links::any_node() const {
   const std::vector<NodeId> nodes = present_nodes(*book_.read());
   return nodes.empty() ? 0 : nodes[random_u64() % nodes.size()];

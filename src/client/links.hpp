@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/interrupt.hpp"
+#include "base/node_search.hpp"
 #include "commit/cluster_map.hpp"
 #include "net/rpc.hpp"
 
@@ -97,6 +98,8 @@ class Links {
   bool usable(NodeId node) const;
   /// The first usable node after `node`, or simply the next that has not retired.
   NodeId next_usable(NodeId node) const;
+  /// Where that search goes after `failed`.
+  NodeId next_in(NodeSearch& search, NodeId failed) const;
   /// A random one that has not retired.
   NodeId any_node() const;
 

@@ -29,6 +29,11 @@ void Session::require_cluster(std::string_view deed) const {
   if (archive) commit::refuse_without_cluster(deed);
 }
 
+void Session::leave_contact(NodeId failed) {
+  const std::lock_guard lock(search_mutex_);
+  if (contact_ == failed) move_contact(failed, links.next_in(search_, failed));
+}
+
 commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
   if (archive) return archive->ask(query, patience.timeout);
   for (Retry retry(patience);;) {
@@ -40,6 +45,10 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
       leave_contact(node);
       retry.again(reply.failure());
       continue;
+    }
+    {
+      const std::lock_guard lock(search_mutex_);
+      search_.end();
     }
     commit::Answer& answer = reply.value();
     if (answer.map) links.adopt(std::move(*answer.map));

@@ -45,7 +45,8 @@ class Session {
   /// The node that this process uses when any would do.
   NodeId contact() const { return contact_; }
   /// Picks another, if that is still the one.
-  void leave_contact(NodeId failed) { contact_.compare_exchange_strong(failed, links.next_usable(failed)); }
+  void leave_contact(NodeId failed);
+  void move_contact(NodeId failed, NodeId to) { contact_.compare_exchange_strong(failed, to); }
 
   net::Network network;
   Links links;
@@ -54,6 +55,8 @@ class Session {
 
  private:
   std::atomic<NodeId> contact_;
+  std::mutex search_mutex_;
+  NodeSearch search_;
 };
 
 }  // namespace cairn::client

@@ -80,7 +80,7 @@ void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
   unanswered_.reset();
   if (notice.in_touch) {
     in_touch_ = world_.now();
-    fruitless_moves_ = 0;
+    search_.end();
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     found->second.home_has_keys = notice.has_keys;
@@ -91,21 +91,20 @@ void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
 }
 
 void Rank::broken(std::uint64_t stay) {
-  if (stay == stay_ && fruitless_moves_ < world_.plan.nodes) move();
+  if (stay == stay_ && search_.moves() < world_.plan.nodes) move();
 }
 
 void Rank::move() {
   world_.schedule.after(process, world_.plan.lease,
                         [this, home = home_, stay = stay_] { close(home, stay); });
-  const std::uint32_t nodes = world_.file.size();
-  std::uint32_t step = 1;
-  while (step < nodes && !map_.up((home_ + step) % nodes)) ++step;
-  // Suspicion soon rules out every node of a stale map.
-  home_ = (home_ + (step == nodes || fruitless_moves_ >= nodes ? 1 : step)) % nodes;
+  // Its file lists every node that there has been, and only a map tells it which have retired.
+  Membership known = map_.members;
+  known.resize(std::max(known.size(), world_.file.size()));
+  const auto usable = [this](NodeId node) { return map_.nodes.empty() || map_.up(node); };
+  home_ = search_.next(home_, known, usable, world_.random.next());
   world_.trace("process {} moves to node {}", number, home_);
   ++world_.counts["changes of home"];
   ++stay_;
-  ++fruitless_moves_;
   moved_ = world_.now();
   unanswered_.reset();
   for (auto& [id, party] : parties_) {

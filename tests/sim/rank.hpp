@@ -1,6 +1,7 @@
 // One process of a job, with its parties and its home node. Stands for client::Home.
 #pragma once
 
+#include "base/node_search.hpp"
 #include "sim/world.hpp"
 
 namespace cairn::sim {
@@ -49,7 +50,7 @@ class Rank {
   commit::ClusterMap map_;
   NodeId home_;
   std::uint64_t stay_ = 0;
-  std::uint32_t fruitless_moves_ = 0;
+  NodeSearch search_;
   std::optional<Millis> unanswered_;
   Millis in_touch_{0};
   Millis moved_{0};

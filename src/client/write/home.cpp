@@ -138,7 +138,7 @@ void Home::hear(std::uint64_t moves, const net::Incoming& message) {
   lease_ = notice.lease;
   if (notice.in_touch) {
     in_touch_ = Clock::now();
-    fruitless_moves_ = 0;
+    search_.end();
     trouble_ = {Errc::unavailable, "the coordinator has not decided"};
   } else {
     trouble_ = failure(Errc::unavailable, "node {} says: {}", node_, notice.problem);
@@ -161,15 +161,14 @@ void Home::broken(std::uint64_t moves, const Status& why) {
   trouble_ = why;
   wake_all();
   session_.links.suspect(node_);
-  // When every node has been tried in vain, the ticks set the pace.
-  if (fruitless_moves_ < session_.links.size()) move();
+  // When as many tries as there are nodes were in vain, the ticks set the pace.
+  if (search_.moves() < session_.links.size()) move();
 }
 
 void Home::move() {
-  session_.leave_contact(node_);
-  node_ = session_.links.next_usable(node_);
+  const NodeId failed = std::exchange(node_, session_.links.next_in(search_, node_));
+  session_.move_contact(failed, node_);
   ++moves_;
-  ++fruitless_moves_;
   moved_ = Clock::now();
   unanswered_.reset();
   former_channels_.emplace_back(after(lease_), std::exchange(channel_, nullptr));

@@ -85,7 +85,7 @@ class Home {
   /// Closing one at once would tell the old home that its writers have died.
   std::deque<std::pair<Instant, std::shared_ptr<net::Channel>>> former_channels_;
   std::uint64_t moves_ = 0;
-  std::uint32_t fruitless_moves_ = 0;
+  NodeSearch search_;
   std::optional<Millis>
       unanswered_;  ///< Counted in ticks, so that our own pause is not held against the home.
   Instant moved_;
