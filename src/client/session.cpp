@@ -34,6 +34,11 @@ void Session::leave_contact(NodeId failed) {
   if (contact_ == failed) move_contact(failed, links.next_in(search_, failed));
 }
 
+void Session::await_map(const commit::MapStamp& stamp, const Patience& patience) const {
+  for (Retry retry(patience); stamp.outdates(links.map()->stamp);)
+    retry.again({Errc::unavailable, "the latest map of the cluster has not come"});
+}
+
 commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
   if (archive) return archive->ask(query, patience.timeout);
   for (Retry retry(patience);;) {

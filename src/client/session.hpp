@@ -47,6 +47,8 @@ class Session {
   /// Picks another, if that is still the one.
   void leave_contact(NodeId failed);
   void move_contact(NodeId failed, NodeId to) { contact_.compare_exchange_strong(failed, to); }
+  /// Waits until the map has the groups and members of that one, or later ones. Throws Unavailable.
+  void await_map(const commit::MapStamp& stamp, const Patience& patience) const;
 
   net::Network network;
   Links links;

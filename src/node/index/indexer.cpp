@@ -21,6 +21,7 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(
   serve_on<FetchKeys>(key_pages_, router,
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
   serve_on<BuildRange>(ranges_, router, [this](const BuildRange& range) {
+    node_.session.await_map(range.map, {patience, node_.stop()});
     PageWriter pages(node_.links(), memory_, range.txn, node_.stop());
     BuiltRange built = merge_range(node_, memory_, range, pages, node_.stop());
     pages.finish(built);

@@ -62,7 +62,7 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
   for (const commit::KeySource& source : task.sources) {
     replies.push_back(node.links().start(source.home, Lane::small, MergeKeys{source.writers, stride}));
   }
-  BuildRange whole{task.txn};
+  BuildRange whole{.txn = task.txn, .map = node.links().map()->stamp};
   std::vector<std::string> samples;
   for (std::size_t source = 0; source < replies.size(); ++source) {
     MergedKeys merged = std::move(replies[source].get().value());

@@ -59,5 +59,17 @@ TEST_F(StaleMap, AWriterFindsTheNodeThatServes) {
   session.network.stop();
 }
 
+TEST_F(StaleMap, OnlyOtherGroupsOrMembersAreWaitedFor) {
+  ++map.stamp.serial;
+  EXPECT_NO_THROW(session.await_map(map.stamp, {0s}));
+
+  map.set_groups({{{serving}}});
+  EXPECT_EQ(attempt([&] { session.await_map(map.stamp, {10ms}); }).code(), Errc::unavailable);
+  network.schedule(10ms, [this] { session.links.adopt(map); });
+  session.await_map(map.stamp, {30s});
+  EXPECT_EQ(session.links.map()->groups, map.groups);
+  network.stop();
+}
+
 }  // namespace
 }  // namespace cairn::client
