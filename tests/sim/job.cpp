@@ -33,7 +33,7 @@ void Job::restart(Rank& rank) {
     if (!party.verdict) return;
     party.advance = [] {};
     if (party.decided()) return kill(true);
-    ask(world_, rank.process, commit::query::Restart{claim_.run, claim_.job},
+    ask(world_, rank, commit::query::Restart{claim_.run, claim_.job},
         [this](const commit::Answer& answer, Incarnation incarnation) { restarted(answer, incarnation); });
   };
 }

@@ -94,14 +94,18 @@ void Rank::broken(std::uint64_t stay) {
   if (stay == stay_ && search_.moves() < world_.plan.nodes) move();
 }
 
-void Rank::move() {
-  world_.schedule.after(process, world_.plan.lease,
-                        [this, home = home_, stay = stay_] { close(home, stay); });
+NodeId Rank::next_in(NodeSearch& search, NodeId failed) {
   // Its file lists every node that there has been, and only a map tells it which have retired.
   Membership known = map_.members;
   known.resize(std::max(known.size(), world_.file.size()));
   const auto usable = [this](NodeId node) { return map_.nodes.empty() || map_.up(node); };
-  home_ = search_.next(home_, known, usable, world_.random.next());
+  return search.next(failed, known, usable, world_.random.next());
+}
+
+void Rank::move() {
+  world_.schedule.after(process, world_.plan.lease,
+                        [this, home = home_, stay = stay_] { close(home, stay); });
+  home_ = next_in(search_, home_);
   world_.trace("process {} moves to node {}", number, home_);
   ++world_.counts["changes of home"];
   ++stay_;

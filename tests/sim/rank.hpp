@@ -32,6 +32,10 @@ class Rank {
   void hear(std::uint64_t stay, const commit::VerdictNotice& notice);
   void broken(std::uint64_t stay);
 
+  /// Where that search goes after `failed`.
+  NodeId next_in(NodeSearch& search, NodeId failed);
+
+  NodeId home() const { return home_; }
   const commit::ClusterMap& map() const { return map_; }
   std::uint64_t stay() const { return stay_; }
   /// When a home last said that it was in touch with a coordinator.

@@ -1,6 +1,7 @@
 #include "sim/user.hpp"
 
 #include "sim/node.hpp"
+#include "sim/rank.hpp"
 
 namespace cairn::sim {
 namespace {
@@ -12,12 +13,13 @@ struct Question {
   commit::Query query;
   Office::Reply reply;
   Millis give_up;
+  std::function<NodeId()> next_node;
   bool answered = false;
 };
 
 void repeat(World& world, Process& asker, const std::shared_ptr<Question>& question) {
   if (question->answered || world.now() > question->give_up) return;
-  Node& node = world.any_node();
+  Node& node = world.node(question->next_node());
   world.schedule.send(asker, node.process, [&node, &asker, question] {
     node.office().ask({question->query}, asker, [question](const Answer& answer, Incarnation incarnation) {
       if (!std::exchange(question->answered, true)) question->reply(answer, incarnation);
@@ -65,7 +67,17 @@ void ask_for_status(World& world, const commit::Record& newest) {
 }  // namespace
 
 void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply) {
-  repeat(world, asker, std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience}));
+  const auto any = [&world] { return world.any_node().id; };
+  repeat(world, asker,
+         std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience, any}));
+}
+
+void ask(World& world, Rank& rank, const commit::Query& query, const Office::Reply& reply) {
+  const auto next = [&rank, search = NodeSearch(), last = std::optional<NodeId>()]() mutable {
+    return last.emplace(last ? rank.next_in(search, *last) : rank.home());
+  };
+  repeat(world, rank.process,
+         std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience, next}));
 }
 
 void seek_advice(World& world, const std::string& run, bool idle, const Schedule::Action& done) {
