@@ -51,7 +51,7 @@ Office::Office(Resources& node, catalog::Keeper& keeper, RelayHost& relay, Regis
   serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
     const RelayHost::Contact contact = relay_.contact();
     const std::lock_guard lock(mutex_);
-    if (claimed_) return Announce{*claimed_, node_.self};
+    if (claimed_) return Announce{*claimed_, node_.self, !term_};
     return contact.silence < recent ? std::optional(contact.coordinator) : std::nullopt;
   });
 }
@@ -157,13 +157,10 @@ std::optional<catalog::Office> Office::find_vacancy(catalog::Catalog& catalog, c
   for (auto& [node, reply] : probes) {
     auto answer = reply.get();
     if (!answer.ok() || !answer.value()) continue;
-    const Announce& found = *answer.value();
-    // A node that is only about to claim a term may yet lose it, so its own word needs the catalog's.
-    const bool settled =
-        found.coordinator != node || (seen.ok() && found.term == seen.value().term && holder == node);
-    if (!settled || (seen.ok() && found.term < seen.value().term)) continue;
-    relay_.follow(found);
-    taken = true;
+    const commit::Heed heed =
+        commit::heed(*answer.value(), node, seen.ok() ? std::optional(seen.value()) : std::nullopt);
+    if (heed == commit::Heed::follow) relay_.follow(*answer.value());
+    taken |= heed != commit::Heed::ignore;
   }
   if (taken) return std::nullopt;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/protocol.hpp"
+#include "commit/succession.hpp"
 #include "format/array/array_table.hpp"
 
 namespace cairn::protocol {
@@ -79,11 +80,7 @@ struct GetInventory {
 };
 
 /// A node tells the others that it has become the coordinator.
-struct Announce {
-  static constexpr std::uint16_t type = 104;
-  Term term = 0;
-  NodeId coordinator = 0;
-};
+using commit::Announce;
 
 /// Asks whether the node is a coordinator, or has just heard from one.
 struct FindCoordinator {

@@ -43,6 +43,7 @@ void Node::crash(bool loudly) {
 
 void Node::follow(const Announcement& announcement) {
   if (announcement.term <= relay().term() || announcement.coordinator >= book().read()->size()) return;
+  world_.oracle.followed(announcement.term, announcement.coordinator);
   running_->coordinator = announcement.coordinator;
   running_->relay.follow(announcement.term);
   carry_out();

@@ -55,7 +55,8 @@ std::optional<Announcement> Office::probe(NodeId other) {
   if (!world_.schedule.answers(node_.process, node.process) ||
       world_.random.percent(world_.schedule.weather.lost))
     return std::nullopt;
-  if (const auto& held = node.office().held_) return Announcement{held->vacant.term + 1, other};
+  if (const auto& held = node.office().held_)
+    return Announcement{held->vacant.term + 1, other, !held->coordinator};
   return node.relay().silence() < 300ms ? std::optional(node.followed()) : std::nullopt;
 }
 
@@ -77,11 +78,9 @@ std::optional<catalog::Office> Office::find_vacancy() {
   for (const NodeId other : probed) {
     const auto found = probe(other);
     if (!found) continue;
-    const bool settled =
-        found->coordinator != other || (seen && found->term == seen->term && seen->node == other);
-    if (!settled || (seen && found->term < seen->term)) continue;
-    node_.follow(*found);
-    taken = true;
+    const commit::Heed heed = commit::heed(*found, other, seen);
+    if (heed == commit::Heed::follow) node_.follow(*found);
+    taken |= heed != commit::Heed::ignore;
   }
   return taken ? std::nullopt : seen;
 }
@@ -141,6 +140,7 @@ void Office::serve(bool cold_start) {
       node_.id,           term,       held_->vacant.incarnation, held_->vacant.node,
       cold_start,         plan.lease, plan.replace_after,        world_.random.next(),
       plan.bundle_records};
+  world_.oracle.took_office(term, node_.id);
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
   for (const auto& node : world_.nodes) {
     world_.schedule.send(node_.process, node->process,

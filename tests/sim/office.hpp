@@ -3,14 +3,12 @@
 #pragma once
 
 #include "commit/coordinator.hpp"
+#include "commit/succession.hpp"
 #include "sim/world.hpp"
 
 namespace cairn::sim {
 
-struct Announcement {
-  Term term = 0;
-  NodeId coordinator = 0;
-};
+using Announcement = commit::Announce;
 
 class Office {
  public:

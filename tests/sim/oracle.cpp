@@ -235,6 +235,10 @@ void Oracle::take_members(Book& book, const Membership& members) {
   }
 }
 
+void Oracle::followed(Term term, NodeId node) const {
+  demand(offices_.contains({term, node}), "node {} is followed in term {:x} before it has that", node, term);
+}
+
 // A retirement waits only for the versions that were open when it began.
 void Oracle::placed(TxnId txn, NodeId node) {
   demand(!shunned_[txn].contains(node), "{} is placed on node {}, which began to leave before it opened",

@@ -30,6 +30,10 @@ class Oracle {
   /// A sweep spares what that index needs.
   void sparing(const format::FrameRef& root);
 
+  /// That node's claim is guarded, and it begins to serve.
+  void took_office(Term term, NodeId node) { offices_.emplace(term, node); }
+  void followed(Term term, NodeId node) const;
+
   // What leaves a coordinator.
   void ruled(Incarnation incarnation, const commit::Verdict& verdict);
   void shown(Incarnation incarnation, const commit::Record& record);
@@ -99,6 +103,7 @@ class Oracle {
   bool racks_suffice_ = true;                  ///< In every membership so far.
   std::map<TxnId, commit::Record> logged_;     ///< The highest revision in the archive's log.
   std::map<TxnId, std::set<NodeId>> shunned_;  ///< The nodes that were leaving or retired when it opened.
+  std::set<std::pair<Term, NodeId>> offices_;
   std::set<TxnId> given_up_;
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;
