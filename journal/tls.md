@@ -25,6 +25,49 @@ A flat profile showed big-number arithmetic, and the guess was the compressed po
 slower than P-256 or X25519. Naming the groups gave 1.5 to 1.9 ms. Session resumption could save the certificate's share, and
 was not tried.
 
+## Handshakes on a crowded host
+
+With [667 ranks on 4 cores](window-distance.md), handshakes passed their limit of 5 s and began again. The ranks share the cores evenly, so
+no handshake ends early: each takes nearly as long as all of them. A limit just below that time discards most of the work, again and again.
+
+| Option | Verdict |
+|---|---|
+| A limit on silence | Not built. We expect one long wait, for the client's turn on a core, and a trickle would never be closed |
+| A limit that grows with the unfinished handshakes | Not built. A node sees its own crowd, not the client's cores, and the limit would shrink under the last ones |
+| Fewer handshakes at once in each rank | Not built. A rank has about one for each node, and the crowd is other processes |
+| 5 s for the first byte, and 30 s for the whole | Chosen. All but 25 of some 170,000 handshakes that timed out in the runs below had begun |
+
+Strangers starve nobody more than before, since the time limit never protected against a flood: the bound on their number does, and it closes the
+oldest. Filling those places now takes a sixth of the rate. A half-done TLS handshake holds 40 KiB, so the most, 16,384, hold 640 MiB.
+
+Old and new ran alternately on one busy machine of 32 cores, with the clients confined by `taskset` and 16 servers on other cores. `tls = "always"` gives
+loopback the handshake that `"on"` gives two hosts. A trial build counted the closes. First the network library alone: 667 processes open 32
+connections each, and call on each until it answers.
+
+| Cores | Old, s | Closed | New, s | Closed |
+|---|---|---|---|---|
+| 4 | 4.5, 4.3, 4.3 | 0 | 4.3, 4.5, 4.2 | 0 |
+| 4, while the machine was busier | 15.9 | 17,965 | 6.1 | 0 |
+| 3 | 5.0, 4.9, 5.0 | 0 | 5.0, 4.9, 5.0 | 0 |
+| 2 | 40.2, 22.6, 10.9 | 96,085, 30,300, 12,339 | 9.2, 8.3, 10.2 | 0 |
+
+Then the first stall of `cairn bench`, with 1 MB of random bytes a rank. No handshake of the new build timed out.
+
+| Ranks, cores | Old, s | Closed | New, s |
+|---|---|---|---|
+| 667, 4 | 5.9, 4.7, 4.8 | 0 | 4.5, 4.9, 4.7 |
+| 667, 2 | 13.7, 10.9, 13.8, 13.3 | 826, 303, 1,843, 1,381 | 11.0, 11.2, 13.5, 11.7 |
+| 400, 1, with a lease of 60 s | 17.1, 15.4, 16.1 | 303, 212, 255 | 15.3, 16.0, 15.2 |
+| 667, 1 | Aborted three times | 3,886, 1,121, 1,311 | Aborted three times |
+
+So the change removes a collapse, but a job gains little: its ranks begin at different moments, so at most a sixth of its handshakes were repeated,
+and the gain is within the noise. We had guessed that the repeats doubled the first stall. It is five to eight times the second even with none, and it
+matches the ranks' CPU time. In one run with `"off"` it was four times the second, so TLS is not all of that. With 667 ranks on one core, either build
+loses contact with a rank. Both also close a few proved connections that leave a message unfinished for 5 s.
+
+The first trials showed silent nodes and changes of coordinator, and are left out. The trial build had ranks and nodes append to one file, and that
+went away when only the nodes did. Presumably they had waited for a lock that a starved rank held.
+
 ## Bytes
 
 OpenSSL seals one 16 KiB record at a time. CPU seconds for 1 GB, both ends together, alternately on a quiet virtual machine:

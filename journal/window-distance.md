@@ -64,7 +64,8 @@ Writers that really are late remain. With 667 ranks on each 4 cores, and TLS:
 | Shared trips, nudges after 1 s | 8.6, 4.73, 5.58, 4.83 | 0 to 104 |
 
 The gain in time is within the noise, but thousands of packets to hosts that are already behind can only hurt. Nudges now wait 800 ms, which
-covers a packet that is lost twice. The first version there is bound by the handshakes' CPU: some take over 5 s, are closed and begin again.
+covers a packet that is lost twice. The first version there is bound by the handshakes' CPU: some took over 5 s, were closed and began again.
+They [now get longer](tls.md#handshakes-on-a-crowded-host).
 
 ## At full size
 

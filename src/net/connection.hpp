@@ -75,6 +75,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Stream::RoundTrip round_trip() const { return stream_->round_trip(); }
   Stream::Ends ends() const { return stream_->ends(); }
   std::uint64_t delivered() const { return stream_->delivered(); }
+  /// Only a server ever is.
+  bool awaiting_first_byte() const { return serving_ != nullptr; }
   bool trusted() const { return trusted_; }
   bool receiving() const { return inbox_.midway(); }
   /// Whether it is this end that keeps bytes from arriving.

@@ -117,6 +117,12 @@ bool ServerConnection::backlogged() const {
 }
 
 bool ServerConnection::on_tick() {
+  if (!trusted()) {
+    const Millis limit = awaiting_first_byte() ? tuning::patience : tuning::handshake_limit;
+    if (age() >= limit)
+      reject(failure(Errc::unavailable, "the client left the handshake unfinished for {} ms", limit.count()));
+    return true;
+  }
   if (const char* fault = stalled()) {
     reject(failure(Errc::unavailable, "the client {} for {} ms", fault, tuning::patience.count()));
     return true;
@@ -127,7 +133,7 @@ bool ServerConnection::on_tick() {
   if (!open()) return true;
   watch_replies(now);
   if ((offer_ || replies_.offered()) && presence_.doubt(server_->lapses, now)) send(Kind::nudge, 0, {});
-  if (!trusted() || !outbox().empty()) return true;
+  if (!outbox().empty()) return true;
   if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving())
     return replies_.unconfirmed_for(now).has_value();
   // Thousands may be waiting for a turn, so they hear less often the longer they have waited.
@@ -139,7 +145,6 @@ bool ServerConnection::on_tick() {
 }
 
 const char* ServerConnection::stalled() {
-  if (!trusted()) return age() >= tuning::patience ? "left the handshake unfinished" : nullptr;
   if (receiving() && !holding_back() && read_stall() >= tuning::patience) return "left a message unfinished";
   if (replies_.unconfirmed_for(loop()->awake()) >= 2 * tuning::keepalive) return "read nothing";
   const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };

@@ -12,6 +12,9 @@ constexpr Millis tick = 100ms;
 constexpr Millis connect_timeout = 2s;
 /// How long one end waits for a byte that the other should send or take.
 constexpr Millis patience = 5s;
+/// For a handshake that the client has begun. A host's ranks share its cores, so their thousands of
+/// handshakes all end late, and closing them would only repeat the work.
+constexpr Millis handshake_limit = 30s;
 /// The kernel probes a connection that has been idle this long, and gives up after as long again.
 constexpr std::chrono::seconds keepalive = 15s;
 

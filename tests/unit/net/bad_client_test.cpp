@@ -82,6 +82,32 @@ TEST_F(BadClient, PausedClientsAreClosedAndTheirRoomGoesToOthers) {
   EXPECT_EQ(kept.take().message.head, "an idle client is left alone");
 }
 
+TEST_F(BadClient, ABegunHandshakeOutlastsASilentStranger) {
+  RawPeer late;
+  late.connect(address);
+  Handshake handshake(Role::client, own, Binding::to(late.ends(), Role::client));
+  late.greet(handshake.hello());
+  const std::string proof = handshake.receive(late.read().content.head).value();
+
+  std::array<RawPeer, 2> silent;  // One on each of the server's threads, which have clocks of their own.
+  for (RawPeer& stranger : silent) stranger.connect(address);
+  for (RawPeer& stranger : silent) stranger.expect_goodbye(Errc::unavailable, "unfinished for 5000 ms");
+
+  late.greet(proof);
+  ASSERT_EQ(late.read().kind, Kind::handshake);
+  late.write(encoded(Kind::call, 1, {echo, "admitted"}));
+  EXPECT_EQ(late.read_past_pulses().content.head, "admitted");
+}
+
+TEST_F(BadClient, ATrickleDoesNotProlongAHandshake) {
+  RawPeer stranger;
+  stranger.connect(address);
+  stranger.write(encoded({.kind = Kind::handshake, .head_bytes = stranger_head_bytes}));
+  for (std::size_t sent = 1; sent < stranger_head_bytes && !stranger.readable_within(1s); ++sent)
+    stranger.write("x");
+  stranger.expect_goodbye(Errc::unavailable, "left the handshake unfinished for 30000 ms");
+}
+
 TEST_F(BadClient, ASlowSenderIsNotAPausedOne) {
   RawPeer slow;
   slow.join(address);
