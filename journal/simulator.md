@@ -17,7 +17,7 @@ or overlapping boxes. A seed takes about 9 ms of CPU.
 
 | Real code | Modelled by hand |
 |---|---|
-| All of `src/commit`; `catalog/rules.cpp` and `roster.cpp` | The hosts in `src/node` and `src/client`; the keeper's loop; Raft; disks; the archive |
+| All of `src/commit`; `catalog/rules.cpp` and `roster.cpp`; `base/node_search` | The hosts in `src/node` and `src/client`; the keeper's loop; Raft; disks; the archive |
 
 The oracle decodes the guarded records itself and shares no logic with the ledger. It asks more than a
 client could see: every ruling, answer and fate must rest on a guarded record when it leaves.
@@ -26,7 +26,7 @@ Running the real hosts too would have needed a virtual clock and scheduler under
 was not built. The price is that a model can drift from its original, and several failures were the
 model's own.
 
-## The campaign
+## The first campaign
 
 At fbed9e3, seeds 0 to 299,999 pass, in under 5 minutes on 13 threads of a busy machine. They cover 4.1 million simulated
 seconds, 2.5 million faults, 5.9 million commits, 744,211 terms, 76,812 disks rolled back, 62,412 recoveries and 291,747
@@ -50,13 +50,37 @@ on the way there. `journal/catalog-guard.md` has the catalog's in full.
 With the mended oracle, a guard of a plain majority fails 36 of 10,000 seeds, the same number as when the oracle is given the
 last entry again.
 
-Two failures are open:
+## Old maps and lost claims
 
-- Seed 364564 at fbed9e3 has two shards in one rack. A writer got its verdict before the notice with the new map, and used the
-  slot of a retired node, which another rack had taken. The simulated link loses and reorders notices, which one connection
-  does not. The same check failed in two more seeds with such weather just after a retirement.
-- Once, the last jobs' ranks began so often at nodes that were switched off that they ran out of patience four times. Five of
-  eleven had retired. That was read from the trace alone, on code between two commits, and has not come again.
+That campaign left two failures open. With the first cures in, seeds 300,000 to 1,119,999 ran at a9c6499, and three failed. At b1deacc, seeds 1,120,000
+to 1,519,999 pass. `docs/testing.md` has the counts.
+
+**Two shards in one rack** (seed 364564 at fbed9e3). The guess was a reordering that one connection cannot make. It was wrong: the notice with
+the new map was lost, and a real connection drops notices once 4 MiB are queued. The relay took the map for delivered, so the admission came without one. The
+writer used a retired node's slot, which another rack had taken.
+
+| Option | Verdict |
+|---|---|
+| Make the simulated link reliable | No: the real one is not |
+| Send the map's stamp with a verdict, and have the client wait | A new field in every notice, and the simulator would run only a model of it |
+| Repeat the map until a report shows it | Taken. With just that edit, the seed passes at fbed9e3. A relay's bytes rise by 2% while ranks write and by about 10% as they begin or finish; a writer's first map comes twice |
+
+The oracle now demands the cause: no segment is placed on a node that was leaving when its version opened. The old relay breaks that in 4 of 20,000 seeds.
+A reconnection or a change of home cannot do the same, since each report says which map the writer has. A node that builds a range of the index could, as its order comes from the
+leader and not with a ruling. It now waits for the leader's map. That was found by reading: the simulator builds an index on one node, and only the wait itself has a test.
+
+**Out of patience on retired nodes** (seeds 766314 and 860618 at a9c6499; once before, with no seed). This was the model's: a rank sent each try of its
+restart question to a random node of the file, where a real one asks the home that has just admitted it. Both seeds pass with that corrected for the last jobs alone, which keeps the rest of the run the same.
+
+Reading the real client for it found worse, which the model had hidden with a better rule of its own. The client went only to nodes that its map showed as up, unless it suspected
+them all. Suspicion lasts 2 s and a silent home takes 0.7 s, so it went round four retired nodes for ever, and never tried a live one that the map had as down.
+`StaleMap` shows that on loopback, for a writer and for a question. Trying all usable nodes first and then the rest would take longer than the timeout in a large
+cluster, and a row of dead ones would cost a lease. So `NodeSearch` gives every third try to a doubted node, in random order, and the simulated ranks run it too.
+
+**A node that stayed down** (seed 870953 at a9c6499). It read a claim that was committed but not yet guarded, and followed it. A disk went back and the claim was lost. Another node won the same
+term, and the follower ignored it, since terms only rise. Letting it change coordinators within a term would not help if the earlier term simply went on, and letting it go back
+would let a late announcement strand a coordinator's own relay. So a claimant is waited for, and followed only once it serves. The oracle demands that, and the old rule
+breaks it in 700 of 1,000 seeds. The rule is now one function, which the node and the model share.
 
 ## Bugs that it found
 
