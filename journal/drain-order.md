@@ -35,6 +35,8 @@ With a version every 36 s and room for all, where the drain should keep up:
 | 78d39d1 | 33.4, 33.5, 33.0; 61.9, 35.2, 33.4; 33.6, 56.2, 33.9; 59.6, 61.4, 34.8 |
 | The chosen one | 33.6, 33.4, 32.9; 33.1, 33.0, 33.5; 33.3, 33.8, 33.3 |
 
+On 16 real machines, at 6692568, the third and fourth stall were 19.9 and 32.3 s, as in the model. With 36 s between versions the lags were 34.5, 33.6 and 36.7 s.
+
 ## Wrong guesses
 
 - **That equal shares would be the whole fix.** They end together, so the next version starts on an empty link. At that moment the

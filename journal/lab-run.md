@@ -55,3 +55,24 @@ machines, three versions 12 s apart, TLS off, in this order:
 So the whole loss is in the answer to a wasted turn, and none is in credentials or placement. Neither trial build was kept: the first
 gains nothing, and the last gives up the protection. We still believed that the turns were wasted by writers short of CPU.
 [Most were wasted by the node itself](window-distance.md).
+
+## Against earlier commits
+
+Each build ran in turn on a new cluster of the same hosts. On 16 nodes, with two mesh versions in a row:
+
+| | Stalls, s | Restart, s |
+|---|---|---|
+| `baseline` | 12.4, 16.4; 10.7, 13.1; 12.7, 14.4 | 13.1; 10.5; 9.5 |
+| 0.1.0 | 4.14, 4.08; 4.24, 4.15; 4.14, 4.27 | 3.94; 4.04; 4.19 |
+| 8c78f94, TLS off | 4.18, 4.16; not recorded; 4.26, 4.21 | 3.83; not recorded; 4.18 |
+| 8c78f94, TLS on | 4.61, 4.50; 4.12, 4.08; 4.48, 4.54 | 4.15; 4.10; 4.16 |
+
+On 64 nodes with 8,000 ranks, three versions 12 s apart:
+
+| | Stalls, s | Median, s |
+|---|---|---|
+| 435d993, TLS off | 5.90, 5.09, 4.92; 4.69, 5.06, 4.95; 5.82, 5.11, 5.10 | 5.09 |
+| 0.1.0 | 6.32, 5.13, 5.24; 6.21, 5.32, 5.25; 6.58, 5.50, 5.06 | 5.32 |
+| 435d993, TLS on | 6.02, 5.13, 5.05 | 5.13 |
+
+With TLS and 37 s between versions, 435d993 stalled for 6.08, 4.78 and 4.70 s, of which the commits took 1.29, 0.18 and 0.13.

@@ -63,6 +63,12 @@ would have renewed the lull for ever: the starvation above, by another door. The
 not in a run. Now only time with a turn outstanding counts, and idle time is taken off, so a link must be over half busy to hold the background off for long.
 The eighth became a sixth, to give the same half second here.
 
+That rule (6692568) ran on another set of hosts. Commits with a backlog took 0.16 to 0.18 s, and the stalls 4.83 to 4.86. The first versions took 5.25 s, where they had taken
+4.9. Restarts were slower too (6.03 s against 5.51), so we suspect the hosts, but other changes came in between and no earlier build ran there.
+
+With TLS and 37 s between versions, the trial build stalled for 5.52, 4.84 and 4.70 s, and 6692568 for 5.95, 4.88 and 5.67. That last commit took 0.95 s, and we kept no node's log of it.
+The lull costs the drain its length once for each checkpoint: a second in fifteen minutes at the lab.
+
 ## What it costs
 
 Gathering a pack uses the same incoming link as a checkpoint. With a sixteenth of it, a drain that has a backlog

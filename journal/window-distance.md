@@ -69,7 +69,7 @@ They [now get longer](tls.md#handshakes-on-a-crowded-host).
 
 ## At full size
 
-On 64 nodes with 8,000 ranks the median stall was then [5.09 s against 5.32 for 0.1.0](../docs/performance.md#against-010), where it had been 77% longer.
+On 64 nodes with 8,000 ranks the median stall was then [5.09 s against 5.32 for 0.1.0](lab-run.md#against-earlier-commits), where it had been 77% longer.
 
 In four of five new clusters the first commit took 1.28 or 1.29 s after the last rank had finished, though the coordinator's own log gave 0.07 s for one
 of them. So a receipt came late. A rank sends its keys to its home last, and beyond 16 nodes the home is seldom in its group, so that takes a new connection
