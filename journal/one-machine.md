@@ -96,3 +96,22 @@ again, and takes a turn on the link first. Larger shards would spread that cost,
 585 KiB at k = 14.
 
 A command starts in about 17 ms, nine tenths of it in the loader and the kernel, for 40 shared libraries.
+
+## An earlier comparison with `baseline`
+
+The same command as in [the manual](../docs/performance-local.md#against-baseline), when a memcpy was slower.
+
+| Figure | `baseline` | fba3bda |
+|---|---|---|
+| Stall, random bytes, s | 0.62, 0.75, 0.83 | 0.52, 0.61, 0.66 |
+| Client memory, MiB | 77, 81, 78 | 55, 55, 55 |
+| Client CPU, s/GB | 3.5, 3.6, 3.6 | 2.8, 2.9, 2.8 |
+| Node CPU, s/GB | 2.5, 2.7, 2.7 | 2.4, 2.6, 2.4 |
+| Blocked, ms (memcpy: 37 to 53) | 118, 113, 119 | 53, 56, 53 |
+| A tiny version, ms | 22, 21, 24 | 27, 26, 30: worse |
+| Cell read p50, ms | 15.3, 14.9, 16.0 | 4.7, 5.4, 3.7 |
+| Cell read p99, ms | 80, 91, 93 | 32, 36, 37 |
+| Restart from the buffer, s | 0.43, 0.47, 0.44 | 0.39, 0.38, 0.36 |
+| `cairn put` of 1 GiB, s | 4.14, 4.42, 4.59 | 1.20, 1.22, 1.17 |
+| `cairn persist` straight after it, s | 0.56, 0.57, 0.49 | 0.62, 0.61, 0.59: worse |
+| `cairn get` of 1 GiB, s | 1.54, 1.59, 1.45 | 0.52, 0.54, 0.53 |
