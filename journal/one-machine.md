@@ -115,3 +115,17 @@ The same command as in [the manual](../docs/performance-local.md#against-baselin
 | `cairn put` of 1 GiB, s | 4.14, 4.42, 4.59 | 1.20, 1.22, 1.17 |
 | `cairn persist` straight after it, s | 0.56, 0.57, 0.49 | 0.62, 0.61, 0.59: worse |
 | `cairn get` of 1 GiB, s | 1.54, 1.59, 1.45 | 0.52, 0.54, 0.53 |
+
+## Huge pages in a virtual machine
+
+At 6692568 a first `commit_async` blocked for 41, 216 and 220 ms, and in four later runs for about 350, where `baseline` kept to 125. Nothing on that path had changed since it took
+about 100. A program that only maps 1 GiB and fills it gave this, three times each:
+
+| Pages | First touch, s | Second, s |
+|---|---|---|
+| Huge | 2.93 to 3.04 | 0.03 |
+| Small | 0.49 to 0.53 | 0.03 to 0.04 |
+
+This guest reports free blocks of 2 MiB to its host, so presumably a new huge page has to come back from there, while small ones are found among the scraps. We had written
+that huge pages make the first touch cheaper, and here that is false. The arena keeps them: the cost is paid once for each page of a client's budget, and we expect the opposite
+on a lab's own hardware, though we have none to measure. No build without them was timed on this case.
