@@ -4,11 +4,11 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made five times, and changed no product code itself.
+each promise were broken. It has been made six times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb and 6692568. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -87,6 +87,17 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
 | A wiped node is found, though its file lists only retired nodes | None | `test_a_wiped_node_is_found_...` |
 | A retirement that waits for room says so | The harness demands it | `Overview.ARetirementNamesRoom...` |
 | A power cut leaves no torn file in a restore that looks complete | None | `test_nothing_is_replaced_before_...`, `Syncer.*` |
+| `cairn wait` waits for a version that was open while all nodes restarted, but not after a mere failover | None: no fault stops all nodes | `test_an_open_version_is_still_awaited_...`, `OpenLosses.*` |
+| **Other runs' commits** stretch no deadline or wait for room; a rank that a write holds back is not blamed | None for the first: `every_call_ends` allows minutes. `one_failure_costs_only_time` for the second | `BusyCatalog.*` |
+| **Nothing is placed by a map** older than its version | None | `Protocol.AnAdmissionBringsTheMap...`, oracle |
+| **A client tries every node,** also those that its map shows as down | `one_failure_costs_only_time`, under changes | `NodeSearch.*`, `StaleMap.*`, the simulator |
+| An old `client.toml` works while one of its nodes runs | The same, with a few retired | `test_members.py`. [Not with dozens that are silent](#an-old-file-with-many-silent-nodes) |
+| **A claimant** is followed only once it serves | The harness waits for all nodes to serve | `Succession.*`, oracle |
+| **The lull** lasts at most 1 s, and a trickle cannot renew it for ever | None | `Lulls.*` |
+| A silent stranger gets 5 s, and a begun handshake 30 s, however it trickles | None | `BadClient.ABegunHandshake...`, `BadClient.ATrickle...` |
+| A request that the archive forgot is sent again | None | `test_a_request_that_the_archive_forgot_...` |
+| A failed search for strays shows in the status | None | `Sweeps.AFailedListing...`, `Sweeps.AFailureIsNotHidden...` |
+| Fortran names an existing ID of 2^63 or more, and refuses it as a new ID or a bound | None | `tests/installed/fortran/languages.f90` |
 
 ## What nothing checks
 
@@ -97,16 +108,119 @@ Read at commit a8f44bf, and again at 56fa8cb. Rules are those of [the checker](.
   held only above 4 MiB. The load's have 0.5 MB and at most 4 ranks. The simulator deals shares, but its uploads ignore a hold.
 - **The search for strays in a short run.** The archive rejects uploads for the first six faults, and the census does not wait for a search.
 - **A restore under a real power cut,** and racks under one after fce027d.
-- **An archive connection that dies silently.** The object service's faults all close the connection or answer.
+- **An archive connection that dies silently, under load.** The object service's faults all close the connection or answer. One test does it to a reader of the archive alone.
+- **That a builder of an index range waits for the leader's map.** Only the wait itself has a test, not its call.
+- **The pace of repair and the drain under a trickle.** `Lulls.*` tests the rule alone; only the sixth check ran it on nodes.
+- **That a new client's question is answered in time** when many nodes of its file are silent. The simulator lets such a question go unanswered.
 - **`buffered` under random faults.** The histories record it, but no rule reads it.
 - **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
 
+## The sixth check
+
+It ran at 6692568, after the changes to open versions, deadlines, maps, the choice of nodes, succession, the lull and handshakes.
+No run lost an acknowledged version or gave a wrong byte. It had two findings, which cost only time. One is open: [rejected uploads slow repair](#a-trickle-after-a-large-version).
+The other is now in the manual: [an old file with many silent nodes](#an-old-file-with-many-silent-nodes) can outlast the timeout.
+
+### An old file with many silent nodes
+
+[Operations](../docs/operations.md#old-copies-of-the-configuration) said that an old `client.toml` works as long as one node that it lists is running.
+But `Retry::silence` adds 0.5 s after every two tries, also for a node that has not been tried. So the default 60 s cover about 21 silent nodes.
+On loopback, 20 new processes of each kind started at once, with ports that accept and never answer:
+
+| The file's nodes | `cairn newest`: median, worst | `cairn put`: median, worst |
+|---|---|---|
+| 6 live, 6 silent | 0.2 s, 1.2 s | 0.3 s, 3.0 s |
+| 1 live, 15 that had retired | 18.3 s, 32.6 s | 3.6 s, 10.6 s |
+| 1 live, 63 silent | **15 of 20 exit 6** after 60 s | Not measured |
+
+The answer is "unavailable", so no promise about data is broken, and a port that refuses costs no such wait. The manual now gives this limit.
+Only the second row's nodes had really retired. The last row's file was made up, as was a first one for the second row (`newest`: 8.2 s, 32.6 s). Those two gave live nodes
+wrong addresses, which a client prefers to the catalog's, so every `put` with them failed.
+
+### The changed tests
+
+| Change | As strict as before? |
+|---|---|
+| dcdfc3f: a simulated rank asks for its restart at its home, then by `NodeSearch` | Easier to pass, and right: see below |
+| 836266c: a simulated rank picks its next home by `NodeSearch` | Stricter. Its own rule was better than the real client's, and hid a bug |
+| The simulated office uses `heed`, and says whether it only claims | Yes. It replaces a copy of the old rule with the real function |
+| Oracle: no node is followed before it serves; no segment is placed on a node that was leaving | Stricter. Both are new, and no demand or limit was removed |
+| `languages.f90`: opening an ID of 2^63 or more must now succeed | The old test was right for the old manual; the promise changed with 2749750. The new one reads the bytes, and demands refusal for a new ID, `base`, `after`, `first`, `last` and a default integer of -1. One thing is looser: an `int64` of -1 that names a version is "not found", not "invalid" |
+| `rig.hpp` can hold a write to the catalog; `Sweeps` can fail a listing | Yes. Both are off in the older tests |
+| `test_http.py` and `from_afar.py` share `in_own_network` | Yes. The same three codes are demanded |
+| All other files | They only gain cases. Nothing in `tools/` changed |
+
+**The rank's question.** A real `Run::restart` is admitted through its home, then asks the session's contact. `Home` starts at that contact and moves it along, so in a new process
+they are one node, and a failure goes on by `NodeSearch`. The model now does just that. The old one sent each try to a random node, even one that its map showed as retired, which no client does.
+
+The change shifts every later random draw, so the two seeds' passing would prove nothing by itself. We applied it to a9c6499 for the last jobs only. Both seeds fail without it and pass with it,
+and their traces are the same until after the faults have ended. The limit of four tries is unchanged.
+
+The model is still kinder in one way: it asks again every 0.4 s, where a real client waits 0.5 s and more. That led to [the finding above](#an-old-file-with-many-silent-nodes).
+
+### On one machine
+
+Each ran once, and all passed.
+
+| Seeds | Kinds | Faults | Aimed at the coordinator |
+|---|---|---|---|
+| 5000 to 5005 | 31 wipes, 29 kills, 29 partitions, 25 pauses, 22 changes, 14 roll-backs | 150 | 73 |
+| 5100 to 5102 | 12 changes; 18 kills and pauses during one | 30 | 16 |
+| 5200, 5201 | 17 faults of a rack, 7 lost disks | 24 | 11 |
+| 5300 | Usual, with 12 MB versions | 20 | 8 |
+
+All eight planted bugs still fitted the source, and were caught. The simulator passed seeds 5,000,000 to 5,029,999, and `fortran.sh` passed.
+
+### On real machines
+
+One cluster ran the rows at 6692568 in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, each once, and all passed. Two generators ran `load` for 300 s with seeds
+5400 and 5401, and then for 75 s with 5410 and 5411. The first pair was checked without `--outages`.
+
+| Time | Fault |
+|---|---|
+| 8 s | The coordinator loses power for 5 s |
+| 21 s | Another node does, for 3 s |
+| 32 s | What a node sends is lost for 6 s |
+| 47 s | The coordinator loses power and its disk, under an open `put`. `cairn wait` exits 6 and names that version, which then commits |
+| 106 s | What the coordinator would get is lost for 8 s |
+| 140 s | The coordinator is paused for 12 s |
+| 170 s | A node is replaced, with 2,200 versions unpersisted. The coordinator loses power meanwhile. `cairn retire` returns at 221 s, and that node is wiped 72 s later |
+| 294 s | The coordinator is isolated for 9 s, and loses power during that |
+| 312 s | A node is cut off from the clients and the archive for 7 s, during the final read |
+
+- Under that load, a version with a deadline of 5 s and an absent rank was aborted after 5.1 s.
+- At the first cut of all nodes, one lost its disk while all were down, under an open `put`. `cairn wait` exited 6 and said that it is not known whether a node lacks shards.
+  The `put` then committed with the right bytes, and `cairn wait` returned. So 4001bca holds.
+- The read after the three cuts was judged with the earlier final reads discounted, and got 7,808 versions. The last prune then left 7,372.
+- The census found those 7,372 indexes and the two of the `put`s, and the packs of 454 pruned versions, as expected.
+- There was no `recover`, no rack, no old disk, and no full buffer: no version of the load waited for room.
+
+### A trickle after a large version
+
+The links were capped so that a version of 1.25 GiB kept them busy for 10 s, and so earned the longest lull. The archive rejected uploads, to keep that version unpersisted.
+Another `cairn bench` wrote 600 versions of 1 MiB, at most five a second, from before it until after its drain. A node lost its disk 1 s after the commit.
+
+Repair and the drain both went on under the trickle, its 600 MiB read back right, and `cairn verify` found nothing wrong in any large version. But repair was slow, so two more runs looked for the cause:
+
+| Run | The archive | Trickle | Repair | False failures |
+|---|---|---|---|---|
+| 1 | Rejects uploads | Yes | 94 s | A node down for 1.2 s; a live node's catalog member removed and added again; one repair failed on a silent node |
+| 2 | Rejects uploads | No | 129 s: **`cairn wait --timeout 100s` exited 6,** and uploads were then taken | A node down for 1 s |
+| 3 | Takes 100 kB/s | No | 41 s, at first with the new disk's link nearly full | Its logs were not read |
+
+So the lull is not the cause, as the run without a trickle was slower. The drain is: it sends a rejected pack again and again, and the archive was sent 24 GB while it stored under 4 GB.
+Those uploads share the links with repair. They probably cause the silences too, and each node that counts as down starts the survey again. An archive that rejects
+every upload only after taking it is rare, but the buffer is then the only copy, and lacks a parity shard for longer.
+
+The same crowding slowed the trickle to about one version a second during repair, with a worst stall of 3.0 s. During the drain it was nearly four a second.
+
+
 ## The fifth check
 
-It repeated part of the fourth on the last code, with a new cluster. It found nothing new. The fix for seed 4402 holds, but for
-[a restart of all nodes](#what-is-left-open), which was not tried again.
+It repeated part of the fourth on the last code, with a new cluster. It found nothing new. The fix for seed 4402 held, but for
+[a restart of all nodes](#what-is-left-open), which was not tried again, and which 4001bca has since fixed.
 
 ### The fix
 
@@ -127,7 +241,7 @@ Each ran once. These two were made with the fix, on a crowded machine, and not r
 | e9d0ee3 | 4400 to 4403 | Usual | 100 | Passed |
 | e9d0ee3 | 4500, 4501 | `wipe roll-back replace-dead restart-all` | 50 | Passed |
 
-The real machines ran the rows at bb4718d and 7b0cdec in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, and all passed.
+The real machines ran the rows at bb4718d and 7b0cdec in [the earlier results](#earlier-results), in that order, and all passed.
 
 - Two generators ran `load` for 250 s with seeds 4600 and 4601, and then for 45 s with 4610 and 4611. The first pair was checked without `--outages`.
 - Twice the coordinator lost its disk under an open `put` of 40 MiB, and `cairn wait` timed out and named that version. The first time, the next coordinator's power was cut
@@ -170,12 +284,14 @@ disk then held up `cairn wait`, and still did after the next coordinator's power
 
 ### What is left open
 
-- **A restart of all nodes forgets the loss,** since the copies are only in memory. That is the table's last row. It takes three lost disks and restarts of the whole
-  cluster under one open version, and costs only that version. It has since been [fixed](open-losses.md#a-restart-of-all-nodes).
+Nothing: each of these has since been fixed.
+
+- **A restart of all nodes forgot the loss,** since the copies are only in memory. That is the table's last row. It takes three lost disks and restarts of the whole
+  cluster under one open version, and costs only that version. Commit 4001bca [fixed it](open-losses.md#a-restart-of-all-nodes).
 - **A request to the archive that met silence was not sent again.** The archive's host lost power for 6 s. Two reads of the archive alone, which had begun just
   before, said "no answer in time" after their whole 90 s, while later ones worked. The answer is allowed, and `--outages` does not judge it. It has since been
   fixed with TCP keep-alive. In a network namespace, a server took a request and dropped its socket unheard: the old client stayed silent for 25 s, and the
-  new one asked again after 9 s. No committed test does that.
+  new one asked again after 9 s. Since a489ba7, `test_a_request_that_the_archive_forgot_...` does that.
 
 One more wait was long, but within the manual. A rank aborted its version just as all nodes lost power, so the store never heard of it. The other rank was told
 98 s after the next coordinator took office, with a deadline of 60 s. The deadline's clock stops during each write to the catalog, which probably explains it: the load never paused. That was so, and has since been [fixed](open-losses.md#a-busy-catalog-stretched-the-deadline).
@@ -208,7 +324,7 @@ Each ran once. A seed repeats the choices but not the timing, so the evidence fo
 
 A rehearsal of the scripts at b9062d9, in a network namespace with one replacement, acknowledged 297 versions and passed.
 
-The real machines ran one cluster through the first six rows in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, and all passed.
+The real machines ran one cluster through the first six rows in [the earlier results](#earlier-results), in that order, and all passed.
 
 - The load ran until it was told to stop, through the same `Load` class as `load`. The fifth row had one generator, and the others two.
 - The bundle changed at the recovery, so the full buffer and the isolated drains ran only at 9e6ba0d. The read after the recovery overlapped the fifth row's first lost disk.
@@ -415,7 +531,7 @@ these writers sent a steady 1 MB/s a node. The harness on one machine passed 1,1
 Commit 887ca9d [changed that rule](link-scheduling.md). Under the same load and seed, a roll-back left 1,262 versions
 awaiting repair, and 10 s later none. The second schedule also differs: it waits for repair before each wipe and
 roll-back. So the evidence for the fix is that rate, not the absence of a loss. No system test demands that repair
-keeps pace under a light, steady load.
+keeps pace under a light, steady load; [the sixth check](#a-trickle-after-a-large-version) measured it.
 
 Every node that leaves or returns starts the survey of all unpersisted versions again, at 200 to 300 a second. With
 2,600 of them and a fault every 7 s, it seldom finished: only 15 of the 40 faults met a fully repaired cluster.
@@ -437,3 +553,39 @@ missing, though hardly one that is a few milliseconds late. `PowerCut.*` covers 
 
 Each ran once. The first had 263 kills, 237 pauses, 284 partitions, 165 wipes and 171 roll-backs; 568 were aimed at the
 coordinator. The two commits' source differs only in the fix above.
+
+## Earlier results
+
+The manual had these before the sixth check. On one machine:
+
+| `run` with | Commit | Faults | Versions acknowledged | Reads | Instances that failed |
+|---|---|---|---|---|---|
+| `--faults 25`, seeds 4402 and 4500 to 4502 | f1675fe | 100 | 6,431 | 54,763 | 0 |
+| `--instances 4 --faults 25 --seed 4400` | e9d0ee3 | 100 | 4,348 | 41,680 | 0 |
+| `--instances 2 --faults 25 --seed 4500 --kinds wipe roll-back replace-dead restart-all` | e9d0ee3 | 50 | 3,237 | 36,464 | 0 |
+| `--instances 4 --faults 25 --seed 4400` | 9e6ba0d | 100 | 4,024 | 45,099 | 1: seed 4402 aborted an open version, which e9d0ee3 mends |
+| `--instances 2 --faults 20 --seed 4300 --version-bytes 12000000` | 9e6ba0d | 40 | 2,467 | 23,720 | 0 |
+| `--faults 10`, seeds 4100 to 4102, with changes and faults during them | fbed9e3 | 30 | 2,527 | 19,983 | 0 |
+| `--faults 12`, seeds 4200 and 4201, with the faults of racks and disks | fbed9e3 | 24 | 1,054 | 8,634 | 0 |
+
+`plant` caught all eight bugs at fbed9e3.
+
+On eight machines, set up as [testing](../docs/testing.md#eight-machines-with-power-cuts) says, but with 192 MiB a node:
+
+| Faults | Commit | Versions acknowledged | Reads | Violations |
+|---|---|---|---|---|
+| 6 power cuts, 2 of them with the disk lost; 3 partitions, 2 of them one way; a pause; a replacement. 4 hit the coordinator | 9e6ba0d | 6,435 | 39,463 | 0 |
+| 3 power cuts, 2 of them of the coordinator, and 2 partitions while `cairn bench` fills the buffer. Then twice, a node is isolated during a drain until that version is pruned | 9e6ba0d | 3,783 | 28,215 | 0 |
+| All lose power three times: while the archive rejects uploads, while it drains, and together with it | 9e6ba0d | 3,506 | 22,038 | 0 |
+| Once all that is settled, the archive loses power too; all node folders are deleted; `cairn recover` | f1675fe | The 11,720 that were kept | All, again | 0 |
+| 3 power cuts, 1 of them with the disk lost; a one-way partition; a pause. 3 hit the coordinator | f1675fe | 1,490 | 8,776 | 0 |
+| All lose power, with none of these versions persisted | f1675fe | 989 | 6,172 | 0 |
+| A new cluster, without a spare: 6 power cuts, 2 of them with the disk lost; 3 partitions, 2 of them one way; a pause. 8 hit the coordinator | bb4718d | 6,192 | 39,507 | 0 |
+| All its nodes lose power, and twice more under load, with none of these versions persisted. The earlier ones are read again | 7b0cdec | 1,011 | 13,239 | 0 |
+| While all that is settled, the archive loses power | 7b0cdec | The 6,054 that were kept | All, from the archive alone | 0 |
+| With 4 racks, two disks and 384 MiB a node: 2 power cuts and a one-way partition of a whole rack | fce027d | 753 | 5,465 | 0 |
+
+- For most of the first row, and of that at bb4718d, the archive took 8 MB/s, and rejected uploads for 18 s in every 40. In the first, the longest wait for a commit was 5.8 s.
+- Each disk was lost under an open version of 40 MiB. `cairn wait` did not return until that had committed, and its bytes were right.
+- `cairn bench` wrote 16 versions of 128 MiB against an archive of 20 MB/s. Its worst stall was 17.9 s, and none of 2.1 GiB was wrong.
+- The census, with the versions from outside the load added, was exact before the recovery, after it, and at the end. The new cluster had none.
