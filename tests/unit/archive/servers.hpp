@@ -90,6 +90,7 @@ class Minio : public Site {
   explicit Minio(bool tls, const std::string& region = "");
 
  private:
+  Descriptor port_;
   std::optional<Child> child_;
 };
 
