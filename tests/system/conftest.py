@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import socket
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -66,3 +67,12 @@ def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 def run(request: pytest.FixtureRequest) -> str:
     """A run's name that no other test uses."""
     return re.sub(r"\W", "-", request.node.name)
+
+
+@pytest.fixture
+def address() -> Iterator[str]:
+    """For a server that the test starts. Until the test ends, no other is given its port."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        yield f"127.0.0.1:{held.getsockname()[1]}"

@@ -5,7 +5,6 @@ import json
 import math
 import os
 import signal
-import socket
 import struct
 import time
 from collections.abc import Callable
@@ -46,11 +45,6 @@ def running(process: int) -> bool:
     with contextlib.suppress(OSError):
         return bool(Path(f"/proc/{process}/cmdline").read_bytes())
     return False
-
-
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
 
 
 def write_npy(file: Path, shape: tuple[int, ...], scale: float = 1.0) -> None:
@@ -167,8 +161,7 @@ def test_an_allowed_fault_is_measured_and_the_version_written_again(start: Calla
     assert (figures["checked_bytes"], figures["wrong_bytes"]) == (64 * MiB, 0)
 
 
-def test_hosts_share_the_ranks(shared: Cluster) -> None:
-    address = free_address()
+def test_hosts_share_the_ranks(shared: Cluster, address: str) -> None:
     others = [shared.spawn("bench", "--join", address) for _ in range(2)]
     figures = shared.json("bench", "--listen", address, "--hosts", 3, "--ranks", 7, "--versions", 2, *SMALL)
     assert figures["wrong_bytes"] == 0 and figures["checked_bytes"] > 3 * 4 * MiB
@@ -177,8 +170,7 @@ def test_hosts_share_the_ranks(shared: Cluster) -> None:
 
 
 @pytest.mark.parametrize("victim", ["rank", "host", "leader", "paused host"])
-def test_a_failure_on_one_host_ends_all(shared: Cluster, victim: str) -> None:
-    address = free_address()
+def test_a_failure_on_one_host_ends_all(shared: Cluster, address: str, victim: str) -> None:
     other = shared.spawn("bench", "--join", address)
     leader = shared.spawn("bench", "--listen", address, "--hosts", 2, *ENDLESS, "--timeout", "15s")
     await_line(leader, "version 1 committed")
@@ -205,10 +197,9 @@ def test_a_failure_on_one_host_ends_all(shared: Cluster, victim: str) -> None:
     wait_for("all workers to end", lambda: not any(map(running, crew.values())))
 
 
-def test_a_host_needs_the_secret(shared: Cluster, tmp_path: Path) -> None:
+def test_a_host_needs_the_secret(shared: Cluster, address: str, tmp_path: Path) -> None:
     config = tmp_path / "client.toml"
     config.write_text((shared.dir / "client.toml").read_text().replace('secret = "', 'secret = "0'))
-    address = free_address()
     leader = shared.spawn("bench", "--listen", address, "--hosts", 2, "--ranks", 2, *SMALL, *WRITE_ONLY)
     assert "secret" in shared.run("bench", "--join", address, "--config", config, code=7).err
     shared.run("bench", "--join", address)

@@ -60,7 +60,7 @@ def test_the_example_alerts_fire() -> None:
 
 
 @release_only
-def test_prometheus_scrapes_with_the_example_configuration(start: Start, tmp_path: Path) -> None:
+def test_prometheus_scrapes_with_the_example_configuration(start: Start, address: str, tmp_path: Path) -> None:
     cluster = start("--nodes", 4)
     for run in (HOSTILE, "line\nbreak", "not UTF-8 \udcff", "not UTF-8 \udcfe"):
         cluster.run("put", run, 7)
@@ -78,8 +78,6 @@ def test_prometheus_scrapes_with_the_example_configuration(start: Start, tmp_pat
     assert set(re.findall(r"\bcairn_\w+", (folder / "alerts.yml").read_text())) <= exported
     assert set(re.findall(r"`(cairn_\w+)", (ROOT / "docs" / "monitoring.md").read_text())) == exported
 
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
     cluster.start_process("prometheus", [
         "prometheus", f"--config.file={config}", f"--web.listen-address={address}",
         f"--storage.tsdb.path={folder / 'data'}"])

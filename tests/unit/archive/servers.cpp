@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -39,21 +38,6 @@ std::string run_or_throw(const Words& command) {
   Outcome outcome = run(command);
   if (outcome.code != 0) fail(Errc::io, "{} exited with {}: {}", command[0], outcome.code, outcome.output);
   return std::move(outcome.output);
-}
-
-/// While the socket is open, the kernel gives its port to no other test, but a server that names it may
-/// listen.
-std::string reserve_address(const Descriptor& socket) {
-  const int reuse = 1;
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  if (!socket || ::bind(socket.get(), generic, size) != 0 ||
-      ::getsockname(socket.get(), generic, &size) != 0 ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse) != 0) {
-    fail_errno("cannot find a free port");
-  }
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
 }
 
 void make_certificates(const fs::path& authority, const fs::path& folder) {
@@ -168,13 +152,13 @@ nlohmann::json ObjectService::stats() const {
       run_or_throw({OBJECT_SERVICE_PROGRAM, "stats", "--endpoint", config.endpoint}));
 }
 
-Minio::Minio(bool tls, const std::string& region) : port_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+Minio::Minio(bool tls, const std::string& region) {
   std::string program = process_environment("CAIRN_MINIO");
   if (program.empty()) program = "minio";
   if (run({program, "--version"}).code != 0) {
     fail(Errc::io, "cannot run {}; use `make test`, or set CAIRN_MINIO to MinIO's server", program);
   }
-  const std::string address = reserve_address(port_);
+  const std::string address = fmt::format("127.0.0.1:{}", port_.number());
   config = config_for((tls ? "https://" : "http://") + address);
   const fs::path certificates = scratch.path / "certificates";
   fs::create_directory(certificates);

@@ -6,6 +6,7 @@
 
 #include "archive/archive.hpp"
 #include "base/file.hpp"
+#include "unit/reserved_port.hpp"
 
 namespace cairn::archive::test {
 
@@ -90,7 +91,7 @@ class Minio : public Site {
   explicit Minio(bool tls, const std::string& region = "");
 
  private:
-  Descriptor port_;
+  ReservedPort port_;
   std::optional<Child> child_;
 };
 

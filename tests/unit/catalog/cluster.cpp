@@ -1,7 +1,5 @@
 #include "cluster.hpp"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -45,19 +43,6 @@ Site::Site(std::uint32_t nodes) : root_(fs::temp_directory_path() / ("cairn-cata
 }
 
 Site::~Site() { fs::remove_all(root_); }
-
-/// A socket that is bound but does not listen keeps the port from others, yet lets our servers have it.
-std::uint16_t Site::reserve_port() {
-  const int socket = ports_.emplace_back(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get();
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  socklen_t size = sizeof address;
-  const int yes = 1;
-  if (bind(socket, generic, size) != 0 || getsockname(socket, generic, &size) != 0 ||
-      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) != 0)
-    fail_errno("cannot reserve a port");
-  return ntohs(address.sin_port);
-}
 
 void Site::wipe(NodeId node) const { fs::remove_all(config.nodes[node].folder / "catalog"); }
 

@@ -10,6 +10,7 @@
 #include "base/file.hpp"
 #include "catalog/folder.hpp"
 #include "catalog/keeper.hpp"
+#include "unit/reserved_port.hpp"
 
 namespace cairn::catalog {
 
@@ -40,11 +41,11 @@ class Site {
   ClusterConfig config;
 
  private:
-  std::uint16_t reserve_port();
+  std::uint16_t reserve_port() { return ports_.emplace_back().number(); }
 
   std::filesystem::path root_;
   mutable std::list<AddressBook> books_;
-  std::vector<Descriptor> ports_;
+  std::vector<ReservedPort> ports_;
 };
 
 class Cluster : public Site {
