@@ -216,6 +216,13 @@ every upload only after taking it is rare, but the buffer is then the only copy,
 
 The same crowding slowed the trickle to about one version a second during repair, with a worst stall of 3.0 s. During the drain it was nearly four a second.
 
+Three cures were considered, and none is built or measured yet:
+
+| Cure | Doubt |
+|---|---|
+| `Effort` pauses in proportion to a failed upload | It gives up after 10 s anyway, and the share is then gathered again, in the same line as repair's reads |
+| A share that keeps failing waits longer each time | After any outage, the drain would resume late while checkpoints wait for room |
+| Such a share waits only while repair makes progress | The best of the three. But a share also fails when a node dies, just as repair starts, and the coordinator cannot yet tell that from the archive's failure |
 
 ## The fifth check
 

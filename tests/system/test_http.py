@@ -60,7 +60,8 @@ def test_the_example_alerts_fire() -> None:
 
 
 @release_only
-def test_prometheus_scrapes_with_the_example_configuration(start: Start, address: str, tmp_path: Path) -> None:
+def test_prometheus_scrapes_with_the_example_configuration(
+        start: Start, address: str, tmp_path: Path) -> None:
     cluster = start("--nodes", 4)
     for run in (HOSTILE, "line\nbreak", "not UTF-8 \udcff", "not UTF-8 \udcfe"):
         cluster.run("put", run, 7)
