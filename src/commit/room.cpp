@@ -55,7 +55,9 @@ std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
 }
 
 std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line,
-                                                         const Room& room) {
+                                                         const OpenVersions& versions) {
+  if (std::ranges::none_of(line, &OpenVersion::blocked)) return std::nullopt;
+  const Room room = survey_room(state, versions);
   const std::uint64_t whole = writable(state.roster.full_capacity());
   std::uint64_t needed = room.unpersisted + room.open;
   for (const OpenVersion* version : line) {
@@ -81,7 +83,7 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
                                 format_duration(version->options.room_wait))}};
     }
   }
-  if (line.empty() || !line.front()->blocked || !state.ledger.unpersisted().empty()) return std::nullopt;
+  if (!line.front()->blocked || !state.ledger.unpersisted().empty()) return std::nullopt;
   // Nothing can drain. A finished version of another run will commit and then drain, though.
   const auto will_commit = [&](const OpenVersion* version) {
     return version->finished() &&
@@ -121,7 +123,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     }
     for (OpenVersion* version : line) set_slack(versions, *version, free / line.size());
 
-    const auto victim = find_victim(state, line, survey_room(state, versions));
+    const auto victim = find_victim(state, line, versions);
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

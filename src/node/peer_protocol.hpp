@@ -54,8 +54,8 @@ struct BuildRange {
   std::string to;
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
   std::vector<std::string> erased_prefixes;
-  commit::MapStamp
-      map;  ///< The leader's. An earlier one may have a retired node in a slot that is another's now.
+  /// The leader's. An earlier one may have a retired node in a slot that is another's now.
+  commit::MapStamp map;
 };
 
 /// Looks for overlapping boxes in an index that has just been stored, and fails with Invalid if there are
