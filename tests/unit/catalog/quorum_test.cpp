@@ -65,7 +65,8 @@ TEST_F(Holders, AreAskedAgainWhenAnotherRosterSettles) {
 
   // All show the record while that is not enough. They have lost it by the time that it would be.
   int probed = 0;
-  const auto shows_record = [&](const etcd::Json&) {
+  const auto shows_record = [&](const etcd::Json& range) {
+    if (etcd::value_of(range) != "ours") return false;
     if (++probed == 4) bulletin.post({.roster = roster, .settled = roster});
     return probed <= 4;
   };
