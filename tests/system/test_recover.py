@@ -93,6 +93,13 @@ def test_a_loss_beyond_parity_gives_errors_until_recover_marks_it(cluster: Clust
         fail(reader.step("read"), "lost", "unavailable", "corrupt")
 
 
+def test_up_asks_for_recovery_when_the_coordinator_outlives_its_catalog(cluster: Cluster) -> None:
+    status = cluster.wait_status("a healthy cluster", lambda status: status["healthy"])
+    members = [node["node"] for node in status["nodes"] if node["catalog_member"]]
+    cluster.wipe(*[node for node in members if node != status["coordinator"]][:3])
+    assert "run cairn recover" in cluster.up().text
+
+
 def test_shards_lost_under_a_living_catalog_are_reported_and_marked(cluster: Cluster) -> None:
     put(cluster, "r", 1, LARGE)
     cluster.run("persist", "r", 1)

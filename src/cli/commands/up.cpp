@@ -1,4 +1,5 @@
 #include <arpa/inet.h>
+#include <fmt/format.h>
 
 #include <cairn/cairn.hpp>
 #include <thread>
@@ -96,8 +97,16 @@ void create_cluster(const Folder& folder, const Request& request, Ports& ports, 
   }
 }
 
+/// Nodes go on following a coordinator for some seconds after it has lost its catalog. Only its answer shows
+/// that it has not.
 bool all_serve(const ClusterStatus& status) {
-  return std::ranges::all_of(status.nodes, &NodeStatus::serving);
+  return status.coordinator && std::ranges::all_of(status.nodes, &NodeStatus::serving);
+}
+
+/// Whether some nodes have the flag, and all others serve.
+bool held_up_by(const ClusterStatus& status, bool NodeStatus::* flag) {
+  return std::ranges::any_of(status.nodes, flag) &&
+         std::ranges::all_of(status.nodes, [&](auto& node) { return node.serving || node.*flag; });
 }
 
 /// Returns when every node serves or needs an operator, or else at the deadline.
@@ -105,7 +114,6 @@ ClusterStatus start_and_wait(const Folder& folder, const Settings& settings, Ins
   const Progress progress("starting the nodes");
   Starter starter(folder, settings, deadline);
   const Store store = Store::connect({.config = folder.cluster_file()});
-  const auto settled = [](const NodeStatus& node) { return node.serving || node.needs_operator; };
   for (Instant health_deadline = deadline;; std::this_thread::sleep_for(poll_period)) {
     // Asked each time: a process that was killed just before `up` looks alive for a moment.
     starter.start_all();
@@ -113,7 +121,7 @@ ClusterStatus start_and_wait(const Folder& folder, const Settings& settings, Ins
     if (all_serve(status)) {
       health_deadline = std::min(health_deadline, after(wait_for_health));
       if (status.healthy || Clock::now() >= health_deadline) return status;
-    } else if (std::ranges::all_of(status.nodes, settled) || Clock::now() >= deadline) {
+    } else if (held_up_by(status, &NodeStatus::needs_operator) || Clock::now() >= deadline) {
       return status;
     }
   }
@@ -130,7 +138,7 @@ std::string why_not_serving(const Folder& folder, const ClusterStatus& status) {
   }
   std::string lines;
   for (const auto& [reason, nodes] : nodes_by_reason) lines += fmt::format("\n  node {}: {}", nodes, reason);
-  return lines;
+  return lines.empty() ? fmt::format("\n  {}", fmt::join(status.problems, "\n  ")) : lines;
 }
 
 void up(const Arguments& arguments) {
@@ -151,8 +159,7 @@ void up(const Arguments& arguments) {
   if (all_serve(status)) {
     for (const std::string& problem : status.problems) tell(problem);
     print_line("{} nodes are serving. To use them:", status.nodes.size());
-  } else if (std::ranges::all_of(status.nodes,
-                                 [](auto& node) { return node.serving || node.needs_recovery; })) {
+  } else if (held_up_by(status, &NodeStatus::needs_recovery)) {
     tell("the nodes are running, but not all can serve:" + why_not_serving(folder, status));
     print_line("To go on, run cairn recover --yes after:");
   } else {
