@@ -134,7 +134,7 @@ void Coordinator::step() {
     attendance_.tell();
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
-  drain_.advance();
+  drain_.advance(repair_.under_way());
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
   versions_.hold_until(outbox_.last_write());

@@ -32,6 +32,8 @@ class DrainMeter {
   bool nearly_sent(std::uint64_t stored_bytes) const { return under_way_ >= stored_bytes / 8 * 7; }
   /// Whether the last half second has kept up half of the usual rate.
   bool link_is_full() const;
+  /// Whether uploads have failed after sending bytes, and no others have yet made up for them.
+  bool wasteful() const { return undone_ > 0; }
 
  private:
   struct Sample {

@@ -19,13 +19,13 @@ void DrainPlan::collect() {
   finish_publishing(result);
 }
 
-void DrainPlan::advance() {
+void DrainPlan::advance(bool repairing) {
   if (!state_.ledger.cluster().halted.empty()) return draining_.clear();
-  if (checked_) drain_data();
+  if (checked_) drain_data(repairing);
   if (!publishing_ && state_.now >= publish_at_) start_publishing();
 }
 
-void DrainPlan::drain_data() {
+void DrainPlan::drain_data(bool repairing) {
   const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
@@ -40,6 +40,9 @@ void DrainPlan::drain_data() {
     bool holds = false;
     std::uint64_t bytes = 0;
   };
+  // An archive that takes uploads only to reject them would keep the links full, just when the buffer has the
+  // only copy.
+  const Millis rest = repairing && meter_.wasteful() ? timing::drain_gives_way : 0ms;
   Lane large{most_draining};
   Lane small{most_small_draining};
   std::size_t passed_over = 0;
@@ -56,7 +59,7 @@ void DrainPlan::drain_data() {
     }
     Spread& spread = draining_.at(txn);
     if (!lane.holds && held_.erase(txn) > 0) spread.release();
-    if (spread.advance(state_.tasks, state_.now)) {
+    if (spread.advance(state_.tasks, state_.now, is_small ? 0ms : rest)) {
       draining_.erase(txn);
       drained_.insert(txn);
       meter_.settle(record.totals.stored_bytes);

@@ -13,7 +13,7 @@ class DrainPlan {
   /// Records what has reached the archive's log. Call it before room is shared out.
   void collect();
   /// Starts drains and publications. Call it after commits are decided, and also before serving.
-  void advance();
+  void advance(bool repairing);
   void hear(NodeId node, const NodeFacts& facts, bool new_session) {
     meter_.hear(node, facts.sent_bytes, new_session);
   }
@@ -24,7 +24,7 @@ class DrainPlan {
   void describe(Health& health) const;
 
  private:
-  void drain_data();
+  void drain_data(bool repairing);
   void start_draining(const Record& record, bool held);
   void start_publishing();
   void finish_publishing(const TaskResult& result);

@@ -89,6 +89,13 @@ void RepairPlan::advance(const OpenVersions& versions) {
   }
 }
 
+bool RepairPlan::under_way() const {
+  return std::ranges::any_of(running_, [this](const auto& entry) {
+    const Due& due = due_.at(entry.first);
+    return !due.surveyed && due.trouble.ok();
+  });
+}
+
 std::vector<Exposure> RepairPlan::exposed() const {
   std::vector<Exposure> all;
   for (const auto& [txn, due] : due_) {

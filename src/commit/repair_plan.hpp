@@ -22,6 +22,8 @@ class RepairPlan {
   }
   /// Versions that open ones wait for go first.
   void advance(const OpenVersions& versions);
+  /// Whether a version is being repaired for the first time since it became due, and has met no trouble.
+  bool under_way() const;
   void describe(Health& health) const;
   std::vector<Exposure> exposed() const;
 

@@ -45,7 +45,7 @@ Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
   parts_.resize(std::clamp<std::uint64_t>(nodes, 1, worthwhile));
 }
 
-bool Spread::advance(TaskBoard& board, Millis now) {
+bool Spread::advance(TaskBoard& board, Millis now, Millis rest) {
   for (std::uint32_t number = 0; number < parts_.size(); ++number) {
     Part& part = parts_[number];
     if (part.task && part.task->result()) {
@@ -59,7 +59,7 @@ bool Spread::advance(TaskBoard& board, Millis now) {
       }
       part.task.reset();
     }
-    if (!part.done && !part.task && now >= part.retry_at) {
+    if (!part.done && !part.task && (part.trouble.ok() || now >= part.retry_at + rest)) {
       part.task = board.start(make_({root_, number, static_cast<std::uint32_t>(parts_.size())}));
     }
   }

@@ -56,8 +56,9 @@ class Spread {
 
   Spread(const Record& record, std::size_t nodes, MakeTask make);
 
-  /// Starts and collects portions. Returns whether all have succeeded.
-  bool advance(TaskBoard& board, Millis now);
+  /// Starts and collects portions. One that has failed waits for `rest` longer than usual. Returns whether
+  /// all have succeeded.
+  bool advance(TaskBoard& board, Millis now, Millis rest = 0ms);
   void release();
   bool mostly_done() const { return done_ * 4 >= parts_.size() * 3; }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.

@@ -122,6 +122,9 @@ class Rig {
   bool slow_catalog = false;  ///< A write lasts until `end_write`.
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
+  bool repairs_end = true;
+  int drains = 0;  ///< Shares that were started.
+  bool drains_fail = false;
   std::set<TaskId> held;  ///< Drains that have not been released.
   bool log_answers = false;
   std::function<TaskResult(const SweepTask&)> sweep;
@@ -134,15 +137,20 @@ class Rig {
     }
   }
 
-  /// No drain ever ends.
+  /// No drain ever succeeds.
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
       return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
     }
     if (const auto* order = std::get_if<SweepTask>(&task); order != nullptr && sweep) return sweep(*order);
     if (log_answers && std::holds_alternative<PublishTask>(task)) return TaskResult{};
+    if (std::holds_alternative<DrainTask>(task)) {
+      ++drains;
+      if (drains_fail) return TaskResult{failure(Errc::unavailable, "rejected")};
+    }
     if (!std::holds_alternative<RepairTask>(task)) return std::nullopt;
     ++repairs;
+    if (!repairs_end) return std::nullopt;
     return TaskResult{.holdings = {held_by(shards_after_repair)}};
   }
 
