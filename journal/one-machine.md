@@ -128,4 +128,14 @@ about 100. A program that only maps 1 GiB and fills it gave this, three times ea
 
 This guest reports free blocks of 2 MiB to its host, so presumably a new huge page has to come back from there, while small ones are found among the scraps. We had written
 that huge pages make the first touch cheaper, and here that is false. The arena keeps them: the cost is paid once for each page of a client's budget, and we expect the opposite
-on a lab's own hardware, though we have none to measure. No build without them was timed on this case.
+on a lab's own hardware, though we have none to measure.
+
+A later test bore that out. It ran on a new machine of the same kind, which does not give memory back to its host: `bench/local.py --bytes 1073741824 async random`, five times, in turn
+with `baseline`. The same programs also ran with huge pages switched off for the process.
+
+| 61c30de | Blocked, ms | The first version, ms | Stall of `async`, s | Stall of `random`, s |
+|---|---|---|---|---|
+| Huge pages | 95, 47, 47, 50, 49 | 368, 74, 71, 103, 98 | 0.46 to 0.53 | 0.65 to 0.82 |
+| Small pages | 49, 52, 53, 48, 52 | 129, 137, 143, 157, 130 | 0.54 to 0.58 | 0.66 to 0.80 |
+
+Only the first run paid for memory that the machine had never had. After it, huge pages took a quarter to a half off the first version's time.

@@ -120,7 +120,7 @@ Read at commit a8f44bf, and again at 56fa8cb and 6692568. Rules are those of [th
 ## The sixth check
 
 It ran at 6692568, after the changes to open versions, deadlines, maps, the choice of nodes, succession, the lull and handshakes.
-No run lost an acknowledged version or gave a wrong byte. It had two findings, which cost only time. One is open: [rejected uploads slow repair](#a-trickle-after-a-large-version).
+No run lost an acknowledged version or gave a wrong byte. It had two findings, which cost only time. One has since been fixed: [rejected uploads slowed repair](#a-trickle-after-a-large-version).
 The other is now in the manual: [an old file with many silent nodes](#an-old-file-with-many-silent-nodes) can outlast the timeout.
 
 ### An old file with many silent nodes
@@ -216,13 +216,7 @@ every upload only after taking it is rare, but the buffer is then the only copy,
 
 The same crowding slowed the trickle to about one version a second during repair, with a worst stall of 3.0 s. During the drain it was nearly four a second.
 
-Three cures were considered, and none is built or measured yet:
-
-| Cure | Doubt |
-|---|---|
-| `Effort` pauses in proportion to a failed upload | It gives up after 10 s anyway, and the share is then gathered again, in the same line as repair's reads |
-| A share that keeps failing waits longer each time | After any outage, the drain would resume late while checkpoints wait for room |
-| Such a share waits only while repair makes progress | The best of the three. But a share also fails when a node dies, just as repair starts, and the coordinator cannot yet tell that from the archive's failure |
+Commit 61c30de has since made [such a share give way to repair](rejected-uploads.md).
 
 ## The fifth check
 
