@@ -44,7 +44,9 @@ def test_a_waiting_writer_does_not_take_the_room_that_a_successor_is_owed(start:
             put(cluster, "r", version, MiB)
         # Node 3 has 6 MiB of shards, and room for only half of these 3.
         waiting = start_put(cluster, "r", 13, 6 * MiB)
-        cluster.wait_status("a full node", lambda status: status["nodes"][3]["used_bytes"] > 7.4 * MiB)
+        # The coordinator stops the writer when it hears of this much. A quick one gets a segment further.
+        full = 8 * MiB * 11 / 12
+        cluster.wait_status("a full node", lambda status: status["nodes"][3]["used_bytes"] > full)
         cluster.run("replace", 3, address, *admin)
         cluster.start_node(4)
         cluster.wait_status("repair", lambda status: not waiting.running or (
