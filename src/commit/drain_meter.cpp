@@ -23,9 +23,11 @@ std::optional<Millis> DrainPace::time_for(std::uint64_t stored_bytes) const {
   return Millis(static_cast<Millis::rep>(ms) + 1);
 }
 
-void DrainMeter::hear(NodeId node, std::uint64_t sent_bytes, bool new_session) {
-  const std::uint64_t before = std::exchange(counts_[node], sent_bytes);
+void DrainMeter::hear(NodeId node, const NodeFacts& facts, bool new_session) {
+  const std::uint64_t sent_bytes = facts.sent_bytes;
+  const auto [before, archived] = std::exchange(counts_[node], {sent_bytes, facts.archived_bytes});
   if (new_session) return;
+  if (facts.archived_bytes > archived) moved_ = now_.at;
   if (sent_bytes < before) undone_ += before - sent_bytes;
   if (sent_bytes <= before) return;
   const std::uint64_t redone = std::min(undone_, sent_bytes - before);
@@ -33,8 +35,11 @@ void DrainMeter::hear(NodeId node, std::uint64_t sent_bytes, bool new_session) {
   undone_ -= redone;
   now_.sent += progress;
   under_way_ += progress;
-  if (progress > 0) moved_ = now_.at;
+  // Uploads that will all fail may happen to overlap more than ever, so only a confirmed one ends a stall.
+  if (progress > 0 && !stalled()) moved_ = now_.at;
 }
+
+bool DrainMeter::stalled() const { return busy_ && now_.at - moved_ >= stall; }
 
 void DrainMeter::pass(Millis elapsed, bool busy) {
   busy_ = busy;
@@ -48,11 +53,11 @@ void DrainMeter::pass(Millis elapsed, bool busy) {
   if (now_.at - samples_.back().at >= sample_period) samples_.push_back(now_);
   while (now_.at - samples_.front().at > window) samples_.pop_front();
   // Time at a standstill says nothing of the rate once the drain moves again.
-  if (now_.at - moved_ >= stall) samples_ = {spell_ = now_};
+  if (stalled()) samples_ = {spell_ = now_};
 }
 
 DrainPace DrainMeter::pace() const {
-  DrainPace pace{.sent_bytes = under_way_, .stalled = busy_ && now_.at - moved_ >= stall};
+  DrainPace pace{.sent_bytes = under_way_, .stalled = stalled()};
   const bool spell_tells = spell_.at > samples_.front().at && now_.at - spell_.at >= telling_spell;
   const Sample& from = spell_tells ? spell_ : samples_.front();
   if (const Millis time = now_.at - from.at; time >= shortest_measure)

@@ -19,8 +19,8 @@ struct DrainPace {
 
 class DrainMeter {
  public:
-  /// Takes in a node's count. It starts again when the node does, so a session's first is only a baseline.
-  void hear(NodeId node, std::uint64_t sent_bytes, bool new_session);
+  /// Takes in a node's counts. They start again when the node does, so a session's first are only a baseline.
+  void hear(NodeId node, const NodeFacts& facts, bool new_session);
   /// Idle time does not count towards the rate.
   void pass(Millis elapsed, bool busy);
   /// A version of that size has drained, so its bytes are no longer under way.
@@ -41,7 +41,14 @@ class DrainMeter {
     std::uint64_t sent = 0;
   };
 
-  std::map<NodeId, std::uint64_t> counts_;
+  struct Counts {
+    std::uint64_t sent = 0;
+    std::uint64_t archived = 0;
+  };
+
+  bool stalled() const;
+
+  std::map<NodeId, Counts> counts_;
   std::uint64_t undone_ = 0;  ///< Bytes of failed uploads. Sending as many again is no progress.
   std::uint64_t under_way_ = 0;
   Sample now_;    ///< On a clock that runs only while the drain is busy.

@@ -14,9 +14,7 @@ class DrainPlan {
   void collect();
   /// Starts drains and publications. Call it after commits are decided, and also before serving.
   void advance(bool repairing);
-  void hear(NodeId node, const NodeFacts& facts, bool new_session) {
-    meter_.hear(node, facts.sent_bytes, new_session);
-  }
+  void hear(NodeId node, const NodeFacts& facts, bool new_session) { meter_.hear(node, facts, new_session); }
   void pass(Millis elapsed) { meter_.pass(elapsed, !state_.ledger.unpersisted().empty()); }
   DrainPace pace() const;
   /// Whether this term has read the log to its end, or has tried and failed.

@@ -177,6 +177,7 @@ struct NodeFacts {
   std::string rack;
   std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's voters. Empty while they are changing.
   std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
+  std::uint64_t archived_bytes = 0;   ///< Of uploads that the archive has confirmed.
   std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
   std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
   std::vector<NodeId> catalog_witnesses;      ///< Former voters' nodes that a lagging disk may need to hear.

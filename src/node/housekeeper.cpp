@@ -141,6 +141,7 @@ commit::NodeFacts Housekeeper::facts() {
           node_.own().rack,
           std::move(keeper.seats),
           node_.archive->counters.bytes_sent,
+          node_.archive->counters.bytes_written,
           owed,
           std::move(open),
           std::move(keeper.witnesses)};

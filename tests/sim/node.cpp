@@ -161,7 +161,7 @@ commit::NodeFacts Node::facts() const {
     if (!held.evictable && !disk.testimonies.contains(txn)) facts.unsettled.push_back(txn);
   }
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
-  facts.sent_bytes = sent_bytes;
+  facts.sent_bytes = facts.archived_bytes = sent_bytes;
   facts.catalog_seats = running_->keeper.seats();
   facts.catalog_witnesses = running_->keeper.witnesses();
   return facts;

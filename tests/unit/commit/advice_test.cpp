@@ -104,7 +104,10 @@ TEST_F(Advising, AStalledDrainPromisesNothingUntilItMovesAgain) {
     rig.pass(100ms);
   }
   EXPECT_FALSE(advise(GiB).wait);
-  drain_for(5s, 100 * MiB);
+  drain_for(2s, 100 * MiB);
+  EXPECT_FALSE(advise(GiB).wait) << "an upload that gets further than before may still fail";
+  rig.facts[0].archived_bytes += 32 * MiB;
+  drain_for(3s, 100 * MiB);
   EXPECT_NEAR(wait_s(GiB), 10, 1.5);
 }
 
@@ -131,7 +134,7 @@ TEST(DrainMeter, TheLinkIsFullUntilTheRateFalls) {
   std::uint64_t sent = 0;
   const auto drain_for = [&](Millis time, std::uint64_t bytes_per_s) {
     for (; time > 0ms; time -= 100ms) {
-      meter.hear(0, sent += bytes_per_s / 10, false);
+      meter.hear(0, {.sent_bytes = sent += bytes_per_s / 10}, false);
       meter.pass(100ms, true);
     }
   };
