@@ -122,10 +122,12 @@ void Rank::tick() {
   if (parties_.empty()) unanswered_.reset();
   if (unanswered_) *unanswered_ += tick_period;
   if (unanswered_ && *unanswered_ > home_silence) move();
+  bool watched = false;
   for (auto next = parties_.begin(); next != parties_.end();) {
     Party& party = next++->second;
-    const Millis beat =
-        party.report.writing || !party.verdict ? commit::timing::writer_beat : world_.plan.lease / 5;
+    const bool writes = party.report.writing && !party.decided();
+    const bool busy = writes ? !std::exchange(watched, true) || !party.home_has_keys : !party.verdict;
+    const Millis beat = busy ? commit::timing::writer_beat : world_.plan.lease / 5;
     if (!party.decided() && world_.now() - party.sent >= beat - tick_period / 2) send(party);
     Schedule::Action(party.advance)();
   }

@@ -75,15 +75,19 @@ Standing Home::Seat::wait(const std::function<bool(const Standing&)>& ready, con
   std::unique_lock lock(home_.mutex_);
   const Standing& standing = home_.parties_.at(party_).standing;
   const auto refused = [&] { return home_.trouble_.code == Errc::refused && !standing.verdict; };
-  while (!news_.wait_until(lock, patience.stop, std::min(end, after(tick_period)),
+  const auto patience_left = [&] {
+    const auto out_of_touch = std::chrono::floor<Millis>(Clock::now() - std::max(began, home_.in_touch_));
+    return std::max(patience.timeout, commit::timing::home_silence) - out_of_touch;
+  };
+  while (!news_.wait_until(lock, patience.stop,
+                           std::min(end, after(interruptible() ? tick_period : patience_left())),
                            [&] { return ready(standing) || refused(); })) {
     check_stop(patience.stop);
     lock.unlock();
     check_interrupt();
     lock.lock();
     if (Clock::now() >= end) break;
-    const auto out_of_touch = std::chrono::floor<Millis>(Clock::now() - std::max(began, home_.in_touch_));
-    if (out_of_touch > std::max(patience.timeout, commit::timing::home_silence)) {
+    if (patience_left() <= 0ms) {
       fail(Errc::unavailable, "no answer from the store within {}: {}; `cairn status` shows what is down",
            format_duration(patience.timeout), home_.trouble_.message);
     }
@@ -195,10 +199,15 @@ void Home::tick() {
     session_.links.suspect(node_);
     move();
   }
+  // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
+  bool watched = false;
   for (auto& [id, party] : parties_) {
-    const bool busy = party.report.writing || !party.standing.verdict;
+    if (party.standing.decided()) continue;
+    const auto& writing = party.report.writing;
+    const bool busy =
+        writing ? !std::exchange(watched, true) || !party.standing.home_has_keys : !party.standing.verdict;
     const Millis beat = busy ? commit::timing::writer_beat : lease_ / 5;
-    if (!party.standing.decided() && now - party.sent >= beat - tick_period / 2) send(party);
+    if (now - party.sent >= beat - tick_period / 2) send(party);
   }
   ticking_ = !parties_.empty();
   if (ticking_) {

@@ -142,7 +142,9 @@ Status Writer::abort(std::string_view reason) {
 bool Writer::ready(Millis limit) const {
   return wait_interruptibly(limit, [this](Instant end) {
     std::unique_lock lock(mutex_);
-    return ended_.wait_until(lock, end, [this] { return outcome_.has_value(); });
+    // Even a wait whose end has passed may give up the core, and each `begin` asks every open writer.
+    if (Clock::now() < end) ended_.wait_until(lock, end, [this] { return outcome_.has_value(); });
+    return outcome_.has_value();
   });
 }
 

@@ -175,20 +175,29 @@ TEST_F(Api, WriteOn512RanksAndReadOn2048) {
   const auto key = [](std::uint32_t reader, std::uint32_t n) {
     return std::to_string(reader) + "/" + std::to_string(n);
   };
-  std::vector<cairn::Commit> commits;
-  for (std::uint32_t rank = 0; rank < writers; ++rank) {
-    auto tx = run.begin(1, {rank, writers, "job"}, {.deadline = 300s});
-    for (std::uint32_t block = rank; block < readers * blocks_each; block += writers) {
-      tx.put(key(block / blocks_each, block % blocks_each), noise(block, 4));
+  constexpr std::uint32_t shares = 8;
+  const auto side_by_side = [](const auto& share) {
+    std::vector<std::future<void>> threads(shares);
+    for (std::uint32_t first = 0; first < shares; ++first)
+      threads[first] = std::async(std::launch::async, share, first);
+    for (auto& thread : threads) thread.get();
+  };
+  side_by_side([&](std::uint32_t first) {
+    std::vector<cairn::Commit> commits;
+    for (std::uint32_t rank = first; rank < writers; rank += shares) {
+      auto tx = run.begin(1, {rank, writers, "job"}, {.deadline = 300s});
+      for (std::uint32_t block = rank; block < readers * blocks_each; block += writers) {
+        tx.put(key(block / blocks_each, block % blocks_each), noise(block, 4));
+      }
+      commits.push_back(tx.commit_async());
     }
-    commits.push_back(tx.commit_async());
-  }
-  for (const auto& commit : commits) commit.wait();
+    for (const auto& commit : commits) commit.wait();
+  });
 
   const auto version = run.open(1);
   EXPECT_EQ(version.info().blocks, readers * blocks_each);
-  const auto read_share = [&](std::uint32_t first) {
-    for (std::uint32_t reader = first; reader < readers; reader += 8) {
+  side_by_side([&](std::uint32_t first) {
+    for (std::uint32_t reader = first; reader < readers; reader += shares) {
       ASSERT_EQ(keys(version, std::to_string(reader) + "/").size(), blocks_each);
       std::vector<Words> got(blocks_each, Words(4));
       std::vector<cairn::ReadRequest> requests;
@@ -198,12 +207,7 @@ TEST_F(Api, WriteOn512RanksAndReadOn2048) {
       version.get_many(requests);
       for (std::uint32_t n = 0; n < blocks_each; ++n) ASSERT_EQ(got[n], noise(reader * blocks_each + n, 4));
     }
-  };
-  std::vector<std::future<void>> threads(8);
-  for (std::uint32_t first = 0; first < 8; ++first) {
-    threads[first] = std::async(std::launch::async, read_share, first);
-  }
-  for (auto& thread : threads) thread.get();
+  });
 }
 
 std::string mesh_key(std::uint64_t number) { return "box/" + std::to_string(noise(number)); }
