@@ -194,6 +194,7 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
   const std::uint64_t offset = file.end;
   state_.holdings.resize(file, batch.back()->offset + batch.back()->bytes(), file.records + batch.size());
   lane->writing_bytes = file.end - offset;
+  lane->used_bytes = state_.holdings.used_bytes();
   writing_bytes_ += lane->writing_bytes;
   if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
 
@@ -235,7 +236,8 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
   if (whole && !error) state_.throttle.note_write(lane->writing_bytes, began, Clock::now());
   if (create && lane->handle) file.created = Clock::now();
   if (error) {
-    const std::uint64_t used_bytes = state_.holdings.used_bytes();
+    // A deletion may have ended since the disk said no.
+    const std::uint64_t used_bytes = std::max(lane->used_bytes, state_.holdings.used_bytes());
     if (!file.retired) state_.holdings.resize(file, offset, file.records - batch.size());
     if (lane->handle) state_.holdings.release_bytes(state_.holdings.retire_slack(file));
     handle_failure(*error, batch, used_bytes);
@@ -303,11 +305,12 @@ void Writer::handle_failure(const DiskError& error, const Puts& puts, std::uint6
     state_.fail_disk(error.what());
     return;
   }
+  const bool room_is_coming = state_.holdings.leaving_bytes() > 0;
   std::uint64_t bytes = 0;
   for (const auto& put : puts) {
     bytes += put->bytes();
     if (error.trouble() == Trouble::exhausted) settle(*put, {Errc::unavailable, error.what()});
-    if (++put->refusals == most_refusals) settle(*put, {Errc::buffer_full, error.what()});
+    if (!room_is_coming && ++put->refusals == most_refusals) settle(*put, {Errc::buffer_full, error.what()});
   }
   if (error.trouble() != Trouble::full) return;
   // Until the watcher next asks the file system, suppose that half as much would have fitted.

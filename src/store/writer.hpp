@@ -26,7 +26,7 @@ class Writer {
     Buffer record;
     std::vector<Callback<Done>> waiters;  ///< Empty once it is settled.
     std::uint64_t offset = 0;             ///< In its file, once it has one.
-    unsigned refusals = 0;                ///< By a full file system.
+    unsigned refusals = 0;                ///< By a full file system, while nothing was being deleted.
 
     TxnId txn() const { return header.id.segment.pack.txn; }
     bool staged() const { return is_staged(header.id); }
@@ -43,6 +43,7 @@ class Writer {
     Puts written;                    ///< They wait for the next sync.
     bool writing = false;
     std::uint64_t writing_bytes = 0;
+    std::uint64_t used_bytes = 0;  ///< Of the store, as that write began.
     bool syncing = false;
     bool spoiled = false;  ///< A sync failed, so no later one proves anything.
   };

@@ -103,6 +103,29 @@ TEST_F(Room, AQuotaEvictsThenRefusesThenLifts) {
   for (std::uint32_t number = 0; number < 5; ++number) EXPECT_TRUE(serves(store, shard(2, number), eighth));
 }
 
+TEST_F(Room, AWriteThatFailedJustBeforeADeletionIsTriedAgain) {
+  disk->set_limit(512 * KiB, true);
+  fill(store, 1, 4, eighth);
+  Gate gate(*disk, Op::truncate);
+  auto putting = start_put(store, shard(2, 0), eighth);
+  ASSERT_TRUE(gate.await(1));
+  store.drop(TxnId{1});
+  gate.open();
+  EXPECT_EQ(putting.get(), Errc::ok);
+}
+
+TEST_F(Room, AWriteOutwaitsASlowEvictionUnderAQuota) {
+  disk->set_limit(512 * KiB, true);
+  fill(store, 1, 4, eighth);
+  store.allow_eviction(TxnId{1}, 0);
+  Gate gate(*disk, Op::remove);
+  auto putting = start_put(store, shard(2, 0), eighth);
+  // Each look at the free space, which does not show the quota, has the write tried again.
+  EXPECT_EQ(putting.wait_for(1s), std::future_status::timeout);
+  gate.open();
+  EXPECT_EQ(putting.get(), Errc::ok);
+}
+
 TEST_F(Room, ASyncThatFindsTheDiskFullIsNotRetried) {
   fill(store, 1, 2, eighth);
   store.allow_eviction(TxnId{1}, 0);
