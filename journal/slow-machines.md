@@ -11,12 +11,14 @@ saw nothing, and took it for the last. The second time, two other tests failed. 
 |---|---|---|
 | All three presets side by side, as in CI, with other work beside them | 12 to 15 minutes | Three failures in two rounds, all under ThreadSanitizer |
 | The same with a random first coordinator, where it is usually node 0 | The same | Nothing of its own |
-| The release build with a preloaded library that sleeps at random after waits and syncs, for 15 ms on average and at most 350 | 4 minutes, with cores to spare | One, in the store |
-| All of those at once, at a load average of 900 | Stopped | Nothing of use. A write of 20,000 records outlasted its 90 s, and a restarted member resumed from its disk where its test expects a rejoin |
+| The release build with a preloaded library that sleeps at random after waits and syncs, for 15 ms on average and at most 350 | 4 minutes, with cores to spare | One in the store, and one in the object service, in about six rounds |
+| All of those at once, at load averages of 650 and 900 | Stopped twice | Failures that we put down to starvation, and did not cure. A write of 20,000 records outlasted its 90 s, as did a rejoin in `Storm`. A restarted member resumed from its disk where its test expects a rejoin. Several system tests failed too, and their names were lost with the stopped runs |
+
+Linux shares the cores by session here, and each node of `cairn up` has its own. So on a full machine it is the clients and the unit tests that starve, as they all share one.
 
 ## What it was
 
-We had expected tests with too little patience. None was: no limit had to grow, and four of the six were the product's fault.
+We had expected tests with too little patience. None was: no limit had to grow, and five of the seven were the product's fault.
 
 | Test | Cause | Cure |
 |---|---|---|
@@ -24,6 +26,7 @@ We had expected tests with too little patience. None was: no limit had to grow, 
 | `test_a_full_buffer_is_foreseen_...` | The drain's progress was the highest sum of bytes under way so far. Rejected uploads that overlapped more than before ended the stall for 10 s, in the status, the alert and the advice | Only an upload that the archive confirms ends a stall |
 | `Api.WriteOn512Ranks...` | The ranks took over 300 s to arrive. See below | |
 | `Room.AQuotaEvicts...` | A quota does not show in the free space, so a write was tried again while an eviction was still deleting. If that ended between the failure and its handling, the node guessed its room too low and refused the shard. So it did after 32 such tries | The guess uses the room at the write's start, and tries during a deletion do not count. Two new tests failed before |
+| `test_no_port_serves_a_stranger_...` | One thread of the object service started a thread for each of 4,200 silent connections before it came to a real client. Under ThreadSanitizer that took 15 to 16 s of the client's 20 | Eight threads accept, and strangers' threads have a bound of their own. It then took under 6 s at a load average of 280, but 18 to 21 s at 650 |
 | `test_a_waiting_writer_...` | The test waited for 7.4 MiB on a node. A slow writer is stopped by the coordinator at 7.40, give or take a few pages | It waits for the coordinator's limit. With a writer slowed on purpose, two runs of four were below the old figure, and all passed |
 | `Holders.AreAskedAgain...` | The test's stand-in said that a member held the record before it had applied it | It looks at the reply first |
 
