@@ -4,11 +4,11 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made six times, and changed no product code itself.
+each promise were broken. It has been made seven times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf, and again at 56fa8cb and 6692568. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb, 6692568 and d4c707e. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -98,6 +98,11 @@ Read at commit a8f44bf, and again at 56fa8cb and 6692568. Rules are those of [th
 | A request that the archive forgot is sent again | None | `test_a_request_that_the_archive_forgot_...` |
 | A failed search for strays shows in the status | None | `Sweeps.AFailedListing...`, `Sweeps.AFailureIsNotHidden...` |
 | Fortran names an existing ID of 2^63 or more, and refuses it as a new ID or a bound | None | `tests/installed/fortran/languages.f90` |
+| `cairn up` asks for a recovery when the coordinator has outlived its catalog | None | `test_up_asks_for_recovery_...` |
+| **A rejected share** gives way to repair, for at most 60 s a try | The harness waits for health, with large versions | `FailedShare.*`; `bench/repair.sh` times it |
+| The drain shows as stalled until an upload is confirmed | None | `Advising.AStalledDrain...` |
+| Finished ranks of one process keep their leases, and all hear the outcome | `every_call_ends`, for a process with several open versions | `Api.WriteOn512Ranks...`, without faults; the simulator |
+| **A quota** refuses no shard for which an eviction is making room | None | `Room.AWriteOutwaits...`, `Room.AWriteThatFailed...`. [Not if all deletions are slow](#a-quota-with-slow-deletions) |
 
 ## What nothing checks
 
@@ -115,7 +120,108 @@ Read at commit a8f44bf, and again at 56fa8cb and 6692568. Rules are those of [th
 - **`buffered` under random faults.** The histories record it, but no rule reads it.
 - **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
+- **What etcd does with two leaders in one election,** which [the rules allow](#two-leaders-in-one-election) after one old disk. The Spin model leaves that out.
+- **Rejected uploads in the simulator.** Its count of sent bytes never falls, so no share gives way there.
+- **Many ranks in one process under faults, and a quota on real processes.** Only the seventh check ran those.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
+
+## The seventh check
+
+It ran at d4c707e, after the changes to `cairn up`, the drain, the beats of waiting ranks and the shard store under a quota. No run lost an acknowledged version
+or gave a wrong byte. It has two open findings, neither of which those changes caused. **It had no run on real machines,** as none could be started, so no power was cut.
+
+### Two leaders in one election
+
+Of the simulator's seeds 6,000,000 to 6,029,999, one fails: "the catalog needs a recovery after 1 lost disks". `cairn-sim --first 6006498 --trace` replays it at d4c707e.
+
+| Time, ms | Event |
+|---|---|
+| 3251 | Node 0 has restarted and lost its seat. The voters are 1, 2 and 3 |
+| 3860 | Node 2 is cut off. Nodes 0 and 4 are promoted without it, and neither roster settles |
+| 4326 | Node 3's disk goes back to the three voters, and all lose power |
+| 5048 | Nodes 0, 1 and 4 have resumed. Node 0 leads in election 2, and is cut off at 5514 |
+| 5688 | Nodes 2 and 3 have resumed too. They are a majority of the three voters that their disks know, so **node 2 also leads in election 2** |
+| 6012 | Node 2 is cut off. Node 0 returns and removes it, and by 7187 new records are guarded |
+| 7219 | Node 2 is back, and its log has replaced the others'. The floor shows the loss, and the nodes ask for `cairn recover` |
+
+The last step is the model's. Its `Raft::replicate` lets any leader of the same election replace a whole log, even a leader that the follower has removed. Real etcd has an error for a message from a removed member.
+In a copy of the model whose followers ignore such a leader, the trace is the same until 7187, and all 30,000 seeds pass.
+
+The two leaders, though, come from the real rules. `resumers` starts an older disk if it is needed and no *removed* member of its voters runs. Here none was removed: the voters only grew, twice.
+`regrown_settles` keeps records from being guarded meanwhile, but does not prevent the election. Raft assumes one leader for each election, and compares logs only by index and election.
+So real members might panic or diverge, and [the Spin model](model.md#limits-of-the-models) leaves that case out. We did not try it on real etcd. Mending the simulator alone would hide the question.
+
+That copy found two leaders in 2 of the 30,000 seeds; the other had lost five disks. The catalog's code and its model have not changed since the sixth check.
+
+### A quota with slow deletions
+
+Four local nodes of 64 MiB got a preloaded library that fails writes beyond 12 MiB of shards with `EDQUOT`, and delays each deletion of a shard file. Up to eight versions of 8 MiB were put and persisted in turn,
+so the fourth needs an eviction.
+
+| A deletion takes | At d4c707e | With 873a260 undone |
+|---|---|---|
+| 10 ms | All commit, within 1.5 s each | The same |
+| 50 ms | All commit, within 3.9 s | Within 3.1 s |
+| 150 ms | **Version 4 is aborted** at its deadline, after 104 s, with 1,821 empty files | Version 5 still waited after 4 minutes, with 5,356 |
+| 700 ms | **The same** after 84 s, with 10,316 | Version 4 still waited after 4 minutes, with 13,297 |
+| 150 or 700 ms, but no time for an empty file | All commit, within 1.8 and 6.9 s | Not run |
+
+Every 250 ms the watcher raises the ceiling again from the free space, which does not show the quota. The waiting puts are then tried again, each lane in a new file, and fail. That made about 24 empty files a second on a node.
+One thread deletes files in order, so the next eviction waits behind all of them, and more are made meanwhile. The last row confirms that cause.
+
+Nothing is lost, but where the next version was tried it was aborted too, and the message blames the rank: "no progress from rank 0". So 873a260 did not cause the stall, but cures only a slow eviction among quick deletions.
+`Room.AWriteOutwaits...` cannot show this, since its gate opens for all deletions at once. Not raising the ceiling while bytes are leaving might cure it; we did not try.
+
+Two earlier rounds ran at load averages of 300 to 700. The first had no delay, which passed, and 700 ms, which showed the stall: one `put` ran into its timeout of 100 s, and the next into the deadline.
+The second had the table's first four rows. Its 10 and 50 ms passed in both builds, and at 700 ms versions 4 and 5 failed at d4c707e. The other three cases had not ended when it was stopped after 8 minutes.
+
+### What else the changes could break
+
+Each case ran once on loopback, unless it gives two figures.
+
+| Suspicion | Trial | Outcome |
+|---|---|---|
+| Drain and repair wait for each other | The archive rejects a version of 32 MiB, and a wiped node returns with too little room. Then uploads are taken | Persisted 0.9 and 0.9 s later; with room, 0.4 s. A repair that finds no room ends its pass, and so holds nothing back |
+| Waiting ranks lose their leases | 200 finished ranks in one process wait for another, while each of 5 nodes is paused in turn, or killed. Leases of 3 s, 10 s and 10 minutes | All commit in all six cases, within 0.8 s of the last rank's start |
+| They miss their timeout | All nodes are paused, with a timeout of 5 s | All say "outcome unknown" after 5.5 s |
+| Their death is missed | The process is stopped, or gets SIGINT | Aborted after 8.9 s, or 1.6 s |
+| Ctrl-C is late | SIGINT to a `cairn put` that waits for another rank | It ends in 0.02 s. Python was not tried |
+| `cairn up` times out | 0, 1 or 3 members of the catalog are wiped, but not the coordinator | Serving after 0.4 and 1.6 s; it asks for a recovery after 7.9 s |
+| `STALLED` flaps or sticks | Uploads are rejected, then taken at 2 MB/s | Shown in 30 looks of 30, and gone after 0.7 s |
+| A put under a quota never ends | Quick deletions; a version that cannot fit; a full buffer | Refused with exit code 5, or it waits for the drain and commits |
+
+### The changed tests
+
+| Change | As strict as before? |
+|---|---|
+| `test_room.py` waits for 7.33 MiB on the node, not 7.4 | Yes. That only sets the scene, at the coordinator's own limit. With a successor's reserve for open versions set to zero, it failed three runs of three; unchanged, it passed three |
+| `quorum_test.cpp` counts only members that have the record | Yes, and right. The real test of a reply also reads the value, and the same refusal and floor are demanded |
+| `advice_test.cpp` needs a confirmed upload to end a stall | Stricter. It gains a demand and keeps the tolerance, and it fails with the old rule |
+| `rig.hpp` can fail drains and hold repairs | Yes. Both are off in the older tests |
+| The simulated rank beats less when it only waits | Yes. It is the client's rule, and harder on leases. A simulated process has only one rank's few open versions |
+| The simulated node counts every sent byte as confirmed | Yes, since it counts no others. So neither new rule of the drain runs there |
+| `api_test.cpp` begins its 512 ranks from eight threads | The same assertions, and it now tests `begin` side by side. But no test bounds the time that 47f4cab cured. From one thread, 512 ranks took 1.6 s |
+
+### Every run
+
+Each ran once, and all passed. The first, second and fourth rows ran at load averages of 130 to 410.
+
+| Seeds | Kinds | Faults | Aimed at the coordinator |
+|---|---|---|---|
+| 6000 to 6005 | 33 kills, 32 partitions, 25 changes, 23 pauses, 19 wipes, 18 roll-backs | 150 | 71 |
+| 6100 to 6102 | 17 changes; 13 kills and pauses during one | 30 | 14 |
+| 6200, 6201 | 18 faults of a rack, 6 lost disks | 24 | 13 |
+| 6300 | Usual, with 12 MB versions | 20 | 8 |
+
+All eight planted bugs were caught.
+
+In place of power cuts, two runs on 8 nodes in network namespaces killed all nodes three times: twice while the archive rejected uploads, the first time with the coordinator's disk lost, and then
+together with the archive. Both were read, settled, counted and checked with `--outages`, with no violation. They were small, at load averages up to 680: seed 6400 acknowledged 93 versions and had 505 reads,
+and 6401, with 12 MB versions, 78 and 399. A kill keeps the page cache, so they say nothing about syncs.
+
+The sixth check's slow repair was timed with `bench/repair.sh`, three runs at a time. [Testing](../docs/testing.md#one-machine) has eight of the nine. The ninth was a control in which no share gives way.
+With the disk lost after 30 s it took 88 s, beside runs of 42 and 51 s. The rest of the drain took 19 to 24 s, and `cairn verify` passed each time. Only the wiped node ever counted as down, but so it was
+in the control. The false failures of the real machines are therefore not shown to be cured.
 
 ## The sixth check
 
@@ -557,7 +663,24 @@ coordinator. The two commits' source differs only in the fix above.
 
 ## Earlier results
 
-The manual had these before the sixth check. On one machine:
+The manual had these before the seventh check, at 6692568. On one machine, where no instance failed and `plant` caught all eight bugs:
+
+| `run` with | Faults | Versions acknowledged | Reads |
+|---|---|---|---|
+| `--instances 6 --faults 25 --seed 5000` | 150 | 7,007 | 63,802 |
+| `--instances 3 --faults 10 --seed 5100`, with changes and faults during them | 30 | 1,867 | 11,883 |
+| `--instances 2 --faults 12 --seed 5200`, with the faults of racks and disks | 24 | 658 | 6,252 |
+| `--faults 20 --seed 5300 --version-bytes 12000000` | 20 | 637 | 9,980 |
+
+On eight machines with links of 200 Mbit/s, after `cairn bench --ranks 8 --bytes 1280MiB` had written one version in 10 s and a node had lost its disk:
+
+| The archive | Other writes | Until it is repaired |
+|---|---|---|
+| Takes 100 kB/s | None | 41 s |
+| Rejects every upload | None | 129 s |
+| Rejects every upload | Versions of 1 MiB, one after another | 94 s. Once uploads were taken, the drain took 45 s under those writes |
+
+It had these before the sixth check. On one machine:
 
 | `run` with | Commit | Faults | Versions acknowledged | Reads | Instances that failed |
 |---|---|---|---|---|---|
