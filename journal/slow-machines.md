@@ -25,7 +25,7 @@ We had expected tests with too little patience. None was: no limit had to grow, 
 | `test_a_loss_beyond_parity_...` | Three of the catalog's five disks were lost, but not the coordinator's. For some seconds all nodes still followed it, so `cairn up` took the cluster to serve, and then asked it a question for two minutes. Node 0 usually coordinates, and the test wipes that | `up` also wants the coordinator's answer. A new test spares the coordinator, and failed four times of four before |
 | `test_a_full_buffer_is_foreseen_...` | The drain's progress was the highest sum of bytes under way so far. Rejected uploads that overlapped more than before ended the stall for 10 s, in the status, the alert and the advice | Only an upload that the archive confirms ends a stall |
 | `Api.WriteOn512Ranks...` | The ranks took over 300 s to arrive. See below | |
-| `Room.AQuotaEvicts...` | A quota does not show in the free space, so a write was tried again while an eviction was still deleting. If that ended between the failure and its handling, the node guessed its room too low and refused the shard. So it did after 32 such tries | The guess uses the room at the write's start, and tries during a deletion do not count. Two new tests failed before |
+| `Room.AQuotaEvicts...` | A quota does not show in the free space, so a write was tried again while an eviction was still deleting. If that ended between the failure and its handling, the node guessed its room too low and refused the shard. So it did after 32 such tries | The guess uses the room at the write's start, and tries during a deletion do not count. Two new tests failed before. [The seventh check](promise-check.md#a-quota-with-slow-deletions) then showed that those tries can bury the eviction, so the guess no longer rises while files await deletion |
 | `test_no_port_serves_a_stranger_...` | One thread of the object service started a thread for each of 4,200 silent connections before it came to a real client. Under ThreadSanitizer that took 15 to 16 s of the client's 20 | Eight threads accept, and strangers' threads have a bound of their own. It then took under 6 s at a load average of 280, but 18 to 21 s at 650 |
 | `test_a_waiting_writer_...` | The test waited for 7.4 MiB on a node. A slow writer is stopped by the coordinator at 7.40, give or take a few pages | It waits for the coordinator's limit. With a writer slowed on purpose, two runs of four were below the old figure, and all passed |
 | `Holders.AreAskedAgain...` | The test's stand-in said that a member held the record before it had applied it | It looks at the reply first |

@@ -10,6 +10,7 @@ void Janitor::tend(File& file) {
   if (file.busy) return;
   const std::shared_ptr<File> kept = file.shared_from_this();
   if (file.retired) {
+    ++state_.deletions;
     post([this, kept] { remove(*kept); });
   } else if (file.held == 0) {
     discard(file);
@@ -185,6 +186,7 @@ void Janitor::remove(File& file) {
   const Guard guard(state_);
   if (error) state_.fail_disk(error->what());
   state_.holdings.release(file);
+  --state_.deletions;
   deleted_.notify_all();
   state_.wake_writer();
 }

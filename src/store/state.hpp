@@ -24,6 +24,7 @@ struct State {
   Holdings holdings{tuning};
   Throttle throttle{tuning};
   std::uint64_t ceiling_bytes = 0;  ///< What the file system seems able to give, the used bytes included.
+  std::size_t deletions = 0;        ///< Files that wait for the janitor.
   std::uint64_t damage = 0;
   std::string disk_failure;
   Instant checkpoint_seen;  ///< When a put or read of that priority last came.

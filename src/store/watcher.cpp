@@ -29,7 +29,10 @@ void measure_room(State& state) {
   const std::uint64_t used_before = used_bytes();
   const std::uint64_t free_bytes = state.disk->free_bytes();
   const Guard guard(state);
-  state.ceiling_bytes = std::max(used_before, state.holdings.used_bytes()) + free_bytes;
+  const std::uint64_t ceiling = std::max(used_before, state.holdings.used_bytes()) + free_bytes;
+  // The free space may hide a quota. Each write that then fails leaves a file to delete, and evictions queue
+  // behind those.
+  state.ceiling_bytes = state.deletions > 0 ? std::min(ceiling, state.ceiling_bytes) : ceiling;
   state.wake_writer();
 }
 

@@ -120,8 +120,9 @@ TEST_F(Room, AWriteOutwaitsASlowEvictionUnderAQuota) {
   store.allow_eviction(TxnId{1}, 0);
   Gate gate(*disk, Op::remove);
   auto putting = start_put(store, shard(2, 0), eighth);
-  // Each look at the free space, which does not show the quota, has the write tried again.
   EXPECT_EQ(putting.wait_for(1s), std::future_status::timeout);
+  // The free space does not show the quota. A try after each look at it would leave a file each time.
+  EXPECT_LE(disk->names_ending(".shards").size(), 5U);
   gate.open();
   EXPECT_EQ(putting.get(), Errc::ok);
 }
