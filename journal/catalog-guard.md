@@ -189,3 +189,21 @@ proof that it had served, and dropped the two. A halted coordinator now gives no
 ## Still open
 
 - A claim loads about 36,000 records a second from one member. Pages could be fetched from several at once.
+
+## Two majorities after growing twice
+
+[The seventh check](promise-check.md#two-leaders-in-one-election) found one seed in 30,000 with two leaders in one election. Three voters had grown to five while one lagged, and a second
+disk went back. Three of five elected one leader, and the two old disks, as two of three, another. We had guarded the records against that pair (`regrown_settles`), and taken its election to be harmless.
+But Raft tells logs apart by index and election alone, so two leaders of one election may leave members with different records.
+
+| Option | Verdict |
+|---|---|
+| The simulator's followers ignore a removed leader, as etcd's do | All seeds pass, and the two leaders remain. Not kept |
+| Only one disk of three voters may run, if it is two or more changes behind | Not kept. After a voter came and went, the three could wait for each other for ever |
+| The same, but only among five voters | Kept. No other two sizes have majorities that miss each other, unless a removed member runs, which `removed_stopped` covers |
+
+The seed passes with the simulator unchanged, as do the other seeds from 6,000,000 to 6,199,999. The price is a wait if one of the three newer disks is on a dead node, and another has forgotten its promotion.
+The Spin model has no such rule. The rule only forbids starts, so the model's results on safety still hold.
+
+A related case is open, by reasoning only. A disk that goes back forgets its vote. If all then restart, it resumes and might vote again in the same election, though the first leader has by then
+stopped. A record that one leader left unguarded could then stay on some members and not on others. No seed has shown harm from that, and we have not tried it on real etcd.

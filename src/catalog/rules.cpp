@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace cairn::catalog {
 namespace {
@@ -268,6 +269,12 @@ std::vector<NodeId> resumers(const View& view) {
   std::ranges::sort(waiting, std::greater(), [&](const Seat& seat) {
     return std::tuple(knows.is_current(disk_of(seat).roster), disk_of(seat).roster.index, seat.node);
   });
+  // Two of three voters are a majority that shares no member with one of five, so both could elect at once.
+  const auto outgrown = [&](const Seat& seat) {
+    return voters.size() >= full_members && disk_of(seat).roster.voters().size() <= min_members;
+  };
+  const auto runs_from_disk = select(view, select(view, voters, runs), has_disk);
+  bool one_outgrown = std::ranges::any_of(runs_from_disk, outgrown);
   std::vector<NodeId> chosen;
   std::size_t ahead = running;  // Those that rest included, so that the order is the same for every keeper.
   for (const Seat& seat : waiting) {
@@ -276,7 +283,9 @@ std::vector<NodeId> resumers(const View& view) {
     const bool needed = running + chosen.size() < wanted;
     // If the removal has settled, at most one old disk is this far ahead, and two votes elect nobody.
     const bool alone = ahead++ < wanted && knows.changes_since(disk.roster) == 1;
-    const bool harmless = old_voters_accounted_for(view, disk) && (alone || removed_have_stopped(view, disk));
+    const bool second = outgrown(seat) && std::exchange(one_outgrown, true);
+    const bool harmless =
+        !second && old_voters_accounted_for(view, disk) && (alone || removed_have_stopped(view, disk));
     if (!rests(seat) && (knows.is_current(disk.roster) || (needed && harmless))) chosen.push_back(seat.node);
   }
   return chosen;

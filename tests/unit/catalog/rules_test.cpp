@@ -191,6 +191,18 @@ TEST(Rules, ADiskTwoChangesBehindWaitsToSeeEveryRemovedMemberStopped) {
   EXPECT_THAT(resumers_with_old("DDDDD"), UnorderedElementsAre(0, 1, 2));
 }
 
+TEST(Rules, TwoDisksOfThreeVotersNeverRunTogetherAmongFive) {
+  const auto resumers_with_old = [](std::string_view states) {
+    View view = view_of(states, roster_of(5, 12));
+    view.reports[0].disk.roster = view.reports[1].disk.roster = roster_of(3);
+    return resumers(view);
+  };
+  EXPECT_THAT(resumers_with_old("DDDDD"), UnorderedElementsAre(1, 2, 3, 4));
+  // Node 4 may lead, elected by 2 and 3.
+  EXPECT_THAT(resumers_with_old("DDRRx"), UnorderedElementsAre(1));
+  EXPECT_THAT(resumers_with_old("RDRDx"), UnorderedElementsAre(3));
+}
+
 TEST(Rules, ARestingDiskMakesNoRoomForASecondOldOneBesideARemovedMember) {
   const auto resumers_with_old = [](std::string_view states) {
     View view = view_of(states, roster_of(4, 11));
