@@ -30,6 +30,9 @@ We had expected tests with too little patience. None was: no limit had to grow, 
 | `test_a_waiting_writer_...` | The test waited for 7.4 MiB on a node. A slow writer is stopped by the coordinator at 7.40, give or take a few pages | It waits for the coordinator's limit. With a writer slowed on purpose, two runs of four were below the old figure, and all passed |
 | `Holders.AreAskedAgain...` | The test's stand-in said that a member held the record before it had applied it | It looks at the reply first |
 
+A whole run of CI beside other work then failed two more, both for a starved client. `Api.ABlockOver4GiB` outlasted its 360 s under ThreadSanitizer, so the API's tests now get a session, and with it
+a share of the cores, of their own. A Python test was interrupted while it still made its 48 MiB of data, before its version began; it now makes them first.
+
 ## Hundreds of ranks in one process
 
 The time to begin 512 ranks grew with their square. We first blamed the heartbeats: each finished rank beat five times a second and woke ten times. Curing that halved the CPU time and hardly

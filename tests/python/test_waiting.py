@@ -84,7 +84,8 @@ def test_waits_for_the_archive_and_for_room(small_cluster: Path) -> None:
         interrupt(lambda: run.persist(2))
         with pytest.raises(cairn.BufferFull), run.begin(3, when_full="refuse") as tx:
             tx.put_stream("key", iter(lambda: values.data, None))
-        interrupt(lambda: save(run, 4, key=noise(6 * MiB, dtype="i8")), after_s=2)
+        too_much = noise(6 * MiB, dtype="i8")
+        interrupt(lambda: save(run, 4, key=too_much), after_s=2)
     assert_same(block.read(), values)
     assert run.outcome(4).state == "aborted"
 

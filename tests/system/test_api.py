@@ -12,4 +12,6 @@ NAMES = [".".join(parts) for parts in re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)"
 
 @pytest.mark.parametrize("name", NAMES)
 def test_api(shared: Cluster, name: str) -> None:
-    assert "[  PASSED  ] 1 test" in shared.run(f"--gtest_filter={name}", program="api_test").text
+    # Linux shares the cores by session, and each node has its own. These need their share on a full machine.
+    done = shared.run("--wait", BIN / "api_test", f"--gtest_filter={name}", program="/usr/bin/setsid")
+    assert "[  PASSED  ] 1 test" in done.text
