@@ -4,11 +4,11 @@
 
 The tests and the checker were written alongside the code, so they could share its blind spots. This check starts
 from the other end: what the design, the README and `docs/` promise about data and answers, and what would notice if
-each promise were broken. It has been made seven times, and changed no product code itself.
+each promise were broken. It has been made eight times, and changed no product code itself.
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf, and again at 56fa8cb, 6692568 and d4c707e. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -102,7 +102,8 @@ Read at commit a8f44bf, and again at 56fa8cb, 6692568 and d4c707e. Rules are tho
 | **A rejected share** gives way to repair, for at most 60 s a try | The harness waits for health, with large versions | `FailedShare.*`; `bench/repair.sh` times it |
 | The drain shows as stalled until an upload is confirmed | None | `Advising.AStalledDrain...` |
 | Finished ranks of one process keep their leases, and all hear the outcome | `every_call_ends`, for a process with several open versions | `Api.WriteOn512Ranks...`, without faults; the simulator |
-| **A quota** refuses no shard for which an eviction is making room | None | `Room.AWriteOutwaits...`, `Room.AWriteThatFailed...`. [Not if all deletions are slow](#a-quota-with-slow-deletions) |
+| **A quota** refuses no shard for which an eviction is making room | None | `Room.AWriteOutwaits...`, `Room.AWriteThatFailed...` |
+| **Among five voters,** at most one member runs from a disk that has three | None | `Rules.TwoDisksOfThreeVoters...`. [Not in every case](#the-rule-on-disks-of-three-voters) |
 
 ## What nothing checks
 
@@ -120,15 +121,124 @@ Read at commit a8f44bf, and again at 56fa8cb, 6692568 and d4c707e. Rules are tho
 - **`buffered` under random faults.** The histories record it, but no rule reads it.
 - **Damaged bytes and a lying archive under random faults.** Only fixed tests cause them.
 - **The rules of retention and the credentials after `recover`,** which the manual says are forgotten.
-- **What etcd does with two leaders in one election,** which [the rules allow](#two-leaders-in-one-election) after one old disk. The Spin model leaves that out.
+- **What etcd does with two leaders in one election,** which [the rules still allow](#the-rule-on-disks-of-three-voters) after one old disk. The Spin model leaves that out, and the oracle does not look for it.
 - **Rejected uploads in the simulator.** Its count of sent bytes never falls, so no share gives way there.
-- **Many ranks in one process under faults, and a quota on real processes.** Only the seventh check ran those.
+- **Many ranks in one process under faults, and a quota on real processes.** The seventh check ran both, and the eighth the quota.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
+
+## The eighth check
+
+It ran at 3e83edd, after the fixes for the seventh's two findings. No run lost an acknowledged version or gave a wrong byte, also under real power cuts.
+The stall under a quota is cured, and seed 6,006,498 passes. Three findings are open:
+
+- [One new seed fails](#a-founding-on-nodes-that-retire): a recovery seats two nodes that then retire, and the catalog waits without asking for another.
+- [Two leaders in one election remain possible](#the-rule-on-disks-of-three-voters), and the new rule can make a catalog wait although all nodes are alive.
+- [Live nodes still count as down](#repair-on-capped-links) for a moment when the drain runs on capped links.
+
+### A founding on nodes that retire
+
+Of the simulator's seeds 7,000,000 to 7,049,999, one fails: "no progress: a new version does not commit". `cairn-sim --first 7035775 --trace` replays it at 3e83edd.
+
+| Time, ms | Event |
+|---|---|
+| 8353 | The catalog halts, since another cluster was recovered from its archive. Nodes 0 and 1 are being replaced |
+| 11131 | A recovery has founded incarnation 3 |
+| 11284 | Node 3 follows the new term, but still shows the old halt. So the simulated operator recovers again |
+| 11746 | Node 3 founds incarnation 4 on nodes 0 to 4. Every version is persisted by now |
+| 11892 | Incarnation 3 has not heard of that, and retires nodes 0 and 1. They are switched off at 12053 |
+| 12378 | Three of the five founders have disks, and four are needed. The only complaint is "the catalog is being founded" |
+| 55284 | The operator recovers a third time, too late for the last of four tries to write |
+
+There are two causes. `Relay::follow` keeps the old term's halt until the first ruling of the new one. And `plan_founding` seats nodes that are leaving, while `founding_failed`
+takes a silent founder to have its seat, even one that has retired. The new rule has no part in it, as no disk in this seed has three voters.
+
+The real `cairn recover` first asks the coordinator, and replaces nothing if that answers. The simulated one does not ask, so real nodes need closer timing to get here. We did not try it on them.
+
+### The rule on disks of three voters
+
+It stops the two leaders of seed 6,006,498. At 5545 ms only node 2 resumes; node 1 then leads in election 3, and node 3 loses its seat.
+
+**One disk that is emptied or goes back does not make it wait.** A fifth voter is promoted only while three of four have current disks, so at most one disk lags at three voters, and one more can go back.
+The other three and one of those two are the four that are needed. We called `resumers` on 4,384 such states, from a history of six rosters with all nodes answering. Each gave four or more resumers, and never two old disks.
+
+But three views show gaps. They were made up and given to the real function; no run has reached them. The voters grew from 1, 2 and 3 to five, and nodes 2 and 3 have disks of three.
+
+| View | Resumers | At d4c707e | So |
+|---|---|---|---|
+| Node 2's disk is the newer, but its etcd cannot start | 0, 1, 4 | Also 3 | **A new wait.** A resting disk takes the one place. If 0 and 1 have forgotten the last promotion, they are two of four, and nobody is elected |
+| Node 3's disk is from an earlier three, without node 2. Node 2 has resumed, and is silent | 0, 1, 4, 3 | The same | Both old disks run, as only a node that answers takes the place |
+| Nodes 0 and 4 are silent, and no other keeper has heard of the fifth voter | 1, 2, 3 | The same | Both old disks run, as the rule needs five known voters. Nodes 0 and 4 can resume later, if node 2 is then silent |
+
+The first takes only one failed disk, if that is both old and damaged, and lasts until someone acts. With that member's data gone, node 3 resumes.
+[The manual](../docs/catalog.md#a-nodes-own-member-decide_member-resumers) says that at most one such member runs, which the other two rows contradict.
+
+**A forgotten vote also gives two leaders,** one after the other. [The journal of the guard](catalog-guard.md#two-majorities-after-growing-twice) had that by reasoning only. We searched the traces of all 50,000 seeds
+for an election that two nodes won. Leaving out 26 foundings that were begun again, there are two: 7,031,287 and 7,036,520. Each has three voters, one disk that went back, and a power cut.
+Both pass. In the second, node 3 kept the first leader's entries 41 and 42 while the second leader wrote its own, and it was removed without having resumed.
+The model replaces whole logs, so it cannot show what etcd would do with such a member.
+
+### The quota again
+
+The [seventh check's trial](#a-quota-with-slow-deletions) was repeated with a new library of the same kind, at a load average of 95. It was not run on the old build.
+
+| A deletion takes | Versions of 8 MiB | Slowest `put` | Writes that met the quota | Empty files made |
+|---|---|---|---|---|
+| 150 ms | All 8 commit, and read back right | 1.5 s | 51 | 23 |
+| 700 ms | The same | 5.7 s | 31 | 10 |
+
+`Room.AWriteOutwaitsASlowEvictionUnderAQuota` keeps both its demands and gains one, so it is stricter. It allows one file beyond the four that were filled, in a second that has some 200 looks at the free space.
+It passes; we did not undo the fix to see it fail. The write is no longer tried 32 times there, so that test no longer covers the rule that tries during a deletion do not count.
+
+### Power cuts
+
+One cluster ran the rows at 3e83edd in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, each once, and all passed. One generator ran `load` for 240 s with seed 7400, and
+then for 100 s with 7410. The first was checked without `--outages`.
+
+| Time | Fault |
+|---|---|
+| 21 s, 29 s | The coordinator loses power for 4 s, and the next one for 3 s |
+| 50 s | The coordinator loses power and its disk, under an open `put`. `cairn wait` exits 6 and names that version, which then commits |
+| 83 s | What the coordinator would get is lost for 9 s |
+| 107 s | The coordinator is paused for 12 s |
+| 138 s | The coordinator is isolated for 9 s, and loses power during that |
+| 154 s | What another node sends is lost for 6 s |
+| 168 s | The coordinator loses power and its disk, with over 1,000 versions unpersisted. They are repaired in 14 s |
+| 195 s | The coordinator is cut off from the clients and the archive for 7 s |
+
+- In the second load, all nodes lost power at 16, 41 and 65 s. The first cut took the coordinator's disk under an open `put`, and `cairn wait` again waited for it.
+- The read after those cuts was judged with the other final reads discounted, and got all 3,502 kept versions.
+- The census found their indexes and the two of the `put`s, and the packs of 233 pruned versions. The checker objects to those two, which no history has, and to nothing else.
+- There was no `recover`, no change of the nodes, no rack, no old disk, and no wait for room.
+
+### Repair on capped links
+
+The same cluster then got links of 200 Mbit/s, and an archive that rejected uploads. Twice, `cairn bench` wrote 1.25 GiB in 10 s, and a node without a seat lost power and its disk. `cairn verify` passed after each.
+
+| The disk is lost after | Repair | The rest of the drain | Live nodes that counted as down |
+|---|---|---|---|
+| 1 s | 44 s; 129 s in the sixth check | 25 s | One for 1.4 s, during the repair |
+| 30 s | 61 s | 30 s | One for 0.5 s before any node had failed, one for 0.07 s during the repair, and one for 0.13 s just after uploads were taken |
+
+So repair is faster, but the false failures are not cured. In the second run `cairn wait` also said three times that the catalog was not at full strength. No seat or coordinator changed.
+Two of the four came with no repair running, so the drain alone can cause them. Its traffic probably delays a node's beats beyond 1 s; we did not measure that.
+
+### On one machine
+
+Each ran once, at load averages of 190 to 250. [Testing](../docs/testing.md#one-machine) has the figures.
+
+| Run | Outcome |
+|---|---|
+| Seeds 7000 to 7005, with 15 of the usual faults each | All pass |
+| Seeds 7100 and 7101, with 15 wipes, roll-backs, restarts and additions each | Both pass |
+| The simulator's seeds 7,000,000 to 7,049,999, and again with `--trace` | [One fails](#a-founding-on-nodes-that-retire), both times |
+
+`plant`, the faults of racks, the faults during changes and large versions were not repeated.
 
 ## The seventh check
 
 It ran at d4c707e, after the changes to `cairn up`, the drain, the beats of waiting ranks and the shard store under a quota. No run lost an acknowledged version
-or gave a wrong byte. It has two open findings, neither of which those changes caused. **It had no run on real machines,** as none could be started, so no power was cut.
+or gave a wrong byte. It had two findings, neither of which those changes caused. Since then, dec1487 has [cured the stall under a quota](#the-quota-again), and 3e83edd
+[the failing seed, though not every case of two leaders](#the-rule-on-disks-of-three-voters). **It had no run on real machines,** as none could be started, so no power was cut.
 
 ### Two leaders in one election
 
@@ -281,7 +391,7 @@ All eight planted bugs still fitted the source, and were caught. The simulator p
 
 ### On real machines
 
-One cluster ran the rows at 6692568 in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, each once, and all passed. Two generators ran `load` for 300 s with seeds
+One cluster ran the rows at 6692568 in [the earlier results](#earlier-results), in that order, each once, and all passed. Two generators ran `load` for 300 s with seeds
 5400 and 5401, and then for 75 s with 5410 and 5411. The first pair was checked without `--outages`.
 
 | Time | Fault |
@@ -662,6 +772,22 @@ Each ran once. The first had 263 kills, 237 pauses, 284 partitions, 165 wipes an
 coordinator. The two commits' source differs only in the fix above.
 
 ## Earlier results
+
+The manual had these before the eighth check. On one machine at d4c707e, `run --instances 6 --faults 25 --seed 6000` had 150 faults, 4,249 acknowledged versions and 22,212 reads, and passed. The simulator:
+
+| Seeds | Commit | Simulated seconds | Faults | Commits | Terms | Disks rolled back | Recoveries | Retirements | Seeds that failed |
+|---|---|---|---|---|---|---|---|---|---|
+| 6,000,000 to 6,029,999 | d4c707e | 406,149 | 249,170 | 596,895 | 74,391 | 7,770 | 6,148 | 29,573 | 1: after an old disk and a power cut, the catalog had two leaders. The model of Raft let the removed one erase confirmed records |
+
+On eight machines, with a spare and two generators:
+
+| Faults | Commit | Versions acknowledged | Reads | Violations |
+|---|---|---|---|---|
+| 5 power cuts, 1 of them with the disk lost and 1 during a replacement; 4 partitions, 2 of them one way; a pause. 6 hit the coordinator | 6692568 | 7,212 | 33,046 | 0 |
+| All lose power twice while the archive rejects uploads, the first time with a disk lost; then once more, together with the archive | 6692568 | 1,511 | 7,314 | 0 |
+| Both loads are read again, and settled | 6692568 | The 7,372 that were kept | All, also from the archive alone | 0 |
+
+For most of the first row, the archive took 8 MB/s, and rejected uploads for 18 s in every 40. The longest wait for a commit was 7.0 s.
 
 The manual had these before the seventh check, at 6692568. On one machine, where no instance failed and `plant` caught all eight bugs:
 
