@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster
+from faults.cluster import BIN, Cluster
 
 SOURCE = "".join(file.read_text() for file in sorted((Path(__file__).parent / "api").glob("*_test.cpp")))
 NAMES = [".".join(parts) for parts in re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", SOURCE, re.MULTILINE)]
