@@ -205,5 +205,7 @@ But Raft tells logs apart by index and election alone, so two leaders of one ele
 The seed passes with the simulator unchanged, as do the other seeds from 6,000,000 to 6,199,999. The price is a wait if one of the three newer disks is on a dead node, and another has forgotten its promotion.
 The Spin model has no such rule. The rule only forbids starts, so the model's results on safety still hold.
 
-A related case is open, by reasoning only. A disk that goes back forgets its vote. If all then restart, it resumes and might vote again in the same election, though the first leader has by then
+[The eighth check](promise-check.md#the-eighth-check) made up two views in which both old disks still run, and one in which the rule causes a new wait. No run has reached them, and they are open.
+
+So is a related case, which that check found in two seeds of 50,000. A disk that goes back forgets its vote. If all then restart, it resumes and may vote again in the same election, though the first leader has by then
 stopped. A record that one leader left unguarded could then stay on some members and not on others. No seed has shown harm from that, and we have not tried it on real etcd.
