@@ -5,39 +5,25 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
-#include <condition_variable>
+#include <future>
 #include <thread>
 
 #include "archive/http.hpp"
+#include "base/budget.hpp"
 #include "net/conduct.hpp"
 
 namespace cairn::object_service {
 namespace {
 
-constexpr std::ptrdiff_t most_connections = 4096;
+constexpr std::size_t most_connections = 4096;
 constexpr int acceptors = 8;
 
-/// libstdc++ 12's semaphore can leave one of several waiters asleep.
-class Places {
- public:
-  explicit Places(std::ptrdiff_t count) : free_(count) {}
-
-  void acquire() {
-    std::unique_lock lock(mutex_);
-    freed_.wait(lock, [this] { return free_ > 0; });
-    --free_;
-  }
-  void release() {
-    const std::lock_guard lock(mutex_);
-    ++free_;
-    freed_.notify_one();
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable freed_;
-  std::ptrdiff_t free_;
-};
+/// Waits until one is free.
+Budget::Share take_one(Budget& places) {
+  const auto granted = std::make_shared<std::promise<Budget::Share>>();
+  places.acquire(1, [granted](Budget::Share place) { granted->set_value(std::move(place)); });
+  return granted->get_future().get();
+}
 
 void set_option(const Descriptor& socket, int level, int name, int value) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -88,35 +74,30 @@ void serve_for_ever(Service& service, const std::string& address) {
   ::setrlimit(RLIMIT_NOFILE, &files);
 
   const Descriptor listener = listen_on(address);
-  Places free_places(most_connections);
+  Budget places(most_connections);
   net::Seats seats(2 * most_connections);  // So strangers get a quarter of the places.
   // Those that have lost their seats may be slow to end, and must not take the other places meanwhile.
-  Places unproven(most_connections / 2);
-  const auto serve = [&](Descriptor socket) {
+  Budget unproven_places(most_connections / 2);
+  const auto serve = [&](Descriptor socket, const Budget::Share& /*place*/, Budget::Share unproven) {
     const auto seat = seats.enter([number = socket.get()] { ::shutdown(number, SHUT_RDWR); });
     Connection connection(std::move(socket));
-    bool proven = false;
     service.serve(connection, [&] {
       seats.prove(seat, Owner::none);
-      if (!std::exchange(proven, true)) unproven.release();
+      unproven.reset();
     });
     seats.leave(seat, Owner::none);
-    if (!proven) unproven.release();
-    free_places.release();
   };
   const auto accept_one = [&] {
-    free_places.acquire();
-    unproven.acquire();
     try {
+      Budget::Share place = take_one(places);
+      Budget::Share unproven = take_one(unproven_places);
       Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
       if (!socket) fail_errno("cannot accept a connection");
       tune(socket, service.conditions.link.rate());
-      std::thread(serve, std::move(socket)).detach();
+      std::thread(serve, std::move(socket), std::move(place), std::move(unproven)).detach();
     } catch (const std::exception& error) {
       // Out of descriptors or threads: the connections that end will give some back.
       fmt::print(stderr, "cairn-object-service: {}\n", error.what());
-      unproven.release();
-      free_places.release();
       std::this_thread::sleep_for(100ms);
     }
   };
