@@ -1,5 +1,6 @@
 #include "archive/log.hpp"
 
+#include <charconv>
 #include <future>
 
 #include "archive/log_format.hpp"
@@ -12,6 +13,7 @@
 namespace cairn::archive {
 namespace {
 
+constexpr const char* reservation_prefix = "incarnations/";
 // A scan starts small, because most find nothing new.
 constexpr std::size_t first_batch = 4;
 constexpr std::size_t largest_batch = 64;
@@ -78,6 +80,10 @@ bool log_ends_at(Archive& archive, std::uint64_t position, const Patience& patie
 
 bool log_has_one_entry(Archive& archive, const Patience& patience) {
   return !read_log(archive, 1, patience) && log_ends_at(archive, 1, patience);
+}
+
+std::string reservation_name(Incarnation incarnation) {
+  return fmt::format("{}{:010}", reservation_prefix, incarnation);
 }
 
 using Visit = std::function<void(const LogEntry&)>;
@@ -165,11 +171,24 @@ Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patien
   for (Incarnation next = std::max<Incarnation>(last, 1) + 1;; ++next) {
     // A service that ignores "create only" may let two callers through both steps. Both have then written the
     // first object before either reads it again, so only one finds its own mark there.
-    const std::string name = fmt::format("incarnations/{:010}", next);
+    const std::string name = reservation_name(next);
     if (archive.create(name, mark, patience) == mark &&
         archive.create(name + ".held", mark, patience) == mark && archive.get(name, patience) == mark)
       return next;
   }
+}
+
+Incarnation highest_incarnation(Archive& archive, const Patience& patience) {
+  Incarnation highest = 1;
+  for (const std::string& name : archive.list(reservation_prefix, patience)) {
+    Incarnation listed = 0;
+    std::from_chars(name.data() + std::string_view(reservation_prefix).size(), name.data() + name.size(),
+                    listed);
+    highest = std::max(highest, listed);
+  }
+  // A listing may omit some.
+  while (archive.size_of(reservation_name(highest + 1), patience)) ++highest;
+  return highest;
 }
 
 }  // namespace cairn::archive

@@ -36,5 +36,7 @@ bool awaits_first_cluster(Archive& archive, const Patience& patience);
 /// Returns an incarnation that is above `last` and the first cluster's, and that no other call on this
 /// archive ever returns. The log is left alone, so a running cluster notices nothing.
 Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience);
+/// The highest incarnation that reserve_incarnation has taken, or 1. Its cost does not grow with the log.
+Incarnation highest_incarnation(Archive& archive, const Patience& patience);
 
 }  // namespace cairn::archive

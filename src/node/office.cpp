@@ -4,7 +4,7 @@
 
 #include "commit/timing.hpp"
 #include "monitor/log.hpp"
-#include "node/recovery.hpp"
+#include "node/founding.hpp"
 
 namespace cairn::node {
 namespace {

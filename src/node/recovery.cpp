@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/log.hpp"
-#include "commit/founding.hpp"
+#include "commit/ledger.hpp"
+#include "node/founding.hpp"
 #include "node/repair.hpp"
-#include "node/term.hpp"
 
 namespace cairn::node {
 namespace {
@@ -39,17 +38,7 @@ bool catalog_is_lost(Resources& node, catalog::Keeper& keeper, const RelayHost& 
 }
 
 void replace_catalog(Resources& node, catalog::Keeper& keeper) {
-  Incarnation last = keeper.status().incarnation;
-  const auto end =
-      archive::scan_log(*node.archive, 0, {.stop = node.stop()}, [&](const archive::LogEntry& entry) {
-        // A log that no new catalog could be filled from must not cost the old one.
-        commit::Remains().take(entry.incarnation, entry.payload);
-        last = std::max(last, entry.incarnation);
-      });
-  if (end == 0)
-    fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
-  // A recovery that this node cannot hear may be under way. The later incarnation then replaces the earlier.
-  const Incarnation next = archive::reserve_incarnation(*node.archive, last, {.stop = node.stop()});
+  const Incarnation next = reserve_next_incarnation(*node.archive, keeper.status().incarnation, node.stop());
   spdlog::warn("replacing the catalog with incarnation {}", next);
   keeper.refound(next, node.stop());
 
@@ -62,35 +51,6 @@ void replace_catalog(Resources& node, catalog::Keeper& keeper) {
 }
 
 }  // namespace
-
-void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,
-                   commit::Ledger& ledger, const std::stop_token& stop) {
-  if (ledger.cluster().founding == 0) {
-    ledger.save(commit::ClusterRecord{random_u64() | 1});
-    flush(catalog, ledger.take_changes(), stop);
-  }
-  const std::uint64_t founding = ledger.cluster().founding;
-  const archive::LogEntry own{incarnation, commit::encode_stored(commit::LogPayload{founding})};
-
-  commit::Remains remains;
-  const auto take = [&](const archive::LogEntry& entry) {
-    remains.take(entry.incarnation, entry.payload, founding, incarnation);
-  };
-  const archive::Patience patience{.stop = stop};
-  archive::scan_log(*node.archive, 0, patience, take);
-  if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
-  while (!remains.entered && !remains.superseded)
-    take(archive::append_log(*node.archive, remains.log_position, own, patience));
-
-  // The members come first, since they say whom to ask.
-  const Registry::Legacy legacy = registry.gather();
-  for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
-    if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));
-  }
-  remains.groups = legacy.groups;
-  commit::found(ledger, remains, legacy.members);
-  flush(catalog, ledger.take_changes(), stop);
-}
 
 RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
   if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);

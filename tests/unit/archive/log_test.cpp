@@ -62,6 +62,13 @@ TEST_F(Log, AnEmptyBucketAwaitsNoCluster) {
   EXPECT_EQ(scan(0), 0U);
 }
 
+TEST_F(Log, TheHighestIncarnationIsTheLastReserved) {
+  EXPECT_EQ(highest_incarnation(*archive, patient), 1U);
+  EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 2U);
+  EXPECT_EQ(reserve_incarnation(*archive, 6, patient), 7U);
+  EXPECT_EQ(highest_incarnation(*archive, patient), 7U);
+}
+
 TEST_F(Log, AScanDoesNotRelyOnListings) {
   append(0, 70);
   service.fault({"omit_listing=1"});
