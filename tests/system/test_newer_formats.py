@@ -70,6 +70,19 @@ def newer_frame(pack: Path, offset: int) -> bytearray:
     return data
 
 
+def newer_sealed(file: Path) -> bytearray:
+    """A node's small file: its format, a length, that many bytes, and their checksum."""
+    data = file.read_bytes()
+    digits = data[1:next(at for at, byte in enumerate(data) if at > 0 and byte < 0x80) + 1]
+    start = 1 + len(digits)
+    end = start + sum((digit & 0x7f) << 7 * place for place, digit in enumerate(digits))
+    result, checksum = with_byte(data[:end], 0, 99), crc32c(data[start:end], 98)
+    while checksum >= 0x80:
+        result.append(checksum & 0x7f | 0x80)
+        checksum >>= 7
+    return result + bytes([checksum])
+
+
 def newer_shard(file: Path) -> bytearray:
     """Changes the first record's header, beneath its mask."""
     salt = int(file.stem.split("-")[2], 16)
@@ -117,7 +130,8 @@ def test_in_a_nodes_folder(cluster: Cluster) -> None:
 
     shards, memory = shard_files(cluster, 0)[0], folder / "catalog" / "memory"
     after_length = next(at for at, byte in enumerate(memory.read_bytes()) if byte < 0x80) + 1
-    for file, newer in [(shards, newer_shard(shards)), (testimony, with_byte(testimony.read_bytes(), 0, 99)),
+    for file, newer in [(shards, newer_shard(shards)), (testimony, newer_sealed(testimony)),
+                        (folder / "map", newer_sealed(folder / "map")),
                         (memory, with_byte(memory.read_bytes(), after_length, 99))]:
         with changed(file, newer):
             assert "upgrade" in refusal()
