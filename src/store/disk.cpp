@@ -43,12 +43,22 @@ Descriptor open_path(const fs::path& path, int flags) {
   return opened;
 }
 
+/// What direct I/O on this file demands of memory, offsets and sizes. A file system that does not say asks
+/// for no more than the machine's page size.
+std::uint64_t direct_alignment(const Descriptor& file) {
+  struct statx status{};
+  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) != 0 ||
+      (status.stx_mask & STATX_DIOALIGN) == 0)
+    return ::sysconf(_SC_PAGESIZE);
+  return std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
+}
+
 class PosixHandle final : public Handle {
  public:
   PosixHandle(fs::path path, int flags)
       : path_(std::move(path)),
         file_(open_path(path_, flags)),
-        direct_(::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0) {}
+        direct_(direct_alignment(file_) <= page_bytes && ::fcntl(file_.get(), F_SETFL, O_DIRECT) == 0) {}
 
   std::uint64_t size() override {
     struct stat status{};

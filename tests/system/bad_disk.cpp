@@ -1,7 +1,9 @@
 // Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write"
-// or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file.
+// or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file. With "full" or
+// "quota", writes fail with ENOSPC or EDQUOT. With "sectors", direct I/O must be aligned to 16 KiB.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -33,11 +35,36 @@ Function* original(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+constexpr off_t sector_bytes = 16384;
+
+bool misaligned(int descriptor, std::size_t size, off_t offset) {
+  if ((fcntl(descriptor, F_GETFL) & O_DIRECT) == 0 || (size | offset) % sector_bytes == 0 ||
+      !fails("sectors", descriptor)) {
+    return false;
+  }
+  errno = EINVAL;
+  return true;
+}
+
 }  // namespace
+
+extern "C" int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) {
+  const int result = original<decltype(statx)>("statx")(folder, path, flags, mask, status);
+  if (result == 0 && (mask & STATX_DIOALIGN) != 0 && fails("sectors", folder)) {
+    status->stx_mask |= STATX_DIOALIGN;
+    status->stx_dio_offset_align = sector_bytes;
+  }
+  return result;
+}
 
 // A write that fails has stored its first piece.
 extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t offset) {
   const auto real = original<decltype(pwritev)>("pwritev");
+  if (count > 0 && misaligned(descriptor, pieces[0].iov_len, offset)) return -1;
+  if (const bool full = fails("full", descriptor); full || fails("quota", descriptor)) {
+    errno = full ? ENOSPC : EDQUOT;
+    return -1;
+  }
   if (!fails("write", descriptor)) return real(descriptor, pieces, count, offset);
   real(descriptor, pieces, 1, offset);
   errno = EIO;

@@ -221,6 +221,40 @@ def test_a_disk_that_fails_is_named_left_out_and_rebuilt(cluster: Cluster, call:
             check(cluster, "r", version, LARGE)
 
 
+def test_a_disk_with_sectors_of_16_kib_works(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    with drain_held(cluster):
+        put(cluster, "r", 1, MiB)
+        (restart_on_bad_disk(cluster, 2) / "sectors").touch()
+        put(cluster, "r", 2, 3 * MiB + 1)
+        assert cluster.status()["nodes"][2]["serving"]
+        cluster.wait_healthy()
+        cluster.wipe(0)
+        check(cluster, "r", 1, MiB)
+        check(cluster, "r", 2, 3 * MiB + 1)
+
+
+@pytest.mark.parametrize("mask", [0x02, 0x80])
+def test_a_flipped_bit_in_a_nodes_small_files_is_made_good(start: Start, mask: int) -> None:
+    cluster = start("--nodes", 4, "--capacity", "64MiB")
+    folder = cluster.node_dir(0)
+
+    def notes() -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in folder.glob("committed/" + "?" * 16)}
+
+    with drain_held(cluster):
+        put(cluster, "r", 1, 300 * 1024)
+        before = wait_for("the node's note", notes)
+        cluster.kill(0)
+        for file in (folder / "map", *before):
+            data = file.read_bytes()
+            file.write_bytes(bytes([data[0] ^ mask]) + data[1:])
+        cluster.up()
+        cluster.wait_healthy()
+        wait_for("the files to be written again",
+                 lambda: notes() == before and (folder / "map").read_bytes()[0] == data[0])
+
+
 @pytest.mark.parametrize("call", ["write", "sync"])
 def test_nothing_commits_on_disks_that_fail(start: Start, call: str) -> None:
     """Two good disks cannot hold a version that survives a failure."""
