@@ -45,7 +45,11 @@ class Archive {
   /// Stores `parts` end to end, all or nothing, and returns when the object is surely whole and durable.
   /// A name is only ever given the same bytes.
   virtual void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) = 0;
-  /// Stores a small object unless the name exists. Returns what the name then holds, read back.
+  /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes. Once
+  /// it has passed, it does nothing.
+  virtual void check_server(const Patience& /*patience*/) {}
+  /// Stores a small object unless the name exists. Returns what the name then holds, read back. It calls
+  /// check_server first.
   virtual std::string create(const std::string& name, const std::string& bytes, const Patience& patience) = 0;
 
   virtual std::optional<std::string> get(const std::string& name, const Patience& patience) = 0;

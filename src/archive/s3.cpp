@@ -6,6 +6,7 @@
 #include "archive/names.hpp"
 #include "archive/s3_bucket.hpp"
 #include "base/crc32c.hpp"
+#include "base/ids.hpp"
 
 namespace cairn::archive {
 namespace {
@@ -39,8 +40,9 @@ struct Extent {
 
 std::optional<Extent> extent_of(const HttpReply& reply) {
   if (!is_object(reply)) return std::nullopt;
-  if (reply.status == 200) return Extent{0, parse_number(reply.header("content-length"))};
+  // Some servers send a part with status 200.
   const std::string range = reply.header("content-range");  // "bytes FIRST-LAST/SIZE"
+  if (reply.status == 200 && range.empty()) return Extent{0, parse_number(reply.header("content-length"))};
   constexpr std::string_view unit = "bytes ";
   if (!range.starts_with(unit)) return std::nullopt;
   const auto first = parse_number(range.substr(unit.size(), range.find('-') - unit.size()));
@@ -79,7 +81,7 @@ class RangeReceiver {
 
 class S3Archive final : public Archive {
  public:
-  explicit S3Archive(const ArchiveConfig& config) : bucket_(config) {}
+  explicit S3Archive(const ArchiveConfig& config) : config_(config), bucket_(config) {}
 
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) override {
     check_name(name);
@@ -99,20 +101,25 @@ class S3Archive final : public Archive {
     counters.bytes_written += size;
   }
 
+  void check_server(const Patience& patience) override {
+    if (server_checked_) return;
+    S3Archive uncounted(config_);
+    const std::string name = "probe-" + random_token(16);
+    const auto probed = attempt([&] { uncounted.probe(name, patience); });
+    // An archive that does not answer would keep the caller waiting twice.
+    if (probed.code() != Errc::unavailable) (void)attempt([&] { uncounted.remove(name, patience); });
+    if (!probed.ok()) raise(probed.failure());
+    server_checked_ = true;
+  }
+
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
     check_name(name);
-    const ByteView body[] = {bytes_of(bytes)};
-    const S3Request request{.method = "PUT", .name = name, .headers = {{"if-none-match", "*"}}, .body = body};
+    check_server(patience);
     Effort effort(patience);
     return effort.persevere([&] {
-      // Every try looks first, because some servers ignore the condition.
+      // Every try looks first, which also guards against a server that has changed since its check.
       if (auto held = try_get(name, effort)) return std::move(*held);
-      const HttpReply reply = send_signed(request, effort);
-      if (is_object(reply)) {
-        counters.bytes_written += bytes.size();
-      } else if (reply.status != 412) {
-        bucket_.reject(request, reply);
-      }
+      if (try_create(name, bytes, effort)) counters.bytes_written += bytes.size();
       if (auto held = try_get(name, effort)) return std::move(*held);
       fail(Errc::unavailable, "the archive acknowledged {}, but does not hold it", name);
     });
@@ -177,6 +184,47 @@ class S3Archive final : public Archive {
   }
 
  private:
+  void probe(const std::string& name, const Patience& patience) {
+    const std::string first = "abcdefghijklmnopqrstuvwxyz";
+    put(name, {Buffer::copy_of(bytes_of(first))}, patience);
+    Effort effort(patience);
+    effort.persevere([&] {
+      std::array<std::byte, 5> part{};
+      RangeReceiver receiver(7, part);
+      const S3Request request{.method = "GET",
+                              .name = name,
+                              .headers = {{"range", "bytes=7-11"}},
+                              .receiver = std::ref(receiver)};
+      const HttpReply reply = bucket_.send(request, effort);
+      if (!is_object(reply)) bucket_.reject(request, reply);
+      if (std::ranges::equal(part, bytes_of(first).subspan(7, 5))) return;
+      fail(Errc::refused,
+           "the S3 server of {} answers a range with other bytes, so what is stored there could not be read; "
+           "use another server, or a directory",
+           config_.url);
+    });
+    effort.persevere([&] {
+      const bool accepted = try_create(name, "second", effort);
+      if (try_get(name, effort) == "second") {
+        fail(Errc::refused,
+             "the S3 server of {} ignores If-None-Match, so two clusters could overwrite each other's "
+             "versions "
+             "there; use a server that honours it, or a directory",
+             config_.url);
+      }
+      if (accepted) fail(Errc::unavailable, "the archive acknowledged {}, but does not hold it", name);
+    });
+  }
+
+  /// Returns false if the server said that the name exists.
+  bool try_create(const std::string& name, const std::string& bytes, Effort& effort) {
+    const ByteView body[] = {bytes_of(bytes)};
+    const S3Request request{.method = "PUT", .name = name, .headers = {{"if-none-match", "*"}}, .body = body};
+    const HttpReply reply = send_signed(request, effort);
+    if (!is_object(reply) && reply.status != 412) bucket_.reject(request, reply);
+    return is_object(reply);
+  }
+
   /// Returns when the server has said that it checked these bytes and stored them. A CRC32C costs far
   /// less than a signed SHA-256, but only a server that repeats it in its reply has checked it.
   void upload(const std::string& name, std::span<const ByteView> body, Effort& effort) {
@@ -292,7 +340,9 @@ class S3Archive final : public Archive {
     ++counters.reads;
   }
 
+  const ArchiveConfig config_;
   S3Bucket bucket_;
+  std::atomic<bool> server_checked_ = false;
   std::atomic<bool> checks_crc_ = true;
 };
 

@@ -32,6 +32,15 @@ bool refuses_keys(const HttpReply& reply) {
          code == "TokenRefreshRequired";
 }
 
+std::string cause_of(const HttpReply& reply) {
+  const std::string code = error_code(reply);
+  if (code.empty()) return "that is not what S3 would send";
+  if (code != "InvalidObjectState") return code + ": " + error_field(reply, "Message");
+  return code +
+         ": the object has been moved to cold storage, such as Glacier; restore the objects in its folder "
+         "(`aws s3api restore-object`), and exempt the archive from the bucket's lifecycle rule";
+}
+
 /// The bucket's region, if the reply is one that says to ask there. Otherwise empty.
 std::string region_named_in(const HttpReply& reply) {
   if (reply.status / 100 != 3 && reply.status != 400) return "";
@@ -96,11 +105,9 @@ bool S3Bucket::correct(const S3Settings& used, const HttpReply& reply) {
 
 void S3Bucket::reject(const S3Request& request, const HttpReply& reply) {
   const std::string code = error_code(reply);
-  const std::string cause =
-      code.empty() ? "that is not what S3 would send" : code + ": " + error_field(reply, "Message");
   const auto now = settings();
   fail(may_pass(reply.status, code) ? Errc::unavailable : Errc::refused, "{} {}://{}{}: status {}, {}",
-       request.method, now->scheme, now->host, path_of(*now, request), reply.status, cause);
+       request.method, now->scheme, now->host, path_of(*now, request), reply.status, cause_of(reply));
 }
 
 std::shared_ptr<const S3Settings> S3Bucket::settings() {

@@ -74,9 +74,32 @@ void remove_all(Resources& node, Background& background, const std::set<std::str
   background.run_all(jobs, stop);
 }
 
+// The listings only propose names. It is the records and the kept indexes that say which may go.
+void sweep_listed(Resources& node, Background& background, const std::vector<TxnId>& ended,
+                  const std::vector<format::FrameRef>& kept, const std::stop_token& stop) {
+  // Hashes take less memory than names, and a clash can only spare a pack.
+  const std::hash<std::string> hash;
+  std::unordered_set<std::size_t> needed;
+  for (const format::FrameRef& root : kept)
+    visit_borrowed_packs(node, root, stop,
+                         [&](const format::PackId& pack) { needed.insert(hash(object_name(pack))); });
+  for (const TxnId txn : ended) {
+    std::set<std::string> strays;
+    for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
+      if (!needed.contains(hash(name))) strays.insert(std::move(name));
+    }
+    remove_all(node, background, strays, stop);
+  }
+}
+
 void sweep_pruned(Resources& node, Background& background, const commit::SweepTask& task,
                   const std::stop_token& stop) {
-  Packs packs = packs_of(node, task, stop);
+  auto indexed = attempt([&] { return packs_of(node, task, stop); });
+  // An index in cold storage can be deleted but not read. What it borrowed is left to the search for strays.
+  const bool unreadable = indexed.code() == Errc::refused;
+  if (unreadable && task.stage == Stage::data)
+    return sweep_listed(node, background, {task.portion.root.segment.id.pack.txn}, task.kept, stop);
+  Packs packs = unreadable ? Packs() : std::move(indexed.value());
   spare_needed(node, task, packs, stop);
   std::set<std::string> names;
   for (const format::PackId& pack : packs) names.insert(object_name(pack));
@@ -102,30 +125,16 @@ std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
   return found;
 }
 
-// The listings only propose names. It is the records and the kept indexes that say which may go.
-void sweep_strays(Resources& node, Background& background, const commit::SweepTask& task,
-                  const std::stop_token& stop) {
-  // Hashes take less memory than names, and a clash can only spare a pack.
-  const std::hash<std::string> hash;
-  std::unordered_set<std::size_t> needed;
-  for (const format::FrameRef& root : task.kept)
-    visit_borrowed_packs(node, root, stop,
-                         [&](const format::PackId& pack) { needed.insert(hash(object_name(pack))); });
-  for (const TxnId txn : task.ended) {
-    std::set<std::string> strays;
-    for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
-      if (!needed.contains(hash(name))) strays.insert(std::move(name));
-    }
-    remove_all(node, background, strays, stop);
-  }
-}
-
 }  // namespace
 
 commit::TaskResult sweep(Resources& node, Background& background, const commit::SweepTask& task,
                          const std::stop_token& stop) {
   if (task.stage == Stage::find) return {.found = find_txns(node, stop)};
-  (task.stage == Stage::strays ? sweep_strays : sweep_pruned)(node, background, task, stop);
+  if (task.stage == Stage::strays) {
+    sweep_listed(node, background, task.ended, task.kept, stop);
+  } else {
+    sweep_pruned(node, background, task, stop);
+  }
   return {};
 }
 

@@ -29,10 +29,20 @@ Reply xml_reply(int status, const pugi::xml_document& document) {
   return {status, {{"content-type", "application/xml"}}, text.str()};
 }
 
-/// The ETag is not an MD5, which would have to be stored beside the plain file.
-Headers headers_of(const archive::ObjectFile& object) {
+struct stat status_of(const archive::ObjectFile& object) {
   struct stat status{};
   if (::fstat(object.file.get(), &status) != 0) fail_errno("cannot examine an object");
+  return status;
+}
+
+bool is_a_day_old(const archive::ObjectFile& object) {
+  using std::chrono::system_clock;
+  return system_clock::now() - system_clock::from_time_t(status_of(object).st_mtime) > std::chrono::days(1);
+}
+
+/// The ETag is not an MD5, which would have to be stored beside the plain file.
+Headers headers_of(const archive::ObjectFile& object) {
+  const struct stat status = status_of(object);
   return {
       {"etag", fmt::format("\"{:x}-{:x}-{:x}\"", status.st_mtim.tv_sec, status.st_mtim.tv_nsec, object.size)},
       {"last-modified", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(status.st_mtime))}};
@@ -150,6 +160,8 @@ void get_object(const Call& call) {
   ++(head_only ? call.conditions.counters.heads : call.conditions.counters.gets);
   const auto object = call.bucket.find(call.key);
   if (!object) throw S3Error(404, "NoSuchKey", "There is no such key.");
+  if (!head_only && is_a_day_old(*object) && call.conditions.strikes(Fault::cold_storage))
+    throw S3Error(403, "InvalidObjectState", "The object cannot be read in its present state.");
 
   Reply reply{.headers = headers_of(*object)};
   Range range{0, object->size};
@@ -157,9 +169,11 @@ void get_object(const Call& call) {
   if (!header.empty() && !call.conditions.strikes(Fault::ignore_range)) {
     if (const auto asked = parse_range(header, object->size)) {
       range = *asked;
-      reply.status = 206;
-      reply.headers["content-range"] =
-          fmt::format("bytes {}-{}/{}", range.offset, range.offset + range.size - 1, object->size);
+      if (!call.conditions.strikes(Fault::unmarked_range)) {
+        reply.status = call.conditions.strikes(Fault::range_as_200) ? 200 : 206;
+        reply.headers["content-range"] =
+            fmt::format("bytes {}-{}/{}", range.offset, range.offset + range.size - 1, object->size);
+      }
     }
   }
   if (call.conditions.strikes(Fault::lost_reply)) throw HangUp();

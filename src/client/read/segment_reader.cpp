@@ -135,7 +135,9 @@ Buffer SegmentReader::finish(Pending pending) {
       if (std::exchange(absent_before, true)) raise(meaning);
       continue;
     }
-    const Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
+    Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
+    if (why.code != Errc::refused && archived.code() == Errc::refused)
+      why.message += "; and from the archive: " + archived.failure().message;
     retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
     auto asked = attempt([&] { return session_.ask(commit::query::ByTxn{txn}, {0ms, patience_.stop}); });
     if (asked.code() == Errc::refused) raise(asked.failure());  // The credential has ended.

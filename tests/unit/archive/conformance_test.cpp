@@ -17,19 +17,16 @@ using testing::IsEmpty;
 struct Kind {
   const char* name;
   std::function<std::unique_ptr<Site>()> make;
-  bool keeps_conditions = true;
 };
 
 void PrintTo(const Kind& kind, std::ostream* out) { *out << kind.name; }
 
-Kind service_with(const char* name, const Words& faults, bool keeps_conditions = true) {
-  return {name,
-          [faults] {
+Kind service_with(const char* name, const Words& faults) {
+  return {name, [faults] {
             auto service = std::make_unique<ObjectService>();
             service->fault(faults);
             return service;
-          },
-          keeps_conditions};
+          }};
 }
 
 /// Calls `work` with each number below `count`, on `threads` threads.
@@ -110,7 +107,6 @@ TEST_P(Conformance, CreateKeepsTheFirstBytes) {
   EXPECT_EQ(archive->create("a", "first", patient), "first");
   EXPECT_EQ(archive->create("a", "second", patient), "first");
   EXPECT_EQ(archive->get("a", patient), "first");
-  if (!GetParam().keeps_conditions) return;
 
   for (const char* name : {"b", "c", "d", "e"}) {
     std::vector<std::string> results(8);
@@ -190,18 +186,18 @@ TEST_P(Conformance, KeepsTheLog) {
   EXPECT_EQ(seen, entries);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Archive, Conformance,
-    testing::Values(Kind{"Directory", [] { return std::make_unique<DirectorySite>(); }},
-                    service_with("Service", {"clear=1"}),
-                    service_with("FlakyService", {"outage=0.03", "error=0.05", "error_in_200=0.05",
-                                                  "proxy_404=0.05", "lost_reply=0.1", "lost_write=0.1",
-                                                  "damage_upload=0.1", "short_body=0.15"}),
-                    service_with("LaxService", {"ignore_range=1", "ignore_condition=1", "ignore_checksum=1"},
-                                 false),
-                    Kind{"Minio", [] { return std::make_unique<Minio>(false); }},
-                    Kind{"MinioWithTls", [] { return std::make_unique<Minio>(true); }}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Archive, Conformance,
+                         testing::Values(Kind{"Directory", [] { return std::make_unique<DirectorySite>(); }},
+                                         service_with("Service", {"clear=1"}),
+                                         service_with("FlakyService",
+                                                      {"outage=0.03", "error=0.05", "error_in_200=0.05",
+                                                       "proxy_404=0.05", "lost_reply=0.1", "lost_write=0.1",
+                                                       "damage_upload=0.1", "short_body=0.15"}),
+                                         service_with("LaxService", {"ignore_range=1", "ignore_checksum=1"}),
+                                         service_with("RangesAs200", {"range_as_200=1"}),
+                                         Kind{"Minio", [] { return std::make_unique<Minio>(false); }},
+                                         Kind{"MinioWithTls", [] { return std::make_unique<Minio>(true); }}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace cairn::archive::test

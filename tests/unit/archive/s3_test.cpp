@@ -75,6 +75,18 @@ TEST_F(S3, DamageOnTheWayIsNoticedEvenIfTheServerIgnoresTheCrc) {
   EXPECT_EQ(archive->get("b", patient), "bytes");
 }
 
+TEST_F(S3, NothingIsCreatedOnAServerThatFailsItsCheck) {
+  for (const auto& [fault, words] :
+       {std::pair("ignore_condition=1", "ignores If-None-Match"), std::pair("unmarked_range=1", "a range")}) {
+    service.fault({"clear=1", fault});
+    EXPECT_THAT([&] { archive->create("b", "bytes", patient); }, ThrowsMessage<Refused>(HasSubstr(words)));
+    EXPECT_THAT(archive->list("", patient), testing::ElementsAre("a"));
+  }
+  service.fault({"clear=1"});
+  EXPECT_EQ(archive->create("b", "bytes", patient), "bytes");
+  EXPECT_THAT(archive->list("", patient), testing::ElementsAre("a", "b"));
+}
+
 TEST_F(S3, AnOperationOutlastsAnOutage) {
   service.fault({"outage=1"});
   auto put = std::async(std::launch::async, [&] { archive->put("b", one_part("bytes"), patient); });
