@@ -8,8 +8,10 @@ if(CAIRN_TESTS)
   target_include_directories(api_test PRIVATE tests)
   target_link_libraries(api_test PRIVATE cairn_client GTest::gmock GTest::gtest_main)
 
-  add_library(bad_disk MODULE tests/system/bad_disk.cpp)
-  # A node passes it on to etcd, which has no sanitizer's runtime.
-  target_compile_options(bad_disk PRIVATE -fno-sanitize=all)
-  target_link_options(bad_disk PRIVATE -fno-sanitize=all)
+  # Tests preload these, also into programs that have no sanitizer's runtime.
+  foreach(fault bad_disk weak_random wrong_parity)
+    add_library(${fault} MODULE tests/system/${fault}.cpp)
+    target_compile_options(${fault} PRIVATE -fno-sanitize=all)
+    target_link_options(${fault} PRIVATE -fno-sanitize=all)
+  endforeach()
 endif()

@@ -13,6 +13,8 @@ std::uint64_t random_u64() {
   return value;
 }
 
+Uint128 random_u128() { return Uint128{random_u64()} << 64 | random_u64(); }
+
 std::string random_token(std::size_t bytes) {
   std::string token;
   while (token.size() < 2 * bytes) token += fmt::format("{:016x}", random_u64());

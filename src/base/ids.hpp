@@ -5,6 +5,8 @@
 
 namespace cairn {
 
+using Uint128 = __uint128_t;
+
 /// A buffer node's position in the configuration.
 using NodeId = std::uint32_t;
 /// Random for each start of a node's process.
@@ -32,6 +34,7 @@ constexpr std::uint64_t mix(std::uint64_t value) {
 
 /// From the system's secure generator.
 std::uint64_t random_u64();
+Uint128 random_u128();
 /// Twice `bytes` hexadecimal digits, from the same.
 std::string random_token(std::size_t bytes);
 

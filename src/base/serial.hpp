@@ -19,6 +19,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "base/result.hpp"
 
 namespace cairn::serial {
@@ -28,7 +29,8 @@ constexpr bool is = false;
 template <template <class...> class Template, class... Args>
 constexpr bool is<Template<Args...>, Template> = true;
 
-inline void put_varint(std::string& out, std::uint64_t value) {
+template <class Number = std::uint64_t>
+void put_varint(std::string& out, std::type_identity_t<Number> value) {
   for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
   out.push_back(static_cast<char>(value));
 }
@@ -41,12 +43,14 @@ class Reader {
   bool done() const { return rest_.empty(); }
   std::string_view rest() const { return rest_; }
 
-  std::uint64_t varint(std::uint64_t most = std::numeric_limits<std::uint64_t>::max()) {
-    std::uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
+  template <class Number = std::uint64_t>
+  Number varint(std::type_identity_t<Number> most = ~Number{0}) {
+    constexpr int bits = 8 * sizeof(Number);
+    Number value = 0;
+    for (int shift = 0; shift < bits; shift += 7) {
       const auto byte = static_cast<std::uint8_t>(take(1)[0]);
-      if (shift == 63 && byte > 1) break;
-      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (shift + 7 > bits && byte >> (bits - shift) != 0) break;
+      value |= Number{byte & 0x7fU} << shift;
       if (byte >= 0x80) continue;
       if (value > most) break;
       return value;
@@ -71,6 +75,8 @@ void put(std::string& out, const T& value) {
     put_varint(out, (static_cast<std::uint64_t>(value) << 1) ^ static_cast<std::uint64_t>(value >> 63));
   } else if constexpr (std::is_same_v<T, double>) {
     put_varint(out, std::bit_cast<std::uint64_t>(value));
+  } else if constexpr (std::is_same_v<T, Uint128>) {
+    put_varint<T>(out, value);
   } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     put_varint(out, static_cast<std::uint64_t>(value));
   } else if constexpr (is<T, std::chrono::duration>) {
@@ -108,6 +114,8 @@ void get(Reader& in, T& value) {
     value = static_cast<T>((folded >> 1) ^ (0 - (folded & 1)));
   } else if constexpr (std::is_same_v<T, double>) {
     value = std::bit_cast<double>(in.varint());
+  } else if constexpr (std::is_same_v<T, Uint128>) {
+    value = in.varint<T>();
   } else if constexpr (std::is_integral_v<T>) {
     static_assert(std::is_unsigned_v<T>, "the only signed number in records is std::int64_t");
     value = static_cast<T>(in.varint(std::numeric_limits<T>::max()));

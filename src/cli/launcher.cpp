@@ -30,7 +30,7 @@ std::string open_mpi_token() {
   if (id.empty()) return "";
   std::uint64_t hash = 0;
   for (const unsigned char byte : variable("OMPI_MCA_orte_precondition_transports")) hash = mix(hash + byte);
-  return fmt::format("ompi-{}-{:08x}", id, hash >> 32);
+  return fmt::format("ompi-{}-{:016x}", id, hash);
 }
 
 /// Empty outside a step that srun launched. A requeued job keeps its ID and numbers its steps afresh.

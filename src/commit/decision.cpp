@@ -6,7 +6,7 @@ namespace cairn::commit {
 namespace {
 
 BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
-  BuildTask task{version.record.txn};
+  BuildTask task{.txn = version.record.txn, .nonces = version.build_nonces};
   if (version.record.base) {
     const Record& base = ledger.at(version.record.base->txn);
     task.base = base.root;
@@ -49,10 +49,17 @@ Status build_index(CoordinatorState& state, OpenVersion& version) {
     version.build_at = state.now + timing::task_retry;
   }
   if (!version.build && state.now >= version.build_at) {
+    if (version.build_nonces == 0) {
+      if (Status reserved = reserve_nonces(state.ledger, version); !reserved.ok()) return reserved;
+    }
     // The coordinator's own node is the nearest, and the surest to be alive.
     const auto first_choice = version.trouble.ok() ? std::optional(state.settings.self) : std::nullopt;
     version.build = state.tasks.start(plan_build(state.ledger, version), first_choice);
-    if (!version.build) version.trouble = {Errc::unavailable, "no buffer node is up"};
+    if (version.build) {
+      version.build_nonces = 0;
+    } else {
+      version.trouble = {Errc::unavailable, "no buffer node is up"};
+    }
   }
   return {};
 }

@@ -7,7 +7,7 @@
 namespace cairn::commit {
 
 /// Random. Names one rank's part in one version, or one process's claim on a run.
-using PartyId = std::uint64_t;
+using PartyId = Uint128;
 
 struct Holder {
   std::uint8_t slot = 0;
@@ -69,6 +69,7 @@ struct Verdict {
   std::uint64_t allowed = 0;  ///< The room that the rank may use in all. It can be lowered.
   format::FrameRef root;
   Millis report_within{0};  ///< How long its home may keep mere progress to itself.
+  std::uint32_t nonce = 0;  ///< For the names of the rank's packs.
 
   bool final() const { return state != State::open; }
   bool operator==(const Verdict&) const = default;
@@ -105,6 +106,7 @@ struct BuildTask {
   std::uint64_t entries = 0;
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
   std::uint64_t base_entries = 0;        ///< About.
+  std::uint32_t nonces = 0;              ///< The first of a block that no other build has.
 };
 
 /// One node's share of a version's packs.

@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "base/units.hpp"
+#include "commit/nonces.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -26,6 +27,17 @@ Verdict final_verdict(const Record& record) {
   return {record.txn, record.state, record.ending, record.commit_term, 0, record.root};
 }
 
+Status reserve_nonces(Ledger& ledger, OpenVersion& version) {
+  Record record = ledger.at(version.record.txn);
+  if (record.nonce_blocks >= last_nonce_block)
+    return failure(Errc::aborted, "it has been through {} index builds and coordinators", last_nonce_block);
+  version.record.nonce_blocks = ++record.nonce_blocks;
+  ledger.save(record);
+  version.build_nonces = record.nonce_blocks * nonces_per_block;
+  if (version.rank_nonce == 0) version.rank_nonce = version.build_nonces;
+  return {};
+}
+
 OpenVersions::OpenVersions(CoordinatorState& state) : state_(state) {
   for (const auto& [name, run] : state.ledger.runs()) {
     for (const auto& [version, txn] : run.open) versions_.try_emplace(txn, state.ledger.at(txn));
@@ -39,7 +51,8 @@ TxnId OpenVersions::open(const Report& report) {
                 .job = report.job,
                 .attempt = writing.attempt,
                 .ranks = writing.ranks,
-                .order = state_.ledger.next_order()};
+                .order = state_.ledger.next_order(),
+                .nonce_blocks = 1};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
   do {
@@ -49,6 +62,7 @@ TxnId OpenVersions::open(const Report& report) {
   state_.ledger.save(record);
   state_.events.emplace_back(event::Changed{record});
   OpenVersion& version = versions_.try_emplace(record.txn, record).first->second;
+  version.rank_nonce = version.build_nonces = nonces_per_block;
   version.damages = state_.roster.damages();
   version.watched = true;
   version.bytes_known = true;
@@ -73,6 +87,10 @@ void OpenVersions::update(Party& party, TxnId txn) {
     const auto& [first, rank] = version.agreed.try_emplace(name, value, writing.rank).first->second;
     if (value != first && !ending)
       ending = failure(Errc::aborted, "ranks {} and {} differ on {}", rank, writing.rank, name);
+  }
+  if (!ending && version.rank_nonce == 0) {
+    if (Status reserved = reserve_nonces(state_.ledger, version); !reserved.ok())
+      ending = std::move(reserved);
   }
   if (ending) {
     const PartyId id = report.party;
@@ -159,7 +177,8 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
                       {.txn = version.record.txn,
                        .term = state_.settings.term,
                        .allowed = rank.room + slack,
-                       .report_within = std::min(version.options.deadline / 16, timing::routine_report)});
+                       .report_within = std::min(version.options.deadline / 16, timing::routine_report),
+                       .nonce = version.rank_nonce});
 }
 
 void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {

@@ -27,6 +27,9 @@ struct OpenVersion {
   bool bytes_rose = false;   ///< Since the copies of those were made.
   std::set<NodeId> keepers;  ///< The nodes that have had a copy; see Attendance.
 
+  std::uint32_t rank_nonce = 0;  ///< For the ranks that this coordinator admits; 0 until it has reserved one.
+  std::uint32_t build_nonces = 0;  ///< The first of a reserved block that no build has had, or 0.
+
   TaskBoard::Handle build;
   Millis build_at{0};
   std::set<Holding> holdings;
@@ -75,6 +78,9 @@ class OpenVersions {
   CoordinatorState& state_;
   std::map<TxnId, OpenVersion> versions_;
 };
+
+/// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.
+Status reserve_nonces(Ledger& ledger, OpenVersion& version);
 
 /// What a party to a version that is no longer open is told.
 Verdict final_verdict(const Record& record);

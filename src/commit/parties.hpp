@@ -1,6 +1,8 @@
 // The writers and claims that the coordinator knows of, and where each was last seen.
 #pragma once
 
+#include <boost/container_hash/hash.hpp>
+
 #include <array>
 #include <set>
 #include <unordered_map>
@@ -57,7 +59,7 @@ class Parties {
 
   Roster& roster_;
   Millis lease_;
-  std::unordered_map<PartyId, Party> parties_;
+  std::unordered_map<PartyId, Party, boost::hash<PartyId>> parties_;
   std::map<NodeId, std::set<PartyId>> by_home_;
   std::map<PartyId, Millis> lapses_;
   std::map<std::pair<std::string, std::string>, Counts> jobs_;

@@ -66,6 +66,7 @@ struct Record {
   std::optional<Base> base;
   bool swept = false;  ///< It is pruned, and what only it needed is gone from the archive.
   VersionTimes times;
+  std::uint32_t nonce_blocks = 0;  ///< How many coordinators have reserved; see nonces.hpp.
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }

@@ -15,7 +15,7 @@ namespace cairn::format {
 struct PackId {
   TxnId txn = TxnId::none;
   std::uint32_t rank = 0;   ///< index_rank for the segments of an index.
-  std::uint32_t nonce = 0;  ///< Random for each writer.
+  std::uint32_t nonce = 0;  ///< From the coordinator. No two writers share it and their rank.
   std::uint32_t number = 0;
 
   auto operator<=>(const PackId&) const = default;

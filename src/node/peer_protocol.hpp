@@ -56,6 +56,8 @@ struct BuildRange {
   std::vector<std::string> erased_prefixes;
   /// The leader's. An earlier one may have a retired node in a slot that is another's now.
   commit::MapStamp map;
+  std::uint32_t pages_nonce = 0;
+  std::uint32_t scratch_nonce = 0;
 };
 
 /// Looks for overlapping boxes in an index that has just been stored, and fails with Invalid if there are

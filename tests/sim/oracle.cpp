@@ -104,7 +104,10 @@ void Oracle::take_record(Book& book, const Record& record) {
            "P2: a recovery takes in {}, which never committed", name_of(record));
     return;
   }
-  demand(fresh ? record.state == State::open : may_follow(before.state, record.state),
+  const bool reserves = before.state == State::open && record.state == State::open;
+  demand(fresh || record.nonce_blocks == before.nonce_blocks + (reserves ? 1 : 0),
+         "{} goes from {} to {} blocks of nonces", name_of(record), before.nonce_blocks, record.nonce_blocks);
+  demand(fresh ? record.state == State::open : reserves || may_follow(before.state, record.state),
          "{} goes from {} to {}", name_of(record), name_of(before.state), name_of(record.state));
   demand(!before.root.valid() || before.root == record.root, "P2: {} changes its contents", name_of(record));
   if (fresh || (before.state == State::open && record.readable())) {

@@ -49,7 +49,7 @@ class Home {
 
    private:
     Home& home_;
-    const commit::PartyId party_ = random_u64();
+    const commit::PartyId party_ = random_u128();
     const std::shared_ptr<Gauge> gauge_ = std::make_shared<Gauge>();
     std::condition_variable_any news_;  ///< Its own, as a process may hold hundreds of waiting ranks.
   };

@@ -18,7 +18,9 @@ SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
       sender_(std::make_shared<ShardSender>(links,
                                             ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
                                             setup_.gauge, setup_.failed)),
-      id_{{setup_.txn, setup_.rank, static_cast<std::uint32_t>(random_u64())}} {}
+      id_{{setup_.txn, setup_.rank, setup_.nonce}} {
+  require(setup_.nonce != 0, "a writer of segments has been given a nonce");
+}
 
 template <class Step>
 auto SegmentWriter::await_nodes(const Step& step) {

@@ -14,6 +14,7 @@ class SegmentWriter {
   struct Setup {
     TxnId txn = TxnId::none;
     std::uint32_t rank = 0;
+    std::uint32_t nonce = 0;  ///< No other writer of the transaction may have it with the same rank.
     Patience patience;
     Millis room_wait{0};
     AwaitRoom await_room = [](std::uint64_t) {};

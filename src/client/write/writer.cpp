@@ -43,7 +43,11 @@ Writer::Writer(Context& context, const std::string& run, VersionId version, cons
   if (me.rank != 0) report.writing->options.attributes.clear();
   seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
   gauge_ = seat_->gauge();
-  txn_ = seat_->admission(context.options.timeout).txn;
+  const commit::Verdict admitted = seat_->admission(context.options.timeout);
+  if (admitted.nonce == 0)
+    fail(Errc::refused, "the nodes run an older release than this client; upgrade them");
+  txn_ = admitted.txn;
+  nonce_ = admitted.nonce;
   thread_ = start_thread([this](const std::stop_token&) { this->run(); });
 }
 
@@ -165,6 +169,7 @@ void Writer::run() {
     SegmentWriter segments(context_.session.links, context_.segment_memory,
                            {txn_,
                             me_.rank,
+                            nonce_,
                             {context_.options.timeout, stop_.get_token()},
                             options_.when_full == WhenFull::wait ? options_.room_wait : 0ms,
                             [this](std::uint64_t wanted) { await_room(wanted); },

@@ -53,6 +53,7 @@ class Writer {
   std::optional<Home::Seat> seat_;
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
+  std::uint32_t nonce_ = 0;
   Intake intake_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;

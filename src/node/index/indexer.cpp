@@ -22,7 +22,7 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
   serve_on<BuildRange>(ranges_, router, [this](const BuildRange& range) {
     node_.session.await_map(range.map, {patience, node_.stop()});
-    PageWriter pages(node_.links(), memory_, range.txn, node_.stop());
+    PageWriter pages(node_.links(), memory_, range.txn, range.pages_nonce, node_.stop());
     BuiltRange built = merge_range(node_, memory_, range, pages, node_.stop());
     pages.finish(built);
     return built;
@@ -60,7 +60,7 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
   client::Links& links = node_.links();
   client::SegmentReader reader(node_.session, {base_patience, stop});
   const std::vector<BuildRange> ranges = plan_ranges(node_, task, reader);
-  PageWriter pages(node_.links(), memory_, task.txn, stop);
+  PageWriter pages(node_.links(), memory_, task.txn, task.nonces, stop);
   BuiltRange all;
   if (ranges.size() == 1) {
     all = merge_range(node_, memory_, ranges.front(), pages, stop);

@@ -21,7 +21,7 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
                           range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
                           range.erased_prefixes);
   protocol::BuiltRange built;
-  PageWriter scratch(node.links(), memory, range.txn, stop);
+  PageWriter scratch(node.links(), memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
   format::IndexBuilder builder(pages.sink(), pages.batch_sink());
   format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &builder));

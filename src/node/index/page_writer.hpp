@@ -10,7 +10,8 @@ namespace cairn::node {
 /// A link names its page's segment with its length, so each batch of pages is sealed as a segment at once.
 class PageWriter {
  public:
-  PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, const std::stop_token& stop);
+  PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
+             const std::stop_token& stop);
 
   format::PageSink sink();
   format::BatchSink batch_sink() { return std::bind_front(&PageWriter::store, this); }

@@ -1,6 +1,7 @@
 #include "node/index/ranges.hpp"
 
 #include "client/read/open_index.hpp"
+#include "commit/nonces.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -12,6 +13,7 @@ using client::Lane;
 constexpr std::uint64_t entries_per_range = 8192;
 constexpr std::uint64_t samples_per_range = 64;
 constexpr std::size_t least_page_bytes = 16 * KiB;
+static_assert(1 + 2 * ranges_per_node * limits::nodes <= commit::nonces_per_block);
 
 // One home's entries in a range. The next page is on its way while this one is read.
 class HomeCursor : public format::Cursor {
@@ -92,6 +94,12 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
     if (bound == ranges.back().from) continue;
     ranges.back().to = bound;
     ranges.emplace_back(whole).from = bound;
+  }
+  // The block's first is the leader's own.
+  std::uint32_t nonce = task.nonces;
+  for (BuildRange& range : ranges) {
+    range.pages_nonce = ++nonce;
+    range.scratch_nonce = ++nonce;
   }
   return ranges;
 }

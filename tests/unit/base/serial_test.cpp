@@ -60,6 +60,14 @@ TEST(Serial, TheBytesOfStoredRecordsNeverChange) {
   EXPECT_EQ(decode<Sample>(bytes), sample);
 }
 
+TEST(Serial, AWideNumberReadsWhatANarrowOneWrote) {
+  EXPECT_EQ(encode(Uint128{UINT64_MAX}), encode(std::uint64_t{UINT64_MAX}));
+  const std::string widest = encode(~Uint128{0});
+  EXPECT_TRUE(decode<Uint128>(widest) == ~Uint128{0});
+  EXPECT_THROW(decode<std::uint64_t>(widest), Corrupt);
+  EXPECT_THROW(decode<Uint128>(widest.substr(0, widest.size() - 1) + '\4'), Corrupt);
+}
+
 TEST(Serial, RandomRecordsComeBackAndNoPrefixPassesForOne) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     Generator generator(seed);
