@@ -91,12 +91,12 @@ void Arrears::survey(TxnId txn) {
 Arrears::Part Arrears::part_of(const format::FrameRef& root, const Slots& slots) const {
   client::SegmentReader reader(node_.session, {background_patience, node_.stop()});
   Part part;
-  for (const format::SegmentRef& segment : segments_of({root}, reader)) {
+  visit_portion({root}, reader, [&](const format::SegmentRef& segment) {
     const format::Placement& placement = segment.placement;
-    if (placement.group >= slots.size() || (placement.slots & slots[placement.group]) == 0) continue;
+    if (placement.group >= slots.size() || (placement.slots & slots[placement.group]) == 0) return;
     part.shard_bytes += segment.shard_bytes();
     part.disk_bytes += format::disk_bytes(segment.shard_bytes());
-  }
+  });
   return part;
 }
 

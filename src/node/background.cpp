@@ -16,12 +16,6 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
   format::visit_segments(client::open_index(reader, portion.root, nullptr), note);
 }
 
-std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader) {
-  std::vector<format::SegmentRef> segments;
-  visit_portion(portion, reader, [&](const format::SegmentRef& segment) { segments.push_back(segment); });
-  return segments;
-}
-
 void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop) {
   std::mutex mutex;
   std::condition_variable ended;

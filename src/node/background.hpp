@@ -13,7 +13,6 @@ constexpr Millis background_patience = 2s;
 /// A pack's segments come together and in order.
 void visit_portion(const commit::Portion& portion, client::SegmentReader& reader,
                    const std::function<void(const format::SegmentRef&)>& visit);
-std::vector<format::SegmentRef> segments_of(const commit::Portion& portion, client::SegmentReader& reader);
 
 /// Runs jobs in the order given, across all callers, within a memory budget.
 class Background {

@@ -32,7 +32,7 @@ Descriptor lock_folder(const std::filesystem::path& folder) {
 class Node {
  public:
   Node(const ClusterConfig& config, NodeId self) : node_(config, self) {
-    serve_inventory(node_, orders_, router_);
+    serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
     serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, keeper_, relay_); });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });

@@ -4,7 +4,7 @@
 
 #include "commit/ledger.hpp"
 #include "node/founding.hpp"
-#include "node/repair.hpp"
+#include "node/unreadable.hpp"
 
 namespace cairn::node {
 namespace {
@@ -58,22 +58,7 @@ RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost&
   if (report.rebuilt_catalog) replace_catalog(node, keeper);
 
   const client::Patience patience{catalog_wait, node.stop()};
-  std::set<TxnId> lost;
-  for (query::Unpersisted next;;) {
-    const std::vector<commit::Record> page = node.session.ask(next, patience).records;
-    if (page.empty()) break;
-    next.after_order = page.back().order;
-    for (const commit::Record& record : page) {
-      if (lost.contains(record.txn) || can_be_read(node, record)) continue;
-      const query::Lose lose{record.txn, "more nodes failed than its parity covers before it was persisted"};
-      for (const commit::Record& given_up : node.session.ask(lose, patience).records) {
-        if (given_up.state != State::lost || !lost.insert(given_up.txn).second) continue;
-        spdlog::warn("{} is lost", commit::name_of(given_up));
-        report.lost.emplace_back(given_up.run, given_up.version);
-      }
-    }
-  }
-  std::ranges::sort(report.lost);
+  report.lost = lose_unreadable(node, patience);
   report.kept_versions = node.session.ask(query::Health{}, patience).health.readable_versions;
   return report;
 }

@@ -12,6 +12,15 @@ constexpr unsigned versions_at_once = 16;
 
 bool sums_agree(std::uint64_t written, std::uint64_t held) { return written != 0 && written == held; }
 
+// Throws NotFound for a segment that is not in the buffer, and Unavailable if that is not certain.
+void demand_readable(const std::vector<Survey::Finding>& findings) {
+  for (const Survey::Finding& finding : findings) {
+    if (finding.readable()) continue;
+    if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+    fail(Errc::not_found, "a segment is not in the buffer");
+  }
+}
+
 }  // namespace
 
 const commit::Record& Owners::of(TxnId txn) {
@@ -87,7 +96,7 @@ bool Census::holds_version(const commit::Record& record) {
   if (!record.base) return true;
   return attempt([&] {
            SegmentReader reader(context_.session, {patience});
-           Survey survey(context_.session.links, answering_, {patience});
+           Survey survey = start_survey();
            std::map<TxnId, bool> whole;
            format::visit_borrowed(open_index(reader, record.root, &context_.pages),
                                   [&](const format::SegmentRef& segment) {
@@ -101,17 +110,24 @@ bool Census::holds_version(const commit::Record& record) {
 }
 
 bool Census::survey_own(const commit::Record& record) {
-  return attempt([&] {
-           // The root goes first, since reading an index that has left the buffer would ask the archive.
-           Survey survey(context_.session.links, answering_, {patience});
-           add_to(survey, record.root.segment);
-           survey.settle();
-           SegmentReader reader(context_.session, {patience});
-           format::visit_segments(open_index(reader, record.root, &context_.pages),
-                                  [&](const format::SegmentRef& segment) { add_to(survey, segment); });
-           survey.settle();
-         })
-      .ok();
+  const auto surveyed = attempt([&] {
+    // The root goes first, since reading an index that has left the buffer would ask the archive.
+    Survey survey = start_survey();
+    add_to(survey, record.root.segment);
+    survey.settle();
+    SegmentReader reader(context_.session, {patience});
+    format::visit_segments(open_index(reader, record.root, &context_.pages),
+                           [&](const format::SegmentRef& segment) { add_to(survey, segment); });
+    survey.settle();
+  });
+  // Here too, it takes an answer to show that a part of an unpersisted version is missing.
+  return surveyed.ok() || (surveyed.code() == Errc::unavailable && record.state == State::committed);
+}
+
+Survey Census::start_survey() const {
+  Links& links = context_.session.links;
+  const auto answered = [this](NodeId node) { return node < answering_.size() && answering_[node]; };
+  return {links, links.map(), answered, {patience}, demand_readable};
 }
 
 void Census::add_to(Survey& survey, const format::SegmentRef& segment) const {

@@ -41,6 +41,7 @@ class Census {
   /// Also true if a staged copy is on a node that readers no longer ask for it.
   bool holds_anywhere(TxnId txn);
   bool survey_own(const commit::Record& record);
+  Survey start_survey() const;
   void add_to(Survey& survey, const format::SegmentRef& segment) const;
 
   Context& context_;

@@ -10,26 +10,26 @@ constexpr std::size_t segments_per_round = 2048;
 }  // namespace
 
 void Survey::add(const format::SegmentRef& segment, bool shards, bool copy) {
-  gathered_.push_back({segment.placement.data_shards()});
-  const auto map = links_.map();
+  gathered_.push_back({segment});
   for (std::uint32_t index = 0; shards && index < segment.placement.shards(); ++index) {
     const format::ShardId id{segment.id, static_cast<std::uint8_t>(index)};
-    for (const NodeId node : map->holders(segment, index)) look_on(node, id);
+    const auto holders = map_->holders(segment, index);
+    for (const NodeId node : holders) look_on(node, id, node == holders.front());
   }
-  if (copy) look_on(owner_of(links_, segment.id), {segment.id, format::staged_copy});
+  if (copy) look_on(owner_of(links_, segment.id), {segment.id, format::staged_copy}, false);
   if (gathered_.size() == segments_per_round) settle();
 }
 
-void Survey::look_on(NodeId node, const format::ShardId& id) {
-  if (node >= answering_.size() || !answering_[node]) return;
+void Survey::look_on(NodeId node, const format::ShardId& id, bool in_place) {
+  if (!asked_(node)) return;
   Question& question = questions_[{node, id.segment.pack.txn}];
   question.request.shards.push_back(id);
-  question.segments.push_back(gathered_.size() - 1);
+  question.subjects.push_back({static_cast<std::uint32_t>(gathered_.size() - 1), in_place});
 }
 
 void Survey::settle() {
   const auto questions = std::exchange(questions_, {});
-  std::vector<Tally> tallies = std::exchange(gathered_, {});
+  std::vector<Finding> findings = std::exchange(gathered_, {});
   std::vector<std::future<Result<protocol::FindShards::Reply>>> replies;
   replies.reserve(questions.size());
   for (const auto& [to, question] : questions)
@@ -38,21 +38,24 @@ void Survey::settle() {
   auto reply = replies.begin();
   for (const auto& [to, question] : questions) {
     auto found = await(*reply++);
-    if (!found.ok()) continue;
+    if (!found.ok()) {
+      const Status why = failure(Errc::unavailable, "node {} did not say which shards it holds: {}", to.first,
+                                 found.failure().message);
+      for (const Subject& subject : question.subjects) findings[subject.finding].unanswered[to.first] = why;
+      continue;
+    }
     for (const std::uint32_t place : found.value()) {
-      Tally& tally = tallies[question.segments.at(place)];
-      const std::uint8_t index = question.request.shards[place].index;
-      if (index == format::staged_copy) {
-        tally.copy = true;
+      const Subject& subject = question.subjects.at(place);
+      Finding& finding = findings[subject.finding];
+      if (const std::uint8_t index = question.request.shards[place].index; index == format::staged_copy) {
+        finding.copy = true;
       } else {
-        tally.shards |= 1U << index;
+        finding.held |= 1U << index;
+        if (subject.in_place) finding.in_place |= 1U << index;
       }
     }
   }
-  for (const Tally& tally : tallies) {
-    if (!tally.copy && std::cmp_less(std::popcount(tally.shards), tally.needed))
-      fail(Errc::not_found, "a segment is not in the buffer");
-  }
+  round_(findings);
 }
 
 }  // namespace cairn::client

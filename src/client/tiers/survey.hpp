@@ -1,4 +1,5 @@
-// Asks the nodes, shard by shard, whether segments can be read without the archive.
+// Asks the nodes which shards of some segments they hold. The asker names the shards, a round at a time, so
+// no message grows with what a node holds.
 #pragma once
 
 #include "client/links.hpp"
@@ -8,33 +9,52 @@ namespace cairn::client {
 
 class Survey {
  public:
-  /// `answering` says, by node, which are worth asking. The others count as holding nothing.
-  Survey(Links& links, const std::vector<bool>& answering, Wait wait)
-      : links_(links), answering_(answering), wait_(wait) {}
+  /// The sets of shards have a bit for each index.
+  struct Finding {
+    format::SegmentRef segment;
+    std::uint32_t held = 0;               ///< By a node that has the slot, or had it.
+    std::uint32_t in_place = 0;           ///< By the node that has the slot.
+    bool copy = false;                    ///< Its owner has a staged copy.
+    std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
+
+    bool readable() const {
+      return copy || std::cmp_greater_equal(std::popcount(held), segment.placement.data_shards());
+    }
+  };
+  using Asked = std::function<bool(NodeId)>;
+  using Round = std::function<void(const std::vector<Finding>&)>;
+
+  /// Asks only the nodes that are `asked`. `round` gets the findings, in the order of `add`.
+  Survey(Links& links, std::shared_ptr<const commit::ClusterMap> map, Asked asked, Wait wait, Round round)
+      : links_(links),
+        map_(std::move(map)),
+        asked_(std::move(asked)),
+        wait_(wait),
+        round_(std::move(round)) {}
 
   /// Says which of the segment's forms to look for. The nodes are asked once enough have gathered.
-  /// Throws NotFound if one has neither k shards nor a staged copy on its owner, as does `settle`.
-  void add(const format::SegmentRef& segment, bool shards, bool copy);
+  void add(const format::SegmentRef& segment, bool shards = true, bool copy = false);
   /// Asks about all that have gathered.
   void settle();
 
  private:
+  struct Subject {
+    std::uint32_t finding = 0;  ///< Its place in `gathered_`.
+    bool in_place = false;
+  };
   struct Question {
     protocol::FindShards request;
-    std::vector<std::size_t> segments;  ///< For each shard, its segment's place in `gathered_`.
-  };
-  struct Tally {
-    std::uint32_t needed = 0;
-    std::uint32_t shards = 0;  ///< A bit for each that was found.
-    bool copy = false;
+    std::vector<Subject> subjects;  ///< One for each shard.
   };
 
-  void look_on(NodeId node, const format::ShardId& id);
+  void look_on(NodeId node, const format::ShardId& id, bool in_place);
 
   Links& links_;
-  const std::vector<bool>& answering_;
+  const std::shared_ptr<const commit::ClusterMap> map_;
+  const Asked asked_;
   const Wait wait_;
-  std::vector<Tally> gathered_;
+  const Round round_;
+  std::vector<Finding> gathered_;
   std::map<std::pair<NodeId, TxnId>, Question> questions_;
 };
 

@@ -1,0 +1,139 @@
+#include "node/unreadable.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/crew.hpp"
+#include "client/read/open_index.hpp"
+#include "format/entry.hpp"
+#include "node/background.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace query = commit::query;
+using client::Survey;
+
+constexpr client::Wait wait{.silence = 2s};
+constexpr unsigned archive_requests = 32;
+
+bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record& record,
+                 const client::Patience& patience) {
+  // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
+  client::SegmentReader reader(node.session, patience);
+  const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
+    check.add(page.segment);
+    check.settle();
+    return client::decode_page(reader.read(page, background_read));
+  });
+  const auto visited = attempt([&] {
+    format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
+    check.settle();
+  });
+  if (!visited.ok() && visited.code() != Errc::lost) raise(visited.failure());
+  return visited.ok();
+}
+
+std::vector<commit::Record> list_unpersisted(Resources& node, const client::Patience& patience) {
+  std::vector<commit::Record> all;
+  for (query::Unpersisted next;;) {
+    std::vector<commit::Record> page = node.session.ask(next, patience).records;
+    if (page.empty()) return all;
+    next.after_order = page.back().order;
+    std::ranges::move(page, std::back_inserter(all));
+  }
+}
+
+}  // namespace
+
+ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience)
+    : links_(links),
+      in_archive_(std::move(in_archive)),
+      patience_(std::move(patience)),
+      survey_(links, links.map(), std::bind_front(&client::Links::usable, &links), wait,
+              std::bind_front(&ReadabilityCheck::judge, this)) {
+  note_nodes_up();
+}
+
+void ReadabilityCheck::note_nodes_up() {
+  const auto map = links_.map();
+  for (NodeId node = 0; node < map->nodes.size(); ++node) {
+    if (map->up(node)) seen_up_.insert(node);
+  }
+}
+
+void ReadabilityCheck::judge(Findings findings) {
+  check_stop(patience_.stop);
+  note_nodes_up();
+  std::erase_if(findings, std::mem_fn(&Survey::Finding::readable));
+  for (client::Retry retry(patience_); !findings.empty();) {
+    findings = ask_every_holder(findings);
+    erase_archived(findings);
+    note_nodes_up();
+    Status doubt;
+    for (const Survey::Finding& finding : findings) {
+      const auto awaited = std::ranges::find_if(
+          finding.unanswered, [this](const auto& entry) { return seen_up_.contains(entry.first); });
+      if (awaited == finding.unanswered.end()) fail(Errc::lost, "a segment is in neither tier");
+      doubt = awaited->second;
+    }
+    if (!doubt.ok()) retry.again(doubt);
+  }
+}
+
+// The first survey's map may be minutes old, and a node that is down by the map may answer all the same.
+ReadabilityCheck::Findings ReadabilityCheck::ask_every_holder(const Findings& earlier) {
+  const auto map = links_.map();
+  if (map->groups.empty()) fail(Errc::unavailable, "the map of the cluster has not come");
+  Findings short_of_shards;
+  Survey survey(
+      links_, map, [](NodeId) { return true; }, wait,
+      [&](const Findings& found) {
+        std::ranges::remove_copy_if(found, std::back_inserter(short_of_shards), &Survey::Finding::readable);
+      });
+  for (const Survey::Finding& finding : earlier) survey.add(finding.segment);
+  survey.settle();
+  return short_of_shards;
+}
+
+void ReadabilityCheck::erase_archived(Findings& findings) {
+  std::set<format::PackId> distinct;
+  for (const Survey::Finding& finding : findings) distinct.insert(finding.segment.id.pack);
+  const std::vector packs(distinct.begin(), distinct.end());
+  std::vector<std::uint8_t> archived(packs.size());
+  Crew(archive_requests).for_each(packs.size(), [&](std::size_t pack, unsigned) {
+    archived[pack] = in_archive_(packs[pack]) ? 1 : 0;
+  });
+  std::erase_if(findings, [&](const Survey::Finding& finding) {
+    return archived[std::ranges::lower_bound(packs, finding.segment.id.pack) - packs.begin()] != 0;
+  });
+}
+
+std::vector<std::pair<std::string, VersionId>> lose_unreadable(Resources& node,
+                                                               const client::Patience& patience) {
+  const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
+  const auto in_archive = [&](const format::PackId& pack) {
+    return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
+  };
+  ReadabilityCheck check(node.links(), in_archive, patience);
+  std::map<TxnId, std::pair<std::string, VersionId>> lost;
+  const auto note = [&](const commit::Record& record) {
+    if (lost.try_emplace(record.txn, record.run, record.version).second)
+      spdlog::warn("{} is lost", commit::name_of(record));
+  };
+  for (const commit::Record& record : unpersisted) {
+    // An answer names only a page of the heirs that were lost with their base.
+    if (record.base && lost.contains(record.base->txn)) note(record);
+    if (lost.contains(record.txn) || can_be_read(node, check, record, patience)) continue;
+    const query::Lose lose{record.txn, "more nodes failed than its parity covers before it was persisted"};
+    for (const commit::Record& given_up : node.session.ask(lose, patience).records) {
+      if (given_up.state == State::lost) note(given_up);
+    }
+  }
+  std::vector<std::pair<std::string, VersionId>> names;
+  names.reserve(lost.size());
+  for (auto& [txn, name] : lost) names.push_back(std::move(name));
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace cairn::node

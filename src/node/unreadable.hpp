@@ -1,0 +1,46 @@
+// Finds the unpersisted versions that can no longer be read, and gives them up. That is for good, so a node
+// that has been up and gives no answer is never taken to hold nothing.
+#pragma once
+
+#include "client/tiers/survey.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+/// Checks that segments can be read from the nodes or from the archive. Only a node that has been down since
+/// it was made, and does not answer, counts as holding nothing.
+class ReadabilityCheck {
+ public:
+  /// Is called on several threads at once.
+  using InArchive = std::function<bool(const format::PackId&)>;
+
+  /// `patience` is for the other nodes that do not answer.
+  ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience);
+
+  /// These throw Lost if a segment that was added is in neither tier, and another failure if that is not
+  /// known. Either way, the check can go on with other segments.
+  void add(const format::SegmentRef& segment) { survey_.add(segment); }
+  void settle() { survey_.settle(); }
+
+ private:
+  using Findings = std::vector<client::Survey::Finding>;
+
+  void note_nodes_up();
+  void judge(Findings findings);
+  /// Returns the findings that are still not readable.
+  Findings ask_every_holder(const Findings& earlier);
+  void erase_archived(Findings& findings);
+
+  client::Links& links_;
+  const InArchive in_archive_;
+  const client::Patience patience_;
+  std::set<NodeId> seen_up_;
+  client::Survey survey_;
+};
+
+/// Marks as lost each unpersisted version that cannot be read, with its heirs, and returns them in order.
+/// Throws if it cannot tell.
+std::vector<std::pair<std::string, VersionId>> lose_unreadable(Resources& node,
+                                                               const client::Patience& patience);
+
+}  // namespace cairn::node
