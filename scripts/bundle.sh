@@ -9,7 +9,7 @@ root=$stage/cairn
 DESTDIR='' cmake --install "$build" --prefix "$root" --strip >/dev/null
 install -m 755 "$(command -v etcd)" "$root/bin/etcd"
 mkdir -p "$root/lib/cairn" "$root/share/licenses"
-mapfile -t ours < <(find "$root/bin" "$root/lib" -type f \( -name 'cairn*' -path '*/bin/*' -o -name '*.so*' \))
+mapfile -t ours < <(find "$root/bin" "$root/lib" -maxdepth 1 -type f \( -name 'cairn*' -path '*/bin/*' -o -name '*.so*' \))
 
 # Debian's record of a file's copyright and licence travels with the file.
 add_license() {
@@ -22,15 +22,14 @@ cp -r /usr/share/common-licenses "$root/share/licenses/"
 
 # The C library must be the host's own, as it goes with the host's loader and name services.
 LD_LIBRARY_PATH=$root/lib ldd "${ours[@]}" "$root/bin/etcd" |
-  awk '$2 == "=>" && $1 !~ /^lib((c|m|dl|rt|pthread|resolv)\.so|cairn)/ { print $3 }' | sort -u |
+  awk '$2 == "=>" && $1 !~ /^(lib(c|m|dl|rt|pthread|resolv)\.so|libcairn|cairn-)/ { print $3 }' | sort -u |
   while read -r library; do
     cp "$library" "$root/lib/cairn/"
     add_license "$(realpath "$library")"
   done
 
-for file in "${ours[@]}" "$root"/lib/cairn/*; do
-  lib=\$ORIGIN/$(realpath --relative-to "$(dirname "$file")" "$root/lib")
-  patchelf --set-rpath "$lib:$lib/cairn" "$file"
+for file in "${ours[@]}" "$root"/lib/cairn/*.so*; do
+  patchelf --add-rpath "\$ORIGIN/$(realpath --relative-to "$(dirname "$file")" "$root/lib/cairn")" "$file"
 done
 
 tar -czf "$build/cairn-bundle.tar.gz" --owner=0 --group=0 -C "$stage" cairn

@@ -16,7 +16,7 @@ fi
 bare=("${user[@]}" env -i PATH=/nonexistent CAIRN_CONFIG=cluster/client.toml)
 
 echo "== It takes nothing but the C library from the host"
-if find cairn/bin cairn/lib -type f \( -path '*/bin/*' -o -name '*.so*' \) -exec ldd {} + |
+if find cairn/bin cairn/lib -maxdepth 2 -type f \( -path '*/bin/*' -o -name '*.so*' \) -exec ldd {} + |
   grep '=>' | grep -vE "=> $PWD/|^\s+lib(c|m|dl|rt|pthread|resolv)\.so"; then
   exit 1
 fi
@@ -29,3 +29,8 @@ echo "== A program links its library"
 read -ra flags < <(PKG_CONFIG_PATH=$PWD/cairn/lib/pkgconfig pkg-config --cflags --libs cairn)
 g++ -std=c++17 "$SOURCE/tests/installed/catch.cpp" "${flags[@]}" -o catch
 "${bare[@]}" ./catch
+
+echo "== That program's own symbols change nothing"
+# shellcheck source=tests/installed/host.bash
+source "$SOURCE/tests/installed/host.bash"
+CAIRN_CONFIG=cluster/client.toml run_c_host cairn

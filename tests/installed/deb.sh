@@ -21,3 +21,8 @@ systemd-analyze verify --man=no --recursive-errors=no ./cairn-node.service
 echo "== It runs the main job, with its own etcd"
 env -i PATH=/nonexistent root/usr/bin/cairn up cluster --nodes 4 --capacity 256MiB
 root/usr/bin/cairn bench --config cluster/client.toml --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'
+
+echo "== A program's own symbols change nothing in its library"
+# shellcheck source=tests/installed/host.bash
+source "$SOURCE/tests/installed/host.bash"
+CAIRN_CONFIG=cluster/client.toml run_c_host root/usr

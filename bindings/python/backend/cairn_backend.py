@@ -1,4 +1,4 @@
-"""What pip calls to build the package from source (PEP 517). The result uses this host's libraries."""
+"""What pip calls to build the package from source (PEP 517)."""
 
 import io
 import os
@@ -14,9 +14,9 @@ from typing import NoReturn
 if sys.hexversion < 0x030B0000:
     sys.exit("Cairn needs Python 3.11 or later.")
 
-from cairn_wheel import DIST_INFO, NAME, ROOT, metadata, write_wheel  # noqa: E402
+from cairn_wheel import DIST_INFO, NAME, ROOT, isolate, metadata, write_wheel  # noqa: E402
 
-PROGRAMS = ("clang-19", "clang++-19", "cmake", "ninja", "pkg-config")
+PROGRAMS = ("clang-19", "clang++-19", "cmake", "ninja", "pkg-config", "patchelf", "strip")
 # The first paragraph of that list is what the client needs.
 PACKAGES = (ROOT / "scripts/packages.txt").read_text().split("\n\n")[0].split()
 
@@ -32,7 +32,7 @@ def compile_module(build: Path) -> Path:
     if missing := [program for program in PROGRAMS if shutil.which(program) is None]:
         give_up(f"the PATH has no {', '.join(missing)}")
     configure = ["cmake", "--preset", "release", "-B", str(build), "-DCAIRN_TESTS=OFF", "-DCAIRN_FORTRAN=OFF",
-                 f"-DCAIRN_PYTHON={sys.executable}", "-DCMAKE_MODULE_LINKER_FLAGS=-s"]
+                 f"-DCAIRN_PYTHON={sys.executable}"]
     if subprocess.run(configure, cwd=ROOT).returncode != 0:
         give_up("CMake lacks what it names above")
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL") or str(len(os.sched_getaffinity(0)))
@@ -51,7 +51,8 @@ def build_wheel(wheel_directory: str, config_settings: object = None,
                 metadata_directory: str | None = None) -> str:
     with tempfile.TemporaryDirectory() as build:
         platform = sysconfig.get_platform().replace("-", "_")
-        return write_wheel(Path(wheel_directory), platform, compile_module(Path(build)), {}).name
+        module, libraries, _ = isolate(compile_module(Path(build)), Path(build))
+        return write_wheel(Path(wheel_directory), platform, module, libraries).name
 
 
 def build_sdist(sdist_directory: str, config_settings: object = None) -> str:

@@ -1,30 +1,19 @@
-"""Packs a built module with every library that it uses but the C and C++ runtimes. Run it as `make wheel`."""
+"""Packs a built module for other hosts, with its libraries' licences. Run it as `make wheel`."""
 
 import platform
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from cairn_wheel import DIST_INFO, write_wheel
-
-RUNTIMES = re.compile(r"lib(c|m|dl|rt|pthread|resolv|stdc\+\+|gcc_s)\.so")
-
-
-def run(*command: str | Path) -> str:
-    return subprocess.check_output(command, text=True)
-
-
-def private(soname: str) -> str:
-    """The loader shares libraries by name, and the process may hold another OpenSSL or curl."""
-    return f"cairn-{soname}"
+from cairn_wheel import DIST_INFO, isolate, write_wheel
 
 
 def licenses(libraries: list[Path]) -> dict[str, Path]:
     """Debian's record of each file's copyright and licence, and the texts that those refer to."""
-    owners = run("dpkg-query", "-S", *(f"*/{file.parent.name}/{file.name}" for file in libraries))
+    owners = subprocess.check_output(
+        ["dpkg-query", "-S", *(f"*/{file.parent.name}/{file.name}" for file in libraries)], text=True)
     files = {package: Path("/usr/share/doc", package, "copyright")
              for package in re.findall(r"^[^:\s]+", owners, re.MULTILINE)}
     files |= {f"common-licenses/{file.name}": file for file in Path("/usr/share/common-licenses").iterdir()}
@@ -32,20 +21,8 @@ def licenses(libraries: list[Path]) -> dict[str, Path]:
 
 
 def pack(build: Path, stage: Path) -> Path:
-    module = stage / "_native.so"
-    run("strip", "-o", module, build / "lib/_native.so")
-    found = re.findall(r"(\S+) => (\S+)", run("ldd", module))
-    libraries = {name: Path(file).resolve(strict=True) for name, file in found if not RUNTIMES.match(name)}
-    copies = {soname: Path(shutil.copy(file, stage / private(soname))) for soname, file in libraries.items()}
-
-    renames = [word for soname in libraries for word in ("--replace-needed", soname, private(soname))]
-    for copy in copies.values():
-        run("patchelf", "--set-soname", copy.name, copy)
-    run("patchelf", *renames, module, *copies.values())
-    run("patchelf", "--set-rpath", "$ORIGIN", *copies.values())
-    run("patchelf", "--set-rpath", "$ORIGIN/../cairn.libs", module)
-
-    extras = {f"cairn.libs/{copy.name}": copy for copy in copies.values()} | licenses([*libraries.values()])
+    module, extras, originals = isolate(build / "lib/_native.so", stage)
+    extras |= licenses(originals)
     glibc = platform.libc_ver()[1].replace(".", "_")
     return write_wheel(build, f"manylinux_{glibc}_{platform.machine()}", module, extras)
 

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import re
+import subprocess
 import sys
 import sysconfig
 import tomllib
@@ -23,6 +24,17 @@ def metadata() -> bytes:
               *(f"Requires-Dist: {dependency}" for dependency in project["dependencies"]),
               "Classifier: Typing :: Typed", "Description-Content-Type: text/markdown"]
     return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/python.md").read_bytes()
+
+
+def isolate(built: Path, stage: Path) -> tuple[Path, dict[str, Path], list[Path]]:
+    """Returns the module to pack, its private libraries by their names in the wheel, and their originals."""
+    module, folder = stage / "cairn/_native.so", stage / "cairn.libs"
+    module.parent.mkdir()
+    subprocess.run(["strip", "-o", module, built], check=True)
+    originals = subprocess.check_output([sys.executable, ROOT / "packaging/isolate.py", module, folder],
+                                        text=True).splitlines()
+    copies = {f"{folder.name}/{copy.name}": copy for copy in sorted(folder.iterdir())}
+    return module, copies, [*map(Path, originals)]
 
 
 def record_line(name: str, content: bytes) -> str:
