@@ -103,6 +103,30 @@ def test_init_refuses_a_server_that_fails_its_check(start: Start, tmp_path: Path
     assert not list((cluster.dir / "archive").rglob("other/*"))
 
 
+def test_nothing_is_persisted_until_the_server_has_passed_its_check(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "64MiB")
+    cluster.set_archive("outage=1")
+    put(cluster, "r", 1, MiB)
+    cluster.kill(*range(4))
+    cluster.up()
+    check(cluster, "r", 1, MiB)
+
+    cluster.set_archive("outage=0", "ignore_condition=1")
+    cluster.run("persist", "r", 1, "--timeout", "3s", code=UNAVAILABLE)
+    cluster.wait_status("each node to say why", lambda status: not status["healthy"] and sum(
+        "cannot persist" in line and "ignores If-None-Match" in line for line in status["problems"]) == 4)
+    assert info(cluster, "r", 1)["state"] == "committed"
+    cluster.set_archive("clear=1")
+    cluster.run("persist", "r", 1)
+    cluster.wait_healthy()
+
+    # Nor can a second cluster take such an archive.
+    cluster.wipe(*range(4))
+    cluster.set_archive("ignore_condition=1")
+    cluster.up("--timeout", "5s", code=None)
+    assert "ignores If-None-Match" in cluster.run("recover", "--yes", code=REFUSED).err
+
+
 def move_to_cold_storage(cluster: Cluster, pattern: str) -> None:
     for file in (cluster.dir / "archive").rglob(pattern):
         os.utime(file, (0, 0))
