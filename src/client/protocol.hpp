@@ -109,6 +109,7 @@ struct NodeReport {
   NodeStatus status;
   bool in_touch = false;  ///< With a coordinator.
   bool catalog_full_strength = false;
+  std::vector<std::string> problems;  ///< That do not keep it from serving.
 };
 
 struct GetStatus {

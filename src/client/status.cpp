@@ -58,6 +58,10 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
     node.reachable = reply.ok();
     if (!node.serving)
       status.problems.push_back(fmt::format("node {} is not serving: {}", node.node, node.problem));
+    if (reply.ok()) {
+      for (const std::string& problem : reply.value().problems)
+        status.problems.push_back(fmt::format("node {} {}", node.node, problem));
+    }
     any_in_touch |= reply.ok() && reply.value().in_touch;
     full_strength &= !reply.ok() || reply.value().catalog_full_strength;
     status.nodes.push_back(std::move(node));

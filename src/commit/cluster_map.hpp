@@ -24,6 +24,7 @@ struct MapStamp {
 struct NodeView {
   bool up = false;        ///< In touch with the coordinator, with a working disk.
   std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
+  bool avoided = false;   ///< It is out of space, and the others can do without it.
 
   bool operator==(const NodeView&) const = default;
 };
@@ -40,6 +41,8 @@ struct ClusterMap {
   bool takes_shards(NodeId node) const {
     return up(node) && (node >= members.size() || members[node].active());
   }
+  bool avoided(NodeId node) const { return node < nodes.size() && nodes[node].avoided; }
+  bool takes_new_segments(NodeId node) const { return takes_shards(node) && !avoided(node); }
   /// Those that are not up, and have not retired.
   std::vector<NodeId> down_nodes() const;
   AddressBook::Edition edition() const { return {stamp.term, stamp.serial}; }

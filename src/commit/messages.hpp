@@ -183,6 +183,7 @@ struct NodeFacts {
   std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
   std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
   std::vector<NodeId> catalog_witnesses;      ///< Former voters' nodes that a lagging disk may need to hear.
+  bool out_of_space = false;  ///< Its file systems refuse shards that its capacity has room for.
 
   /// What it will have pinned when repair is done.
   std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }

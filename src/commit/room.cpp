@@ -33,9 +33,9 @@ void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share
   for (const auto& [number, rank] : version.ranks.present()) versions.tell_room(version, number);
 }
 
-// The share of `used` that lies on nodes that are down or leaving is counted against the live ones already.
-// It goes by slots: a successor that has yet to start has none, and what a predecessor had is owed to
-// another.
+// The share of `used` that lies on nodes that are down, leaving or avoided is counted against the others
+// already. It goes by slots: a successor that has yet to start has none, and what a predecessor had is owed
+// to another.
 std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
   const ClusterMap& map = roster.map();
   std::uint64_t slots = 0;
@@ -43,11 +43,11 @@ std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
   for (const Group& group : map.groups) {
     for (const Slot& slot : group) {
       slots += slot.empty() ? 0 : 1;
-      slots_elsewhere += slot.empty() || map.takes_shards(slot.front()) ? 0 : 1;
+      slots_elsewhere += slot.empty() || map.takes_new_segments(slot.front()) ? 0 : 1;
     }
   }
   std::uint64_t here = 0;
-  for (const NodeId node : roster.taking_nodes()) here += roster.facts(node).due_bytes();
+  for (const NodeId node : roster.writable_nodes()) here += roster.facts(node).due_bytes();
   const std::uint64_t elsewhere =
       std::min(used / std::max<std::uint64_t>(slots, 1) * slots_elsewhere, used - std::min(used, here));
   const std::uint64_t unevenness = roster.unevenness();

@@ -77,6 +77,22 @@ void Roster::refresh(NodeId id) {
   ++upheavals_;
 }
 
+// If too few would be left for a stripe, none is avoided, and writers wait for room as in any full buffer.
+void Roster::avoid_full_nodes() {
+  const auto full = [this](NodeId id) { return map_.up(id) && nodes_[id].facts.out_of_space; };
+  const auto others_suffice = [&] {
+    std::vector<NodeId> others = taking_nodes();
+    std::erase_if(others, full);
+    return map_.domains.sizes(others).size() > limits::parity_shards;
+  };
+  const bool avoid = std::ranges::any_of(nodes_, [](const Node& node) { return node.facts.out_of_space; }) &&
+                     others_suffice();
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const bool avoided = avoid && full(id);
+    if (std::exchange(map_.nodes[id].avoided, avoided) != avoided) ++map_.stamp.serial;
+  }
+}
+
 std::vector<NodeId> Roster::up_nodes() const {
   std::vector<NodeId> up;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -88,6 +104,12 @@ std::vector<NodeId> Roster::up_nodes() const {
 std::vector<NodeId> Roster::taking_nodes() const {
   std::vector<NodeId> nodes = up_nodes();
   std::erase_if(nodes, [this](NodeId id) { return !map_.takes_shards(id); });
+  return nodes;
+}
+
+std::vector<NodeId> Roster::writable_nodes() const {
+  std::vector<NodeId> nodes = up_nodes();
+  std::erase_if(nodes, [this](NodeId id) { return !map_.takes_new_segments(id); });
   return nodes;
 }
 
@@ -117,7 +139,7 @@ std::uint64_t Roster::capacity_of(const std::vector<NodeId>& nodes, const Domain
 std::uint64_t Roster::unevenness() const {
   double fullest = 0;
   double pinned = 0;
-  for (const NodeId id : taking_nodes()) {
+  for (const NodeId id : writable_nodes()) {
     const NodeFacts& facts = nodes_[id].facts;
     const auto used = static_cast<double>(std::min(facts.due_bytes(), facts.capacity_bytes));
     fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
@@ -147,6 +169,7 @@ Ruling& Roster::ruling(NodeId node) {
 }
 
 void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Millis now) {
+  avoid_full_nodes();
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
   // out less often.
   const Millis fill_period = 250ms * std::max<Millis::rep>(1, std::ssize(nodes_) / 64);

@@ -29,13 +29,15 @@ class Roster {
   std::vector<NodeId> up_nodes() const;
   /// Those that are up and not leaving.
   std::vector<NodeId> taking_nodes() const;
+  /// Those of them that writers do not avoid.
+  std::vector<NodeId> writable_nodes() const;
   void set_members(const Membership& members);
   void set_groups(std::vector<Group> groups);
 
   /// The room that stripes over these domains can fill on those nodes. One that is down is taken to be as
   /// large as the largest.
   std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;
-  std::uint64_t live_capacity() const { return capacity_of(taking_nodes(), map_.domains); }
+  std::uint64_t live_capacity() const { return capacity_of(writable_nodes(), map_.domains); }
   /// With a node down, stripes may be narrower and so fill more.
   std::uint64_t full_capacity() const {
     return std::max(live_capacity(), capacity_of(active_nodes(map_.members), map_.domains));
@@ -79,6 +81,7 @@ class Roster {
   };
 
   void refresh(NodeId node);
+  void avoid_full_nodes();
 
   std::vector<Node> nodes_;
   ClusterMap map_;

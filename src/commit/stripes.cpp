@@ -8,7 +8,7 @@ StripeChoice::StripeChoice(const ClusterMap& map, const Group& group,
   for (std::uint32_t slot = 0; slot < group.size(); ++slot) {
     if (group[slot].empty()) continue;
     const NodeId node = group[slot].front();
-    if (map.takes_shards(node) && wanted(node)) by_domain[map.domains.of(node)].push_back(slot);
+    if (map.takes_new_segments(node) && wanted(node)) by_domain[map.domains.of(node)].push_back(slot);
   }
   for (auto& [domain, slots] : by_domain) {
     sizes_.push_back(slots.size());

@@ -144,7 +144,8 @@ commit::NodeFacts Housekeeper::facts() {
           node_.archive->counters.bytes_written,
           owed,
           std::move(open),
-          std::move(keeper.witnesses)};
+          std::move(keeper.witnesses),
+          usage.out_of_space};
 }
 
 }  // namespace cairn::node

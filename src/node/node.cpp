@@ -9,6 +9,7 @@
 #include "commit/timing.hpp"
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
+#include "node/archive_check.hpp"
 #include "node/gate.hpp"
 #include "node/office.hpp"
 #include "node/recovery.hpp"
@@ -144,10 +145,20 @@ class Node {
     status.serving = status.problem.empty();
     status.needs_operator =
         !status.serving && (contact.in_touch || catalog.needs_recovery || !usage.disk_failure.empty());
-    return {status, contact.in_touch, catalog.full_strength};
+    return {status, contact.in_touch, catalog.full_strength, problems()};
+  }
+
+  std::vector<std::string> problems() const {
+    std::vector<std::string> found;
+    for (const std::filesystem::path& folder : node_.store.out_of_space())
+      found.push_back(fmt::format("is out of space or over its quota in {}", folder.string()));
+    if (const std::string refusal = archive_check_.refusal(); !refusal.empty())
+      found.push_back("cannot persist versions: " + refusal);
+    return found;
   }
 
   Resources node_;
+  ArchiveCheck archive_check_{*node_.archive};
   net::Router router_;
   net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U),
                        node_.config.tls};

@@ -198,6 +198,7 @@ Usage DiskSet::usage() const {
   if (disks.empty()) return disks_.front()->usage();
   Usage sum{.damage = unopened_.size()};
   std::map<TxnId, TxnUsage> txns;
+  std::uint64_t free_bytes = 0;
   for (const auto& disk : disks_) {
     const Usage part = disk->usage();
     sum.damage += part.damage;
@@ -208,10 +209,15 @@ Usage DiskSet::usage() const {
     sum.capacity_bytes += part.capacity_bytes;
     sum.used_bytes += part.used_bytes;
     sum.pinned_bytes += part.pinned_bytes;
+    sum.out_of_space |= part.out_of_space;
+    if (!part.out_of_space)
+      free_bytes += part.capacity_bytes - std::min(part.capacity_bytes, part.pinned_bytes);
     for (const TxnUsage& txn : part.txns) {
       if (const auto [known, fresh] = txns.try_emplace(txn.txn, txn); !fresh) add_to(known->second, txn);
     }
   }
+  // Until the other disks are nearly full, they take the shards.
+  sum.out_of_space &= free_bytes <= sum.capacity_bytes / 24;
   for (const auto& [id, txn] : txns) sum.txns.push_back(txn);
   return sum;
 }
@@ -230,6 +236,14 @@ std::vector<std::string> DiskSet::failures() const {
     if (!disk->room()) causes.push_back(disk->usage().disk_failure);
   }
   return causes;
+}
+
+std::vector<fs::path> DiskSet::out_of_space() const {
+  std::vector<fs::path> folders;
+  for (const ShardStore* disk : working()) {
+    if (disk->usage().out_of_space) folders.push_back(disk->folder());
+  }
+  return folders;
 }
 
 }  // namespace cairn::store

@@ -34,6 +34,8 @@ class DiskSet {
 
   /// Why each failed disk has failed.
   std::vector<std::string> failures() const;
+  /// The folders of the working disks that are out of space.
+  std::vector<std::filesystem::path> out_of_space() const;
 
  private:
   using Disks = std::vector<ShardStore*>;

@@ -19,6 +19,9 @@ std::optional<std::uint32_t> parse_format_marker(std::string_view name);
 std::string trimmed_marker(TxnId txn);
 std::optional<TxnId> parse_trimmed_marker(std::string_view name);
 
+/// Zeros, written and deleted to see whether a full file system has room again.
+constexpr const char* probe_file = "probe";
+
 struct FileName {
   TxnId txn = TxnId::none;
   std::uint64_t serial = 0;  ///< Rises with each new file in the folder.

@@ -150,6 +150,7 @@ void recover(State& state) {
   for (const std::string& name : names) {
     const auto file = FileName::parse(name);
     if (file && file->staged) disk.remove(name);  // It was never synced, and the archive has it.
+    if (name == probe_file) disk.remove(name);
     if (file && !file->staged) files.push_back({*file});
   }
   std::ranges::sort(files, {}, [](const Found& file) { return file.name.serial; });

@@ -85,7 +85,8 @@ Usage ShardStore::usage() const {
           state.holdings.pinned_bytes(),
           state.damage,
           state.disk_failure,
-          state.holdings.txn_usage()};
+          state.holdings.txn_usage(),
+          state.out_of_space};
 }
 
 std::optional<Room> ShardStore::room() const {
@@ -95,6 +96,8 @@ std::optional<Room> ShardStore::room() const {
   const std::uint64_t capacity = state.capacity_bytes();
   return Room{capacity - std::min(capacity, state.holdings.pinned_bytes()), capacity};
 }
+
+const std::filesystem::path& ShardStore::folder() const { return impl_->state.options.folder; }
 
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
   const Guard guard(impl_->state);

@@ -39,6 +39,7 @@ struct Usage {
   std::uint64_t damage = 0;        ///< Rises whenever a shard is found bad and forgotten.
   std::string disk_failure;        ///< Set for good after a failed sync or write, a full disk apart.
   std::vector<TxnUsage> txns;
+  bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
 };
 
 struct Room {
@@ -79,6 +80,7 @@ class ShardStore {
   Usage usage() const;
   /// Empty if the disk has failed.
   std::optional<Room> room() const;
+  const std::filesystem::path& folder() const;
 
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.

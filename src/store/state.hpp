@@ -27,8 +27,9 @@ struct State {
   std::size_t deletions = 0;        ///< Files that wait for the janitor.
   std::uint64_t damage = 0;
   std::string disk_failure;
-  Instant checkpoint_seen;  ///< When a put or read of that priority last came.
-  bool stopping = false;    ///< Once it is set, nothing is posted to any pool.
+  bool out_of_space = false;  ///< See Usage. The watcher clears it.
+  Instant checkpoint_seen;    ///< When a put or read of that priority last came.
+  bool stopping = false;      ///< Once it is set, nothing is posted to any pool.
   std::condition_variable stopped;
 
   /// Tells the writer that the room has changed, or that the disk has failed.

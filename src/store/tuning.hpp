@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/buffer.hpp"
 #include "base/clock.hpp"
 #include "base/limits.hpp"
 
@@ -24,6 +25,9 @@ struct Tuning {
   std::size_t sync_threads = 4;
   std::size_t start_threads = 8;
 
+  std::uint64_t probe_bytes = 8 * MiB;  ///< A disk that ran out of space is back when it takes this much.
+  Millis probe_period = 1s;
+
   Millis watch_period = 250ms;
   Millis seal_after = 5s;           ///< Without a write.
   Millis staged_stale_after = 30s;  ///< Without a write or a read.
@@ -33,6 +37,8 @@ struct Tuning {
   static Tuning for_capacity(std::uint64_t capacity_bytes) {
     Tuning tuning;
     tuning.file_bytes = std::min(capacity_bytes / 64, tuning.file_bytes);
+    tuning.probe_bytes =
+        std::min<std::uint64_t>(round_up(capacity_bytes / 32, page_bytes), tuning.probe_bytes);
     if (capacity_bytes < GiB) {
       // A small buffer has no room to spare, and is soon scanned.
       tuning.seal_from_bytes = MiB;

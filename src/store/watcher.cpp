@@ -36,6 +36,42 @@ void measure_room(State& state) {
   state.wake_writer();
 }
 
+bool takes_probe(Disk& disk, std::uint64_t bytes) {
+  const Buffer zeros = Buffer::allocate(bytes);
+  std::ranges::fill(zeros.span(), std::byte{0});
+  const ByteView pages = zeros;
+  const auto error = error_of([&] {
+    const auto handle = disk.open(probe_file, Access::create);
+    handle->write({&pages, 1}, 0);
+    handle->sync();
+  });
+  disk.remove(probe_file);
+  if (error && error->trouble() != Trouble::full) throw DiskError(*error);
+  return !error;
+}
+
+// Writers avoid a disk that is out of space, so no put would show that it has room again. Nor does the free
+// space, which may hide a quota.
+void check_space(State& state) {
+  const std::uint64_t free_bytes = state.disk->free_bytes();
+  {
+    const Guard guard(state);
+    const std::uint64_t used = state.holdings.used_bytes();
+    const std::uint64_t pinned = state.holdings.pinned_bytes();
+    const std::uint64_t wanted = pinned + std::max(state.tuning.probe_bytes, pinned / 24);
+    if (wanted <= used || used + state.tuning.probe_bytes > state.options.capacity_bytes) {
+      state.out_of_space = false;  // Eviction makes the room, or the configured capacity is what lacks it.
+    } else if (used + free_bytes < std::min(wanted, state.options.capacity_bytes)) {
+      state.out_of_space = true;
+      return;
+    }
+    if (!state.out_of_space) return;
+  }
+  const bool taken = takes_probe(*state.disk, state.tuning.probe_bytes);
+  const Guard guard(state);
+  state.out_of_space = !taken;
+}
+
 void close_idle_files(State& state, Janitor& janitor) {
   const Guard guard(state);
   const Instant idle = Clock::now() - state.tuning.seal_after;
@@ -50,6 +86,7 @@ void watch(State& state, Janitor& janitor) {
   // A change just after a listing may leave the stamp as it was, so each stamp is listed twice.
   std::uint64_t last_stamp = 0;
   int listings = 0;
+  Instant next_check;
   while (state.sleep_until(after(state.tuning.watch_period))) {
     const auto error = error_of([&] {
       const std::uint64_t stamp = state.disk->folder_stamp();
@@ -60,6 +97,9 @@ void watch(State& state, Janitor& janitor) {
         ++listings;
       }
       measure_room(state);
+      if (Clock::now() < next_check) return;
+      next_check = after(state.tuning.probe_period);
+      check_space(state);
     });
     if (error && error->trouble() == Trouble::missing) forget_missing(state, janitor, {}, Clock::now());
     if (error && error->trouble() == Trouble::broken) {

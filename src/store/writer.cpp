@@ -65,7 +65,9 @@ bool Writer::start_write(Line& line) {
   if (all_busy && is_short(line)) return false;
 
   const std::uint64_t needed = growth(file, head->staged(), head->bytes(), 1);
-  if (holdings.immovable_bytes(head->header.id) + needed > state_.capacity_bytes()) {
+  if (const std::uint64_t least = holdings.immovable_bytes(head->header.id) + needed;
+      least > state_.capacity_bytes()) {
+    state_.out_of_space |= !head->staged() && least <= state_.options.capacity_bytes;
     settle(*head, failure(Errc::buffer_full, "no room for {} bytes: {} of the buffer's {} cannot be evicted",
                           needed, holdings.immovable_bytes(head->header.id), state_.capacity_bytes()));
     return true;
@@ -310,7 +312,9 @@ void Writer::handle_failure(const DiskError& error, const Puts& puts, std::uint6
   for (const auto& put : puts) {
     bytes += put->bytes();
     if (error.trouble() == Trouble::exhausted) settle(*put, {Errc::unavailable, error.what()});
-    if (!room_is_coming && ++put->refusals == most_refusals) settle(*put, {Errc::buffer_full, error.what()});
+    if (room_is_coming || ++put->refusals != most_refusals) continue;
+    state_.out_of_space |= !put->staged();
+    settle(*put, {Errc::buffer_full, error.what()});
   }
   if (error.trouble() != Trouble::full) return;
   // Until the watcher next asks the file system, suppose that half as much would have fitted.

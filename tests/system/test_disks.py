@@ -221,6 +221,29 @@ def test_a_disk_that_fails_is_named_left_out_and_rebuilt(cluster: Cluster, call:
             check(cluster, "r", version, LARGE)
 
 
+@pytest.mark.parametrize("fault", ["full", "quota"])
+def test_writes_go_around_a_node_that_is_out_of_space(start: Start, fault: str) -> None:
+    cluster = start("--nodes", 5, "--capacity", "640MiB")
+    full = restart_on_bad_disk(cluster, 2) / fault
+    with drain_held(cluster):
+        put(cluster, "r", 1, LARGE)
+        full.touch()
+        for version in (2, 3):
+            put(cluster, "r", version, LARGE, "--timeout", "30s")
+        status = cluster.status()
+        assert "node 2 is out of space" in str(status["problems"]) and not status["healthy"]
+
+        # It gets what it missed, and a part of what follows.
+        full.unlink()
+        cluster.wait_healthy()
+        before = cluster.status()["nodes"][2]["used_bytes"]
+        put(cluster, "r", 4, LARGE)
+        assert cluster.status()["nodes"][2]["used_bytes"] > before
+        cluster.wipe(0)
+        for version in (1, 2, 3):
+            check(cluster, "r", version, LARGE)
+
+
 def test_a_disk_with_sectors_of_16_kib_works(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     with drain_held(cluster):

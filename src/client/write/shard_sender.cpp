@@ -107,7 +107,8 @@ bool ShardSender::silent(const Shard& shard) const {
 
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
   const auto waited = Clock::now() - flight.last_synced;
-  if (!links_.map()->up(shard.node)) return true;
+  const auto map = links_.map();
+  if (!map->up(shard.node) || (map->avoided(shard.node) && !shard.failure.ok())) return true;
   // Repair would find no room there either.
   if (shard.awaits_drain) return false;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;

@@ -91,6 +91,23 @@ TEST_F(Room, ReportsASmallerFileSystem) {
   EXPECT_TRUE(eventually([&] { return store.usage().capacity_bytes == 512 * KiB; }));
 }
 
+TEST_F(Room, IsOutOfSpaceWhileTheFileSystemIsButNotWhenItIsFull) {
+  fill(store, 1, 4, eighth);
+  for (const bool quota : {true, false}) {
+    disk->set_limit(512 * KiB, quota);
+    if (quota) {
+      EXPECT_EQ(put(store, shard(2, 0), eighth), Errc::buffer_full);
+    }
+    EXPECT_TRUE(eventually([&] { return store.usage().out_of_space; }));
+    disk->set_limit(2 * MiB, quota);
+    EXPECT_TRUE(eventually([&] { return !store.usage().out_of_space; }));
+    EXPECT_EQ(disk->total_bytes(), 512 * KiB);
+  }
+  fill(store, 2, 4, eighth);
+  EXPECT_EQ(put(store, shard(2, 4), eighth), Errc::buffer_full);
+  EXPECT_FALSE(store.usage().out_of_space);
+}
+
 TEST_F(Room, AQuotaEvictsThenRefusesThenLifts) {
   disk->set_limit(512 * KiB, true);
   fill(store, 1, 4, eighth);
