@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "store/disk.hpp"
+#include "store/state.hpp"
 
 namespace cairn::store {
 namespace {
@@ -123,15 +124,70 @@ DiskSet::Disks DiskSet::working() const {
 }
 
 void DiskSet::put(Buffer record, Priority priority, Callback<Done> done) {
-  auto header = attempt([&] { return format::read_shard_header(record); });
+  start({std::move(record), priority, std::move(done)});
+}
+
+void DiskSet::replace(Buffer record, Callback<Done> done) {
+  const auto header = attempt([&] { return format::check_shard(record); });
+  header.ok() ? start({std::move(record), Priority::background, std::move(done), true})
+              : done(header.failure());
+}
+
+// One write of an ID runs at a time, or two disks could each take other bytes for it.
+void DiskSet::start(Put put) {
+  auto header = attempt([&] { return format::read_shard_header(put.record); });
   Disks disks = working();
-  if (disks.size() < 2 || !header.ok())
-    return (disks.empty() ? *disks_.front() : *disks.front())
-        .put(std::move(record), priority, std::move(done));
-  const format::ShardId& id = header.value().id;
-  const auto holder = std::ranges::find_if(disks, [&](const ShardStore* disk) { return disk->holds(id); });
-  if (holder != disks.end()) disks = {*holder};
-  put_on(std::move(disks), id, std::move(record), priority, std::move(done));
+  if (disks.empty() || !header.ok())
+    return disks_.front()->put(std::move(put.record), put.priority, std::move(put.done));
+  const format::ShardId id = header.value().id;
+  Disks holders;
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto first = writing_.find(id); first != writing_.end())
+      return first->second.push_back(std::move(put));
+    std::ranges::copy_if(disks, std::back_inserter(holders),
+                         [&](const ShardStore* disk) { return disk->holds(id); });
+    if (holders.empty() || put.replaces) writing_.try_emplace(id);
+  }
+  if (!holders.empty()) {
+    if (!put.replaces) return compare(*holders.front(), std::move(put));
+    for (ShardStore* holder : holders) holder->forget(id);
+    // A restart finds the old shard again. The new one wins on its own disk, and the first disk is read.
+    disks = {holders.front()};
+  }
+  put_on(std::move(disks), id, std::move(put.record), put.priority,
+         [this, id, done = std::move(put.done)](Result<Done> written) {
+           end_write(id);
+           done(std::move(written));
+         });
+}
+
+void DiskSet::end_write(const format::ShardId& id) {
+  std::unique_lock lock(mutex_);
+  std::vector<Put> repeats = std::move(writing_.extract(id).mapped());
+  lock.unlock();
+  for (Put& repeat : repeats) {
+    if (!unless_closing([&] { start(repeat); })) repeat.done(closing());
+  }
+}
+
+void DiskSet::compare(ShardStore& holder, Put put) {
+  auto header = attempt([&] { return format::check_shard(put.record); });
+  if (!header.ok()) return put.done(header.failure());
+  const format::ShardId id = header.value().id;
+  holder.read(id, 0, holder.length_of(id).value_or(0), true, put.priority, [this, put](Result<Buffer> held) {
+    if (held.code() == Errc::corrupt || held.code() == Errc::not_found) {
+      // It is held no longer, so this one takes its place.
+      if (!unless_closing([&] { start(put); })) put.done(closing());
+    } else if (!held.ok()) {
+      put.done(held.failure());
+    } else if (text_of(held.value()) == text_of(put.record).substr(format::shard_header_bytes)) {
+      put.done(Done{});
+    } else {
+      put.done(
+          failure(Errc::invalid, "a node already holds other bytes under the name of one of its shards"));
+    }
+  });
 }
 
 // The draw is weighted by free room, so the disks write side by side and fill up together.

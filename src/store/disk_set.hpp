@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 
 #include "store/shard_store.hpp"
 
@@ -18,8 +20,11 @@ class DiskSet {
   explicit DiskSet(std::vector<std::unique_ptr<ShardStore>> disks);
   ~DiskSet();
 
-  /// Chooses a disk by free room, and tries the others if that one is full or fails.
+  /// Chooses a disk by free room, and tries the others if that one is full or fails. A repeat is compared
+  /// with the shard that is held, and fails with Invalid if its bytes differ.
   void put(Buffer record, Priority priority, Callback<Done> done);
+  /// Puts a shard in the place of the one that is held.
+  void replace(Buffer record, Callback<Done> done);
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
             Priority priority, Callback<Buffer> done);
   bool holds(const format::ShardId& id) const;
@@ -39,15 +44,26 @@ class DiskSet {
 
  private:
   using Disks = std::vector<ShardStore*>;
+  struct Put {
+    Buffer record;
+    Priority priority = Priority::checkpoint;
+    Callback<Done> done;
+    bool replaces = false;
+  };
 
   /// For a callback of one disk that calls another. False, with nothing done, once they are being destroyed.
   bool unless_closing(const std::function<void()>& work);
   void share_evictions();
   Disks working() const;
+  void start(Put put);
+  void compare(ShardStore& holder, Put put);
+  void end_write(const format::ShardId& id);
   void put_on(Disks disks, const format::ShardId& id, Buffer record, Priority priority, Callback<Done> done);
 
   std::vector<std::unique_ptr<ShardStore>> disks_;
   std::vector<std::string> unopened_;
+  std::mutex mutex_;
+  std::map<format::ShardId, std::vector<Put>> writing_;  ///< For each, the repeats that wait for it.
   std::atomic<bool> closing_ = false;
   std::atomic<std::uint32_t> crossing_ = 0;  ///< Calls of unless_closing that are under way.
 };

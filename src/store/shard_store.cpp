@@ -67,9 +67,16 @@ void ShardStore::read(const format::ShardId& id, std::uint32_t offset, std::uint
   impl_->reader.read(id, offset, length, verify, priority, std::move(done));
 }
 
-bool ShardStore::holds(const format::ShardId& id) const {
+std::optional<std::uint32_t> ShardStore::length_of(const format::ShardId& id) const {
   const Guard guard(impl_->state);
-  return impl_->state.holdings.find(id) != nullptr;
+  const Place* place = impl_->state.holdings.find(id);
+  return place != nullptr ? std::optional(place->entry().length()) : std::nullopt;
+}
+
+void ShardStore::forget(const format::ShardId& id) {
+  const Guard guard(impl_->state);
+  if (const Place* place = impl_->state.holdings.find(id))
+    impl_->janitor.note_damage(*place->file, place->slot);
 }
 
 std::vector<format::ShardId> ShardStore::inventory(TxnId txn) const {

@@ -61,10 +61,10 @@ class ShardStore {
   ~ShardStore();
 
   /// `record` is a shard header and its bytes, from Buffer::allocate. Succeeds once the shard would
-  /// survive a power cut; also if it is already held. Makes room by evicting, a file at a time. Fails with
-  /// Corrupt for a bad record, BufferFull if no room can be made (a full file system included), IoError
-  /// if the disk has failed. A staged copy is always evictable, is not synced, and never evicts its own
-  /// transaction's staged copies.
+  /// survive a power cut; also if its ID is held, whatever the bytes. Makes room by evicting, a file at a
+  /// time. Fails with Corrupt for a bad record, BufferFull if no room can be made (a full file system
+  /// included), IoError if the disk has failed. A staged copy is always evictable, is not synced, and never
+  /// evicts its own transaction's staged copies.
   void put(Buffer record, Priority priority, Callback<Done> done);
 
   /// A range of a shard's bytes. With `verify`, the whole shard is checked first. Fails with NotFound,
@@ -73,7 +73,10 @@ class ShardStore {
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
             Priority priority, Callback<Buffer> done);
 
-  bool holds(const format::ShardId& id) const;
+  bool holds(const format::ShardId& id) const { return length_of(id).has_value(); }
+  std::optional<std::uint32_t> length_of(const format::ShardId& id) const;
+  /// Counts the shard as damaged, so that it can be put again.
+  void forget(const format::ShardId& id);
   /// The transaction's durable data and parity shards.
   std::vector<format::ShardId> inventory(TxnId txn) const;
   /// Cheap enough to call many times a second.

@@ -92,6 +92,9 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     ++flight->synced;
     flight->last_synced = Clock::now();
     ++gauge_->progress;
+  } else if (shard.failure.code == Errc::invalid) {
+    // The node has other bytes under this name. Left out, it would still be counted as holding the shard.
+    if (failure_.ok()) failure_ = shard.failure;
   } else if (shard.failure.code != Errc::aborted) {
     links_.suspect(shard.node);
   }

@@ -21,12 +21,14 @@ struct Disks {
     set.emplace(std::move(stores));
   }
 
-  Errc put(const ShardId& id) {
+  Errc put(const ShardId& id) { return start_put(id, contents(id, length)).get(); }
+
+  std::future<Errc> start_put(const ShardId& id, const std::string& bytes) {
     const auto outcome = std::make_shared<std::promise<Errc>>();
     auto future = outcome->get_future();
-    set->put(record_of(id, contents(id, length)), Priority::checkpoint,
+    set->put(record_of(id, bytes), Priority::checkpoint,
              [outcome](const Result<Done>& result) { outcome->set_value(result.code()); });
-    return future.get();
+    return future;
   }
 
   bool serves(const ShardId& id) {
@@ -51,6 +53,33 @@ TEST(DiskSet, UnequalDisksFillTogetherAndToTheBrim) {
   EXPECT_GT(count, 1000U);
   EXPECT_EQ(disks.put(shard(1, count)), Errc::buffer_full);
   for (std::uint32_t number = 0; number < count; ++number) ASSERT_TRUE(disks.serves(shard(1, number)));
+}
+
+TEST(DiskSet, ARepeatWithOtherBytesIsRefused) {
+  for (const std::size_t count : {1, 3}) {
+    Disks disks(std::vector<std::uint64_t>(count, 4 * MiB));
+    const ShardId id = shard(1, 0);
+    const std::string bytes = contents(id, length);
+    ASSERT_EQ(disks.put(id), Errc::ok);
+    for (const std::string& other : {contents(shard(1, 1), length), bytes.substr(0, 100), bytes + "more"})
+      EXPECT_EQ(disks.start_put(id, other).get(), Errc::invalid);
+    EXPECT_EQ(disks.put(id), Errc::ok);
+    EXPECT_TRUE(disks.serves(id));
+  }
+}
+
+TEST(DiskSet, OfRivalsUnderWayOnlyTheFirstIsAcknowledged) {
+  Disks disks({4 * MiB, 4 * MiB, 4 * MiB});
+  std::vector<std::future<Errc>> outcomes;
+  for (std::uint32_t number = 0; number < 100; ++number) {
+    const ShardId id = shard(1, number);
+    for (const ShardId& source : {id, shard(2, number), id})
+      outcomes.push_back(disks.start_put(id, contents(source, length)));
+  }
+  for (std::uint32_t put = 0; put < outcomes.size(); ++put)
+    EXPECT_EQ(outcomes[put].get(), put % 3 == 1 ? Errc::invalid : Errc::ok);
+  EXPECT_EQ(disks.set->inventory(TxnId{1}).size(), 100U);
+  for (std::uint32_t number = 0; number < 100; ++number) EXPECT_TRUE(disks.serves(shard(1, number)));
 }
 
 TEST(DiskSet, AShardThatIsPutAgainIsHeldOnce) {
