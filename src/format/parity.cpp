@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/result.hpp"
+#include "format/frame.hpp"
 
 namespace cairn::format {
 namespace {
@@ -92,6 +93,25 @@ Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
   unsigned char* target = address_of(rebuilt);
   ec_encode_data(static_cast<int>(size), k, 1, tables.data(), sources.data(), &target);
   return rebuilt;
+}
+
+std::vector<Buffer> correct(const SegmentRef& segment, const std::vector<Buffer>& shards) {
+  const Buffer bytes = Buffer::allocate(segment.length + cut_padding_bytes);
+  // The last shard is left out first, which reads the data shards if all are there.
+  for (std::size_t left_out = shards.size(); left_out-- > 0;) {
+    std::vector<Buffer> others = shards;
+    others[left_out] = {};
+    const auto checked = attempt([&] {
+      for (std::uint32_t index = 0; index < segment.placement.data_shards(); ++index) {
+        const Buffer shard = rebuild(others, index);
+        if (shard.size() != segment.shard_bytes()) fail(Errc::corrupt, "a shard has the wrong length");
+        std::copy_n(shard.data(), shard.size(), bytes.data() + index * shard.size());
+      }
+      check_frames(ByteView(bytes).first(segment.length), segment.id, 0);
+    });
+    if (checked.ok()) return cut(segment, bytes);
+  }
+  return {};
 }
 
 }  // namespace cairn::format

@@ -18,4 +18,9 @@ std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes);
 /// range of shard `wanted`. At least k entries must be present.
 Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted);
 
+/// `shards` has k + 2 whole shards, with empty ones for those that are missing. Returns all as they should
+/// be, from some k whose frames pass their checksums. That works if the data shards are right, or if at most
+/// one shard is wrong and one is to spare. Otherwise it returns none.
+std::vector<Buffer> correct(const SegmentRef& segment, const std::vector<Buffer>& shards);
+
 }  // namespace cairn::format

@@ -19,7 +19,8 @@ void check_not_pruned(Context& context, const commit::Record& record);
 
 /// Sends the request to the segment's owner, and when waited for, to others if that one cannot be reached.
 template <class Request>
-std::function<Status()> ask_owner(Context& context, const format::SegmentRef& segment) {
+std::function<Result<typename Request::Reply>()> call_owner(Context& context,
+                                                            const format::SegmentRef& segment) {
   Links& links = context.session.links;
   const auto send = [&links, segment](std::uint32_t tries, Millis patience) {
     return links.start(owner_of(links, segment.id, tries / 2), Lane::bulk_read, Request{segment, patience})
@@ -27,11 +28,20 @@ std::function<Status()> ask_owner(Context& context, const format::SegmentRef& se
   };
   return [&context, send, first = send(0, context.options.timeout)] {
     Retry retry(context.patience());
-    Result<Done> result = await(first);
+    Result<typename Request::Reply> result = await(first);
     for (std::uint32_t tries = 1; result.code() == Errc::unavailable; ++tries) {
       retry.again(result.failure());
       result = await(send(tries, retry.left()));
     }
+    return result;
+  };
+}
+
+/// The same for a request whose reply says nothing.
+template <class Request>
+std::function<Status()> ask_owner(Context& context, const format::SegmentRef& segment) {
+  return [reply = call_owner<Request>(context, segment)] {
+    const Result<Done> result = reply();
     return result.ok() ? Status{} : result.failure();
   };
 }

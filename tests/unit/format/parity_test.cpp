@@ -4,6 +4,7 @@
 #include <cairn/error.hpp>
 
 #include "base/crc32c.hpp"
+#include "format/frame.hpp"
 #include "unit/format/bytes.hpp"
 #include "unit/format/samples.hpp"
 
@@ -54,6 +55,33 @@ TEST(Parity, TooFewOrUnequalShardsAreAnError) {
   EXPECT_THROW(rebuild(shards, 0), Corrupt);
   shards[2] = {};
   EXPECT_THROW(rebuild(shards, 0), Invalid);
+}
+
+TEST(Parity, WrongShardsAreFoundByTheFrames) {
+  const std::string raw = samples::noise(3000).bytes;
+  const Buffer bytes = Buffer::allocate(raw.size() + frame_overhead_bytes + cut_padding_bytes);
+  const std::uint32_t length =
+      FrameEncoder().encode(bytes_of(raw), {}, Effort::best, frame_seed({}, 0), bytes.span());
+  const SegmentRef segment{{}, length, {0, 0b111111}};
+  const std::vector<Buffer> right = cut(segment, bytes);
+  const auto corrected = [&](const std::vector<int>& wrong, int missing) {
+    std::vector<Buffer> shards = right;
+    for (const int index : wrong) {
+      shards[index] = Buffer::copy_of(right[index]);
+      shards[index].data()[20 + index] ^= std::byte{1};
+    }
+    if (missing >= 0) shards[missing] = {};
+    const std::vector<Buffer> found = correct(segment, shards);
+    for (std::size_t index = 0; index < found.size(); ++index)
+      EXPECT_EQ(text_of(found[index]), text_of(right[index]));
+    return !found.empty();
+  };
+  for (int wrong = 0; wrong < 6; ++wrong) {
+    for (int missing = -1; missing < 6; ++missing)
+      EXPECT_TRUE(corrected({wrong}, missing)) << wrong << " wrong, " << missing << " missing";
+  }
+  EXPECT_TRUE(corrected({4, 5}, -1));
+  EXPECT_FALSE(corrected({4, 5}, 0));
 }
 
 TEST(Parity, KeepsItsStoredForm) {
