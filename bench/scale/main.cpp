@@ -57,6 +57,18 @@ int main(int argc, char** argv) try {
   line->add_option("--changed", bases.changed, "Blocks that each version replaces");
   line->callback([&] { run_bases(folder, bases); });
 
+  ShardsOptions shards;
+  bool check = false;
+  CLI::App* tiny = command("shards", "Write one version of many tiny segments", cluster);
+  tiny->add_option("--segments", shards.segments)->check(CLI::PositiveNumber);
+  tiny->add_option("--ranks", shards.ranks)->check(CLI::Range(1, 1'000'000));
+  tiny->add_flag("--check", check, "Read it instead");
+  tiny->callback([&] { (check ? check_shards : write_shards)(folder, shards); });
+
+  CLI::App* records = command("records", "Write many versions with the largest attributes", cluster);
+  records->add_option("--versions", soak.versions)->check(CLI::PositiveNumber);
+  records->callback([&] { write_records(folder, soak.versions); });
+
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));
   protocol->add_option("--nodes", nodes)->check(CLI::Range(4, 1024));

@@ -53,7 +53,6 @@ struct BuildRange {
   std::string from;
   std::string to;
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
-  std::vector<std::string> erased_prefixes;
   /// The leader's. An earlier one may have a retired node in a slot that is another's now.
   commit::MapStamp map;
   std::uint32_t pages_nonce = 0;
@@ -70,15 +69,9 @@ struct CheckBoxes {
   std::vector<format::Suspects> suspects;
 };
 
-struct Inventory {
-  BootId boot = 0;
-  std::vector<format::ShardId> shards;
-};
-
-struct GetInventory {
+struct GetBoot {
   static constexpr std::uint16_t type = 103;
-  using Reply = Inventory;
-  commit::Portion portion;
+  using Reply = BootId;
 };
 
 /// A node tells the others that it has become the coordinator.

@@ -3,15 +3,6 @@
 
 #include "node/background.hpp"
 
-namespace cairn::protocol {
-
-struct GetBoot {
-  static constexpr std::uint16_t type = 103;
-  using Reply = BootId;
-};
-
-}  // namespace cairn::protocol
-
 namespace cairn::node {
 
 /// Returns who holds the portion's shards afterwards. Shards of nodes that are down stay missing.

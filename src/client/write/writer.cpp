@@ -22,7 +22,8 @@ void send_keys(Links& links, NodeId home, commit::PartyId party, const SortedKey
   for (std::uint32_t next = 0; next < total && !stop.stop_requested();) {
     protocol::PutKeys message{party, next, total};
     for (std::size_t bytes = 0; next < total && bytes < key_message_bytes; ++next) {
-      bytes += message.chunks.emplace_back(keys.chunks[next]).run.size();
+      const protocol::KeyChunk& chunk = message.chunks.emplace_back(keys.chunks[next]);
+      bytes += chunk.first_key.size() + chunk.run.size();
     }
     if (!links.start(home, Lane::bulk_write, message).get().ok()) return;
   }

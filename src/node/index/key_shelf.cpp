@@ -12,6 +12,18 @@ namespace cairn::node {
 namespace {
 
 constexpr std::uint64_t largest_page_bytes = 1 * MiB;
+constexpr std::size_t most_sample_bytes = 4 * MiB;
+
+// Keeps every other sample, and returns the bytes of those.
+std::size_t halve(std::vector<std::string>& samples) {
+  std::size_t bytes = 0;
+  for (std::size_t kept = 0; kept < samples.size() / 2; ++kept) {
+    samples[kept] = std::move(samples[2 * kept + 1]);
+    bytes += samples[kept].size();
+  }
+  samples.resize(samples.size() / 2);
+  return bytes;
+}
 
 }  // namespace
 
@@ -178,11 +190,17 @@ protocol::MergedKeys KeyShelf::merge(const protocol::MergeKeys& request, const s
     merged.list->add(std::move(chunk));
   });
   // Homes' lists have the same shape, so a fixed stride would hit the same places in each.
-  const std::uint64_t sampled_below = request.stride == 0 ? 0 : UINT64_MAX / request.stride;
+  std::uint64_t sampled_below = request.stride == 0 ? 0 : UINT64_MAX / request.stride;
   std::uint64_t counter = reply.list;
+  std::size_t sample_bytes = 0;
   for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
     chunks.add(entries->key(), entries->value());
-    if (mix(++counter) < sampled_below) reply.samples.emplace_back(entries->key());
+    if (mix(++counter) >= sampled_below) continue;
+    sample_bytes += reply.samples.emplace_back(entries->key()).size();
+    if (sample_bytes <= most_sample_bytes) continue;
+    // Fewer samples only make the ranges less even.
+    sample_bytes = halve(reply.samples);
+    sampled_below /= 2;
   }
   chunks.finish();
 

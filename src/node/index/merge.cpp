@@ -8,6 +8,22 @@
 #include "node/index/ranges.hpp"
 
 namespace cairn::node {
+namespace {
+
+// Of all ranges. Each reads them from the homes, since there may be more than its order could carry.
+std::vector<std::string> erased_prefixes(Resources& node, const protocol::BuildRange& range) {
+  std::vector<std::string> prefixes;
+  if (!range.base) return prefixes;
+  const std::string kind = format::prefix_erasure_key({});
+  for (const auto erasures = written_in(node, {range.txn, range.lists, kind, format::prefix_end(kind)});
+       erasures->next();) {
+    const std::string_view prefix = erasures->key().substr(kind.size());
+    if (prefixes.empty() || prefixes.back() != prefix) prefixes.emplace_back(prefix);
+  }
+  return prefixes;
+}
+
+}  // namespace
 
 protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
                                  const protocol::BuildRange& range, PageWriter& pages,
@@ -19,7 +35,7 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
       range.to.empty() ? format::inherited_end : std::min<std::string_view>(range.to, format::inherited_end);
   format::Overlay entries(written_in(node, range),
                           range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
-                          range.erased_prefixes);
+                          erased_prefixes(node, range));
   protocol::BuiltRange built;
   PageWriter scratch(node.links(), memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());

@@ -71,16 +71,7 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
     whole.lists.emplace_back(task.sources[source].home, merged.list);
     std::ranges::move(merged.samples, std::back_inserter(samples));
   }
-  if (task.base) {
-    whole.base = task.base;
-    const std::string kind = format::prefix_erasure_key({});
-    for (const auto erasures = written_in(node, {task.txn, whole.lists, kind, format::prefix_end(kind)});
-         erasures->next();) {
-      const std::string_view prefix = erasures->key().substr(kind.size());
-      if (whole.erased_prefixes.empty() || whole.erased_prefixes.back() != prefix)
-        whole.erased_prefixes.emplace_back(prefix);
-    }
-  }
+  whole.base = task.base;
   if (task.base && stride > 0) {
     // A small base has fewer pages than its share of the samples, so each stands for several.
     const std::size_t share = task.base_entries / stride;

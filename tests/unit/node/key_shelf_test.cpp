@@ -87,5 +87,24 @@ TEST(KeyShelf, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
   EXPECT_THROW(shelf.fetch({second}), Unavailable);
 }
 
+TEST(KeyShelf, SamplesOfLongKeysFitInAMessageAndCoverTheList) {
+  constexpr std::size_t keys = 2500;
+  const std::string stem(limits::key_bytes - 4, 'k');
+  protocol::PutKeys message;
+  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) { message.chunks.push_back(std::move(chunk)); });
+  for (std::size_t key = 0; key < keys; ++key) chunks.add(fmt::format("{}{:04}", stem, key), "value");
+  chunks.finish();
+  message.total_chunks = message.chunks.size();
+  KeyShelf shelf(testing::TempDir(), GiB);
+  shelf.put(message);
+
+  const protocol::MergedKeys merged = shelf.merge({{0}, 1}, {});
+  EXPECT_LT(serial::encode(merged).size(), limits::message_head_bytes);
+  ASSERT_GT(merged.samples.size(), 100U);
+  EXPECT_TRUE(std::ranges::is_sorted(merged.samples));
+  EXPECT_NEAR(std::stod(merged.samples[merged.samples.size() / 2].substr(stem.size())), keys / 2.0,
+              keys / 4.0);
+}
+
 }  // namespace
 }  // namespace cairn::node
