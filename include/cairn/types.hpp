@@ -180,6 +180,7 @@ struct RecoverReport {
   bool rebuilt_catalog = false;
   std::uint64_t kept_versions = 0;
   std::vector<std::pair<std::string, VersionId>> lost;  ///< Newly marked: run and version.
+  std::string log_gap;  ///< Describes the entries that the archive's log lacked, if any.
 };
 
 }  // namespace cairn

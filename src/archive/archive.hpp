@@ -36,8 +36,8 @@ struct Counters {
 /// Refused for bad credentials or a missing bucket or directory. Absence is reported only when the
 /// archive itself said that this object is not there. Names are made of [a-z0-9._-] and slashes.
 ///
-/// A directory is an archive only while it holds the log's first entry (see initialise_log). Without
-/// that it may be an empty mount point, so everything but creating that entry throws Refused.
+/// A directory is an archive only while it holds some of a log (see initialise_log). Without that it may be
+/// an empty mount point, so everything but creating the first entry throws Refused.
 class Archive {
  public:
   virtual ~Archive() = default;

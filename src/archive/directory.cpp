@@ -93,9 +93,11 @@ class DirectoryArchive final : public Archive {
   }
 
   void check_is_archive(const FileTree& tree) const {
-    if (tree.find(log_name(0))) return;
-    fail(Errc::refused, "{} is not an archive, as it lacks {}; mount its file system, or run `cairn init`",
-         root_.string(), log_name(0));
+    // The cheapest first. A purge takes the log's first entry, and older releases wrote no heads.
+    if (tree.find(log_name(0)) || !tree.list(incarnations_prefix).empty() || !tree.list(log_prefix).empty())
+      return;
+    fail(Errc::refused, "{} is not an archive, as it has no log; mount its file system, or run `cairn init`",
+         root_.string());
   }
 
   FileTree open_archive() const {

@@ -1,8 +1,10 @@
 #include "archive/log.hpp"
 
-#include <charconv>
 #include <future>
+#include <ranges>
+#include <set>
 
+#include "archive/incarnations.hpp"
 #include "archive/log_format.hpp"
 #include "archive/log_volume.hpp"
 #include "archive/names.hpp"
@@ -13,7 +15,6 @@
 namespace cairn::archive {
 namespace {
 
-constexpr const char* reservation_prefix = "incarnations/";
 // A scan starts small, because most find nothing new.
 constexpr std::size_t first_batch = 4;
 constexpr std::size_t largest_batch = 64;
@@ -51,39 +52,50 @@ Batch fetch(Archive& archive, std::uint64_t position, std::size_t count, const P
   return {archive, count, [&](std::size_t i) { return log_name(position + i); }, patience};
 }
 
-/// Whether there is an entry beyond `position`. A listing may omit some, so the next few are asked for too.
-bool log_goes_past(Archive& archive, std::uint64_t position, const Patience& patience) {
-  Batch next = fetch(archive, position + 1, first_batch, patience);
-  for (auto& later : next.objects) {
-    if (await(later)) return true;
+/// What shows how far the log has come. A listing may omit objects, so it is not the only source.
+struct Traces {
+  std::set<std::uint64_t> entries;
+  std::set<std::uint64_t> volumes;
+  std::optional<NumberedEntry> head;
+
+  /// The first position after this one that has an entry, or a copy of one.
+  std::optional<std::uint64_t> next_after(std::uint64_t position) const {
+    std::set<std::uint64_t> later;
+    for (const auto* known : {&entries, &volumes}) {
+      if (const auto next = known->upper_bound(position); next != known->end()) later.insert(*next);
+    }
+    if (head && head->position > position) later.insert(head->position);
+    return later.empty() ? std::nullopt : std::optional(*later.begin());
   }
-  return std::ranges::any_of(
-      archive.list_after(log_prefix, log_name(position), patience), [&](const std::string& name) {
-        const std::string_view digits = std::string_view(name).substr(std::string_view(log_prefix).size());
-        return name.size() == log_name(0).size() &&
-               digits.find_first_not_of("0123456789") == std::string_view::npos;
-      });
+};
+
+Traces list_log(Archive& archive, std::uint64_t after, const Patience& patience) {
+  Traces traces;
+  for (const std::string& name : archive.list_after(log_prefix, log_name(after), patience)) {
+    if (const auto entry = number_after(log_prefix, name); name == log_name(entry))
+      traces.entries.insert(entry);
+    if (const auto first = number_after(volumes_prefix, name); name == volume_name(first))
+      traces.volumes.insert(first);
+  }
+  return traces;
 }
 
-[[noreturn]] void fail_for_gap(std::uint64_t position) {
-  fail(Errc::corrupt, "the archive's log has a gap at {}; restore that object from a copy",
-       log_name(position));
+Traces find_traces(Archive& archive, std::uint64_t after, const Patience& patience) {
+  Batch next = fetch(archive, after + 1, first_batch, patience);
+  Traces traces = list_log(archive, after, patience);
+  traces.head = read_head(archive, list_incarnations(archive, patience).with_head, patience);
+  for (auto& later : next.objects) {
+    ++after;
+    if (await(later)) traces.entries.insert(after);
+  }
+  return traces;
 }
 
-/// Whether the log surely ends before `position`, given that it had no entry there a moment ago.
-bool log_ends_at(Archive& archive, std::uint64_t position, const Patience& patience) {
-  if (!log_goes_past(archive, position, patience)) return true;
-  // A writer may have appended both meanwhile.
-  if (!archive.size_of(log_name(position), patience)) fail_for_gap(position);
-  return false;
-}
-
-bool log_has_one_entry(Archive& archive, const Patience& patience) {
-  return !read_log(archive, 1, patience) && log_ends_at(archive, 1, patience);
-}
-
-std::string reservation_name(Incarnation incarnation) {
-  return fmt::format("{}{:010}", reservation_prefix, incarnation);
+bool is_unused(Archive& archive, const Patience& patience) {
+  if (read_log(archive, 1, patience)) return false;
+  const Traces traces = find_traces(archive, 1, patience);
+  return traces.entries.empty() && traces.volumes.empty() && !traces.head &&
+         archive.list_folders(packs_prefix, patience).empty();
 }
 
 using Visit = std::function<void(const LogEntry&)>;
@@ -117,6 +129,22 @@ std::uint64_t visit_volumes(Archive& archive, std::uint64_t position, const Pati
   }
 }
 
+/// Visits the entries from `position` that a volume or the head has copies of. Returns the next position.
+std::uint64_t visit_copies(Archive& archive, std::uint64_t position, Traces& traces, const Patience& patience,
+                           const Visit& visit) {
+  const std::uint64_t first = position - position % volume_entries;
+  if (traces.volumes.erase(first) > 0) {
+    const auto bytes = archive.get(volume_name(first), patience);
+    if (auto entries = attempt([&] { return decode_volume(first, bytes.value_or("")); }); entries.ok()) {
+      std::ranges::for_each(std::span(entries.value()).subspan(position - first), visit);
+      return first + volume_entries;
+    }
+  }
+  if (!traces.head || traces.head->position != position) return position;
+  visit(traces.head->entry);
+  return position + 1;
+}
+
 Done write_volume(Archive& archive, std::uint64_t first, const Patience& patience) {
   std::vector<LogEntry> entries;
   std::size_t bytes = 0;
@@ -139,35 +167,77 @@ std::optional<LogEntry> read_log(Archive& archive, std::uint64_t position, const
 
 LogEntry append_log(Archive& archive, std::uint64_t position, const LogEntry& entry,
                     const Patience& patience) {
-  if (position > 0 && !archive.size_of(log_name(position - 1), patience)) fail_for_gap(position - 1);
   LogEntry there = decode_log_entry(
       position, archive.create(log_name(position), encode_log_entry(position, entry), patience));
+  if (there == entry && entry.incarnation > 0) write_head(archive, {position, entry}, patience);
   if ((position + 1) % volume_entries == 0)
     (void)attempt([&] { return write_volume(archive, position + 1 - volume_entries, patience); });
   return there;
 }
 
 std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience& patience,
-                       const std::function<void(const LogEntry&)>& visit) {
+                       const std::function<void(const LogEntry&)>& visit,
+                       const std::function<void(std::uint64_t next)>& skip) {
+  Traces traces;
   for (std::size_t count = first_batch;; count = std::min(4 * count, largest_batch)) {
     if (position % volume_entries == 0) position = visit_volumes(archive, position, patience, visit);
     const std::uint64_t end = std::min(position + count, round_up(position + 1, volume_entries));
     position = visit_entries(archive, position, end - position, patience, visit);
-    if (position < end && log_ends_at(archive, position, patience)) return position;
+    if (position == end) continue;
+
+    const std::uint64_t absent = position;
+    if (!traces.next_after(absent)) traces = find_traces(archive, absent, patience);
+    position = visit_copies(archive, absent, traces, patience, visit);
+    if (position > absent) continue;
+    const std::optional<std::uint64_t> next = traces.next_after(absent);
+    if (!next) return position;
+    // The listing may have omitted the entries before that one, and a writer may have appended them all
+    // meanwhile.
+    position = archive.size_of(log_name(absent), patience) ? absent : *next;
+    while (position > absent && archive.size_of(log_name(position - 1), patience)) --position;
+    if (position == absent) continue;
+    if (!skip) fail(Errc::corrupt, "the archive's log has a gap at {}", log_name(absent));
+    skip(position);
+    count = 1;
   }
+}
+
+std::optional<NumberedEntry> latest_entry(Archive& archive, Incarnation own, std::uint64_t end,
+                                          const Patience& patience) {
+  if (auto head = read_head(archive, own, patience)) return head;
+  Traces traces = find_traces(archive, 0, patience);
+  traces.entries.insert({0, std::max<std::uint64_t>(end, 1) - 1});
+  for (const std::uint64_t position : std::views::reverse(traces.entries)) {
+    if (traces.head && traces.head->position >= position) break;
+    if (auto entry = read_log(archive, position, patience)) return NumberedEntry{position, std::move(*entry)};
+  }
+  return traces.head;
+}
+
+std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std::uint64_t end,
+                                      const Patience& patience) {
+  // The first entry records nothing.
+  start = std::max<std::uint64_t>(start, 1);
+  const Traces listed = list_log(archive, start - 1, patience);
+  for (std::uint64_t position = start; position < end; ++position) {
+    if (!listed.entries.contains(position) && !archive.size_of(log_name(position), patience)) return position;
+  }
+  return std::nullopt;
 }
 
 bool initialise_log(Archive& archive, const Patience& patience) {
   append_log(archive, 0, {}, patience);
-  return log_has_one_entry(archive, patience);
+  return is_unused(archive, patience);
 }
 
 bool awaits_first_cluster(Archive& archive, const Patience& patience) {
-  return read_log(archive, 0, patience) && log_has_one_entry(archive, patience);
+  return read_log(archive, 0, patience) && is_unused(archive, patience);
 }
 
 Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience) {
   const std::string mark = fmt::format("{:016x}\n", random_u64());
+  last =
+      std::max({last, highest_incarnation(archive, patience), list_incarnations(archive, patience).reserved});
   for (Incarnation next = std::max<Incarnation>(last, 1) + 1;; ++next) {
     // A service that ignores "create only" may let two callers through both steps. Both have then written the
     // first object before either reads it again, so only one finds its own mark there.
@@ -179,15 +249,12 @@ Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patien
 }
 
 Incarnation highest_incarnation(Archive& archive, const Patience& patience) {
-  Incarnation highest = 1;
-  for (const std::string& name : archive.list(reservation_prefix, patience)) {
-    Incarnation listed = 0;
-    std::from_chars(name.data() + std::string_view(reservation_prefix).size(), name.data() + name.size(),
-                    listed);
-    highest = std::max(highest, listed);
-  }
-  // A listing may omit some.
-  while (archive.size_of(reservation_name(highest + 1), patience)) ++highest;
+  const auto latest = latest_entry(archive, list_incarnations(archive, patience).with_head, 0, patience);
+  Incarnation highest = latest ? latest->entry.incarnation : 0;
+  // A writer may have died before it wrote its head.
+  scan_log(
+      archive, latest ? latest->position + 1 : 0, patience,
+      [&](const LogEntry& entry) { highest = std::max(highest, entry.incarnation); }, [](std::uint64_t) {});
   return highest;
 }
 

@@ -1,5 +1,5 @@
-// The archive's numbered log, from which a cluster can be rebuilt. It has no gaps, and an entry never
-// changes. Each entry is checksummed and carries a format version; its payload is the caller's.
+// The archive's numbered log, from which a cluster can be rebuilt. An entry never changes, but a purge may
+// delete any. Each is checksummed and carries a format version; its payload is the caller's.
 #pragma once
 
 #include <functional>
@@ -16,27 +16,44 @@ struct LogEntry {
   bool operator==(const LogEntry&) const = default;
 };
 
+struct NumberedEntry {
+  std::uint64_t position = 0;
+  LogEntry entry;
+};
+
 /// These throw as Archive does; Corrupt for a damaged entry, and Refused for a newer format.
 std::optional<LogEntry> read_log(Archive& archive, std::uint64_t position, const Patience& patience);
 /// Writes the entry unless the position is taken. Returns the entry that is there now. Positions start
-/// at 0. Throws Corrupt rather than leave a gap.
+/// at 0. One that is free may have been purged, so the caller first learns where the log ends.
 LogEntry append_log(Archive& archive, std::uint64_t position, const LogEntry& entry,
                     const Patience& patience);
-/// Visits the entries from `position` on, in order, fetching many at a time. Returns the first free
-/// position. Throws Corrupt if an entry is missing although a later one exists.
+/// Visits the entries from `position` on, in order, fetching many at a time. Returns the position after the
+/// last. Where some are gone and have no copy, it tells `skip` the position that it goes on from, or
+/// without `skip` throws Corrupt.
 std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience& patience,
-                       const std::function<void(const LogEntry&)>& visit);
+                       const std::function<void(const LogEntry&)>& visit,
+                       const std::function<void(std::uint64_t next)>& skip = {});
+/// The latest entry of `own`, or one nearly as late, if its head is there. Otherwise the latest of all, which
+/// takes a listing of the log. `end` is where the caller expects the log to end. Empty if the archive has no
+/// log.
+std::optional<NumberedEntry> latest_entry(Archive& archive, Incarnation own, std::uint64_t end,
+                                          const Patience& patience);
+/// The first position from `start` to before `end` that has no entry. It lists them, and reads none.
+std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std::uint64_t end,
+                                      const Patience& patience);
 
 /// Writes the first entry, unless the log has one. Returns whether no cluster has yet served from this
 /// archive.
 bool initialise_log(Archive& archive, const Patience& patience);
-/// Whether the log holds the first entry and no other. Only then may empty nodes found a catalog unasked.
+/// Whether the archive holds the log's first entry, and nothing that a cluster has written. Only then may
+/// empty nodes found a catalog unasked.
 bool awaits_first_cluster(Archive& archive, const Patience& patience);
 
 /// Returns an incarnation that is above `last` and the first cluster's, and that no other call on this
 /// archive ever returns. The log is left alone, so a running cluster notices nothing.
 Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience);
-/// The highest incarnation that reserve_incarnation has taken, or 1. Its cost does not grow with the log.
+/// The highest incarnation that has appended an entry, or 0. It lists the log only if no cluster of
+/// this release has written there yet.
 Incarnation highest_incarnation(Archive& archive, const Patience& patience);
 
 }  // namespace cairn::archive

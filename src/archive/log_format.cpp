@@ -66,4 +66,9 @@ LogEntry decode_log_entry(std::uint64_t position, std::string_view bytes) {
   return {incarnation, std::string(bytes)};
 }
 
+std::uint64_t stated_position(std::string_view bytes) {
+  bytes.remove_prefix(std::min(bytes.size(), magic.size() + 2 * sizeof(little_uint32_t)));
+  return bytes.size() < sizeof(little_uint64_t) ? 0 : take<little_uint64_t>(bytes).value();
+}
+
 }  // namespace cairn::archive

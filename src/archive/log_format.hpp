@@ -10,5 +10,7 @@ constexpr std::uint32_t log_format_version = 1;
 std::string encode_log_entry(std::uint64_t position, const LogEntry& entry);
 /// Throws Corrupt if the bytes are damaged or belong at another position, and Refused for a newer format.
 LogEntry decode_log_entry(std::uint64_t position, std::string_view bytes);
+/// The position that the bytes name, unchecked.
+std::uint64_t stated_position(std::string_view bytes);
 
 }  // namespace cairn::archive

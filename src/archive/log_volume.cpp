@@ -6,7 +6,7 @@
 
 namespace cairn::archive {
 
-std::string volume_name(std::uint64_t first) { return fmt::format("{}volumes/{:020}", log_prefix, first); }
+std::string volume_name(std::uint64_t first) { return fmt::format("{}{:020}", volumes_prefix, first); }
 
 std::string encode_volume(std::uint64_t first, const std::vector<LogEntry>& entries) {
   std::string bytes;

@@ -1,12 +1,19 @@
 #include "archive/names.hpp"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/result.hpp"
 
 namespace cairn::archive {
 
 std::string log_name(std::uint64_t position) { return fmt::format("{}{:020}", log_prefix, position); }
+
+std::uint64_t number_after(std::string_view prefix, std::string_view name) {
+  std::uint64_t number = 0;
+  if (name.starts_with(prefix)) std::from_chars(name.begin() + prefix.size(), name.end(), number);
+  return number;
+}
 
 bool is_plain_path(std::string_view path) {
   if (std::ranges::any_of(path, [](unsigned char c) { return c < ' ' || c == 0x7f; })) return false;

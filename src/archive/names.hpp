@@ -7,10 +7,15 @@
 
 namespace cairn::archive {
 
+constexpr const char* packs_prefix = "data/";
 constexpr const char* log_prefix = "log/";
+constexpr const char* volumes_prefix = "log/volumes/";
+constexpr const char* incarnations_prefix = "incarnations/";
 
 /// Names sort as their positions do.
 std::string log_name(std::uint64_t position);
+/// The number that follows the prefix in a name, or 0.
+std::uint64_t number_after(std::string_view prefix, std::string_view name);
 
 /// Whether the path is relative, and has no empty, "." or ".." part and no control character.
 bool is_plain_path(std::string_view path);

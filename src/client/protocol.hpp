@@ -61,6 +61,14 @@ struct VerifyArchived {
   Millis patience = 20s;
 };
 
+/// Checks that the archive's log has no gap. The segment is one that the caller may read.
+struct VerifyLog {
+  static constexpr std::uint16_t type = 29;
+  using Reply = Done;
+  format::SegmentRef segment;
+  Millis patience = 20s;
+};
+
 /// Has the owner node keep a copy of the segment on its disk.
 struct StageSegment {
   static constexpr std::uint16_t type = 15;

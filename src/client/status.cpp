@@ -25,6 +25,10 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   if (const auto due = health.versions_awaiting_repair; due > 0)
     status.problems.push_back(due == 1 ? "1 version awaits repair"
                                        : fmt::format("{} versions await repair", due));
+  if (health.log.gap) {
+    status.problems.push_back(
+        fmt::format("the archive's log has a gap at entry {}, which is not yet mended", *health.log.gap));
+  }
   status.healthy = status.problems.empty();
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
 }

@@ -1,5 +1,6 @@
 #include "commit/archived_catalog.hpp"
 
+#include "base/text.hpp"
 #include "commit/lookups.hpp"
 
 namespace cairn::commit {
@@ -19,7 +20,7 @@ bool is_one_of(const Query& query) {
 
 }  // namespace
 
-ArchivedCatalog::ArchivedCatalog(const Remains& remains) : ledger_(fold(remains)) {}
+ArchivedCatalog::ArchivedCatalog(const Remains& remains) : ledger_(fold(remains)), gap_(remains.gap) {}
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
@@ -33,9 +34,23 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
     if constexpr (requires { lookups(question); }) return lookups(question);
     refuse_without_cluster("this request");
   };
-  return std::visit(look_up, query);
+  Answer answer = std::visit(look_up, query);
+  if (const auto* newest = std::get_if<query::Newest>(&query);
+      newest != nullptr && gap_ &&
+      (answer.records.empty() || gap_->may_hide(newest->run, answer.records.front().version))) {
+    fail(Errc::corrupt, "the newest version of run {} is not known, as {}", quote(newest->run),
+         gap_->describe());
+  }
+  return answer;
 } catch (const NotFound& absent) {
+  if (gap_ && may_be_in_gap(query)) fail(Errc::corrupt, "{}, but {}", absent.what(), gap_->describe());
   fail(Errc::not_found, "{} (in the archive, which has only what was persisted)", absent.what());
+}
+
+bool ArchivedCatalog::may_be_in_gap(const Query& query) const {
+  const auto* open = std::get_if<query::Open>(&query);
+  return open == nullptr || (!ledger_.run(open->run).attempts.contains(open->version) &&
+                             gap_->may_hide(open->run, open->version));
 }
 
 void refuse_without_cluster(std::string_view deed) {

@@ -12,11 +12,14 @@ class ArchivedCatalog {
 
   /// Throws Refused for a query that changes something, or that only a cluster can answer truly.
   static void check_answerable(const Query& query);
-  /// Throws the answer's failure.
+  /// Throws the answer's failure, and Corrupt where a gap in the log may hide the true answer.
   Answer answer(const Query& query) const;
 
  private:
+  bool may_be_in_gap(const Query& query) const;
+
   const Ledger ledger_;
+  const std::optional<Remains::Gap> gap_;
 };
 
 /// Throws Refused. `deed` is like "writing a version".

@@ -21,7 +21,10 @@ void DrainPlan::collect() {
 
 void DrainPlan::advance(bool repairing) {
   if (!state_.ledger.cluster().halted.empty()) return draining_.clear();
-  if (checked_) drain_data(repairing);
+  if (checked_) {
+    drain_data(repairing);
+    log_repair_.advance();
+  }
   if (!publishing_ && state_.now >= publish_at_) start_publishing();
 }
 
@@ -88,6 +91,7 @@ void DrainPlan::start_publishing() {
   for (const TxnId txn : ledger.unpublished()) {
     if (checked_ && published_.size() < most_published) published_.push_back(ledger.at(txn));
   }
+  LogPayload payload{ledger.cluster().founding};
   std::set<std::string_view> held_up;
   std::size_t seen = 0;
   for (const auto& [order, txn] : ledger.unpersisted()) {
@@ -98,12 +102,15 @@ void DrainPlan::start_publishing() {
     if (held_up.contains(record.run)) continue;
     published_.emplace_back(record).state = State::persisted;
     published_.back().times.persisted = state_.wall;
+    if (record.revision > 1) payload.marked_early.push_back(txn);
   }
-  if (published_.empty() && checked_) return;
+  appending_ = !published_.empty() || log_repair_.wants_entry();
+  if (!appending_ && checked_) return;
   for (Record& record : published_) record.published = record.revision;
-  const ClusterRecord& cluster = ledger.cluster();
+  payload.records = published_;
+  log_repair_.fill(payload);
   publishing_ = state_.tasks.start(
-      PublishTask{state_.settings.incarnation, cluster.log_position, {cluster.founding, published_}},
+      PublishTask{state_.settings.incarnation, ledger.cluster().log_position, std::move(payload), appending_},
       trouble_.ok() ? std::optional(state_.settings.self) : std::nullopt);
 }
 
@@ -136,6 +143,7 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
     cluster.log_position = result.position;
     state_.ledger.save(cluster);
   }
+  if (appending_) log_repair_.appended();
 }
 
 void DrainPlan::halt(std::string reason) {
@@ -163,6 +171,7 @@ void DrainPlan::describe(Health& health) const {
   health.unpersisted_versions = state_.ledger.unpersisted().size();
   health.drain_backlog_bytes = state_.ledger.unpersisted_totals().stored_bytes;
   if (!trouble_.ok()) health.problems.push_back("the archive's log cannot be reached: " + trouble_.message);
+  log_repair_.describe(health);
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {
       health.problems.push_back(

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "commit/drain_meter.hpp"
+#include "commit/log_repair.hpp"
 #include "commit/state.hpp"
 
 namespace cairn::commit {
 
 class DrainPlan {
  public:
-  explicit DrainPlan(CoordinatorState& state) : state_(state) {}
+  explicit DrainPlan(CoordinatorState& state) : state_(state), log_repair_(state) {}
 
   /// Records what has reached the archive's log. Call it before room is shared out.
   void collect();
@@ -34,7 +35,9 @@ class DrainPlan {
   std::set<TxnId> drained_;
   DrainMeter meter_;
 
+  LogRepair log_repair_;
   TaskBoard::Handle publishing_;
+  bool appending_ = false;         ///< That task does not only read.
   std::vector<Record> published_;  ///< What that task carries.
   Millis publish_at_{0};
   bool checked_ = false;

@@ -14,6 +14,23 @@ struct Remains {
   std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   bool entered = false;       ///< The log has the new catalog's own entry.
 
+  /// The last stretch of the log that is gone, unless a later copy of all records makes up for it.
+  struct Gap {
+    std::uint64_t first = 0;
+    std::uint64_t next = 0;          ///< The position after it.
+    std::size_t records_before = 0;  ///< In `archived`.
+    /// For each run, the first version that was persisted after it. No higher one can be missing.
+    std::map<std::string, VersionId> known_from;
+    std::set<TxnId> pruned;  ///< By what later entries repeat.
+
+    bool may_hide(const std::string& run, VersionId version) const;
+    std::string describe() const;
+  };
+  std::optional<Gap> gap;
+  std::uint64_t log_start = 0;  ///< No entry before this is needed.
+
+  /// The entries before this position, and after those taken in, are gone.
+  void skip(std::uint64_t next);
   /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
   /// Corrupt, or Refused for a newer format, and then changes nothing.
   void take(Incarnation incarnation, std::string_view payload, std::uint64_t founding = 0,
@@ -21,7 +38,8 @@ struct Remains {
 };
 
 /// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be
-/// repeated after a crash.
+/// repeated after a crash. A version that a gap may have marked, or hidden a newer one than, gets the safe
+/// marks.
 void found(Ledger& ledger, const Remains& remains, const Membership& members);
 
 }  // namespace cairn::commit

@@ -98,6 +98,9 @@ void Ledger::index(const Record& record) {
   if (fresh) {
     run.attempts[record.version].push_back(record.txn);
     if (record.base) run.heirs.emplace(record.base->txn, record.txn);
+    if (record.base && !records_.contains(record.base->txn) &&
+        (record.readable() || record.state == State::pruned))
+      run.unknown_base = std::max(run.unknown_base, record.base_id());
   } else {
     const Record& old = place->second;
     if (old.state == State::open) run.open.erase(old.version);

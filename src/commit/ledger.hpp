@@ -21,6 +21,9 @@ class Ledger {
     std::map<VersionId, TxnId> open;
     std::multimap<TxnId, TxnId> heirs;  ///< For each base, the attempts that named it.
     VersionId highest_swept = 0;
+    /// The highest base whose record was purged from the archive's log before a recovery. Nothing shows who
+    /// borrows the packs of the versions up to it.
+    std::optional<VersionId> unknown_base;
     Rule rule;
   };
 
@@ -29,6 +32,7 @@ class Ledger {
 
   const Record* find(TxnId txn) const;
   const Record& at(TxnId txn) const { return records_.at(txn); }
+  const std::map<TxnId, Record>& records() const { return records_; }
   /// An empty one if there is no such run.
   const Run& run(const std::string& name) const;
   const std::map<std::string, Run>& runs() const { return runs_; }

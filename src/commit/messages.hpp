@@ -134,11 +134,19 @@ struct DrainTask {
   bool held = false;
 };
 
-/// Appends the records to the archive's log, at or after `position`. With none, it only reads to the end.
+/// Appends the records to the archive's log, at or after `position`.
 struct PublishTask {
   Incarnation incarnation = 0;
   std::uint64_t position = 0;
   LogPayload payload;
+  bool appends = true;  ///< Otherwise it only reads to the end.
+};
+
+/// Looks for a gap in the log, from `start` to before `end`.
+struct AuditTask {
+  Incarnation incarnation = 0;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
 };
 
 /// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
@@ -152,21 +160,24 @@ struct SweepTask {
   std::string run;
   std::vector<format::FrameRef> kept;  ///< The indexes of versions whose packs must stay.
   std::vector<TxnId> ended;
+  std::optional<VersionId> spared_up_to;  ///< The data of these versions stays too.
 };
 
 using TaskId = std::uint64_t;
-using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask>;
+using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask>;
 
 struct TaskResult {
   /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.
   Status status;
-  std::vector<Holding> holdings;  ///< Build and repair.
-  format::FrameRef root;          ///< Build.
-  Totals totals;                  ///< Build.
-  std::uint64_t position = 0;     ///< Publish: the first free one.
-  std::vector<Record> met;        ///< Publish: from entries that it had to pass.
-  bool superseded = false;        ///< Publish: another cluster has taken the archive.
-  std::vector<TxnId> found;       ///< A sweep's `find`: in order.
+  std::vector<Holding> holdings;     ///< Build and repair.
+  format::FrameRef root;             ///< Build.
+  Totals totals;                     ///< Build.
+  std::uint64_t position = 0;        ///< Publish: the first free one.
+  std::vector<Record> met;           ///< Publish: from entries that it had to pass.
+  bool superseded = false;           ///< Publish: another cluster has taken the archive.
+  std::vector<TxnId> found;          ///< A sweep's `find`: in order.
+  std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
+  bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
 };
 
 struct NodeFacts {

@@ -127,6 +127,13 @@ using Query =
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire>;
 
+struct LogHealth {
+  std::uint64_t start = 0;  ///< The positions that a recovery needs.
+  std::uint64_t end = 0;
+  std::optional<std::uint64_t> gap;  ///< Found, and not yet mended.
+  std::string founded_over_gap;
+};
+
 struct Health {
   std::uint64_t open_versions = 0;
   std::uint64_t readable_versions = 0;
@@ -136,6 +143,7 @@ struct Health {
   std::vector<std::string> problems;
   Activity activity;
   std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
+  LogHealth log;
 };
 
 struct Answer {

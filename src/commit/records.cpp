@@ -1,5 +1,7 @@
 #include "commit/records.hpp"
 
+#include <ranges>
+
 #include "base/text.hpp"
 
 namespace cairn::commit {
@@ -38,7 +40,8 @@ void check(const Record& record) {
 
 LogPayload parse_log_payload(std::string_view bytes) {
   auto payload = decode_stored<LogPayload>(bytes);
-  for (const Record& record : payload.records) {
+  for (const Record& record :
+       std::views::join(std::array{std::span(payload.records), std::span(payload.copies)})) {
     check(record);
     if (record.state != State::persisted && record.state != State::lost && record.state != State::pruned) {
       fail(Errc::corrupt, "the archive's log shows {} as {}", name_of(record), name_of(record.state));

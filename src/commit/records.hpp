@@ -106,6 +106,8 @@ struct ClusterRecord {
   bool founded = false;            ///< The archive's versions have been taken in.
   std::uint64_t log_position = 0;  ///< No entry of the log before it is unknown to the catalog.
   std::string halted;              ///< Why the cluster may not go on until it is recovered.
+  std::uint64_t log_start = 0;     ///< No entry of the log before it is needed.
+  std::string founded_over_gap;    ///< Describes the gap that the log had then, if any.
 };
 
 constexpr std::string_view superseded_message =
@@ -125,6 +127,11 @@ struct Testimony {
 struct LogPayload {
   std::uint64_t founding = 0;
   std::vector<Record> records;
+  // The rest is for a reader that finds earlier entries gone.
+  std::vector<TxnId> marked_early;  ///< Those of the records that are persisted here, though past revision 1.
+  std::vector<TxnId> unswept;    ///< Versions that earlier entries pruned, and whose packs are still there.
+  std::vector<Record> copies;    ///< Of records in earlier entries.
+  std::uint64_t whole_from = 0;  ///< The entries from there to this one have every record. 0 says nothing.
 };
 
 constexpr std::uint8_t record_format = 1;

@@ -36,8 +36,8 @@ void RepairPlan::tell_nodes(TxnId txn) {
 std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
   std::vector<TxnId> doubted;
   for (const Record* heir = &record; heir->base && !due_.empty();) {
-    heir = &state_.ledger.at(heir->base->txn);
-    if (heir->state != State::committed) break;
+    heir = state_.ledger.find(heir->base->txn);
+    if (heir == nullptr || heir->state != State::committed) break;
     if (const auto due = due_.find(heir->txn); due != due_.end() && !due->second.spare)
       doubted.push_back(heir->txn);
   }

@@ -78,7 +78,9 @@ void StrayPlan::visit_found() {
       if (place == found_.end() || *place != txn) continue;
       visited_[place - found_.begin()] = true;
       // One that is not yet swept still needs its index.
-      if (const Record& record = state_.ledger.at(txn); record.swept || record.state == State::lost)
+      const Record& record = state_.ledger.at(txn);
+      if ((record.swept || record.state == State::lost) &&
+          record.version > state_.ledger.run(record.run).unknown_base)
         task.ended.push_back(txn);
     }
     if (!task.ended.empty()) return start(std::move(task));

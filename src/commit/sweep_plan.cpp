@@ -10,11 +10,15 @@ constexpr std::size_t most_tried = 32;
 }  // namespace
 
 Patch patch_of(const Ledger& ledger, const Record& pruned) {
+  const auto base_of = [&](const Record* heir) {
+    return heir->base ? ledger.find(heir->base->txn) : nullptr;
+  };
   const Record* top = &pruned;
-  while (top->base && ledger.at(top->base->txn).gone_for_good()) top = &ledger.at(top->base->txn);
+  const Record* base = base_of(top);
+  for (; base != nullptr && base->gone_for_good(); base = base_of(top)) top = base;
 
   Patch patch{{top->txn}};
-  if (top->base) patch.kept.push_back(ledger.at(top->base->txn).root);
+  if (base != nullptr) patch.kept.push_back(base->root);
   const auto& heirs = ledger.run(pruned.run).heirs;
   for (std::size_t next = 0; next < patch.pruned.size(); ++next) {
     const auto [first, end] = heirs.equal_range(patch.pruned[next]);
@@ -36,7 +40,9 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   sweep.spread.emplace(record, data ? state_.roster.up_nodes().size() : 1,
                        [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
                          SweepTask task{portion, stage, record.run};
-                         if (data) task.kept = patch_of(ledger, record).kept;
+                         if (!data) return task;
+                         task.kept = patch_of(ledger, record).kept;
+                         task.spared_up_to = ledger.run(record.run).unknown_base;
                          return task;
                        });
 }

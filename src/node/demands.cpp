@@ -18,6 +18,7 @@ TxnId txn_in(const ReadShard& request) { return request.id.segment.pack.txn; }
 TxnId txn_in(const ReadArchived& request) { return request.range.segment.id.pack.txn; }
 TxnId txn_in(const ReadShared& request) { return request.range.segment.id.pack.txn; }
 TxnId txn_in(const VerifyArchived& request) { return request.segment.id.pack.txn; }
+TxnId txn_in(const VerifyLog& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const StageSegment& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const Evict& request) { return request.txn; }
 TxnId txn_in(const FindShards& request) {
@@ -53,6 +54,8 @@ Demand demand_of(std::uint16_t type) {
       return {Access::read, txn_of<ReadShared>};
     case VerifyArchived::type:
       return {Access::read, txn_of<VerifyArchived>};
+    case VerifyLog::type:
+      return {Access::read, txn_of<VerifyLog>};
     case StageSegment::type:
       return {Access::read, txn_of<StageSegment>};
     case FindShards::type:

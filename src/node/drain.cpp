@@ -1,6 +1,5 @@
 #include "node/drain.hpp"
 
-#include "archive/log.hpp"
 #include "commit/drain_share.hpp"
 
 namespace cairn::node {
@@ -67,25 +66,6 @@ void drain(Resources& node, Drains& drains, const commit::DrainTask& task, std::
     jobs.push_back(
         {size_of(pack), [&] { upload(node, drains, reader, pack, hold, {archive_patience, stop}); }});
   (small ? drains.small : drains.large).run_all(jobs, stop);
-}
-
-commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
-                           const std::stop_token& stop) {
-  const archive::Patience patience{archive_patience, stop};
-  const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
-  commit::TaskResult result{.position = task.position};
-  for (;; ++result.position) {
-    const std::optional<archive::LogEntry> there =
-        task.payload.records.empty() ? archive::read_log(archive, result.position, patience)
-                                     : archive::append_log(archive, result.position, own, patience);
-    if (!there) return result;
-    if (*there == own) return ++result.position, result;
-    // An entry of our own founding is an earlier try, by this coordinator or one before it.
-    commit::LogPayload payload = commit::parse_log_payload(there->payload);
-    result.superseded = payload.founding != task.payload.founding;
-    if (result.superseded) return result;
-    std::ranges::move(payload.records, std::back_inserter(result.met));
-  }
 }
 
 }  // namespace cairn::node

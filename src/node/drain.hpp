@@ -18,7 +18,4 @@ struct Drains {
 void drain(Resources& node, Drains& drains, const commit::DrainTask& task, std::stop_source hold,
            const std::stop_token& stop);
 
-commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
-                           const std::stop_token& stop);
-
 }  // namespace cairn::node

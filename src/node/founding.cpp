@@ -8,11 +8,14 @@ namespace cairn::node {
 
 Incarnation reserve_next_incarnation(archive::Archive& archive, Incarnation last,
                                      const std::stop_token& stop) {
-  const auto end = archive::scan_log(archive, 0, {.stop = stop}, [&](const archive::LogEntry& entry) {
-    // A log that no new catalog could be filled from must not cost the old one.
-    commit::Remains().take(entry.incarnation, entry.payload);
-    last = std::max(last, entry.incarnation);
-  });
+  const auto end = archive::scan_log(
+      archive, 0, {.stop = stop},
+      [&](const archive::LogEntry& entry) {
+        // A log that no new catalog could be filled from must not cost the old one.
+        commit::Remains().take(entry.incarnation, entry.payload);
+        last = std::max(last, entry.incarnation);
+      },
+      [](std::uint64_t) {});
   if (end == 0)
     fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
   // A recovery that this node cannot hear may be under way. The later incarnation then replaces the earlier.
@@ -33,7 +36,7 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
     remains.take(entry.incarnation, entry.payload, founding, incarnation);
   };
   const archive::Patience patience{.stop = stop};
-  archive::scan_log(*node.archive, 0, patience, take);
+  archive::scan_log(*node.archive, 0, patience, take, [&](std::uint64_t next) { remains.skip(next); });
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
   while (!remains.entered && !remains.superseded)
     take(archive::append_log(*node.archive, remains.log_position, own, patience));

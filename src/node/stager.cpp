@@ -1,5 +1,6 @@
 #include "node/stager.hpp"
 
+#include "archive/log.hpp"
 #include "format/frame.hpp"
 
 namespace cairn::node {
@@ -47,6 +48,12 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
       router, [this](const format::SegmentRef& segment, Millis patience) { stage(segment, patience); });
   take_orders<VerifyArchived>(router, [this](const format::SegmentRef& segment, Millis patience) {
     download(whole(segment), patience);
+  });
+  take_orders<VerifyLog>(router, [this](const format::SegmentRef&, Millis patience) {
+    const commit::LogHealth log =
+        node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
+    if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
+      fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
   });
 }
 
@@ -109,15 +116,16 @@ void Stager::stage(const format::SegmentRef& segment, Millis patience) {
   if (!node_.store.holds(copy)) keep(segment, bytes).value();
 }
 
+archive::Patience Stager::fetch_patience(Millis patience) {
+  return {std::min(patience, longest_patience), node_.stop(), [this](std::uint64_t bytes) {
+            if (bytes > longest_error_bytes) impatience_.heard();
+          }};
+}
+
 Buffer Stager::download(const format::FrameRef& range, Millis patience) {
   check(range);
-  const auto on_progress = [this](std::uint64_t bytes) {
-    if (bytes > longest_error_bytes) impatience_.heard();
-  };
-  Result<Buffer> got = attempt([&] {
-    return client::download(*node_.archive, range,
-                            {std::min(patience, longest_patience), node_.stop(), on_progress});
-  });
+  Result<Buffer> got =
+      attempt([&] { return client::download(*node_.archive, range, fetch_patience(patience)); });
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();
   return std::move(got.value());

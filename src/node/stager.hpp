@@ -22,6 +22,7 @@ class Stager {
   void take_orders(net::Router& router, Work work);
   void stage(const format::SegmentRef& segment, Millis patience);
   /// Throws NotFound or Corrupt if the archive lacks these frames.
+  archive::Patience fetch_patience(Millis patience);
   Buffer download(const format::FrameRef& range, Millis patience);
   void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment) const;

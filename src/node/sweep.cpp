@@ -59,7 +59,8 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
     const auto [known, fresh] = gone.try_emplace(pack.txn);
     if (fresh) {
       const auto owner = node.session.ask(commit::query::ByTxn{pack.txn}, {patience, stop}).records;
-      known->second = !owner.empty() && owner.front().run == task.run && owner.front().gone_for_good();
+      known->second = !owner.empty() && owner.front().run == task.run && owner.front().gone_for_good() &&
+                      owner.front().version > task.spared_up_to;
     }
     return !known->second;
   });

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log_tasks.hpp"
 #include "node/repair.hpp"
 #include "node/sweep.hpp"
 
@@ -15,7 +16,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const std::stop_source& source = signals.work;
     auto result = attempt([&] { return run(task, signals); });
     if (!result.ok() && !source.stop_requested()) {
-      constexpr std::array names = {"index build", "repair", "drain", "publication", "sweep"};
+      constexpr std::array names = {"index build", "repair", "drain", "publication", "sweep", "audit"};
       spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -30,6 +31,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   check_stop(stop);
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
   if (const auto* log = std::get_if<commit::PublishTask>(&task)) return publish(*node_.archive, *log, stop);
+  if (const auto* log = std::get_if<commit::AuditTask>(&task)) return audit(*node_.archive, *log, stop);
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }

@@ -160,6 +160,9 @@ class Work : public std::enable_shared_from_this<Work> {
     return {};
   }
 
+  // Nothing purges the simulated log.
+  static Step step(const commit::AuditTask&) { return TaskResult{}; }
+
   // The first step decides, and each later one deletes a pack, so it can be cut short or run very late.
   Step step(const commit::SweepTask& task) {
     Tiers& tiers = world_.tiers;

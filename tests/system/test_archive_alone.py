@@ -108,7 +108,9 @@ def test_trouble_is_never_taken_for_absence(cluster: Cluster, tmp_path: Path) ->
         report = json.loads(cluster.run("verify", "r", version, "--json", "--archive", archive, code=1).out)
         assert report["unreadable_segments"] == report["bad_archive_segments"] > 0
 
-    sorted(archive.glob("log/0*"))[-2].unlink()
-    assert "gap" in cluster.run("newest", "r", "--archive", archive, code=1).err
+    for entry in sorted(archive.glob("log/0*"))[1:-1]:
+        entry.unlink()
+    assert "gap" in cluster.run("get", "r", 1, "data", "--archive", archive, code=1).err
     shutil.rmtree(archive / "log")
+    shutil.rmtree(archive / "incarnations")
     assert "not an archive" in cluster.run("ls", "--archive", s3, code=REFUSED).err

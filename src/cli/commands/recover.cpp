@@ -16,6 +16,12 @@ void recover(const Arguments& arguments) {
   const TimeLimit limit(arguments.timeout(), "the recovery has not finished; it is safe to run it again");
   const Store store = connect(arguments);
   const RecoverReport report = with_progress("recovering", [&] { return store.recover(); });
+  if (!report.log_gap.empty()) {
+    tell(
+        fmt::format("{}. Versions that only those entries recorded are gone. Older ones that remain are "
+                    "marked unfit, and pinned where a pin may have been lost; check them with `cairn ls`",
+                    report.log_gap));
+  }
 
   if (arguments.has("--json")) {
     Json lost = Json::array();

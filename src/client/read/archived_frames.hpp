@@ -2,11 +2,12 @@
 #pragma once
 
 #include "archive/archive.hpp"
+#include "archive/names.hpp"
 #include "format/segment.hpp"
 
 namespace cairn::client {
 
-constexpr std::string_view packs_folder = "data/";
+constexpr std::string_view packs_folder = archive::packs_prefix;
 
 /// The folder of a transaction's packs in the archive.
 std::string folder_name(TxnId txn);

@@ -4,6 +4,12 @@
 #include "client/read/archived_frames.hpp"
 
 namespace cairn::client {
+namespace {
+
+// A reader that has been idle may be waiting for an entry that a purge has since taken.
+constexpr Millis longest_unproved = 10s;
+
+}  // namespace
 
 BareArchive::BareArchive(const ArchiveConfig& config) : url_(config.url), archive_(archive::open(config)) {}
 
@@ -23,6 +29,7 @@ commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
 void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
   std::unique_lock lock(mutex_);
   std::uint64_t position = remains_.log_position;
+  prove_end |= Clock::now() - proved_end_ >= longest_unproved;
   lock.unlock();
   // One request shows that nothing is new, unless an entry has gone missing. That takes several to rule out.
   if (position > 0 && !prove_end && !archive::read_log(*archive_, position, patience)) return;
@@ -33,8 +40,24 @@ void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
     remains_.take(entry.incarnation, entry.payload);
     catalog_.reset();
   };
-  if (archive::scan_log(*archive_, position, patience, take) == 0)
+  const auto skip = [&](std::uint64_t next) {
+    const std::lock_guard taking(mutex_);
+    position = next;
+    if (next <= remains_.log_position) return;
+    remains_.skip(next);
+    catalog_.reset();
+  };
+  const Instant began = Clock::now();
+  if (archive::scan_log(*archive_, position, patience, take, skip) == 0)
     fail(Errc::refused, "{} is not an archive, as it has no log; check the bucket and the prefix", url_);
+  lock.lock();
+  proved_end_ = began;
+}
+
+Status BareArchive::check_log(Millis timeout) {
+  catch_up(true, patience(timeout));
+  const std::lock_guard lock(mutex_);
+  return remains_.gap ? Status{Errc::corrupt, remains_.gap->describe()} : Status{};
 }
 
 std::future<Result<Buffer>> BareArchive::start(const format::FrameRef& range, Millis timeout) {

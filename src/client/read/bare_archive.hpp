@@ -22,6 +22,8 @@ class BareArchive {
   /// Answers as a cluster would that had been recovered from the log as it is now. Throws the answer's
   /// failure, and Refused for a query that needs a cluster.
   commit::Answer ask(const commit::Query& query, Millis timeout);
+  /// Corrupt if the log has a gap that no cluster has mended.
+  Status check_log(Millis timeout);
   /// Starts to read whole frames. The result is NotFound or Corrupt if the archive lacks them.
   std::future<Result<Buffer>> start(const format::FrameRef& range, Millis timeout);
 
@@ -35,6 +37,7 @@ class BareArchive {
 
   std::mutex mutex_;
   commit::Remains remains_;
+  Instant proved_end_;
   std::optional<commit::ArchivedCatalog> catalog_;  ///< Empty while it is behind the remains.
 
   Pool fetches_{64};

@@ -152,13 +152,13 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
   const std::vector<commit::Record> owner = records_of(txn);
   const std::vector<commit::Record> read =
       version_ == TxnId::none || version_ == txn ? owner : records_of(version_);
-  if (owner.empty() || read.empty())
-    return {Errc::lost, "this version was lost, and the store has since been recovered"};
+  if (read.empty()) return {Errc::lost, "this version was lost, and the store has since been recovered"};
   const commit::Record& record = read.front();
   if (!record.ending.ok()) return record.ending;
   if (record.state == State::pruned)
     return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
-  if (owner.front().state == State::persisted || owner.front().state == State::pruned) {
+  // A recovery keeps an heir whose base's record was purged.
+  if (owner.empty() || owner.front().state == State::persisted || owner.front().state == State::pruned) {
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
                    from_archive.message);
   }

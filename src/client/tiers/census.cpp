@@ -23,13 +23,23 @@ void demand_readable(const std::vector<Survey::Finding>& findings) {
 
 }  // namespace
 
-const commit::Record& Owners::of(TxnId txn) {
+const std::optional<commit::Record>& Owners::find(TxnId txn) {
   if (!records_.contains(txn)) {
     const std::vector<commit::Record> found = context_.ask(commit::query::ByTxn{txn}).records;
-    if (found.empty()) fail(Errc::lost, "this version was lost, and the store has since been recovered");
-    note(found.front());
+    if (!found.empty()) note(found.front());
   }
-  return records_.at(txn);
+  return records_[txn];
+}
+
+const commit::Record& Owners::of(TxnId txn) {
+  const auto& record = find(txn);
+  if (!record) fail(Errc::lost, "this version was lost, and the store has since been recovered");
+  return *record;
+}
+
+bool Owners::unpersisted(TxnId txn) {
+  const auto& record = find(txn);
+  return record && record->state == State::committed;
 }
 
 Census::Census(Context& context) : context_(context) {

@@ -14,10 +14,13 @@ class Owners {
   void note(const commit::Record& record) { records_[record.txn] = record; }
   /// Throws Lost if the catalog no longer knows the transaction.
   const commit::Record& of(TxnId txn);
+  /// Empty instead. A recovery keeps an heir whose base's record was purged.
+  const std::optional<commit::Record>& find(TxnId txn);
+  bool unpersisted(TxnId txn);
 
  private:
   Context& context_;
-  std::map<TxnId, commit::Record> records_;
+  std::map<TxnId, std::optional<commit::Record>> records_;
 };
 
 /// A segment is in the buffer if nodes that answer hold k of its shards, or a staged copy. Once a node has

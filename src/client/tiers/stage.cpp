@@ -31,7 +31,7 @@ void stage(Context& context, const commit::Record& record) {
   Owners owners(context);
   for_segments(context, record, [&](const format::SegmentRef& segment) -> Finish {
     const TxnId owner = segment.id.pack.txn;
-    if (census.holds_all_of(owner) || (record.base && owners.of(owner).state == State::committed))
+    if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
       return [] {};
     return [&, staged = ask_owner<protocol::StageSegment>(context, segment)] {
       const Status status = staged();

@@ -23,7 +23,7 @@ struct Verifier {
       if (!holders.empty()) shards.push_back(links.start(holders.front(), Lane::bulk_read, request).share());
     }
     std::function<Status()> archived;
-    if (owners.of(segment.id.pack.txn).state != State::committed)
+    if (!owners.unpersisted(segment.id.pack.txn))
       archived = ask_owner<protocol::VerifyArchived>(context, segment);
     return [=, this] { finish(segment, shards, archived); };
   }
@@ -74,9 +74,16 @@ VerifyReport verify_tiers(Context& context, const commit::Record& record) {
   // Shards may go once their version is persisted, which it may have become meanwhile.
   Owners now(context);
   for (const auto& [owner, missing] : verifier.missing) {
-    if (now.of(owner).state == State::committed) verifier.report.bad_shards += missing;
+    if (now.unpersisted(owner)) verifier.report.bad_shards += missing;
   }
   return verifier.report;
+}
+
+void verify_log(Context& context, const commit::Record& record) {
+  const Status log = context.session.archive ? context.session.archive->check_log(context.options.timeout)
+                                             : ask_owner<protocol::VerifyLog>(context, record.root.segment)();
+  if (log.code == Errc::corrupt) fail(log.code, "{} is whole, but {}", commit::name_of(record), log.message);
+  if (!log.ok()) raise(log);
 }
 
 }  // namespace
@@ -85,6 +92,8 @@ VerifyReport verify(Context& context, const commit::Record& record) {
   const VerifyReport report =
       context.session.archive ? verify_bare(context, record) : verify_tiers(context, record);
   if (report.bad_archive_segments > 0) check_not_pruned(context, record);
+  const bool whole = report.bad_shards + report.bad_archive_segments + report.unreadable_segments == 0;
+  if (whole && record.state == State::persisted) verify_log(context, record);
   return report;
 }
 

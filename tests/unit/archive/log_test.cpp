@@ -5,6 +5,7 @@
 #include <future>
 
 #include "archive/digest.hpp"
+#include "archive/incarnations.hpp"
 #include "archive/log_format.hpp"
 #include "archive/log_volume.hpp"
 #include "archive/names.hpp"
@@ -53,6 +54,20 @@ class Log : public testing::Test {
                     [&](const LogEntry& entry) { EXPECT_EQ(entry.payload, std::to_string(position++)); });
   }
 
+  /// Returns the positions at which it went on after a gap.
+  std::vector<std::uint64_t> scan_over_gaps(std::uint64_t end) {
+    std::vector<std::uint64_t> resumed;
+    std::uint64_t position = 0;
+    const auto visit = [&](const LogEntry& entry) { EXPECT_EQ(entry.payload, std::to_string(position++)); };
+    const auto skip = [&](std::uint64_t next) { resumed.push_back(position = next); };
+    EXPECT_EQ(scan_log(*archive, 0, patient, visit, skip), end);
+    EXPECT_EQ(position, end);
+    return resumed;
+  }
+  void remove(std::uint64_t from, std::uint64_t to) {
+    for (; from < to; ++from) archive->remove(log_name(from), patient);
+  }
+
   ObjectService service;
   std::unique_ptr<Archive> archive = open(service.config);
 };
@@ -62,11 +77,29 @@ TEST_F(Log, AnEmptyBucketAwaitsNoCluster) {
   EXPECT_EQ(scan(0), 0U);
 }
 
-TEST_F(Log, TheHighestIncarnationIsTheLastReserved) {
-  EXPECT_EQ(highest_incarnation(*archive, patient), 1U);
-  EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 2U);
+TEST_F(Log, TheHighestIncarnationIsTheLastToAppend) {
+  EXPECT_EQ(highest_incarnation(*archive, patient), 0U);
+  append(0, 3);
   EXPECT_EQ(reserve_incarnation(*archive, 6, patient), 7U);
-  EXPECT_EQ(highest_incarnation(*archive, patient), 7U);
+  EXPECT_EQ(highest_incarnation(*archive, patient), 1U);
+  append_log(*archive, 3, {7, "entered"}, patient);
+  archive->remove(head_name(7), patient);
+  for (const char* fault : {"clear=1", "omit_listing=1"}) {
+    service.fault({fault});
+    EXPECT_EQ(highest_incarnation(*archive, patient), 7U);
+  }
+}
+
+TEST_F(Log, APurgeFreesNoIncarnation) {
+  append_log(*archive, 0, {5, "served"}, patient);
+  EXPECT_EQ(highest_incarnation(*archive, patient), 5U);
+  archive->remove(head_name(5), patient);
+  EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 6U);
+
+  const auto old = archive->list("", patient);
+  renew_reservation(*archive, 6, patient);
+  for (const std::string& name : old) archive->remove(name, patient);
+  EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 7U);
 }
 
 TEST_F(Log, AScanDoesNotRelyOnListings) {
@@ -82,8 +115,14 @@ TEST_F(Log, AWideGapIsCorruptAndNoFreshStart) {
   append(0, 50);
   for (int i = 1; i < 49; ++i) archive->remove(log_name(i), patient);
   EXPECT_THROW(scan(0), Corrupt);
-  EXPECT_THROW(awaits_first_cluster(*archive, patient), Corrupt);
-  EXPECT_THROW(initialise_log(*archive, patient), Corrupt);
+  for (const std::string& name : {head_name(1), log_name(49)}) {
+    EXPECT_FALSE(awaits_first_cluster(*archive, patient));
+    EXPECT_FALSE(initialise_log(*archive, patient));
+    archive->remove(name, patient);
+  }
+  EXPECT_TRUE(awaits_first_cluster(*archive, patient));
+  archive->put("data/1/a", one_part("a pack"), patient);
+  EXPECT_FALSE(awaits_first_cluster(*archive, patient));
 }
 
 TEST_F(Log, VolumesSaveRequestsAndAreNeverNeeded) {
@@ -108,10 +147,32 @@ TEST_F(Log, VolumesSaveRequestsAndAreNeverNeeded) {
               testing::AllOf(testing::Gt(volume_entries), testing::Lt(2 * volume_entries)));
 }
 
-TEST_F(Log, AnAppendLeavesNoGap) {
-  append(0, 2);
-  EXPECT_THROW(append(3, 4), Corrupt);
-  EXPECT_FALSE(read_log(*archive, 3, patient));
+TEST_F(Log, AScanReportsEachGapThatNoCopyFills) {
+  constexpr std::uint64_t end = 2 * volume_entries + 30;
+  append(0, end);
+  archive->remove(volume_name(0), patient);
+  remove(0, 20);
+  remove(21, 22);
+  remove(100, 2 * volume_entries + 10);
+  remove(end - 2, end);
+  EXPECT_THAT(scan_over_gaps(end),
+              testing::ElementsAre(20, 22, volume_entries, 2 * volume_entries + 10, end - 1));
+  EXPECT_EQ(scan_log(
+                *archive, volume_entries + 5, patient, [](const LogEntry&) {},
+                [](std::uint64_t next) { EXPECT_GT(next, 2 * volume_entries); }),
+            end);
+}
+
+TEST_F(Log, AnAuditDoesNotRelyOnListings) {
+  append(0, 9);
+  remove(0, 1);
+  remove(6, 7);
+  for (const char* fault : {"clear=1", "omit_listing=1"}) {
+    service.fault({fault});
+    EXPECT_EQ(find_gap(*archive, 0, 9, patient), 6U);
+    EXPECT_EQ(find_gap(*archive, 0, 6, patient), std::nullopt);
+    EXPECT_EQ(find_gap(*archive, 7, 10, patient), 9U);
+  }
 }
 
 TEST_F(Log, AScanThatRacesAWriterSeesNoGap) {

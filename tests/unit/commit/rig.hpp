@@ -128,6 +128,7 @@ class Rig {
   std::set<TaskId> held;  ///< Drains that have not been released.
   bool log_answers = false;
   std::function<TaskResult(const SweepTask&)> sweep;
+  std::function<std::optional<TaskResult>(const Task&)> log;  ///< Is given publications and audits.
 
  private:
   void store(const std::vector<catalog::Change>& changes) {
@@ -143,6 +144,8 @@ class Rig {
       return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
     }
     if (const auto* order = std::get_if<SweepTask>(&task); order != nullptr && sweep) return sweep(*order);
+    if (log && (std::holds_alternative<PublishTask>(task) || std::holds_alternative<AuditTask>(task)))
+      return log(task);
     if (log_answers && std::holds_alternative<PublishTask>(task)) return TaskResult{};
     if (std::holds_alternative<DrainTask>(task)) {
       ++drains;

@@ -1,0 +1,87 @@
+#include "commit/log_repair.hpp"
+
+#include <ranges>
+
+namespace cairn::commit {
+namespace {
+
+constexpr Millis shortest_rest = 10s;
+// An audit lists the log, so a long one is listed less often.
+constexpr Millis rest_per_entry = 10ms;
+// An idle cluster appends an empty entry this often, so that a purge never takes the whole log.
+constexpr Millis longest_idle = 6h;
+constexpr Millis mention_mending_for = 24h;
+
+constexpr std::size_t copy_bytes_per_entry = 256 * KiB;
+constexpr std::size_t most_unswept = 1024;
+
+}  // namespace
+
+void LogRepair::advance() {
+  if (audit_ && audit_->result()) collect(*std::exchange(audit_, nullptr)->result());
+  renew_ |= state_.now - appended_at_ >= longest_idle;
+  if (audit_ || wants_entry() || state_.now < audit_at_) return;
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  audit_ =
+      state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
+}
+
+void LogRepair::collect(const TaskResult& audit) {
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  const auto entries = static_cast<std::int64_t>(cluster.log_position - cluster.log_start);
+  audit_at_ = state_.now + std::max(shortest_rest, entries * rest_per_entry);
+  if (audit.status.code == Errc::unavailable) audit_at_ = state_.now + shortest_rest;
+  // An append sets the head right, or else shows what is wrong.
+  renew_ |= audit.lacks_head || (!audit.status.ok() && audit.status.code != Errc::unavailable);
+  if (!audit.gap) return;
+  gap_ = Gap{.position = *audit.gap, .copy_start = cluster.log_position};
+}
+
+void LogRepair::fill(LogPayload& payload) {
+  for (const TxnId txn : state_.ledger.unswept() | std::views::take(most_unswept))
+    payload.unswept.push_back(txn);
+  copy_under_way_ = gap_.has_value();
+  if (gap_) copy_records(payload);
+}
+
+// A record that changes after its turn is published in the ordinary way.
+void LogRepair::copy_records(LogPayload& payload) {
+  const auto& records = state_.ledger.records();
+  std::size_t bytes = 0;
+  for (const auto& [txn, record] : std::ranges::subrange(records.upper_bound(gap_->copied), records.end())) {
+    if (record.published == 0) continue;
+    payload.copies.emplace_back(record).published = record.revision;
+    bytes += encode_stored(record).size();
+    gap_->sent = txn;
+    if (bytes >= copy_bytes_per_entry) return;
+  }
+  gap_->sent.reset();
+  payload.whole_from = gap_->copy_start;
+}
+
+void LogRepair::appended() {
+  renew_ = false;
+  appended_at_ = state_.now;
+  if (!std::exchange(copy_under_way_, false)) return;
+  if (gap_->sent) return void(gap_->copied = *gap_->sent);
+  ClusterRecord cluster = state_.ledger.cluster();
+  cluster.log_start = gap_->copy_start;
+  state_.ledger.save(cluster);
+  gap_.reset();
+  mended_at_ = state_.now;
+  audit_at_ = state_.now + shortest_rest;
+}
+
+void LogRepair::describe(Health& health) const {
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  health.log = {cluster.log_start, cluster.log_position, gap_ ? std::optional(gap_->position) : std::nullopt,
+                cluster.founded_over_gap};
+  if (mended_at_ && state_.now - *mended_at_ < mention_mending_for) {
+    health.problems.emplace_back(
+        "a gap in the archive's log has been mended; whatever deleted its entries may have deleted the data "
+        "of "
+        "old versions too, which `cairn verify` shows");
+  }
+}
+
+}  // namespace cairn::commit

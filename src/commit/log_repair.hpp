@@ -1,0 +1,44 @@
+// Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
+// appended again, so that nothing before that copy is needed.
+#pragma once
+
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+class LogRepair {
+ public:
+  explicit LogRepair(CoordinatorState& state) : state_(state) {}
+
+  /// Starts and collects audits. Call it only once the catalog has been compared with the log.
+  void advance();
+  /// Whether an entry should be appended even if no version has changed.
+  bool wants_entry() const { return renew_ || gap_; }
+  /// Adds what the next entry must repeat of earlier ones.
+  void fill(LogPayload& payload);
+  /// The entry that was last filled is in the log.
+  void appended();
+  void describe(Health& health) const;
+
+ private:
+  void collect(const TaskResult& audit);
+  void copy_records(LogPayload& payload);
+
+  struct Gap {
+    std::uint64_t position = 0;
+    std::uint64_t copy_start = 0;  ///< No part of the copy is before this position.
+    TxnId copied = TxnId::none;    ///< The records up to this one are in the log again.
+    std::optional<TxnId> sent;     ///< The same if the entry under way arrives. Empty if it is the last.
+  };
+
+  CoordinatorState& state_;
+  TaskBoard::Handle audit_;
+  Millis audit_at_{0};
+  bool renew_ = false;
+  Millis appended_at_{0};
+  std::optional<Gap> gap_;
+  bool copy_under_way_ = false;  ///< The entry that was last filled is part of the gap's copy.
+  std::optional<Millis> mended_at_;
+};
+
+}  // namespace cairn::commit

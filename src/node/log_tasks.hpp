@@ -1,0 +1,14 @@
+// What a node does with the archive's log for the coordinator.
+#pragma once
+
+#include "archive/archive.hpp"
+#include "commit/messages.hpp"
+
+namespace cairn::node {
+
+commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
+                           const std::stop_token& stop);
+commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
+                         const std::stop_token& stop);
+
+}  // namespace cairn::node
