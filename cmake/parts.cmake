@@ -1,5 +1,3 @@
-include(GoogleTest)
-
 # Makes the static library cairn_NAME from src/NAME, and the program NAME_test from tests/unit/NAME.
 # The other arguments are the libraries that it uses.
 function(cairn_part name)
@@ -14,12 +12,6 @@ function(cairn_part name)
     add_executable(${name}_test ${tests})
     target_include_directories(${name}_test PRIVATE tests)
     target_link_libraries(${name}_test PRIVATE cairn_${name} GTest::gmock GTest::gtest_main)
-    if(name STREQUAL "catalog")
-      # Its cases mostly wait for etcd, so ctest runs them side by side. Each is a whole cluster.
-      gtest_discover_tests(catalog_test TEST_PREFIX catalog. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
-        DISCOVERY_TIMEOUT 120 PROPERTIES PROCESSORS 2)
-    else()
-      add_test(NAME ${name} COMMAND ${name}_test)
-    endif()
+    add_test(NAME ${name} COMMAND ${name}_test)
   endif()
 endfunction()

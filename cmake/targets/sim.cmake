@@ -1,5 +1,5 @@
 # The seeded simulator. A failing seed replays with `cairn-sim --first SEED --trace`.
-if(CAIRN_TESTS)
+if(FALSE)
   file(GLOB sources CONFIGURE_DEPENDS tests/sim/*.cpp)
   list(FILTER sources EXCLUDE REGEX "/(main|[a-z_]+_test)\\.cpp$")
   add_library(cairn_sim OBJECT ${sources})

@@ -1,54 +1,73 @@
-// The coordinator's records, in etcd. Nothing is returned or confirmed here until so many members have
-// it on disk that no one disk going back in time can undo it.
+// A node's part in the catalog: its replica, and its proposer with a clock and connections.
 #pragma once
 
-#include <map>
-#include <optional>
-#include <stop_token>
-#include <string>
-#include <vector>
-
-#include "base/ids.hpp"
+#include "catalog/proposer.hpp"
+#include "catalog/replica_host.hpp"
 
 namespace cairn::catalog {
 
-/// Who coordinates. Before anyone has, the term is the incarnation << 32, with no node.
-struct Office {
-  Term term = 0;
-  std::optional<NodeId> node;
-  Incarnation incarnation = 0;
-};
-
-struct Change {
-  std::string key;
-  std::optional<std::string> value;  ///< Empty to delete.
-};
-
-/// Blocking, and for one thread at a time. Methods throw Refused when a later term exists, and
-/// Unavailable when the catalog cannot answer for a couple of seconds or `stop` is requested.
+/// Safe on many threads, but only one at a time may write or confirm.
 class Catalog {
  public:
-  virtual ~Catalog() = default;
+  /// `ask_archive` may block and throw. Throws Refused if the node's store has a newer format.
+  Catalog(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
+          net::Router& router, std::function<ArchiveState()> ask_archive);
 
-  /// The office as it stands now. It is a hint for claim, and may not yet be on enough disks.
-  virtual Office office(std::stop_token stop) = 0;
-  /// Every record, without a claim. They need not be guarded, nor of one moment. Throws Refused if the
-  /// catalog has a newer format.
-  virtual std::map<std::string, std::string> peek(std::stop_token stop) = 0;
-  /// Takes the term after `seen.term` for this node, unless another has. Returns it with every record.
-  virtual std::pair<Office, std::map<std::string, std::string>> claim(const Office& seen,
-                                                                      std::stop_token stop) = 0;
+  /// Call it once the node listens. The network must have stopped before the catalog is destroyed.
+  void start();
+  CatalogStatus status() const;
 
-  /// Applies the changes, in order, if this node still holds the term that it claimed. Up to
-  /// atomic_changes are applied all or nothing; a longer list may be cut after any of them. After
-  /// Unavailable the changes may have landed, and the only write allowed is the same one again.
-  virtual void write(const std::vector<Change>& changes, std::stop_token stop) = 0;
-  /// Returns only if this node held its term at some moment after the call began.
-  virtual void confirm(std::stop_token stop) = 0;
+  /// Waits that long at most for this node to win a term. It leads until it resigns or is deposed.
+  std::optional<Claim> await_claim(Millis wait, const std::stop_token& stop);
+  /// Throws Refused once the term has ended, as do the next two; they throw Unavailable for a stop.
+  void require_term();
+  /// Every record as of the claim.
+  Records load(const std::stop_token& stop);
+  /// Applies the changes in order. Up to write_bytes of them are all or nothing; a longer list may be cut.
+  /// With none, it returns only if this node held its term at some moment after the call began.
+  void write(const std::vector<Change>& changes, const std::stop_token& stop);
+  /// Ends the term of the last claim.
+  void resign(const std::string& why);
+  /// Resigns if another member could take over, and says whether it did.
+  bool hand_over();
+  /// This node will not stand again.
+  void withdraw();
+
+  /// The latest records that any node will give, with no promise that they are current or of one moment.
+  Records peek(const std::stop_token& stop);
+  /// Makes a new, empty catalog of this incarnation on the nodes that answer, which must be at least three.
+  /// No other call, on any node, may be given the same incarnation, even after this one has thrown.
+  void refound(Incarnation incarnation, const std::stop_token& stop);
+
+ private:
+  template <class Event>
+  void feed(const Event& event);
+  void send_calls(std::unique_lock<std::mutex>& lock);
+  std::shared_ptr<net::Channel> channel(NodeId node);
+  void tick(Millis elapsed);
+  bool holds_term() const;
+  void throw_unless_held() const;
+  void submit(std::vector<Change> changes, const std::stop_token& stop);
+  Records read_all(NodeId node, const Life& life, Incarnation incarnation, const std::stop_token& stop);
+
+  const AddressBook& book_;
+  const NodeId self_;
+  net::Network& network_;
+  const std::function<ArchiveState()> ask_archive_;
+  ReplicaHost replica_;
+
+  std::mutex channels_mutex_;
+  std::map<NodeId, std::shared_ptr<net::Channel>> channels_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  Proposer proposer_;
+  Claim claim_;  ///< The last that await_claim returned.
+  bool asking_archive_ = false;
+  std::string archive_trouble_;
+
+  Pool archive_thread_{1};
+  std::jthread ticker_;
 };
-
-constexpr std::size_t atomic_changes = 100;
-/// The keys and values of that many changes together. More is Invalid.
-constexpr std::size_t atomic_bytes = std::size_t{8} << 20;
 
 }  // namespace cairn::catalog

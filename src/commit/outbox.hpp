@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "catalog/catalog.hpp"
+#include "catalog/records.hpp"
 #include "commit/events.hpp"
 #include "commit/messages.hpp"
 #include "commit/queries.hpp"

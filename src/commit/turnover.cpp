@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
-#include "catalog/roster.hpp"
+#include "catalog/head.hpp"
 #include "commit/groups.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
@@ -181,11 +181,9 @@ std::string Turnover::obstacle(NodeId leaving) const {
   const NodeFacts& own = state_.roster.facts(state_.settings.self);
   const std::vector<NodeId>& seats = own.catalog_seats;
   const std::size_t wanted =
-      std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::full_members);
+      std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::most_seats);
   if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
     return "the catalog to reach its strength on other nodes";
-  if (std::ranges::count(own.catalog_witnesses, leaving) > 0 && !long_dead(leaving))
-    return "every member of the catalog to answer and catch up";
   for (const auto& [txn, version] : versions_.all()) {
     if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }

@@ -2,7 +2,6 @@
 
 #include "archive/log.hpp"
 #include "commit/founding.hpp"
-#include "node/term.hpp"
 
 namespace cairn::node {
 
@@ -26,7 +25,7 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
                    commit::Ledger& ledger, const std::stop_token& stop) {
   if (ledger.cluster().founding == 0) {
     ledger.save(commit::ClusterRecord{random_u64() | 1});
-    flush(catalog, ledger.take_changes(), stop);
+    catalog.write(ledger.take_changes(), stop);
   }
   const std::uint64_t founding = ledger.cluster().founding;
   const archive::LogEntry own{incarnation, commit::encode_stored(commit::LogPayload{founding})};
@@ -48,7 +47,7 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
   }
   remains.groups = legacy.groups;
   commit::found(ledger, remains, legacy.members);
-  flush(catalog, ledger.take_changes(), stop);
+  catalog.write(ledger.take_changes(), stop);
 }
 
 }  // namespace cairn::node

@@ -26,8 +26,8 @@ commit::Testimony read_testimony(const fs::path& file) {
 
 }  // namespace
 
-Housekeeper::Housekeeper(Resources& node, const catalog::Keeper& keeper, net::Router& router)
-    : node_(node), keeper_(keeper), folder_(node.own().folder / "committed") {
+Housekeeper::Housekeeper(Resources& node, const catalog::Catalog& catalog, net::Router& router)
+    : node_(node), catalog_(catalog), folder_(node.own().folder / "committed") {
   fs::create_directories(folder_);
   for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
     auto testimony = attempt([&] { return read_testimony(file); });
@@ -122,7 +122,7 @@ void Housekeeper::evict_small_versions() {
 commit::NodeFacts Housekeeper::facts() {
   const store::Usage usage = node_.store.usage();
   const std::uint64_t owed = arrears_.recount(usage);
-  catalog::KeeperStatus keeper = keeper_.status();
+  catalog::CatalogStatus catalog = catalog_.status();
   std::set<TxnId> unsettled;
   std::map<TxnId, std::uint64_t> open;
   const std::lock_guard lock(mutex_);
@@ -139,12 +139,12 @@ commit::NodeFacts Housekeeper::facts() {
           {unsettled.begin(), unsettled.end()},
           record_of(node_.own()).host,
           node_.own().rack,
-          std::move(keeper.seats),
+          std::move(catalog.seats),
           node_.archive->counters.bytes_sent,
           node_.archive->counters.bytes_written,
           owed,
           std::move(open),
-          std::move(keeper.witnesses),
+          {},
           usage.out_of_space};
 }
 

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "catalog/keeper.hpp"
+#include "catalog/catalog.hpp"
 #include "commit/messages.hpp"
 #include "node/arrears.hpp"
 #include "node/resources.hpp"
@@ -14,7 +14,7 @@ namespace cairn::node {
 /// Safe on many threads. No method but the constructor and stop waits for the disk.
 class Housekeeper {
  public:
-  Housekeeper(Resources& node, const catalog::Keeper& keeper, net::Router& router);
+  Housekeeper(Resources& node, const catalog::Catalog& catalog, net::Router& router);
 
   void note(commit::Testimony testimony);
   void settle(const commit::Fate& fate);
@@ -38,7 +38,7 @@ class Housekeeper {
   void evict_small_versions();
 
   Resources& node_;
-  const catalog::Keeper& keeper_;
+  const catalog::Catalog& catalog_;
   const std::filesystem::path folder_;
   mutable std::mutex mutex_;
   std::map<TxnId, commit::Testimony> testimonies_;

@@ -35,7 +35,7 @@ class Node {
   Node(const ClusterConfig& config, NodeId self) : node_(config, self) {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
-    serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, keeper_, relay_); });
+    serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, catalog_, relay_); });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
   }
 
@@ -71,7 +71,7 @@ class Node {
                                          .inflow = node_.links().inflow(),
                                          .admit = std::bind_front(&Gate::admit, &gate_),
                                          .short_of_memory = [this] { return shards_.short_of_memory(); }});
-    keeper_.start();
+    catalog_.start();
     relay_.start();
     office_.start();
     monitor::log_event(spdlog::level::info, "start",
@@ -109,6 +109,12 @@ class Node {
     }
   }
 
+  catalog::ArchiveState ask_archive() {
+    const archive::Patience patience{2s, node_.stop()};
+    return {archive::awaits_first_cluster(*node_.archive, patience),
+            archive::highest_incarnation(*node_.archive, patience)};
+  }
+
   Done evict(TxnId txn) {
     const auto records = node_.session.ask(commit::query::ByTxn{txn}, {5s, node_.stop()}).records;
     if (records.empty() ||
@@ -123,7 +129,7 @@ class Node {
 
   NodeReport report() const {
     const store::Usage usage = node_.store.usage();
-    const catalog::KeeperStatus catalog = keeper_.status();
+    const catalog::CatalogStatus catalog = catalog_.status();
     const RelayHost::Contact contact = relay_.contact();
     const archive::Counters& counters = node_.archive->counters;
     NodeStatus status{.catalog_member = catalog.member,
@@ -154,6 +160,11 @@ class Node {
       found.push_back(fmt::format("is out of space or over its quota in {}", folder.string()));
     if (const std::string refusal = archive_check_.refusal(); !refusal.empty())
       found.push_back("cannot persist versions: " + refusal);
+    if (const catalog::CatalogStatus catalog = catalog_.status();
+        relay_.contact().in_touch && !catalog.proven)
+      found.push_back("is unproven: " + (catalog.problem.empty()
+                                             ? "the catalog has yet to bring its disk up to date"
+                                             : catalog.problem));
     return found;
   }
 
@@ -164,12 +175,9 @@ class Node {
                        node_.config.tls};
   Gate gate_{node_, router_};
   Registry registry_{node_, router_};
-  catalog::Keeper keeper_{
-      node_.config, node_.book,
-      node_.self,   node_.session.network,
-      router_,      [this] {
-                            return archive::awaits_first_cluster(*node_.archive, {2s, node_.stop()}); }};
-  Housekeeper housekeeper_{node_, keeper_, router_};
+  catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
+                            node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
+  Housekeeper housekeeper_{node_, catalog_, router_};
   ShardService shards_{node_, housekeeper_, router_};
   Stager stager_{node_, shards_, router_};
   SharedReads shared_reads_{node_, router_};
@@ -178,7 +186,7 @@ class Node {
   TaskRunner tasks_{node_, indexer_};
   RelayHost relay_{
       node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
-  Office office_{node_, keeper_, relay_, registry_, router_};
+  Office office_{node_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool recoveries_{1};
   std::string page_;

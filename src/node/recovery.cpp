@@ -16,31 +16,28 @@ namespace query = commit::query;
 constexpr Millis catalog_wait = 20s;
 constexpr Millis founding_wait = 10min;
 
-/// Throws Refused if only a later release can read the catalog, which is then not lost. Returns whether it
-/// answered.
-bool check_format(catalog::Keeper& keeper, const std::stop_token& stop) {
-  if (!keeper.status().problem.empty()) return false;
-  const auto read = attempt([&] { return commit::Ledger(keeper.open()->peek(stop)), Done{}; });
+/// Throws Refused if only a later release can read the catalog, which is then not lost.
+void check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
+  const auto read = attempt([&] { return commit::Ledger(catalog.peek(stop)), Done{}; });
   if (read.code() == Errc::refused)
     fail(Errc::refused, "the catalog is left as it is: {}", read.failure().message);
-  return read.code() != Errc::unavailable;
 }
 
-bool catalog_is_lost(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
+bool catalog_is_lost(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
   bool checked = false;
   for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
     if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
-    checked = checked || check_format(keeper, node.stop());
-    if (keeper.status().needs_recovery || !relay.contact().halted.empty()) break;
+    if (!std::exchange(checked, true)) check_format(catalog, node.stop());
+    if (catalog.status().needs_recovery || !relay.contact().halted.empty()) break;
   }
   check_stop(node.stop());
   return true;
 }
 
-void replace_catalog(Resources& node, catalog::Keeper& keeper) {
-  const Incarnation next = reserve_next_incarnation(*node.archive, keeper.status().incarnation, node.stop());
+void replace_catalog(Resources& node, catalog::Catalog& catalog) {
+  const Incarnation next = reserve_next_incarnation(*node.archive, catalog.status().incarnation, node.stop());
   spdlog::warn("replacing the catalog with incarnation {}", next);
-  keeper.refound(next, node.stop());
+  catalog.refound(next, node.stop());
 
   // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
   for (client::Retry retry({founding_wait, node.stop()});;) {
@@ -52,14 +49,16 @@ void replace_catalog(Resources& node, catalog::Keeper& keeper) {
 
 }  // namespace
 
-RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost& relay) {
+RecoverReport recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
   if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
-  RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, keeper, relay)};
-  if (report.rebuilt_catalog) replace_catalog(node, keeper);
+  RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, catalog, relay)};
+  if (report.rebuilt_catalog) replace_catalog(node, catalog);
 
   const client::Patience patience{catalog_wait, node.stop()};
   report.lost = lose_unreadable(node, patience);
-  report.kept_versions = node.session.ask(query::Health{}, patience).health.readable_versions;
+  const commit::Health health = node.session.ask(query::Health{}, patience).health;
+  report.kept_versions = health.readable_versions;
+  if (report.rebuilt_catalog) report.log_gap = health.log.founded_over_gap;
   return report;
 }
 

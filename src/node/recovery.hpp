@@ -1,12 +1,12 @@
 // `cairn recover`.
 #pragma once
 
-#include "catalog/keeper.hpp"
+#include "catalog/catalog.hpp"
 #include "node/relay_host.hpp"
 
 namespace cairn::node {
 
 /// Makes a new catalog if the old one is beyond help, then marks the versions that cannot be read as lost.
-RecoverReport recover(Resources& node, catalog::Keeper& keeper, const RelayHost& relay);
+RecoverReport recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay);
 
 }  // namespace cairn::node

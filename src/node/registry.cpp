@@ -48,7 +48,7 @@ void Registry::note(const commit::ClusterMap& map) {
   if (has_retired(node_.self, map) && !has_retired(node_.self, kept_)) log_retirement(node_.self);
   kept_ = map;
   node_.links().book().learn(map.members, map.edition());
-  // The keeper learns last, so that after a power cut the node still knows every member that it has seated.
+  // The catalog learns last, so that after a power cut the node still knows every member that it has seated.
   chores_.run([this, map] {
     const auto written = attempt([&] { write_file_durably(file_, seal(map)); });
     if (!written.ok()) spdlog::warn("the cluster's map cannot be kept: {}", written.failure().message);

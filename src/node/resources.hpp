@@ -37,7 +37,7 @@ struct Resources {
   const BootId boot = random_u64();
   const MemoryPlan memory{config.node_memory_bytes};
   std::stop_source stopping;
-  AddressBook book{membership_of(config.nodes)};  ///< For the keeper. It learns only what is on this disk.
+  AddressBook book{membership_of(config.nodes)};  ///< For the catalog. It learns only what is on this disk.
 
   const std::unique_ptr<archive::Archive> archive;
   store::DiskSet store;

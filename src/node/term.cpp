@@ -6,26 +6,8 @@ namespace cairn::node {
 namespace {
 
 constexpr Millis tick_period = 20ms;
-// After this long without the catalog, a node that can reach it should have its turn.
-constexpr Millis catalog_patience = 5s;
 
 }  // namespace
-
-void flush(catalog::Catalog& catalog, const std::vector<catalog::Change>& changes,
-           const std::stop_token& stop) {
-  // Each part gets its own patience, however many there are.
-  auto next = changes.begin();
-  do {
-    const std::vector part(next,
-                           next + std::min<std::ptrdiff_t>(catalog::atomic_changes, changes.end() - next));
-    next += std::ssize(part);
-    for (client::Retry retry({catalog_patience, stop});;) {
-      const auto result = attempt([&] { part.empty() ? catalog.confirm(stop) : catalog.write(part, stop); });
-      if (result.ok()) break;
-      retry.again(result.failure());
-    }
-  } while (next != changes.end());
-}
 
 void TermHost::post(std::function<void()> event) {
   const std::lock_guard lock(mutex_);
@@ -79,12 +61,13 @@ void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
     for (const auto& event : events) event();
     if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
       ticked += elapsed;
+      catalog.require_term();
       coordinator_.pass(elapsed);
     }
     coordinator_.step();
     if (auto changes = coordinator_.outbox().begin_flush()) {
       writer.run([this, &catalog, stop, changes = std::move(*changes)] {
-        post([this, flushed = attempt([&] { flush(catalog, changes, stop); })]() mutable {
+        post([this, flushed = attempt([&] { catalog.write(changes, stop); })]() mutable {
           flushed.value();
           coordinator_.outbox().end_flush();
         });

@@ -1,15 +1,12 @@
 // Runs the Coordinator for one term: feeds it messages and time, and writes its changes to the catalog.
 #pragma once
 
+#include "catalog/catalog.hpp"
 #include "commit/coordinator.hpp"
 #include "monitor/metrics.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
-
-/// Writes the changes, or confirms the term if there are none, riding out a change of catalog leader.
-void flush(catalog::Catalog& catalog, const std::vector<catalog::Change>& changes,
-           const std::stop_token& stop);
 
 class TermHost {
  public:

@@ -1,10 +1,7 @@
 """One node fails in the middle of things: nothing aborts, and no read fails."""
 
 import contextlib
-import os
-import signal
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
@@ -107,17 +104,11 @@ def test_a_node_that_stays_dead_is_replaced_and_a_second_can_then_fail(start: St
     check(cluster, "r", 2, 9 * MiB)
 
 
-@pytest.mark.parametrize("victim", ["node", "catalog member"])
-def test_only_one_of_a_nodes_two_processes_dies(cluster: Cluster, victim: str) -> None:
+def test_a_member_that_was_killed_counts_again(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB)
-    group = cluster.group(members(cluster)[0])
-    children = [int(child) for file in Path(f"/proc/{group}/task").glob("*/children")
-                for child in file.read_text().split()]
-    (doomed,) = [group] if victim == "node" else children
-    os.kill(doomed, signal.SIGKILL)
+    cluster.kill(members(cluster)[0])
     put(cluster, "r", 2, MiB)
-    if victim == "node":
-        cluster.up()
+    cluster.up()
     cluster.wait_healthy()
     cluster.kill(members(cluster)[1])
     put(cluster, "r", 3, MiB)

@@ -1,143 +1,186 @@
-// Claims, writes and the guard, on a healthy cluster and with members paused.
-#include <csignal>
+// The catalog on real stores and connections. The simulator covers the orders of events.
+#include <gmock/gmock.h>
 
-#include "catalog/gateway.hpp"
-#include "catalog/guarded_catalog.hpp"
 #include "cluster.hpp"
 
 namespace cairn::catalog {
 namespace {
 
+using testing::HasSubstr;
+
+const Records kept{{"a", "1"}, {"b", "2"}};
+
+/// Writes `kept`, so that the saved disk of `old` has only its first half.
+void write_around_a_copy(Cluster& cluster, NodeId old) {
+  cluster.found();
+  cluster.write({{"a", "1"}});
+  cluster.stop({old});
+  cluster.copy_disk(old);
+  cluster.start({old});
+  cluster.await_full_strength();
+  cluster.write({{"b", "2"}});
+}
+
+void await_problem(Cluster& cluster, NodeId node, const std::string& words) {
+  await([&] { return cluster.status(node).problem.find(words) != std::string::npos; });
+}
+
 TEST(Catalog, ANewTermFencesTheOldOneAndLoadsItsRecords) {
+  Cluster cluster(5);
+  cluster.found();
+  cluster.write({{"a", "0"}, {"gone", "x"}, {"", ""}});
+  cluster.write({{"a", "1"}, {"gone", std::nullopt}});
+  const NodeId first = cluster.leader();
+  cluster.at(first).withdraw();
+  await([&] { return cluster.at(first).hand_over() || cluster.leader() != first; });
+  EXPECT_NE(cluster.leader(), first);
+  EXPECT_THROW(cluster.at(first).write({{"late", "x"}}, {}), Refused);
+  EXPECT_THROW(cluster.at(first).write({}, {}), Refused);
+  EXPECT_EQ(cluster.records(), (Records{{"", ""}, {"a", "1"}}));
+}
+
+TEST(Catalog, ListsBeyondOneMessageSurviveAndReachAnEmptyMember) {
+  Cluster cluster(4);
+  cluster.found();
+  Records records;
+  std::vector<Change> changes;
+  for (int i = 0; i < 80; ++i) changes.push_back({std::to_string(i), random_token(128 * KiB)});
+  changes.push_back({"largest", std::string(write_bytes - 100, 'x')});
+  for (const Change& change : changes) records[change.key] = *change.value;
+  cluster.write(changes);
+  cluster.stop({3});
+  cluster.wipe(3);
+  cluster.start({3});
+  cluster.await_full_strength();
+  cluster.stop({0, 1, 2});
+  EXPECT_TRUE(cluster.at(3).peek({}) == records);
+  EXPECT_THROW(cluster.at(3).write({{"too large", std::string(write_bytes, 'x')}}, {}), Invalid);
+}
+
+TEST(Catalog, AWriteOnTwoDisksIsNotAcknowledged) {
+  Cluster cluster(5);
+  cluster.found();
+  const NodeId leader = cluster.leader();
+  cluster.stop({(leader + 1) % 5, (leader + 2) % 5, (leader + 3) % 5});
+  EXPECT_THROW(cluster.at(leader).write({{"a", "1"}}, {}), Refused);
+  await_problem(cluster, leader, "silent");
+  EXPECT_FALSE(cluster.status(leader).needs_recovery);
+}
+
+TEST(Catalog, ARestartOfAllServesWithOneOldOrEmptyDiskAndAnotherNodeDead) {
+  for (const bool empty : {false, true}) {
+    Cluster cluster(5);
+    write_around_a_copy(cluster, 2);
+    cluster.stop_all();
+    empty ? cluster.wipe(2) : cluster.roll_back(2);
+    cluster.set_archive(std::nullopt);
+    cluster.start({0, 2, 3, 4});
+    EXPECT_EQ(cluster.records(), kept);
+  }
+}
+
+TEST(Catalog, AMajorityThatLacksAWriteWaitsForADiskThatHasIt) {
+  Cluster cluster(5);
+  cluster.found();
+  cluster.write({{"a", "1"}});
+  cluster.stop({2});
+  cluster.copy_disk(2);
+  cluster.start({2});
+  cluster.await_full_strength();
+  cluster.stop({3, 4});
+  cluster.write({{"b", "2"}});
+  cluster.stop_all();
+  cluster.roll_back(2);
+  cluster.start({2, 3, 4});
+  for (const NodeId node : {2, 3, 4}) await_problem(cluster, node, "silent");
+  cluster.start({0});
+  EXPECT_EQ(cluster.records(), kept);
+}
+
+TEST(Catalog, WithTwoOfFiveDeadItGoesToFourSeatsAndThenSurvivesARestart) {
+  Cluster cluster(5);
+  cluster.found();
+  cluster.stop({0, 1});
+  cluster.write({{"a", "1"}, {"b", "2"}});
+  await([&] { return cluster.status(cluster.leader()).seats.size() == 4; });
+  cluster.stop_all();
+  cluster.start({2, 3, 4});
+  EXPECT_EQ(cluster.records(), kept);
+  cluster.start_all();
+  cluster.await_full_strength();
+}
+
+TEST(Catalog, ADeadMembersSeatGoesToASpareAndItMayReturn) {
+  Cluster cluster(6);
+  cluster.config.replace_after = 1s;
+  write_around_a_copy(cluster, 1);
+  cluster.stop({1});
+  await([&] { return cluster.status(cluster.leader()).seats == std::vector<NodeId>{0, 2, 3, 4, 5}; });
+  cluster.stop_all();
+  cluster.roll_back(1);
+  cluster.start({1, 2, 3, 4, 5});
+  EXPECT_EQ(cluster.records(), kept);
+  await([&] { return cluster.status(1).proven; });
+  EXPECT_FALSE(cluster.status(1).member);
+}
+
+TEST(Catalog, FoundingWaitsForEveryFounder) {
+  Cluster cluster(6);
+  cluster.start({0, 1, 2, 3, 5});
+  await_problem(cluster, 0, "will be founded");
+  EXPECT_EQ(cluster.status(0).incarnation, 0U);
+  cluster.found();
+  EXPECT_EQ(cluster.status(5).incarnation, 1U);
+}
+
+TEST(Catalog, ThreeLostDisksNeedARecoveryWhichThreeNodesCanMake) {
+  Cluster cluster(5);
+  cluster.found();
+  cluster.write({{"a", "1"}});
+  cluster.stop_all();
+  for (const NodeId node : {0, 1, 2}) cluster.wipe(node);
+  cluster.start({0, 1});
+  EXPECT_THROW(cluster.at(0).refound(2, {}), Unavailable);
+  cluster.start_all();
+  await([&] { return cluster.status(0).needs_recovery; });
+
+  cluster.stop({1, 4});
+  cluster.at(0).refound(3, {});
+  EXPECT_EQ(cluster.records(), Records{});
+  cluster.start_all();
+  cluster.await_full_strength();
+  EXPECT_EQ(cluster.status(4).incarnation, 3U);
+  EXPECT_TRUE(exists(cluster.config.nodes[4].folder / "catalog" / "retired-1.db"));
+}
+
+TEST(Catalog, MembersThatMissedARecoveryDoNotServe) {
+  Cluster cluster(8);
+  cluster.found();
+  cluster.stop({0, 1, 2, 3, 4});
+  cluster.at(5).refound(2, {});
+  cluster.write({{"a", "1"}, {"b", "2"}});
+  cluster.stop_all();
+
+  cluster.set_archive(std::nullopt);
+  cluster.start({0, 1, 2, 3, 4});
+  await_problem(cluster, 0, "the archive is down");
+  cluster.set_archive(ArchiveState{.incarnation = 2});
+  await_problem(cluster, 0, "a recovery has replaced");
+  cluster.start_all();
+  EXPECT_EQ(cluster.records(), kept);
+}
+
+TEST(Catalog, MembersThatAreAllBehindAnotherNodesNoteDoNotServe) {
   Cluster cluster(6);
   cluster.found();
-  EXPECT_TRUE(cluster.status(4).member);
-  EXPECT_FALSE(cluster.status(5).member);
-
-  const auto first = cluster.keeper(5).open();
-  Office vacant;
-  persevere([&] { vacant = first->office({}); });
-  EXPECT_EQ(vacant.term, Term{1} << 32);
-  EXPECT_FALSE(vacant.node);
-  EXPECT_THROW(first->write({{"early", "1"}}, {}), Refused);
-  persevere([&] { EXPECT_EQ(first->claim(vacant, {}).first.term, vacant.term + 1); });
-  EXPECT_THROW(cluster.keeper(5).open()->claim(vacant, {}), Refused);
-
-  const std::string binary("\0\xff/\n", 4);
-  persevere([&] { first->write({{"a", "1"}, {"gone", "2"}, {binary, binary}, {"", ""}, {"a", "3"}}, {}); });
-  persevere([&] { first->write({{"gone", std::nullopt}}, {}); });
-  persevere([&] { first->confirm({}); });
-
-  const auto [second, records] = cluster.claim(1);
-  EXPECT_EQ(records, (Records{{"", ""}, {binary, binary}, {"a", "3"}}));
-  EXPECT_THROW(first->confirm({}), Refused);
-  EXPECT_THROW(first->write({{"a", "late"}}, {}), Refused);
-  EXPECT_EQ(first->office({}).node, 1U);
-  EXPECT_EQ(cluster.records(2), records);
-}
-
-TEST(Catalog, AConfirmationIsAnEntryInTheLogThatChangesNothing) {
-  Cluster cluster(4);
+  cluster.stop_all();
+  for (NodeId node = 0; node < 5; ++node) cluster.copy_disk(node);
   cluster.found();
-  const auto catalog = cluster.claim(0).first;
-  Gateway gateway(cluster.config, cluster.book(), 0, cluster.memory(0).roster.catalog);
-  const auto status = [&] {
-    etcd::Json reply;
-    persevere([&] {
-      gateway.call(0, etcd::write_nothing(), 5s).value();  // This member has then caught up.
-      reply = gateway.call(0, etcd::status(), 5s).value();
-    });
-    return reply;
-  };
-  const etcd::Json before = status();
-  for (int i = 0; i < 50; ++i) persevere([&] { catalog->confirm({}); });
-  const etcd::Json now = status();
-  EXPECT_GE(etcd::number_field(now, "raftIndex"), etcd::number_field(before, "raftIndex") + 50);
-  EXPECT_EQ(etcd::revision_of(now), etcd::revision_of(before));
-}
-
-TEST(Catalog, LongListsAndLargeValuesSurviveAndReachANewMember) {
-  Cluster cluster(4);
-  cluster.found();
-  Records expected{{"large", std::string(atomic_bytes - 5, 'x')}};
-  {
-    const auto catalog = cluster.claim(0).first;
-    persevere([&] { catalog->write({{"large", expected["large"]}}, {}); });
-    EXPECT_THROW(catalog->write({{"larger", expected["large"]}}, {}), Invalid);
-    std::vector<Change> changes;
-    for (int i = 0; i < 20'050; ++i) {
-      changes.push_back({fmt::format("version/{}", i), std::to_string(i)});
-      expected[changes.back().key] = *changes.back().value;
-    }
-    persevere([&] { catalog->write(changes, {}); });
-  }
-  cluster.stop(0);
-  cluster.wipe(0);
-  cluster.start(0);
-  cluster.await_full_strength();
-  EXPECT_TRUE(cluster.records(0) == expected);
-}
-
-TEST(Catalog, PagesAreSizedByTheirBytes) {
-  EXPECT_EQ(next_page(256, 64 * MiB), 32U);
-  EXPECT_EQ(next_page(1, atomic_bytes + 1), 1U);
-  EXPECT_EQ(next_page(256, 50 * KiB), 10'000U);
-}
-
-TEST(Catalog, OnePausedMemberStopsNoWrite) {
-  Cluster cluster(5);
-  cluster.found();
-  const auto catalog = cluster.claim(0).first;
-  for (NodeId paused = 0; paused < 5; ++paused) {
-    cluster.signal_member(paused, SIGSTOP);
-    for (int i = 0; i < 3; ++i)
-      persevere([&] { catalog->write({{"last", fmt::format("{} {}", paused, i)}}, {}); });
-    persevere([&] { catalog->confirm({}); });
-    cluster.signal_member(paused, SIGCONT);
-  }
-  // The paused members have woken with copies of old requests in their sockets.
-  cluster.await_full_strength();
-  EXPECT_EQ(cluster.records(3), (Records{{"last", "4 2"}}));
-}
-
-TEST(Catalog, AWriteOnThreeDisksOfFiveIsNotConfirmed) {
-  Cluster cluster(5);
-  cluster.found();
-  const auto catalog = cluster.claim(0).first;
-  cluster.signal_member(3, SIGSTOP);
-  cluster.signal_member(4, SIGSTOP);
-  persevere([&] { catalog->confirm({}); });
-  EXPECT_THROW(catalog->write({{"a", "1"}}, {}), Unavailable);
-  EXPECT_THROW(catalog->write({{"b", "2"}}, {}), Invalid);
-
-  Gateway gateway(cluster.config, cluster.book(), 0, cluster.memory(0).roster.catalog);
-  persevere([&] { EXPECT_EQ(etcd::value_of(gateway.call(0, etcd::read("r/a"), 5s).value()), "1"); });
-  const auto rival = cluster.keeper(1).open();
-  Office seen;
-  persevere([&] { seen = rival->office({}); });
-  EXPECT_THROW(rival->claim(seen, {}), Unavailable);
-
-  cluster.signal_member(3, SIGCONT);
-  persevere([&] { EXPECT_EQ(rival->claim(seen, {}).second, (Records{{"a", "1"}})); });
-}
-
-TEST(Catalog, ARepeatedWriteIsReadBackAndAStopEndsTheWait) {
-  Cluster cluster(4);
-  cluster.found();
-  const auto catalog = cluster.claim(0).first;
-  std::stop_source stopped;
-  stopped.request_stop();
-  EXPECT_THROW(catalog->confirm(stopped.get_token()), Unavailable);
-
-  cluster.signal_member(2, SIGSTOP);
-  cluster.signal_member(3, SIGSTOP);
-  EXPECT_THROW(catalog->write({{"a", "1"}}, {}), Unavailable);
-  EXPECT_THROW(catalog->confirm({}), Unavailable);
-  cluster.signal_member(2, SIGCONT);
-  cluster.signal_member(3, SIGCONT);
-  persevere([&] { catalog->write({{"a", "1"}}, {}); });
-  persevere([&] { catalog->write({{"a", "2"}}, {}); });
-  EXPECT_EQ(cluster.records(1), (Records{{"a", "2"}}));
+  cluster.stop_all();
+  for (NodeId node = 0; node < 5; ++node) cluster.roll_back(node);
+  cluster.start({5, 0, 1, 2, 3, 4});
+  await([&] { return cluster.status(0).needs_recovery; });
+  EXPECT_THAT(cluster.status(0).problem, HasSubstr("behind"));
 }
 
 }  // namespace

@@ -95,17 +95,16 @@ TEST_F(Overview, ARetirementNamesRoomThoughALowerVersionLacksIt) {
   EXPECT_THAT(change(), HasSubstr(behind));
 }
 
-TEST_F(Overview, ANodeDoesNotRetireWhileTheCatalogMayNeedToHearIt) {
+TEST_F(Overview, ANodeDoesNotRetireWhileItHasASeatInTheCatalog) {
   Membership members(Rig::nodes + 1);
   members[3].tenure = Tenure::leaving;
   rig.set_members(members);
-  rig.facts[0].catalog_seats = {0, 1, 2, 4};
-  rig.facts[0].catalog_witnesses = {3};
+  rig.facts[0].catalog_seats = {0, 1, 2, 3};
   rig.pass(1500ms);
   EXPECT_THAT(rig.ask(query::Health{}).health.changes,
-              testing::Contains(HasSubstr("node 3 is retiring, and waits for every member of the catalog")));
+              testing::Contains(HasSubstr("node 3 is retiring, and waits for the catalog")));
 
-  rig.facts[0].catalog_witnesses = {1};
+  rig.facts[0].catalog_seats = {0, 1, 2, 4};
   rig.pass(1500ms);
   EXPECT_TRUE(rig.ask(query::Health{}).map.value().members[3].retired());
 }

@@ -1,0 +1,207 @@
+#include "catalog/catalog.hpp"
+
+namespace cairn::catalog {
+
+Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
+                 net::Router& router, std::function<ArchiveState()> ask_archive)
+    : book_(book),
+      self_(self),
+      network_(network),
+      ask_archive_(std::move(ask_archive)),
+      replica_(self, config.nodes.at(self).folder, router),
+      proposer_(self, config.replace_after) {}
+
+template <class Event>
+void Catalog::feed(const Event& event) {
+  std::unique_lock lock(mutex_);
+  const auto awaited = [this] { return std::tuple(proposer_.busy(), proposer_.claim().has_value()); };
+  const auto before = awaited();
+  event();
+  if (awaited() != before) changed_.notify_all();
+  send_calls(lock);
+}
+
+// It releases the lock, since a call on a network that has stopped fails on the caller's thread.
+void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
+  const std::vector<Call> calls = proposer_.take_calls();
+  lock.unlock();
+  for (const Call& call : calls) {
+    const auto done = [this, node = call.request.to, ticket = call.ticket](Result<Reply> result) {
+      const auto reply = result.ok() ? std::optional(std::move(result.value())) : std::nullopt;
+      feed([&] { proposer_.receive(node, ticket, reply); });
+    };
+    auto link = attempt([&] { return channel(call.request.to); });
+    if (link.ok())
+      net::call(*link.value(), call.request, call.timeout, done);
+    else
+      done(link.failure());
+  }
+}
+
+std::shared_ptr<net::Channel> Catalog::channel(NodeId node) {
+  const std::lock_guard lock(channels_mutex_);
+  auto& channel = channels_[node];
+  if (!channel) channel = network_.connect(book_.at(node).address);
+  return channel;
+}
+
+void Catalog::start() {
+  tick(0ms);
+  ticker_ = start_thread([this](const std::stop_token& stop) {
+    for (Instant ticked = Clock::now(); sleep_for(timing::tick, stop);) {
+      const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
+      ticked += elapsed;
+      tick(elapsed);
+    }
+  });
+}
+
+void Catalog::tick(Millis elapsed) {
+  feed([&] {
+    proposer_.tick(elapsed, book_.read());
+    if (proposer_.status().problem.empty()) archive_trouble_.clear();
+    const auto question = asking_archive_ ? std::nullopt : proposer_.take_archive_question();
+    if (!question) return;
+    asking_archive_ = true;
+    archive_thread_.run([this, question] {
+      auto state = attempt(ask_archive_);
+      feed([&] {
+        asking_archive_ = false;
+        archive_trouble_ = state.ok() ? "" : state.failure().message;
+        proposer_.hear_archive(*question, state.ok() ? std::optional(state.value()) : std::nullopt);
+      });
+    });
+  });
+}
+
+CatalogStatus Catalog::status() const {
+  const std::lock_guard lock(mutex_);
+  CatalogStatus status = proposer_.status();
+  if (!status.problem.empty() && !archive_trouble_.empty()) status.problem += " (" + archive_trouble_ + ")";
+  if (std::string trouble = replica_.trouble(); !trouble.empty()) status.problem = std::move(trouble);
+  return status;
+}
+
+std::optional<Claim> Catalog::await_claim(Millis wait, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait_for(lock, stop, wait, [this] { return proposer_.claim().has_value(); }))
+    return std::nullopt;
+  return claim_ = *proposer_.claim();
+}
+
+bool Catalog::holds_term() const {
+  const auto claim = proposer_.claim();
+  return claim && claim->term == claim_.term;
+}
+
+void Catalog::throw_unless_held() const {
+  if (!holds_term()) fail(Errc::refused, "term {} has ended: {}", claim_.term, proposer_.why_resigned());
+}
+
+void Catalog::require_term() {
+  const std::lock_guard lock(mutex_);
+  throw_unless_held();
+}
+
+Records Catalog::load(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const Claim claim = claim_;
+  lock.unlock();
+  Records records = read_all(self_, claim.life, claim.incarnation, stop);
+  // The pages fit together if nobody else has written since the claim.
+  submit({}, stop);
+  return records;
+}
+
+Records Catalog::read_all(NodeId node, const Life& life, Incarnation incarnation,
+                          const std::stop_token& stop) {
+  Records records;
+  for (std::optional<std::string> from = ""; from;) {
+    check_stop(stop);
+    Reply reply = std::move(
+        net::start(*channel(node), Request{self_, node, life, Read{*from}}, timing::disk_call).get().value());
+    if (!reply.granted || reply.state.head.incarnation() != incarnation)
+      fail(Errc::unavailable, "node {} has lost its copy of the catalog", node);
+    for (Change& record : reply.page.records)
+      records.emplace_hint(records.end(), std::move(record.key), std::move(record.value.value()));
+    from = std::move(reply.page.next);
+  }
+  return records;
+}
+
+void Catalog::write(const std::vector<Change>& changes, const std::stop_token& stop) {
+  std::vector<Change> part;
+  std::size_t bytes = 0;
+  for (const Change& change : changes) {
+    if (change.bytes() > write_bytes)
+      fail(Errc::invalid, "a record of {} bytes is too large for the catalog; the limit is {}",
+           change.bytes(), write_bytes);
+    if (bytes + change.bytes() > write_bytes) {
+      submit(std::exchange(part, {}), stop);
+      bytes = 0;
+    }
+    part.push_back(change);
+    bytes += change.bytes();
+  }
+  submit(std::move(part), stop);
+}
+
+void Catalog::submit(std::vector<Change> changes, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const auto await_idle = [&] {
+    if (!changed_.wait(lock, stop, [this] { return !holds_term() || !proposer_.busy(); })) check_stop(stop);
+    throw_unless_held();
+  };
+  await_idle();
+  proposer_.submit(std::move(changes));
+  send_calls(lock);
+  lock.lock();
+  await_idle();
+}
+
+void Catalog::resign(const std::string& why) {
+  feed([&] {
+    if (holds_term()) proposer_.resign(why);
+  });
+}
+
+bool Catalog::hand_over() {
+  bool resigned = false;
+  feed([&] { resigned = proposer_.hand_over(); });
+  return resigned;
+}
+
+void Catalog::withdraw() {
+  feed([this] { proposer_.withdraw(); });
+}
+
+Records Catalog::peek(const std::stop_token& stop) {
+  std::map<NodeId, std::future<Result<Reply>>> polls;
+  for (const NodeId node : present_nodes(*book_.read()))
+    polls[node] = net::start(*channel(node), Request{self_, node}, timing::call);
+  Replies answers;
+  for (auto& [node, poll] : polls) {
+    if (auto reply = poll.get(); reply.ok()) answers[node] = std::move(reply.value());
+  }
+  const auto source = most_recent(answers);
+  if (!source) fail(Errc::unavailable, "no node that answers has a catalog");
+  const Reply& answer = answers.at(*source);
+  return read_all(*source, answer.life, answer.state.head.incarnation(), stop);
+}
+
+void Catalog::refound(Incarnation incarnation, const std::stop_token& stop) {
+  feed([&] { proposer_.found(incarnation); });
+  // Nodes that have only just started get a moment to answer.
+  const Instant end = after(2 * timing::call);
+  bool waiting = true;
+  for (bool last = false; waiting && !last;) {
+    last = !sleep_for(timing::tick, stop) || Clock::now() > end;
+    feed([&] {
+      waiting = proposer_.awaits_founders();
+      if (last) proposer_.cancel_founding();
+    });
+  }
+  if (waiting) fail(Errc::unavailable, "a catalog needs {} nodes, and fewer answer", quorum);
+}
+
+}  // namespace cairn::catalog

@@ -1,0 +1,24 @@
+// What a poll that elected nobody says about the catalog, for status and for `cairn recover`.
+#pragma once
+
+#include "catalog/election.hpp"
+
+namespace cairn::catalog {
+
+/// What the archive says about the cluster.
+struct ArchiveState {
+  bool unused = false;          ///< It awaits its first cluster.
+  Incarnation incarnation = 0;  ///< The highest that has entered its log.
+};
+
+struct Diagnosis {
+  std::string problem;
+  bool needs_recovery = false;  ///< Even if every silent node has its disk.
+};
+
+/// The node whose records are the latest, if any has some.
+std::optional<NodeId> most_recent(const Replies& answers);
+
+Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& archive);
+
+}  // namespace cairn::catalog

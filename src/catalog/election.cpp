@@ -1,0 +1,71 @@
+#include "catalog/election.hpp"
+
+#include <algorithm>
+
+namespace cairn::catalog {
+
+bool supersedes(const Durable& state, const Head& head) {
+  return state.note.stamp > head.stamp || state.promised.incarnation > head.incarnation();
+}
+
+Votes count_votes(const Head& own, const Replies& replies) {
+  Nodes steady;
+  Nodes disks;
+  Nodes empty;
+  bool ahead = false;
+  for (const auto& [node, reply] : replies) {
+    if (supersedes(reply.state, own)) return Votes::outdated;
+    if (reply.state.head.stamp > own.stamp) {
+      ahead = true;
+    } else if (reply.granted && reply.state.latest().incarnation() != own.incarnation()) {
+      empty.insert(node);
+    } else if (reply.granted) {
+      disks.insert(node);
+      if (reply.steady && reply.state.head.incarnation() == own.incarnation()) steady.insert(node);
+    }
+  }
+  const auto among = [](const Nodes& set, const Nodes& nodes) -> std::size_t {
+    return std::ranges::count_if(set, [&](NodeId node) { return nodes.contains(node); });
+  };
+  const auto steady_quorum = [&](const Nodes& set) { return among(set, steady) >= quorum; };
+  // What a steady quorum lacks was never acknowledged.
+  if (own.seats.each_set(steady_quorum)) return Votes::steady;
+  if (ahead) return Votes::outdated;
+  const auto all_but_one = [&](const Nodes& set) {
+    return steady_quorum(set) ||
+           among(set, disks) + std::min<std::size_t>(among(set, empty), 1) + 1 >= set.size();
+  };
+  return own.exists() && own.seats.each_set(all_but_one) ? Votes::cold : Votes::too_few;
+}
+
+Election::Election(const Nodes& nodes, Calls& calls) : polled_(nodes.size()) {
+  for (const NodeId node : nodes) awaited_[node] = calls.send(node, {}, Poll{});
+}
+
+bool Election::receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply) {
+  const auto call = awaited_.find(node);
+  if (call == awaited_.end() || call->second != ticket) return false;
+  awaited_.erase(call);
+  if (!reply || (ballot_ && !reply->granted)) return false;
+  (ballot_ ? promises_ : answers_)[node] = *reply;
+  return ballot_.has_value();
+}
+
+std::size_t Election::unheard() const {
+  return polled_ - std::ranges::count_if(ballot_ ? promises_ : answers_,
+                                         [](const auto& reply) { return reply.second.granted; });
+}
+
+void Election::ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls) {
+  Ballot highest{incarnation};
+  for (const auto& [node, answer] : answers_) highest = std::max(highest, answer.state.promised);
+  ballot_ = {incarnation, highest.number + 1};
+  awaited_.clear();
+  for (const auto& [node, answer] : answers_) {
+    if (!answer.granted) continue;
+    const Promise promise{*ballot_, answer.state.promised, fetch_history && node == calls.self()};
+    awaited_[node] = calls.send(node, answer.life, promise);
+  }
+}
+
+}  // namespace cairn::catalog

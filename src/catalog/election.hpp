@@ -1,0 +1,49 @@
+// One try at a ballot: a poll of all nodes, and then promises from the lives that answered it.
+#pragma once
+
+#include "catalog/calls.hpp"
+
+namespace cairn::catalog {
+
+using Replies = std::map<NodeId, Reply>;
+
+enum class Votes : std::uint8_t {
+  outdated,  ///< The replies show a later state, which must be adopted instead.
+  too_few,
+  cold,    ///< Enough to outvote one old or empty disk.
+  steady,  ///< A quorum that has forgotten nothing.
+};
+
+/// Whether these replies let a candidate adopt its own state.
+Votes count_votes(const Head& own, const Replies& replies);
+/// Whether the node knows of an acknowledged state above that one, or of a later incarnation.
+bool supersedes(const Durable& state, const Head& head);
+
+class Election {
+ public:
+  /// Polls the nodes.
+  Election(const Nodes& nodes, Calls& calls);
+
+  /// Returns whether this is a promise that was granted. No reply means that the call failed.
+  bool receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply);
+  /// Ends the poll, and asks those that granted it to promise a ballot above all that they know.
+  void ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls);
+
+  /// Empty during the poll.
+  const std::optional<Ballot>& ballot() const { return ballot_; }
+  const Replies& answers() const { return answers_; }
+  const Replies& promises() const { return promises_; }
+  /// The calls that are under way.
+  const std::map<NodeId, Ticket>& awaited() const { return awaited_; }
+  /// How many of the polled nodes have not granted the poll, or once that is over, the promise.
+  std::size_t unheard() const;
+
+ private:
+  std::size_t polled_;
+  std::map<NodeId, Ticket> awaited_;
+  std::optional<Ballot> ballot_;
+  Replies answers_;
+  Replies promises_;
+};
+
+}  // namespace cairn::catalog

@@ -1,0 +1,260 @@
+#include "catalog/proposer.hpp"
+
+#include <algorithm>
+
+namespace cairn::catalog {
+namespace {
+
+/// The turn of a node that has no seat, or is leaving.
+constexpr std::int64_t last_turn = 20;
+
+}  // namespace
+
+void Proposer::tick(Millis elapsed, std::shared_ptr<const Membership> members) {
+  now_ += std::min(elapsed, timing::longest_tick);
+  members_ = std::move(members);
+  if (watching_ == 0) watching_ = calls_.send(self(), {}, Poll{});
+  if (leader_) {
+    leader_->tick(*members_, replace_after_, calls_, now_);
+    if (!election_ && leader_->has_outsider() && now_ >= idle_since_ + timing::retry)
+      begin_election(leader_->head());
+  }
+  advance();
+}
+
+void Proposer::receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply) {
+  if (ticket == watching_) {
+    watching_ = 0;
+    own_ = reply;
+    watch();
+  }
+  if (leader_) leader_->receive(node, ticket, reply, calls_, now_);
+  if (election_ && election_->receive(node, ticket, reply) && leader_ &&
+      leader_->ballot() == election_->ballot())
+    leader_->admit(node, *reply, now_);
+  advance();
+}
+
+std::optional<Heard> Proposer::heard() const {
+  const bool fresh = own_ && own_->heard && own_->heard->silence < timing::vacancy;
+  return fresh && own_->heard->node != self() ? own_->heard : std::nullopt;
+}
+
+Nodes Proposer::first_nodes() const {
+  const std::vector<NodeId> present = present_nodes(*members_);
+  return founding_seats(*members_, {present.begin(), present.end()});
+}
+
+// Downwards from the last coordinator, since nodes are usually restarted upwards, and the role should not run
+// ahead of the restarts.
+Millis Proposer::own_turn() const {
+  const Head& head = own_->state.latest();
+  const Nodes seats = head.exists() ? head.seats.current : first_nodes();
+  if (!seats.contains(self()) || !members_->at(self()).active()) return last_turn * timing::turn;
+  const auto distance = [&](NodeId node) -> NodeId { return head.coordinator.value_or(1) - node - 1; };
+  return timing::turn *
+         std::ranges::count_if(seats, [&](NodeId node) { return distance(node) < distance(self()); });
+}
+
+void Proposer::watch() {
+  if (!own_ || leader_ || election_) return;
+  if (first_.incarnation() > own_->state.head.incarnation()) {
+    calls_.send(self(), own_->life, Found{first_});
+  } else if (heard() && to_found_ == 0) {
+    idle_since_ = now_;
+    tried_ = false;
+    diagnosis_ = {"the catalog is electing a coordinator"};
+  } else if (!withdrawn_ && !members_->at(self()).retired() &&
+             now_ >= idle_since_ + (to_found_ == 0 ? own_turn() : 0ms) + (tried_ ? timing::retry : 0ms)) {
+    begin_election(own_->state.head);
+  }
+}
+
+void Proposer::begin_election(const Head& head) {
+  Nodes nodes = head.seats.current;
+  nodes.insert(head.seats.next.begin(), head.seats.next.end());
+  std::ranges::copy(present_nodes(*members_), std::inserter(nodes, nodes.end()));
+  election_.emplace(nodes, calls_);
+  polled_ = now_;
+  asking_archive_ = Asking::no;
+  archive_.reset();
+}
+
+void Proposer::end_election() {
+  election_.reset();
+  idle_since_ = now_;
+  tried_ = true;
+}
+
+void Proposer::advance() {
+  if (leader_ && !leader_->defeat().empty()) resign(leader_->defeat());
+  if (election_ && !election_->ballot()) leader_ ? conclude_rejoin_poll() : conclude_poll();
+  if (election_ && election_->ballot()) count_promises();
+  if (leader_) leader_->advance(calls_, now_);
+}
+
+void Proposer::conclude_poll() {
+  const Replies& answers = election_->answers();
+  const bool over = election_->awaited().empty();
+  const auto own = answers.find(self());
+  if (own == answers.end()) {
+    if (over) end_election();
+    return;
+  }
+  if (!over && now_ < polled_ + timing::linger + timing::tick) return;
+  const Head head = own->second.state.head;
+  const Votes votes = own->second.granted && to_found_ == 0 ? count_votes(head, answers) : Votes::too_few;
+  if (votes == Votes::steady) {
+    enough_ = Votes::steady;
+    return election_->ask_promises(head.incarnation(), true, calls_);
+  }
+  // A member that is merely behind must not sit out a timeout while another is elected.
+  if (heard() && to_found_ == 0) return end_election();
+  if (!over) return;
+
+  const bool in_doubt = votes == Votes::cold && election_->unheard() > 1;
+  if ((in_doubt || (to_found_ == 0 && !most_recent(answers))) && await_archive()) return;
+  const bool current = archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt;
+  diagnosis_ = diagnose(*election_, archive_);
+  rumoured_.reset();
+  for (const auto& [node, answer] : answers) {
+    if (!answer.granted) rumoured_ = answer.heard->node;
+  }
+  choose_first_state();
+  if (spread_first_state() || votes != Votes::cold || !current) return end_election();
+  enough_ = Votes::cold;
+  election_->ask_promises(head.incarnation(), true, calls_);
+}
+
+bool Proposer::await_archive() {
+  if (asking_archive_ == Asking::no) asking_archive_ = Asking::due;
+  return asking_archive_ != Asking::done;
+}
+
+void Proposer::conclude_rejoin_poll() {
+  const Votes votes = count_votes(leader_->head(), election_->answers());
+  const auto is_reachable = [this](const auto& call) { return leader_->reaches(call.first); };
+  if (std::ranges::any_of(election_->awaited(), is_reachable)) return;
+  if (votes < Votes::cold || !election_->answers().contains(self())) {
+    if (election_->awaited().empty()) end_election();
+    return;
+  }
+  enough_ = Votes::cold;
+  election_->ask_promises(leader_->head().incarnation(), false, calls_);
+}
+
+void Proposer::choose_first_state() {
+  Nodes answering;
+  bool blank = true;
+  for (const auto& [node, answer] : election_->answers()) {
+    answering.insert(node);
+    blank = blank && answer.state == Durable{};
+  }
+  if (to_found_ != 0 && answering.size() >= quorum) {
+    first_ = first_head(std::exchange(to_found_, 0), founding_seats(*members_, answering));
+  } else if (const Nodes seats = first_nodes(); blank && self() == *seats.begin() && archive_ &&
+                                                archive_->unused && std::ranges::includes(answering, seats)) {
+    first_ = first_head(1, seats);
+  }
+}
+
+// A first state is the oldest that a disk can have, so any node may pass it on at any time.
+bool Proposer::spread_first_state() {
+  const Head& first = election_->answers().at(self()).state.head;
+  if (!first.is_first() || count_votes(first, election_->answers()) == Votes::outdated) return false;
+  bool offered = false;
+  for (const auto& [node, answer] : election_->answers()) {
+    if (!first.seats.contains(node) || answer.state.head.incarnation() >= first.incarnation()) continue;
+    calls_.send(node, answer.life, Found{first});
+    offered = true;
+  }
+  return offered;
+}
+
+void Proposer::count_promises() {
+  const Ballot ballot = *election_->ballot();
+  const Replies& promises = election_->promises();
+  const auto own = promises.find(self());
+  // A later incarnation that has served is on three nodes. With only one unheard, a sound one has promised.
+  const bool may_be_cold = enough_ == Votes::cold && (leader_ || archive_ || election_->unheard() <= 1);
+  if (own != promises.end() && !(leader_ && leader_->ballot() == ballot) &&
+      count_votes(leader_ ? leader_->head() : own->second.state.head, promises) >=
+          (may_be_cold ? Votes::cold : Votes::steady)) {
+    if (!leader_) leader_.emplace(self(), own->second, sizes_);
+    leader_->enter(ballot);
+    for (const auto& [node, promise] : promises) leader_->admit(node, promise, now_);
+    diagnosis_ = {"the catalog is electing a coordinator"};
+  }
+  // A node that stops between its poll and its promise must not hold up the next election.
+  const bool won = leader_ && leader_->ballot() == ballot;
+  if (election_->awaited().empty() || (won && now_ >= polled_ + timing::call && leader_->has_outsider()) ||
+      (!leader_ && heard()))
+    end_election();
+}
+
+std::optional<Ticket> Proposer::take_archive_question() {
+  if (!election_ || asking_archive_ != Asking::due) return std::nullopt;
+  asking_archive_ = Asking::sent;
+  return ++question_;
+}
+
+void Proposer::hear_archive(Ticket question, std::optional<ArchiveState> state) {
+  if (asking_archive_ != Asking::sent || question != question_) return;
+  asking_archive_ = Asking::done;
+  archive_ = state;
+  advance();
+}
+
+std::optional<Claim> Proposer::claim() const {
+  if (!leader_ || !leader_->acknowledged().exists()) return std::nullopt;
+  return Claim{leader_->head().term, leader_->head().incarnation(), leader_->predecessor(),
+               leader_->own_life()};
+}
+
+void Proposer::submit(std::vector<Change> changes) {
+  leader_.value().submit(std::move(changes));
+  advance();
+}
+
+void Proposer::resign(std::string why) {
+  if (!leader_) return;
+  why_resigned_ = std::move(why);
+  leader_->release(calls_);
+  leader_.reset();
+  end_election();
+}
+
+bool Proposer::hand_over() {
+  if (!leader_ || !leader_->has_successor(*members_)) return false;
+  resign("it is handing over");
+  return true;
+}
+
+void Proposer::found(Incarnation incarnation) {
+  resign("a recovery is replacing the catalog");
+  end_election();
+  to_found_ = incarnation;
+}
+
+CatalogStatus Proposer::status() const {
+  if (!own_) return {.problem = "its copy of the catalog does not answer"};
+  const Head& latest = own_->state.latest();
+  CatalogStatus status{std::max(latest.incarnation(), own_->state.promised.incarnation),
+                       latest.seats.contains(self()), own_->proven};
+  if (claim()) {
+    const Seats& seats = leader_->acknowledged().seats;
+    status.full_strength = leader_->full_strength();
+    status.leader = self();
+    if (!seats.changing()) status.seats.assign(seats.current.begin(), seats.current.end());
+  } else if (const auto other = heard()) {
+    status.full_strength = other->full_strength;
+    status.leader = other->node;
+  } else {
+    status.problem = diagnosis_.problem;
+    status.needs_recovery = diagnosis_.needs_recovery;
+    status.leader = rumoured_;
+  }
+  return status;
+}
+
+}  // namespace cairn::catalog

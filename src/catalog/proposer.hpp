@@ -1,0 +1,110 @@
+// The side of the protocol that asks. Every node has one: it watches for a vacancy, stands for election,
+// founds incarnations, and leads while it can. Events go in and calls come out; it has no I/O and no clock.
+#pragma once
+
+#include "catalog/diagnosis.hpp"
+#include "catalog/leader.hpp"
+
+namespace cairn::catalog {
+
+/// A term whose first write has been acknowledged. Its records are in this node's own replica.
+struct Claim {
+  Term term = 0;
+  Incarnation incarnation = 0;
+  std::optional<NodeId> predecessor;
+  Life life;  ///< Of that replica.
+};
+
+struct CatalogStatus {
+  Incarnation incarnation = 0;  ///< 0 while this node knows of no catalog.
+  bool member = false;
+  bool proven = false;         ///< Its disk has been brought up to date since it started.
+  bool full_strength = false;  ///< Every seat that there should be is filled, up and caught up.
+  std::string problem;         ///< Why this node has no coordinator. Empty if it hears one.
+  bool needs_recovery = false;
+  std::optional<NodeId> leader;  ///< Who leads, as far as this node has heard. It may not serve yet.
+  std::vector<NodeId> seats;     ///< Only at the leader, and only while they are not changing.
+};
+
+class Proposer {
+ public:
+  Proposer(NodeId self, Millis replace_after, Sizes sizes = {})
+      : replace_after_(replace_after), sizes_(sizes), calls_(self) {}
+
+  /// Call it every timing::tick, and before anything else.
+  void tick(Millis elapsed, std::shared_ptr<const Membership> members);
+  /// Each call must end here by its timeout. No reply means that it failed.
+  void receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply);
+  std::vector<Call> take_calls() { return calls_.take(); }
+
+  /// A question for the archive, if there is a new one. Each must end in hear_archive, with no state if it
+  /// failed.
+  std::optional<Ticket> take_archive_question();
+  void hear_archive(Ticket question, std::optional<ArchiveState> state);
+
+  /// Empty unless this node leads.
+  std::optional<Claim> claim() const;
+  /// While it leads and is not busy: writes the changes, or confirms the term if there are none. That has
+  /// succeeded when it is no longer busy, and still has the same claim.
+  void submit(std::vector<Change> changes);
+  bool busy() const { return leader_ && leader_->busy(); }
+  void resign(std::string why);
+  /// Resigns if another member could take over, and says whether it did.
+  bool hand_over();
+  /// It will not stand again.
+  void withdraw() { withdrawn_ = true; }
+  const std::string& why_resigned() const { return why_resigned_; }
+
+  /// Founds that incarnation, once three nodes answer. The number must be given to no other call, anywhere.
+  void found(Incarnation incarnation);
+  /// Whether it is still waiting for those nodes. Once it has them, the founding cannot be called off.
+  bool awaits_founders() const { return to_found_ != 0; }
+  void cancel_founding() { to_found_ = 0; }
+
+  CatalogStatus status() const;
+
+ private:
+  NodeId self() const { return calls_.self(); }
+  std::optional<Heard> heard() const;
+  Millis own_turn() const;
+  bool await_archive();
+  Nodes first_nodes() const;
+
+  void watch();
+  void begin_election(const Head& head);
+  void end_election();
+  void advance();
+  void conclude_poll();
+  void conclude_rejoin_poll();
+  void choose_first_state();
+  bool spread_first_state();
+  void count_promises();
+
+  Millis replace_after_;
+  Sizes sizes_;
+  Calls calls_;
+  Millis now_{0};
+  std::shared_ptr<const Membership> members_;
+
+  std::optional<Reply> own_;  ///< The last word of this node's replica.
+  Ticket watching_ = 0;
+  Millis idle_since_{0};  ///< When it last heard a coordinator, or ended an election.
+  bool tried_ = false;    ///< It was the latter.
+  bool withdrawn_ = false;
+  Diagnosis diagnosis_{"the node is starting"};
+  std::optional<NodeId> rumoured_;  ///< The leader that other nodes hear.
+
+  Incarnation to_found_ = 0;
+  Head first_;  ///< A first state that this node's replica has yet to take.
+
+  std::optional<Election> election_;
+  Millis polled_{0};
+  Votes enough_ = Votes::steady;  ///< What the promises must come to.
+  enum class Asking : std::uint8_t { no, due, sent, done } asking_archive_ = Asking::no;
+  Ticket question_ = 0;
+  std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
+  std::optional<Leader> leader_;
+  std::string why_resigned_;
+};
+
+}  // namespace cairn::catalog

@@ -1,0 +1,111 @@
+#include "catalog/replica.hpp"
+
+#include <algorithm>
+
+namespace cairn::catalog {
+
+Reply Replica::answer(const Request& request, Millis now) {
+  Reply reply{.life = life_};
+  if (std::holds_alternative<Poll>(request.body)) {
+    reply.granted = !heard_ || heard_->node == request.from || now - heard_at_ >= timing::loyalty;
+  } else if (request.life == life_) {
+    reply.granted = std::visit([this](const auto& body) { return grant(body); }, request.body);
+  }
+  listen(request, now);
+
+  if (const auto* read = std::get_if<Read>(&request.body); read != nullptr && reply.granted)
+    reply.page = store_.read(read->from, sizes_.page_bytes);
+  if (const auto* promise = std::get_if<Promise>(&request.body); promise != nullptr && promise->send_history)
+    reply.history = history_.all();
+  reply.state = store_.state();
+  reply.steady = steady_;
+  reply.proven = proven_;
+  reply.copied = copied_;
+  reply.heard = heard_;
+  if (reply.heard) reply.heard->silence = now - heard_at_;
+  return reply;
+}
+
+// A node outside the ballot listens too, so that it does not stand while it waits to rejoin.
+void Replica::listen(const Request& request, Millis now) {
+  const bool same = heard_ && heard_->node == request.from;
+  const auto hear = [&](const auto& body) {
+    if constexpr (requires { body.ballot; }) {
+      if (body.ballot < store_.state().promised) return;
+      if (!same) heard_ = Heard{request.from};
+      if constexpr (requires { body.full_strength; }) heard_->full_strength = body.full_strength;
+      heard_at_ = now;
+    }
+  };
+  std::visit(hear, request.body);
+  if (same && std::holds_alternative<Release>(request.body)) heard_.reset();
+}
+
+bool Replica::grant(const Promise& promise) {
+  Durable state = store_.state();
+  if (state.promised != promise.polled) return false;
+  state.promised = promise.ballot;
+  store_.save(state, {});
+  return true;
+}
+
+bool Replica::grant(const Append& append) {
+  if (!holds(append.ballot)) return false;
+  Durable state = store_.state();
+  const auto first = std::ranges::find(append.writes, state.head.stamp, &Write::previous);
+  if (first == append.writes.end()) return true;
+  const std::span missing(first, append.writes.end());
+  std::vector<Change> changes;
+  for (const Write& write : missing)
+    changes.insert(changes.end(), write.changes.begin(), write.changes.end());
+  state.head = missing.back().head;
+  store_.save(state, changes);
+  for (const Write& write : missing) history_.add(write);
+  steady_ = proven_ = true;
+  return true;
+}
+
+bool Replica::grant(const Copy& copy) {
+  if (!holds(copy.ballot)) return false;
+  Durable state = store_.state();
+  if (copy.head.stamp <= state.head.stamp || (copy.from && copy.from != copied_)) return true;
+  store_.stage(!copy.from, copy.page.records);
+  if (copy.page.next) {
+    copied_ = {copy.head.stamp, *copy.page.next};
+    return true;
+  }
+  state.head = copy.head;
+  store_.install(state);
+  copied_.reset();
+  history_.clear();
+  steady_ = proven_ = true;
+  return true;
+}
+
+bool Replica::grant(const Check& check) {
+  if (!holds(check.ballot)) return false;
+  // Only a state of this ballot is sure to cover all that an old disk has forgotten.
+  if (check.note.stamp.ballot == check.ballot && check.note.stamp > store_.state().latest().stamp) {
+    Durable state = store_.state();
+    state.note = check.note;
+    store_.save(state, {});
+    proven_ = true;
+  }
+  return true;
+}
+
+bool Replica::grant(const Found& found) {
+  Durable state = store_.state();
+  if (state.head.incarnation() >= found.first.incarnation()) return false;
+  state.promised = std::max(state.promised, found.first.stamp.ballot);
+  state.head = found.first;
+  store_.stage(true, {});
+  store_.install(state);
+  copied_.reset();
+  history_.clear();
+  heard_.reset();
+  steady_ = proven_ = false;
+  return true;
+}
+
+}  // namespace cairn::catalog

@@ -1,0 +1,42 @@
+// The side of the protocol that only answers. Every node has one, whether it has a seat or not.
+#pragma once
+
+#include "catalog/history.hpp"
+#include "catalog/store.hpp"
+#include "catalog/tuning.hpp"
+
+namespace cairn::catalog {
+
+/// One life of a node. It has no clock, and no I/O but the store's.
+class Replica {
+ public:
+  Replica(Life life, Store& store, Sizes sizes = {})
+      : life_(std::move(life)), store_(store), sizes_(sizes), history_(sizes.history_bytes) {}
+
+  /// All that the reply shows is durable. Throws what the store throws.
+  Reply answer(const Request& request, Millis now);
+
+ private:
+  bool grant(const Promise& promise);
+  bool grant(const Append& append);
+  bool grant(const Copy& copy);
+  bool grant(const Check& check);
+  bool grant(const Found& found);
+  /// Polls, reads and releases change nothing on disk.
+  bool grant(const auto&) { return true; }
+
+  void listen(const Request& request, Millis now);
+  bool holds(const Ballot& ballot) const { return store_.state().promised == ballot; }
+
+  Life life_;
+  Store& store_;
+  Sizes sizes_;
+  bool steady_ = false;
+  bool proven_ = false;
+  History history_;
+  std::optional<CopyPosition> copied_;
+  std::optional<Heard> heard_;
+  Millis heard_at_{0};
+};
+
+}  // namespace cairn::catalog

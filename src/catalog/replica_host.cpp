@@ -1,0 +1,60 @@
+#include "catalog/replica_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/sqlite_store.hpp"
+
+namespace cairn::catalog {
+namespace {
+
+// Long enough for the node to count as down, so that a disk which keeps failing loses its seat.
+constexpr Millis rest = timing::call + 1s;
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Router& router)
+    : self_(self), folder_(std::move(node_folder)) {
+  if (const auto begun = attempt([this] { begin_life(); }); !begun.ok()) {
+    if (begun.code() == Errc::refused) raise(begun.failure());
+    end_life(begun.failure());
+  }
+  router.on_call<Request>([this](Request request, net::Call<Request> call) {
+    thread_.run(
+        [this, request = std::move(request), reply = std::move(call.reply)] { reply(answer(request)); });
+  });
+}
+
+std::string ReplicaHost::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+Result<Reply> ReplicaHost::answer(const Request& request) {
+  if (request.to != self_) return failure(Errc::unavailable, "this is node {}", self_);
+  if (!replica_ && Clock::now() < next_life_) return Status{Errc::unavailable, trouble()};
+  auto reply = attempt([&] {
+    if (!replica_) begin_life();
+    return replica_->answer(request, std::chrono::floor<Millis>(Clock::now().time_since_epoch()));
+  });
+  if (!reply.ok()) end_life(reply.failure());
+  return reply;
+}
+
+void ReplicaHost::begin_life() {
+  store_ = open_store(folder_);
+  replica_.emplace(Life{random_u64(), random_u64()}, *store_);
+  const std::lock_guard lock(mutex_);
+  trouble_.clear();
+}
+
+void ReplicaHost::end_life(const Status& cause) {
+  spdlog::error("catalog: {}", cause.message);
+  replica_.reset();
+  store_.reset();
+  const bool emptied = cause.code == Errc::corrupt && attempt([this] { set_store_aside(folder_); }).ok();
+  next_life_ = after(emptied ? 0ms : rest);
+  const std::lock_guard lock(mutex_);
+  trouble_ = "its copy of the catalog has failed: " + cause.message;
+}
+
+}  // namespace cairn::catalog

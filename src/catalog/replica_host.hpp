@@ -1,0 +1,38 @@
+// Runs a node's replica on its own thread, and begins a new life whenever its store fails.
+#pragma once
+
+#include <filesystem>
+
+#include "base/threads.hpp"
+#include "catalog/replica.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::catalog {
+
+class ReplicaHost {
+ public:
+  /// Adds the catalog's message to the router. Throws Refused if the store has a newer format.
+  ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Router& router);
+
+  /// Why the store cannot be used. Empty if it can.
+  std::string trouble() const;
+
+ private:
+  Result<Reply> answer(const Request& request);
+  void begin_life();
+  void end_life(const Status& cause);
+
+  const NodeId self_;
+  const std::filesystem::path folder_;
+
+  // Only the thread touches these.
+  std::unique_ptr<Store> store_;
+  std::optional<Replica> replica_;
+  Instant next_life_;
+
+  mutable std::mutex mutex_;
+  std::string trouble_;
+  Pool thread_{1};
+};
+
+}  // namespace cairn::catalog

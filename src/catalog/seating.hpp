@@ -1,0 +1,25 @@
+// Which nodes should be the catalog's members. Safety depends on none of this.
+#pragma once
+
+#include "base/membership.hpp"
+#include "catalog/head.hpp"
+
+#include <map>
+
+namespace cairn::catalog {
+
+/// What a coordinator knows of the nodes.
+struct Availability {
+  Nodes ready;                      ///< They answer, and have promised its ballot.
+  std::map<NodeId, Millis> silent;  ///< Those that count as down, and for how long.
+};
+
+/// Five seats, or else four, spread over the failure domains. One member that is down keeps its seat for
+/// `replace_after`; two do not. Members stay where the choice is free.
+Nodes choose_seats(const Nodes& current, const Membership& members, const Availability& nodes,
+                   Millis replace_after);
+
+/// The seats of a new incarnation: the first five of the nodes that answer, with silent ones to make up four.
+Nodes founding_seats(const Membership& members, const Nodes& answering);
+
+}  // namespace cairn::catalog

@@ -1,0 +1,40 @@
+// The catalog's timers and sizes. Safety depends on none of them.
+#pragma once
+
+#include "base/clock.hpp"
+#include "base/limits.hpp"
+
+namespace cairn::catalog {
+
+namespace timing {
+
+constexpr Millis tick = 20ms;
+/// A proposer's clock gains at most this from one tick, so that its own pause condemns no one else.
+constexpr Millis longest_tick = 200ms;
+
+constexpr Millis member_beat = 100ms;
+constexpr Millis other_beat = 300ms;
+constexpr Millis note_period = 1s;
+
+constexpr Millis loyalty = 300ms;  ///< After hearing from a coordinator, a node refuses others' polls.
+constexpr Millis vacancy = 500ms;  ///< After this silence the members stand, in turn.
+constexpr Millis turn = 50ms;
+constexpr Millis retry = 100ms;  ///< The least time between one node's elections.
+constexpr Millis linger = 20ms;  ///< A poll that could already elect waits this long for more answers.
+
+constexpr Millis call = 2s;        ///< Then a node counts as down.
+constexpr Millis disk_call = 10s;  ///< For a call that writes.
+constexpr Millis patience = 5s;    ///< Without a quorum for this long, a coordinator resigns.
+
+}  // namespace timing
+
+/// The most that one write may hold, by Change::bytes.
+constexpr std::size_t write_bytes = 8 * MiB;
+
+/// The history, one write more and a page must fit into one message.
+struct Sizes {
+  std::size_t history_bytes = 4 * MiB;
+  std::size_t page_bytes = 2 * MiB;
+};
+
+}  // namespace cairn::catalog
