@@ -75,7 +75,7 @@ def test_recent_versions_outlive_a_purge_and_the_buffer(start: Start, archive: P
     assert cluster.run("get", "r", "newest", "data", *alone).out == content("r", 4, SIZE)
     assert cluster.run("get", "r", "restart", "data", *alone).out == content("r", 3, SIZE)
     cluster.run("get", "r", 5, "data", *alone, code=NOT_FOUND)
-    for command in (["get", "r", 1, "data"], ["newest", "ended"], ["verify", "r", 4]):
+    for command in (["get", "r", "1", "data"], ["newest", "ended"], ["verify", "r", "4"]):
         assert "gap" in cluster.run(*command, *alone, code=1).err
 
     recover_from_archive(cluster)
