@@ -5,14 +5,13 @@ Needs the targets cairn, cairn-object-service and scale_bench, in $CAIRN_BUILD.
 """
 
 import argparse
-import subprocess
 import sys
 import tempfile
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
-from faults.cluster import BIN, Cluster, wait_for  # noqa: E402
+from faults.cluster import Cluster, wait_for  # noqa: E402
 
 
 def time_opening(cluster: Cluster, archive: Path, label: str) -> None:
@@ -20,7 +19,7 @@ def time_opening(cluster: Cluster, archive: Path, label: str) -> None:
         times = []
         for _ in range(5):
             began = time.monotonic()
-            cluster.run("newest", "soak", "--archive", place)
+            cluster.run("newest", "run-0", "--archive", place)
             times.append(time.monotonic() - began)
         times.sort()
         print(f"newest, {label}, {way}: {times[2]:.2f} s ({times[0]:.2f} to {times[-1]:.2f})", flush=True)
@@ -29,6 +28,7 @@ def time_opening(cluster: Cluster, archive: Path, label: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--versions", type=int, default=100_000)
+    parser.add_argument("--runs", type=int, default=32, help="that write the versions side by side")
     parser.add_argument("--latency-ms", type=int, default=20)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -36,10 +36,13 @@ def main() -> None:
         try:
             cluster.up("--nodes", 4, "--capacity", "4GiB", "--archive-rate", "100GB/s")
             log = next((cluster.dir / "archive").rglob("log"))
-            subprocess.run([BIN / "scale_bench", "soak", cluster.dir, "--run=soak", "--ranks=1",
-                            f"--versions={options.versions}", "--rank-bytes=1000"],
-                           stdout=subprocess.DEVNULL, check=True)
-            cluster.run("persist", "soak", "newest")
+            runs = [f"run-{number}" for number in range(options.runs)]
+            writers = [cluster.spawn("soak", cluster.dir, f"--run={run}", "--ranks=1", "--rank-bytes=1000",
+                                     f"--versions={options.versions // len(runs)}", program="scale_bench")
+                       for run in runs]
+            for run, writer in zip(runs, writers):
+                writer.finish(limit_s=3600)
+                cluster.run("persist", run, "newest")
             cluster.kill(0, 1, 2, 3)
             cluster.set_archive(f"latency_ms={options.latency_ms}")
             entries = sorted(log.glob("0*"))

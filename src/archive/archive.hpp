@@ -43,7 +43,7 @@ class Archive {
   virtual ~Archive() = default;
 
   /// Stores `parts` end to end, all or nothing, and returns when the object is surely whole and durable.
-  /// A name is only ever given the same bytes.
+  /// Only a head (see incarnations.hpp) is ever given other bytes than before.
   virtual void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) = 0;
   /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes. Once
   /// it has passed, it does nothing.
