@@ -1,5 +1,7 @@
 # Model-checking commit, failover and the catalog's guard
 
+The guard has since been replaced, and `guard.pml` with it: it is last at fb764b1. [The catalog's model](catalog-model.md) follows it.
+
 The design's three guard rules were reasoned and not tried, and the faults that they are for are too rare to meet
 by chance. So two Spin models try every order of events within small bounds. `model/check.sh` runs the searches in
 `model/expected.txt`; `model/check.sh guard MEMBERS=4 WITHOUT=grown_settles` prints the steps of one.
