@@ -39,6 +39,7 @@ class Leader {
   std::optional<NodeId> predecessor() const { return predecessor_; }
   bool full_strength() const { return full_strength_; }
   bool reaches(NodeId node) const { return followers_.contains(node) && followers_.at(node).up; }
+  bool includes(NodeId node) const { return followers_.contains(node) && followers_.at(node).life; }
   /// Whether a node answers, but is outside the ballot.
   bool has_outsider() const;
   /// Whether an active member could take over.

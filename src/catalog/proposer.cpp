@@ -64,7 +64,7 @@ void Proposer::watch() {
     idle_since_ = now_;
     tried_ = false;
     diagnosis_ = {"the catalog is electing a coordinator"};
-  } else if (!withdrawn_ && !members_->at(self()).retired() &&
+  } else if (!withdrawn_ && !members_->at(self()).retired() && now_ >= rests_until_ &&
              now_ >= idle_since_ + (to_found_ == 0 ? own_turn() : 0ms) + (tried_ ? timing::retry : 0ms)) {
     begin_election(own_->state.head);
   }
@@ -77,7 +77,7 @@ void Proposer::begin_election(const Head& head) {
   election_.emplace(nodes, calls_);
   polled_ = now_;
   asking_archive_ = Asking::no;
-  archive_.reset();
+  earlier_archive_ = std::exchange(archive_, std::nullopt);
 }
 
 void Proposer::end_election() {
@@ -115,7 +115,9 @@ void Proposer::conclude_poll() {
   const bool in_doubt = votes == Votes::cold && election_->unheard() > 1;
   if ((in_doubt || (to_found_ == 0 && !most_recent(answers))) && await_archive()) return;
   const bool current = archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt;
-  diagnosis_ = diagnose(*election_, archive_);
+  // A later word may tell of a founding that came after the poll's answers, which would then look like a
+  // loss.
+  diagnosis_ = diagnose(*election_, earlier_archive_);
   rumoured_.reset();
   for (const auto& [node, answer] : answers) {
     if (!answer.granted) rumoured_ = answer.heard->node;
@@ -135,7 +137,12 @@ void Proposer::conclude_rejoin_poll() {
   const Votes votes = count_votes(leader_->head(), election_->answers());
   const auto is_reachable = [this](const auto& call) { return leader_->reaches(call.first); };
   if (std::ranges::any_of(election_->awaited(), is_reachable)) return;
-  if (votes < Votes::cold || !election_->answers().contains(self())) {
+  // An outsider that still hears another coordinator would stay outside the next ballot too.
+  const auto joins = [this](const auto& answer) {
+    return answer.second.granted && !leader_->includes(answer.first);
+  };
+  if (votes < Votes::cold || !election_->answers().contains(self()) ||
+      std::ranges::none_of(election_->answers(), joins)) {
     if (election_->awaited().empty()) end_election();
     return;
   }
@@ -188,8 +195,13 @@ void Proposer::count_promises() {
   // A node that stops between its poll and its promise must not hold up the next election.
   const bool won = leader_ && leader_->ballot() == ballot;
   if (election_->awaited().empty() || (won && now_ >= polled_ + timing::call && leader_->has_outsider()) ||
-      (!leader_ && heard()))
+      (!leader_ && heard())) {
+    // Two candidates that split the promises would otherwise meet again, if their calls outlast a turn.
+    if (!leader_)
+      rests_until_ = now_ + Millis(mix(election_->answers().at(self()).life.first + ballot.number) %
+                                   timing::backoff.count());
     end_election();
+  }
 }
 
 std::optional<Ticket> Proposer::take_archive_question() {

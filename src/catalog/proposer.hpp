@@ -90,6 +90,7 @@ class Proposer {
   Ticket watching_ = 0;
   Millis idle_since_{0};  ///< When it last heard a coordinator, or ended an election.
   bool tried_ = false;    ///< It was the latter.
+  Millis rests_until_{0};
   bool withdrawn_ = false;
   Diagnosis diagnosis_{"the node is starting"};
   std::optional<NodeId> rumoured_;  ///< The leader that other nodes hear.
@@ -102,7 +103,8 @@ class Proposer {
   Votes enough_ = Votes::steady;  ///< What the promises must come to.
   enum class Asking : std::uint8_t { no, due, sent, done } asking_archive_ = Asking::no;
   Ticket question_ = 0;
-  std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
+  std::optional<ArchiveState> archive_;          ///< As it was after this election's poll.
+  std::optional<ArchiveState> earlier_archive_;  ///< The last election's.
   std::optional<Leader> leader_;
   std::string why_resigned_;
 };

@@ -20,6 +20,7 @@ constexpr Millis loyalty = 300ms;  ///< After hearing from a coordinator, a node
 constexpr Millis vacancy = 500ms;  ///< After this silence the members stand, in turn.
 constexpr Millis turn = 50ms;
 constexpr Millis retry = 100ms;  ///< The least time between one node's elections.
+constexpr Millis backoff = 1s;   ///< A candidate that got too few promises rests for a random part of this.
 constexpr Millis linger = 20ms;  ///< A poll that could already elect waits this long for more answers.
 
 constexpr Millis call = 2s;        ///< Then a node counts as down.
