@@ -1,17 +1,22 @@
-# The seeded simulator. A failing seed replays with `cairn-sim --first SEED --trace`.
-if(FALSE)
-  file(GLOB sources CONFIGURE_DEPENDS tests/sim/*.cpp)
-  list(FILTER sources EXCLUDE REGEX "/(main|[a-z_]+_test)\\.cpp$")
-  add_library(cairn_sim OBJECT ${sources})
+# The seeded simulators: of the whole system, and of the catalog alone. A failing seed replays with
+# `cairn-sim --first SEED --trace`.
+if(CAIRN_TESTS)
+  file(GLOB shared CONFIGURE_DEPENDS tests/sim/catalog/*.cpp)
+  list(APPEND shared tests/sim/campaign.cpp tests/sim/schedule.cpp tests/sim/simulation.cpp)
+  list(FILTER shared EXCLUDE REGEX "/(main|[a-z_]+_test)\\.cpp$")
+  add_library(cairn_sim STATIC ${shared})
   target_include_directories(cairn_sim PUBLIC tests)
-  target_link_libraries(cairn_sim PUBLIC cairn_commit cairn_catalog)
+  target_link_libraries(cairn_sim PUBLIC cairn_catalog)
 
-  add_executable(sim_catalog_test tests/sim/catalog_test.cpp)
-  target_link_libraries(sim_catalog_test PRIVATE cairn_sim GTest::gtest_main)
-  add_test(NAME sim_catalog COMMAND sim_catalog_test)
+  add_executable(cairn-catalog-sim tests/sim/catalog/main.cpp)
+  target_link_libraries(cairn-catalog-sim PRIVATE cairn_sim)
+  add_test(NAME sim_catalog COMMAND cairn-catalog-sim --seeds 400 --threads 4)
+  add_test(NAME sim_catalog_replay COMMAND cairn-catalog-sim --first 400 --seeds 12 --threads 4 --twice)
 
-  add_executable(cairn-sim tests/sim/main.cpp)
-  target_link_libraries(cairn-sim PRIVATE cairn_sim)
+  file(GLOB sources CONFIGURE_DEPENDS tests/sim/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "/(campaign|schedule|simulation)\\.cpp$")
+  add_executable(cairn-sim ${sources})
+  target_link_libraries(cairn-sim PRIVATE cairn_sim cairn_commit)
   add_test(NAME sim COMMAND cairn-sim --seeds 200 --threads 4)
   add_test(NAME sim_replay COMMAND cairn-sim --first 200 --seeds 12 --threads 4 --twice)
 endif()

@@ -25,8 +25,7 @@ void Admin::hear(const commit::Answer& answer) {
   // What `cairn wait` waits for.
   const bool healthy = std::ranges::all_of(present_nodes(map.members), [&](NodeId id) {
     Node& node = world_.node(id);
-    return map.up(id) && node.process.alive && node.relay().in_touch() &&
-           node.keeper().health().full_strength;
+    return map.up(id) && node.process.alive && node.relay().in_touch() && node.catalog.status().full_strength;
   });
   if (world_.plan.restarts && healthy && unfinished_.empty() && answer.health.versions_awaiting_repair == 0)
     restart_next();
@@ -69,9 +68,8 @@ void Admin::switch_off(NodeId id) {
   world_.file[id].tenure = Tenure::retired;
   node.crash(world_.random.percent(50));
   node.in_service = false;
-  node.memory = {};
   world_.tiers.disks[id] = {};
-  world_.raft.members[id] = {};
+  node.catalog.replace_disk({});
 }
 
 void Admin::change(const Membership& members) {
@@ -101,7 +99,7 @@ void Admin::restart_next() {
   if (!node.process.alive) return;
   world_.trace("ADMIN: restart node {}", node.id);
   ++world_.counts["restarts in turn"];
-  const Millis stop = node.office().hand_over() ? world_.random.between(1ms, 300ms) : 0ms;
+  const Millis stop = node.office().step_down() ? world_.random.between(1ms, 300ms) : 0ms;
   const Millis start = stop + world_.random.between(1ms, 700ms);
   restarted_at_ = world_.now() + start;
   world_.schedule.after(world_.outside, stop, [&node] { node.crash(true); });

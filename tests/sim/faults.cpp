@@ -10,7 +10,8 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
   for (const auto kind :
        {&Faults::crash, &Faults::wipe, &Faults::roll_back, &Faults::rot, &Faults::pause_node,
         &Faults::isolate_node, &Faults::partition, &Faults::reset_connection, &Faults::bad_weather,
-        &Faults::slow_member, &Faults::archive_outage, &Faults::harm_writer, &Faults::rival_job}) {
+        &Faults::slow_member, &Faults::fail_store, &Faults::archive_outage, &Faults::harm_writer,
+        &Faults::rival_job}) {
     if (world.random.percent(50)) kinds_.insert(kinds_.end(), 2, kind);
   }
   for (const auto kind : {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken,
@@ -67,8 +68,7 @@ void Faults::restore(Node& node, const Snapshot& snapshot) {
   bounce(node);
   ++world_.oracle.disasters;
   world_.tiers.replace(node.id, snapshot.disk);
-  node.memory = snapshot.memory;
-  world_.raft.members[node.id].data = snapshot.member;
+  node.catalog.replace_disk(snapshot.catalog);
 }
 
 void Faults::crash() { bounce(victim()); }
@@ -94,12 +94,12 @@ void Faults::wipe_many() {
   }
 }
 
-// The first call copies a disk, and the second puts the copy back. The guard covers one such disk.
+// The first call copies a disk, and the second puts the copy back. The catalog outvotes one such disk.
 void Faults::roll_back() {
   if (rolled_back_) return;
   if (!snapshot_) {
     const Node& node = world_.any_node();
-    snapshot_ = {node.id, {world_.tiers.disks[node.id], node.memory, world_.raft.members[node.id].data}};
+    snapshot_ = {node.id, {world_.tiers.disks[node.id], node.catalog.disk()}};
     return undo([this] { roll_back(); });
   }
   world_.trace("FAULT: node {} goes back in time", snapshot_->first);
@@ -109,20 +109,20 @@ void Faults::roll_back() {
   if (world_.random.percent(50)) power_cut();
 }
 
-// The case that loses a record in plain etcd: a minority lags, and then only it and one disk from the past
-// come back from a power cut.
+// The case that loses a record under elections by majority: a minority lags, and then only it and one disk
+// from the past come back from a power cut.
 void Faults::forgetful_vote() {
   Node& node = world_.node(world_.random.below(4));
   if (rolled_back_ || !node.process.alive) return;
   rolled_back_ = true;
   std::vector<NodeId> laggards;
-  const auto voters = node.keeper().report().knows.roster.voters();
-  for (auto seat = voters.rbegin(); seat != voters.rend() && laggards.size() < voters.size() / 2; ++seat) {
-    if (seat->node == node.id) continue;
-    laggards.push_back(seat->node);
-    world_.raft.members[seat->node].slow_until = world_.now() + 800ms;
+  const catalog::Nodes& seats = node.catalog.disk().state.latest().seats.current;
+  for (auto seat = seats.rbegin(); seat != seats.rend() && laggards.size() < seats.size() / 2; ++seat) {
+    if (*seat == node.id) continue;
+    laggards.push_back(*seat);
+    world_.node(*seat).catalog.slow_until = world_.now() + 800ms;
   }
-  const Snapshot past{world_.tiers.disks[node.id], node.memory, world_.raft.members[node.id].data};
+  const Snapshot past{world_.tiers.disks[node.id], node.catalog.disk()};
   world_.schedule.after(world_.outside, world_.random.between(100ms, 800ms), [this, &node, past, laggards] {
     if (world_.calm) return;
     world_.trace("FAULT: power cut, and node {} goes back in time", node.id);
@@ -215,9 +215,7 @@ void Faults::reset_connection() {
 }
 
 void Faults::bad_weather() {
-  Random& random = world_.random;
-  const Weather weather{random.one_of({0U, 2U, 15U}), random.one_of({0U, 5U, 20U}),
-                        random.one_of({0U, 3U, 20U}), random.one_of({30ms, 500ms, 4000ms})};
+  const Weather weather = Weather::draw(world_.random);
   world_.trace("FAULT: {}% lost, {}% repeated, {}% late by up to {} ms", weather.lost, weather.repeated,
                weather.late, weather.latest.count());
   world_.schedule.weather = weather;
@@ -228,8 +226,12 @@ void Faults::slow_member() {
   for (int i = 0; i < 2; ++i) {
     const NodeId node = world_.random.below(std::min(world_.plan.nodes, 5U));
     world_.trace("FAULT: the member on node {} lags", node);
-    world_.raft.members[node].slow_until = world_.now() + world_.random.between(100ms, 3000ms);
+    world_.node(node).catalog.slow_until = world_.now() + world_.random.between(100ms, 3000ms);
   }
+}
+
+void Faults::fail_store() {
+  if (Node& node = victim(); node.process.alive) node.catalog.fail_store();
 }
 
 void Faults::archive_outage() {
@@ -248,7 +250,7 @@ void Faults::archive_taken() {
 
 // The network splits down the middle, and on each side someone gives up waiting for the catalog.
 void Faults::rival_recoveries() {
-  if (world_.file.size() < 2 * catalog::min_members || !world_.oracle.was_whole) return;
+  if (world_.file.size() < 2 * catalog::quorum || world_.oracle.incarnation() == 0) return;
   world_.trace("FAULT: a recovery on each side of a partition");
   world_.oracle.disasters += 2;
   for (const auto& node : world_.nodes) node->process.side = static_cast<int>(node->id % 2);

@@ -1,7 +1,7 @@
 // What goes wrong, and its undoing.
 #pragma once
 
-#include "sim/keeper.hpp"
+#include "sim/world.hpp"
 
 namespace cairn::sim {
 
@@ -19,8 +19,7 @@ class Faults {
  private:
   struct Snapshot {
     Disk disk;
-    Memory memory;
-    MemberData member;
+    CatalogDisk catalog;
   };
 
   /// Runs after a while, unless all has been healed by then.
@@ -46,6 +45,7 @@ class Faults {
   void reset_connection();
   void bad_weather();
   void slow_member();
+  void fail_store();
   void archive_outage();
   void archive_taken();
   void rival_recoveries();

@@ -15,13 +15,13 @@ void Node::start() {
   if (!in_service) return;
   if (world_.random.percent(50)) config = world_.file;
   world_.trace("node {} starts", id);
-  process.alive = true;
-  process.paused_until = process.inbox_until = {};
-  ++process.life;
+  process.restart();
   world_.tiers.mount(id);
   running_.emplace(world_, *this);
   const commit::ClusterMap& kept = *world_.tiers.disks[id].map;
   book().learn(kept.members, kept.edition());
+  catalog.start({[this] { return book().read(); }, std::bind_front(&Office::hold, &office()),
+                 std::bind_front(&Office::vacate, &office())});
   world_.schedule.after(process, world_.random.between(0ms, 50ms), [this, now = world_.now()] { tick(now); });
 }
 
@@ -37,7 +37,8 @@ void Node::crash(bool loudly) {
       coordinator.office().disconnected(id, boot);
     });
   }
-  process.alive = world_.raft.members[id].running = world_.raft.members[id].leads = false;
+  process.alive = false;
+  catalog.stop();
   running_.reset();
 }
 
@@ -162,8 +163,7 @@ commit::NodeFacts Node::facts() const {
   }
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
   facts.sent_bytes = facts.archived_bytes = sent_bytes;
-  facts.catalog_seats = running_->keeper.seats();
-  facts.catalog_witnesses = running_->keeper.witnesses();
+  facts.catalog_seats = catalog.status().seats;
   return facts;
 }
 

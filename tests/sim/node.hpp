@@ -2,7 +2,6 @@
 #pragma once
 
 #include "commit/relay.hpp"
-#include "sim/keeper.hpp"
 #include "sim/office.hpp"
 
 namespace cairn::sim {
@@ -11,7 +10,7 @@ class Rank;
 
 class Node {
  public:
-  Node(World& world, NodeId self) : id(self), world_(world) {}
+  Node(World& world, NodeId self) : id(self), catalog(world.catalog, process), world_(world) {}
 
   void start();
   /// With `loudly`, its connections close. Otherwise it only goes silent.
@@ -33,12 +32,11 @@ class Node {
   AddressBook& book() { return running_->book; }
   /// Keeps the map on its disk, if it is news.
   void note(const commit::ClusterMap& map);
-  Keeper& keeper() { return running_->keeper; }
   Office& office() { return running_->office; }
 
   const NodeId id;
   Process process{.alive = false};
-  Memory memory;
+  CatalogHost catalog;
   bool in_service = false;       ///< Otherwise it does not start.
   Membership config;             ///< Its copy of the file, which may be old.
   std::uint64_t sent_bytes = 0;  ///< To the archive.
@@ -46,14 +44,10 @@ class Node {
  private:
   struct Running {
     Running(World& world, Node& node)
-        : book(node.config),
-          relay(node.id, node.boot(), world.plan.lease),
-          keeper(world, node),
-          office(world, node) {}
+        : book(node.config), relay(node.id, node.boot(), world.plan.lease), office(world, node) {}
 
     AddressBook book;
     commit::Relay relay;
-    Keeper keeper;
     Office office;
     NodeId coordinator = 0;
     std::map<commit::PartyId, Keys> shelf;

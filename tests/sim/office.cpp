@@ -5,14 +5,6 @@
 #include "sim/node.hpp"
 
 namespace cairn::sim {
-namespace {
-
-using commit::timing::coordinator_silence;
-
-constexpr Millis turn = 50ms;
-constexpr Millis catalog_patience = 5s;
-
-}  // namespace
 
 void Office::later(Millis delay, Schedule::Action action) {
   world_.schedule.after(node_.process, delay, [this, holds = holds_, action = std::move(action)] {
@@ -20,85 +12,45 @@ void Office::later(Millis delay, Schedule::Action action) {
   });
 }
 
+// A coordinator announces itself once. This is for a node that missed that.
 void Office::tick() {
-  if (held_ || world_.now() < idle_until_ || node_.relay().silence() < coordinator_silence) return;
-  const auto vacant = find_vacancy();
-  if (!vacant || !node_.book().at(node_.id).active()) return;
-  const std::uint32_t nodes = node_.book().read()->size();
-  const std::uint32_t place = (node_.id + nodes - (vacant->node.value_or(nodes - 1) + 1) % nodes) % nodes;
-  const Millis wait = turn * std::min(place, 10U);
-  idle_until_ = world_.now() + wait + 2 * turn;
-  later(wait, [this, vacant] {
-    if (!held_ && node_.relay().silence() >= coordinator_silence && node_.relay().term() <= vacant->term)
-      claim(*vacant);
+  if (held_ || node_.relay().silence() < commit::timing::coordinator_silence) return;
+  const std::vector<NodeId> present = present_nodes(*node_.book().read());
+  const auto leader = node_.catalog.status().leader;
+  Node& asked = world_.node(leader && *leader < node_.book().read()->size()
+                                ? *leader
+                                : present[world_.random.below(present.size())]);
+  world_.schedule.send(node_.process, asked.process, [&world = world_, &asker = node_, &asked] {
+    if (asked.relay().silence() >= 300ms) return;
+    world.schedule.send(asked.process, asker.process,
+                        [&asker, word = asked.followed()] { asker.follow(word); });
   });
 }
 
 bool Office::hand_over() {
-  if (coordinator() == nullptr) return false;
-  const commit::ClusterMap& map = node_.relay().map();
-  for (NodeId step = 1; step < map.nodes.size(); ++step) {
-    Node& heir = world_.node((node_.id + step) % map.nodes.size());
-    if (!map.takes_shards(heir.id) || !world_.schedule.answers(node_.process, heir.process)) continue;
-    const catalog::Office office{held_->head.term, node_.id, held_->vacant.incarnation};
-    world_.schedule.send(node_.process, heir.process, [&heir, office] {
-      if (!heir.office().held_ && heir.book().at(heir.id).active()) heir.office().claim(office);
-    });
-    ++world_.counts["handovers offered"];
-    break;
-  }
-  return true;
+  bool resigned = false;
+  node_.catalog.feed([&](catalog::Proposer& proposer) { resigned = proposer.hand_over(); });
+  if (resigned) ++world_.counts["handovers"];
+  return resigned;
 }
 
-std::optional<Announcement> Office::probe(NodeId other) {
-  Node& node = world_.node(other);
-  if (!world_.schedule.answers(node_.process, node.process) ||
-      world_.random.percent(world_.schedule.weather.lost))
-    return std::nullopt;
-  if (const auto& held = node.office().held_)
-    return Announcement{held->vacant.term + 1, other, !held->coordinator};
-  return node.relay().silence() < 300ms ? std::optional(node.followed()) : std::nullopt;
+bool Office::step_down() {
+  node_.catalog.feed([](catalog::Proposer& proposer) { proposer.withdraw(); });
+  return hand_over();
 }
 
-std::optional<catalog::Office> Office::find_vacancy() {
-  Keeper& keeper = node_.keeper();
-  std::optional<catalog::Office> seen;
-  if (const auto leader = keeper.health().problem.empty() ? keeper.ask() : std::nullopt) {
-    const Head& head = world_.raft.members[*leader].data.applied->head;
-    const Incarnation incarnation = keeper.report().knows.roster.incarnation;
-    seen = {head.node ? head.term : Term{incarnation} << 32, head.node, incarnation};
-  }
-  std::set<NodeId> probed{node_.followed().coordinator};
-  const std::vector<NodeId> present = present_nodes(*node_.book().read());
-  for (std::uint64_t i = 0, first = world_.random.below(present.size()); i < 5; ++i)
-    probed.insert(present[(first + i) % present.size()]);
-  if (seen && seen->node) probed.insert(*seen->node);
-
-  bool taken = false;
-  for (const NodeId other : probed) {
-    const auto found = probe(other);
-    if (!found) continue;
-    const commit::Heed heed = commit::heed(*found, other, seen);
-    if (heed == commit::Heed::follow) node_.follow(*found);
-    taken |= heed != commit::Heed::ignore;
-  }
-  return taken ? std::nullopt : seen;
-}
-
-void Office::claim(const catalog::Office& vacant) {
-  const auto leader = node_.keeper().ask();
-  const catalog::Roster& roster = node_.keeper().report().knows.roster;
-  if (!leader || roster.incarnation != vacant.incarnation) return;
-  const Head head = world_.raft.members[*leader].data.last->head;
-  if (head.node != vacant.node || (head.node && head.term != vacant.term)) return;
-
-  const bool cold_start = node_.relay().term() == 0;
-  held_.emplace(Held{vacant, roster.catalog, head});
-  write({vacant.term + 1, node_.id, world_.random.next()}, {}, world_.now() + 2s, [this, cold_start] {
-    world_.trace("node {} has term {:x}", node_.id, held_->head.term);
-    held_->ledger.emplace(held_->entry->records());
+void Office::hold(const catalog::Claim& claim) {
+  held_.emplace(Held{claim});
+  node_.catalog.load([this, cold_start = node_.relay().term() == 0](const catalog::Records& records) {
+    held_->ledger.emplace(records);
     held_->ledger->cluster().founded ? serve(cold_start) : found();
   });
+}
+
+void Office::vacate() {
+  if (coordinator() != nullptr) ++world_.counts["terms ended on a live node"];
+  held_.reset();
+  ++holds_;
 }
 
 void Office::found() {
@@ -110,7 +62,7 @@ void Office::found() {
   Tiers& tiers = world_.tiers;
   if (!tiers.archive_up) return resign("the archive does not answer");
   const std::uint64_t founding = ledger.cluster().founding;
-  const Incarnation incarnation = held_->vacant.incarnation;
+  const Incarnation incarnation = held_->claim.incarnation;
   commit::Remains remains;
   for (const LogEntry& entry : tiers.log)
     remains.take(entry.incarnation, entry.payload, founding, incarnation);
@@ -132,13 +84,13 @@ void Office::found() {
 void Office::serve(bool cold_start) {
   ++world_.counts["terms"];
   const Plan& plan = world_.plan;
-  const Term term = held_->head.term;
+  const Term term = held_->claim.term;
   const Membership& members = held_->ledger->members();
   node_.book().learn(members, {term, 0});
   if (node_.id >= members.size() || members[node_.id].retired()) return resign("it is no member");
   const commit::Settings settings{
-      node_.id,           term,       held_->vacant.incarnation, held_->vacant.node,
-      cold_start,         plan.lease, plan.replace_after,        world_.random.next(),
+      node_.id,           term,       held_->claim.incarnation, held_->claim.predecessor,
+      cold_start,         plan.lease, plan.replace_after,       world_.random.next(),
       plan.bundle_records};
   world_.oracle.took_office(term, node_.id);
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
@@ -151,10 +103,7 @@ void Office::serve(bool cold_start) {
 }
 
 void Office::resign(const char* why) {
-  world_.trace("node {} gives up term {:x}: {}", node_.id, held_->vacant.term + 1, why);
-  held_.reset();
-  ++holds_;
-  idle_until_ = world_.now() + 2 * turn;
+  node_.catalog.feed([why](catalog::Proposer& proposer) { proposer.resign(why); });
 }
 
 void Office::receive(commit::Batch batch, std::uint32_t life) {
@@ -200,7 +149,7 @@ void Office::step_soon() {
 void Office::step() {
   held_->step_due = false;
   commit::Coordinator& coordinator = *held_->coordinator;
-  const Incarnation incarnation = held_->vacant.incarnation;
+  const Incarnation incarnation = held_->claim.incarnation;
   coordinator.set_wall_clock(world_.now());
   coordinator.step();
   if (auto changes = coordinator.outbox().begin_flush()) {
@@ -230,43 +179,8 @@ void Office::flush(std::vector<catalog::Change> changes, Schedule::Action done) 
   const auto cut = changes.begin() + std::min(changes.size(), world_.plan.atomic_changes);
   std::vector<catalog::Change> rest(cut, changes.end());
   changes.erase(cut, changes.end());
-  Head next = held_->head;
-  next.sequence += changes.empty() ? 0 : 1;
-  write(
-      next, std::move(changes), world_.now() + catalog_patience,
-      [this, rest = std::move(rest), done = std::move(done)] { rest.empty() ? done() : flush(rest, done); });
-}
-
-// Each try takes one step: propose, see it committed, see it guarded. If `next` is the head already, this
-// only confirms the term.
-void Office::write(Head next, std::vector<catalog::Change> changes, Millis give_up, Schedule::Action done) {
-  const Millis delay =
-      world_.random.between(1ms, world_.plan.catalog_time) + (give_up - world_.now() < 1900ms ? 50ms : 0ms);
-  later(delay, [this, next, changes = std::move(changes), give_up, done = std::move(done)]() mutable {
-    Keeper& keeper = node_.keeper();
-    if (keeper.report().knows.roster.catalog != held_->catalog) return resign("the catalog was replaced");
-    const bool confirming = next == held_->head;
-    const auto committed = [&] {
-      return !confirming && held_->entry != nullptr && held_->entry->head == next;
-    };
-    if (const auto leader = committed() ? std::nullopt : keeper.ask()) {
-      const Entry* last = world_.raft.members[*leader].data.last;
-      if (last->head == next) {
-        if (confirming) return done();
-        held_->entry = last;
-      } else if (last->head == held_->head) {
-        world_.raft.propose(*leader, next, changes);
-      } else {
-        ++world_.counts["coordinators deposed"];
-        return resign("another has the term");
-      }
-    }
-    if (committed() && keeper.guard(*held_->entry)) {
-      held_->head = next;
-      return done();
-    }
-    if (world_.now() > give_up) return resign("the catalog is unavailable");
-    write(next, std::move(changes), give_up, std::move(done));
+  node_.catalog.submit(std::move(changes), [this, rest = std::move(rest), done = std::move(done)] {
+    rest.empty() ? done() : flush(rest, done);
   });
 }
 

@@ -1,5 +1,5 @@
-// How a node finds or becomes the coordinator, and hosts the real one. Stands for node::Office,
-// node::TermHost, node::found_catalog and catalog::Catalog.
+// How a node finds the coordinator, or hosts the real one. Stands for node::Office, node::TermHost and
+// node::found_catalog.
 #pragma once
 
 #include "commit/coordinator.hpp"
@@ -18,8 +18,13 @@ class Office {
   Office(World& world, Node& node) : world_(world), node_(node) {}
 
   void tick();
-  /// Asks another node to claim the next term. Returns whether this one holds the role.
+  /// The catalog has given this node a term, or ended it.
+  void hold(const catalog::Claim& claim);
+  void vacate();
+  /// Resigns if another member could take over, and says whether it did.
   bool hand_over();
+  /// The same, and it will not take the role again.
+  bool step_down();
   /// `life` is the sender's.
   void receive(commit::Batch batch, std::uint32_t life);
   void disconnected(NodeId from, BootId boot);
@@ -31,10 +36,7 @@ class Office {
  private:
   /// From the claim to the end of the term.
   struct Held {
-    catalog::Office vacant;
-    catalog::CatalogId catalog = 0;
-    Head head;
-    const Entry* entry = nullptr;  ///< The last that it wrote and saw committed.
+    catalog::Claim claim;
     std::optional<commit::Ledger> ledger;
     std::unique_ptr<commit::Coordinator> coordinator;
 
@@ -50,9 +52,6 @@ class Office {
 
   /// Runs the action unless the term has ended.
   void later(Millis delay, Schedule::Action action);
-  std::optional<Announcement> probe(NodeId other);
-  std::optional<catalog::Office> find_vacancy();
-  void claim(const catalog::Office& vacant);
   void found();
   void serve(bool cold_start);
   void resign(const char* why);
@@ -61,13 +60,11 @@ class Office {
   void step_soon();
   void step();
   void flush(std::vector<catalog::Change> changes, Schedule::Action done);
-  void write(Head next, std::vector<catalog::Change> changes, Millis give_up, Schedule::Action done);
 
   World& world_;
   Node& node_;
   std::optional<Held> held_;
   std::uint64_t holds_ = 0;
-  Millis idle_until_{0};
 };
 
 }  // namespace cairn::sim

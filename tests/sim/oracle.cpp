@@ -49,22 +49,8 @@ void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& h
   }
 }
 
-void Oracle::guarded(Incarnation incarnation, const Entry& entry) {
-  Book& book = books_[incarnation];
-  std::vector<const Entry*> fresh;
-  const Entry* own = &entry;
-  const Entry* known = book.tip;
-  for (; own != nullptr && (known == nullptr || own->index > known->index); own = own->parent)
-    fresh.push_back(own);
-  while (known != nullptr && known->index > entry.index) known = known->parent;
-  // With every disk gone before the archive has heard of it, the first catalog is simply founded again.
-  if (own != known && incarnation == 1 && !book.founded && disasters > 1)
-    return books_.erase(incarnation), guarded(incarnation, entry);
-  demand(own == known, "P6: the catalog has lost a guarded record");
-  for (auto next = fresh.rbegin(); next != fresh.rend(); ++next) {
-    book.tip = *next;
-    for (const catalog::Change& change : book.tip->changes) apply(book, incarnation, change);
-  }
+void Oracle::acknowledged(Incarnation incarnation, const std::vector<catalog::Change>& changes) {
+  for (const catalog::Change& change : changes) apply(books_[incarnation], incarnation, change);
 }
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
@@ -283,10 +269,8 @@ void Oracle::note_choice(Book& book, const std::string& run) {
   book.choices[book.owners[run]].insert(best.second);
 }
 
-void Oracle::recovering(const catalog::Roster& roster) const {
-  // A catalog has no disk to spare until all its founders have one, nor when it is down to three members.
-  const std::uint32_t covered = was_whole && roster.voters().size() > catalog::min_members ? 1 : 0;
-  demand(disasters > covered, "P6: the catalog needs a recovery after {} lost disks", disasters);
+void Oracle::recovering() const {
+  demand(disasters > 1, "P6: the catalog needs a recovery after {} lost disks", disasters);
 }
 
 void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {

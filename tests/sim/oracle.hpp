@@ -1,11 +1,11 @@
 // Knows what is true, and throws Violation when the system says or does otherwise. It reads the catalog's
-// guarded records for itself, and shares no logic with the Ledger.
+// acknowledged records for itself, and shares no logic with the Ledger.
 #pragma once
 
 #include <set>
 
+#include "catalog/records.hpp"
 #include "commit/queries.hpp"
-#include "sim/raft.hpp"
 #include "sim/tiers.hpp"
 
 namespace cairn::sim {
@@ -19,10 +19,10 @@ class Oracle {
 
   /// A coordinator made these changes at some time after `since` on its clock.
   void decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since);
-  /// The entry and all before it may now be acted on.
-  void guarded(Incarnation incarnation, const Entry& entry);
+  /// The catalog's next write may now be acted on.
+  void acknowledged(Incarnation incarnation, const std::vector<catalog::Change>& changes);
   void published(Incarnation incarnation, const commit::LogPayload& payload);
-  void recovering(const catalog::Roster& roster) const;
+  void recovering() const;
   void founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies);
 
   /// A sweep deletes the segment from the archive.
@@ -30,7 +30,7 @@ class Oracle {
   /// A sweep spares what that index needs.
   void sparing(const format::FrameRef& root);
 
-  /// That node's claim is guarded, and it begins to serve.
+  /// That node's claim is acknowledged, and it begins to serve.
   void took_office(Term term, NodeId node) { offices_.emplace(term, node); }
   void followed(Term term, NodeId node) const;
 
@@ -67,12 +67,9 @@ class Oracle {
 
   /// Disks wiped or rolled back, and archives taken by another cluster. One alone may not need a recovery.
   std::uint32_t disasters = 0;
-  /// The catalog was at full strength before the first of them.
-  bool was_whole = false;
 
  private:
   struct Book {
-    const Entry* tip = nullptr;
     bool founded = false;
     bool halted = false;
     std::map<TxnId, commit::Record> records;

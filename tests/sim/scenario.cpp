@@ -57,18 +57,18 @@ class Scenario {
     Node& node = world_.any_node();
     if (world_.calm && node.process.alive) {
       // A founding needs the archive.
-      const Keeper& keeper = node.keeper();
-      world_.tiers.archive_up |= !keeper.report().knows.roster.exists() || keeper.health().needs_recovery ||
+      const catalog::CatalogStatus status = node.catalog.status();
+      world_.tiers.archive_up |= status.incarnation == 0 || status.needs_recovery ||
                                  !node.relay().halted().empty() ||
-                                 keeper.report().knows.roster.incarnation != world_.oracle.incarnation();
+                                 status.incarnation != world_.oracle.incarnation();
     }
     if (!world_.calm || (node.process.alive && node.relay().in_touch())) served_at_ = world_.now();
     const bool in_vain = !world_.plan.single_failure && world_.now() - served_at_ > 20s;
     world_.tiers.archive_up |= in_vain;
     // `cairn recover` goes on to the next node if one is off or has retired.
     const bool takes_it = node.process.alive && !node.book().at(node.id).retired();
-    if (in_vain && takes_it && node.id < Keeper::first_nodes) served_at_ = world_.now();
-    if (node.id < Keeper::first_nodes) recover_catalog(world_, node, in_vain);
+    if (in_vain && takes_it) served_at_ = world_.now();
+    recover_catalog(world_, node, in_vain);
     if (world_.calm || world_.random.percent(30)) give_up_unreadable(world_);
   }
 
@@ -129,9 +129,9 @@ class Scenario {
       if (!node->in_service) continue;
       if (!node->process.alive) return fmt::format("node {} is being restarted", node->id);
       if (!node->relay().in_touch())
-        return fmt::format("node {} is out of touch: {}", node->id, node->keeper().health().problem);
-      if (!node->keeper().health().full_strength)
-        return "the catalog is not at full strength: " + node->keeper().health().problem;
+        return fmt::format("node {} is out of touch: {}", node->id, node->catalog.status().problem);
+      if (!node->catalog.status().full_strength)
+        return "the catalog is not at full strength: " + node->catalog.status().problem;
     }
     return {};
   }
@@ -184,7 +184,11 @@ class Scenario {
 
 }  // namespace
 
-World::World(std::uint64_t seed, std::string* trace_into) : traced(trace_into), random(seed) {
+World::World(std::uint64_t seed, std::string* trace_into) : Simulation(seed, trace_into) {
+  catalog.replace_after = plan.replace_after;
+  catalog.disk_time = plan.catalog_time;
+  catalog.ask_archive = [this] { return tiers.archive_state(); };
+  catalog.oracle.on_acknowledged = std::bind_front(&Oracle::acknowledged, &oracle);
   for (NodeId id = 0; id < plan.nodes; ++id) nodes.push_back(std::make_unique<Node>(*this, id));
   for (NodeId id = 0; id < plan.founders; ++id) file.push_back(plan.record_of(id));
   for (NodeId id = 0; id < plan.founders; ++id) {
@@ -197,19 +201,14 @@ World::~World() = default;
 
 Outcome run_seed(std::uint64_t seed, std::string* trace) {
   World world(seed, trace);
-  Outcome outcome;
-  try {
-    Scenario(world).run();
-  } catch (const Violation& violation) {
-    outcome.violation = violation.what;
-  } catch (const std::exception& error) {
-    outcome.violation = fmt::format("an exception: {}", error.what());
-  }
-  if (!outcome.violation.empty()) world.trace("VIOLATION: {}", outcome.violation);
-  world.counts["simulated seconds"] = world.now() / 1s;
-  outcome.counts = world.counts;
-  outcome.fingerprint = world.random.next();
-  return outcome;
+  return world.play([&world] {
+    try {
+      Scenario(world).run();
+    } catch (const Divergence&) {
+      if (!world.catalog.beyond_limit()) throw;
+      ++world.counts["seeds ended by a loss after two bad disks in one election"];
+    }
+  });
 }
 
 }  // namespace cairn::sim

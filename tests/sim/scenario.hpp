@@ -5,14 +5,6 @@
 
 namespace cairn::sim {
 
-struct Outcome {
-  std::string violation;  ///< Empty if every promise held.
-  Counts counts;
-  std::uint64_t fingerprint = 0;  ///< Differs if any draw of chance did.
-
-  bool operator==(const Outcome&) const = default;
-};
-
 /// Appends what happens to `trace`, if given.
 Outcome run_seed(std::uint64_t seed, std::string* trace);
 

@@ -7,7 +7,8 @@ void Schedule::after(Process& process, Millis delay, Action action) {
 }
 
 bool Schedule::reaches(const Process& from, const Process& to) {
-  return &from == &to || (!from.mute && !to.deaf && (from.side == to.side || from.side == 0 || to.side == 0));
+  return &from == &to || (!from.mute && !to.deaf && !to.deaf_to.contains(&from) &&
+                          (from.side == to.side || from.side == 0 || to.side == 0));
 }
 
 void Schedule::send(const Process& from, Process& to, Action action) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -42,6 +43,12 @@ class Random {
 };
 
 struct Process {
+  void restart() {
+    alive = true;
+    paused_until = inbox_until = {};
+    ++life;
+  }
+
   std::uint32_t life = 0;  ///< Rises at each start. Events of an earlier life are dropped.
   bool alive = true;
   Millis paused_until{0};
@@ -49,11 +56,17 @@ struct Process {
   int side = 0;  ///< Of a partition. Side 0 reaches both others.
   bool mute = false;
   bool deaf = false;
+  std::set<const Process*> deaf_to;
   Millis inbox_until{0};  ///< When the last message sent to it in order arrives.
 };
 
 /// How the network treats each message, in percent.
 struct Weather {
+  static Weather draw(Random& random) {
+    return {random.one_of({0U, 2U, 15U}), random.one_of({0U, 5U, 20U}), random.one_of({0U, 3U, 20U}),
+            random.one_of({30ms, 500ms, 4000ms})};
+  }
+
   unsigned lost = 0;
   unsigned repeated = 0;
   unsigned late = 0;  ///< These are also overtaken.

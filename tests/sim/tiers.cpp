@@ -52,6 +52,12 @@ std::map<TxnId, std::vector<SegmentNumber>> Tiers::archived() const {
   return packs;
 }
 
+std::optional<catalog::ArchiveState> Tiers::archive_state() const {
+  if (!archive_up) return std::nullopt;
+  return catalog::ArchiveState{log.size() == 1,
+                               std::ranges::max(log, {}, &LogEntry::incarnation).incarnation};
+}
+
 std::uint64_t Tiers::bytes(NodeId node, bool pinned_only) const {
   std::uint64_t sum = 0;
   for (const auto& [txn, held] : disks[node].txns) {

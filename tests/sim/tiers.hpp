@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "catalog/diagnosis.hpp"
 #include "commit/messages.hpp"
 #include "sim/schedule.hpp"
 
@@ -88,6 +89,9 @@ class Tiers {
 
   /// The archive's packs, by their transactions.
   std::map<TxnId, std::vector<SegmentNumber>> archived() const;
+
+  /// Empty while it is down.
+  std::optional<catalog::ArchiveState> archive_state() const;
 
   /// Stores a shard, evicting if need be. Fails with BufferFull or IoError.
   Errc put(NodeId node, Shard shard);

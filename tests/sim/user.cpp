@@ -156,16 +156,17 @@ void browse(World& world) {
 void recover_catalog(World& world, Node& node, bool in_vain) {
   if (!world.schedule.awake(node.process) || !world.tiers.archive_up) return;
   if (node.book().at(node.id).retired()) return;
-  const catalog::Roster& roster = node.keeper().report().knows.roster;
-  const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == roster.incarnation;
-  if (!node.keeper().health().needs_recovery && !halted && !in_vain) return;
-  if (node.keeper().refounding()) return;
-  Incarnation last = roster.incarnation;
-  for (const LogEntry& entry : world.tiers.log) last = std::max(last, entry.incarnation);
-  world.trace("recover on node {}: {}{}", node.id, node.keeper().health().problem, node.relay().halted());
-  world.oracle.recovering(roster);
-  world.tiers.reserved = std::max(last, world.tiers.reserved) + 1;
-  node.keeper().refound(world.tiers.reserved);
+  const catalog::CatalogStatus status = node.catalog.status();
+  const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == status.incarnation;
+  if ((!status.needs_recovery && !halted && !in_vain) || node.catalog.proposer().awaits_founders()) return;
+  world.trace("recover on node {}: {}{}", node.id, status.problem, node.relay().halted());
+  world.oracle.recovering();
+  const Incarnation next = ++world.tiers.reserved;
+  node.catalog.feed([next](catalog::Proposer& proposer) { proposer.found(next); });
+  world.schedule.after(node.process, 2 * catalog::timing::call, [&world, &node, next] {
+    if (world.tiers.reserved == next)
+      node.catalog.feed([](catalog::Proposer& proposer) { proposer.cancel_founding(); });
+  });
 }
 
 void give_up_unreadable(World& world) {
