@@ -2,6 +2,7 @@
 
 #include "client/credential_protocol.hpp"
 #include "client/protocol.hpp"
+#include "client/verify_protocol.hpp"
 #include "commit/queries.hpp"
 #include "format/shard.hpp"
 #include "net/rpc.hpp"
@@ -19,6 +20,7 @@ TxnId txn_in(const ReadArchived& request) { return request.range.segment.id.pack
 TxnId txn_in(const ReadShared& request) { return request.range.segment.id.pack.txn; }
 TxnId txn_in(const VerifyArchived& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const VerifyLog& request) { return request.segment.id.pack.txn; }
+TxnId txn_in(const VerifyShards& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const StageSegment& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const Evict& request) { return request.txn; }
 TxnId txn_in(const FindShards& request) {
@@ -56,6 +58,8 @@ Demand demand_of(std::uint16_t type) {
       return {Access::read, txn_of<VerifyArchived>};
     case VerifyLog::type:
       return {Access::read, txn_of<VerifyLog>};
+    case VerifyShards::type:
+      return {Access::read, txn_of<VerifyShards>};
     case StageSegment::type:
       return {Access::read, txn_of<StageSegment>};
     case FindShards::type:

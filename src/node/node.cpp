@@ -14,6 +14,7 @@
 #include "node/office.hpp"
 #include "node/recovery.hpp"
 #include "node/repair.hpp"
+#include "node/shard_check.hpp"
 #include "node/shared_reads.hpp"
 #include "node/stager.hpp"
 
@@ -34,6 +35,7 @@ class Node {
  public:
   Node(const ClusterConfig& config, NodeId self) : node_(config, self) {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
+    serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
     serve_on<Recover>(recoveries_, router_, [this](Recover) { return recover(node_, catalog_, relay_); });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
@@ -54,6 +56,7 @@ class Node {
     housekeeper_.stop();
     registry_.stop();
     orders_.stop();
+    checks_.stop();
     recoveries_.stop();
     node_.session.network.stop();
     shards_.stop();
@@ -188,6 +191,7 @@ class Node {
       node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
   Office office_{node_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
+  Pool checks_{2};  ///< Each holds about three times a segment's bytes.
   Pool recoveries_{1};
   std::string page_;
   std::optional<monitor::Site> site_;

@@ -74,6 +74,12 @@ struct GetBoot {
   using Reply = BootId;
 };
 
+/// The body is a shard's header and bytes, which take the place of those that the node holds.
+struct ReplaceShard {
+  static constexpr std::uint16_t type = 131;
+  using Reply = Done;
+};
+
 /// A node tells the others that it has become the coordinator.
 using commit::Announce;
 

@@ -30,6 +30,14 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
                     });
   });
 
+  router.on_call<ReplaceShard>([this](ReplaceShard, net::Call<ReplaceShard> call) {
+    ++under_way_;
+    node_.store.replace(std::move(call.body), [this, reply = std::move(call.reply)](Result<Done> replaced) {
+      reply(std::move(replaced));
+      --under_way_;
+    });
+  });
+
   router.on_call<ReadShard>([this](const ReadShard& request, net::Call<ReadShard> call) {
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;

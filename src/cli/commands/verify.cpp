@@ -32,7 +32,7 @@ void verify(const Arguments& arguments) {
 
 Command verify_command() {
   return {"verify",
-          "Check every checksum of a version in both tiers; exit 1 on any damage",
+          "Check a version's checksums and parity in both tiers; exit 1 on any damage",
           {run_parameter,
            version_parameter,
            json_parameter,

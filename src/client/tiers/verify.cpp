@@ -2,6 +2,7 @@
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
 #include "client/tiers/walk.hpp"
+#include "client/verify_protocol.hpp"
 
 namespace cairn::client {
 namespace {
@@ -13,34 +14,22 @@ struct Verifier {
   std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
 
   Finish start(const format::SegmentRef& segment) {
-    Links& links = context.session.links;
-    const auto map = links.map();
-    std::vector<std::shared_future<Result<Buffer>>> shards;
-    for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
-      const auto holders = map->holders(segment, index);
-      const format::ShardId id{segment.id, static_cast<std::uint8_t>(index)};
-      const protocol::ReadShard request{id, 0, 1, Priority::background, true};
-      if (!holders.empty()) shards.push_back(links.start(holders.front(), Lane::bulk_read, request).share());
-    }
+    const auto shards = call_owner<protocol::VerifyShards>(context, segment);
     std::function<Status()> archived;
     if (!owners.unpersisted(segment.id.pack.txn))
       archived = ask_owner<protocol::VerifyArchived>(context, segment);
-    return [=, this] { finish(segment, shards, archived); };
+    return [=, this] { finish(segment, shards().value(), archived); };
   }
 
-  void finish(const format::SegmentRef& segment,
-              const std::vector<std::shared_future<Result<Buffer>>>& shards,
+  void finish(const format::SegmentRef& segment, const protocol::ShardCounts& shards,
               const std::function<Status()>& archived) {
     ++report.segments;
-    std::uint64_t good = 0;
-    for (const auto& shard : shards) {
-      const Errc code = await(shard).code();
-      ++(code == Errc::ok ? good : code == Errc::corrupt ? report.bad_shards : missing[segment.id.pack.txn]);
-    }
+    report.bad_shards += shards.bad;
+    if (shards.missing > 0) missing[segment.id.pack.txn] += shards.missing;
     const Status copy = archived ? archived() : Status{Errc::not_found};
     if (!copy.ok() && !surely_gone(copy.code)) raise(copy);
     if (archived && !copy.ok()) ++report.bad_archive_segments;
-    if (copy.ok() || good >= segment.placement.data_shards()) return;
+    if (copy.ok() || shards.good >= segment.placement.data_shards()) return;
 
     SegmentReader reader(context.session, context.patience());
     const auto read =

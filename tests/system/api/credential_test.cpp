@@ -4,7 +4,12 @@
 #include "api.hpp"
 #include "client/credential_protocol.hpp"
 #include "client/read/open_index.hpp"
+#include "client/verify_protocol.hpp"
+#include "client/write/shard_sender.hpp"
+#include "commit/nonces.hpp"
 #include "format/entry.hpp"
+#include "format/frame.hpp"
+#include "format/parity.hpp"
 #include "format/shard.hpp"
 #include "node/peer_protocol.hpp"
 #include "unit/net/support.hpp"
@@ -82,8 +87,11 @@ class Scoped : public Api {
     const format::FrameRef all{segment, 0, segment.length};
     const NodeId node = owner.links.map()->holders(segment, 0).front();
     return {call(session, ReadShard{{segment.id, 0}, 0, 1}, node).code(),
-            call(session, ReadArchived{all, false, 20s}).code(), call(session, ReadShared{all, 20s}).code(),
-            call(session, VerifyArchived{segment}).code(), call(session, StageSegment{segment}).code()};
+            call(session, ReadArchived{all, false, 20s}).code(),
+            call(session, ReadShared{all, 20s}).code(),
+            call(session, VerifyArchived{segment}).code(),
+            call(session, StageSegment{segment}).code(),
+            call(session, VerifyShards{segment}).code()};
   }
 
   static Errc put(Session& session, format::ShardId id) {
@@ -135,6 +143,40 @@ TEST_F(Scoped, NamingAnotherRunsSegmentReachesNoBytes) {
     for (const Held& held : node.value()) listed.insert(held.txn);
   }
   EXPECT_EQ(listed, std::set{own.record.txn});
+}
+
+TEST_F(Scoped, AReaderHasNoShardReplacedByDescribingASegmentThatTheIndexLacks) {
+  format::SegmentRef segment = own.segment;
+  ++segment.id.pack.number;
+  const Buffer bytes = Buffer::allocate(4 + format::frame_overhead_bytes + format::cut_padding_bytes);
+  segment.length = format::FrameEncoder().encode(bytes_of("text"), {}, format::Effort::best,
+                                                 format::frame_seed(segment.id, 0), bytes.span());
+  const std::vector<Buffer> shards = format::cut(segment, bytes);
+  shards.back().data()[0] ^= std::byte{1};
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    call(owner, PutShard{}, owner.links.map()->holders(segment, index).front(),
+         client::shard_record({segment.id, static_cast<std::uint8_t>(index)}, shards[index]))
+        .value();
+  }
+  Session& reader = holder(Access::read, mine);
+  for (int check = 0; check < 2; ++check) EXPECT_EQ(call(reader, VerifyShards{segment}).value().bad, 1U);
+  EXPECT_EQ(call(reader, ReplaceShard{}).code(), Errc::refused);
+}
+
+TEST_F(Scoped, AVersionFailsIfItsShardsNamesAreTakenByOtherBytes) {
+  auto writing = store.run(mine).begin(2, {0, 1, "job"});
+  const TxnId txn = owner.ask(query::Outcome{mine, 2, "job"}, patience).records.at(0).txn;
+  for (NodeId node = 0; node < owner.links.size(); ++node) {
+    for (std::uint8_t index = 0; index < limits::data_shards + limits::parity_shards; ++index) {
+      call(owner, PutShard{}, node,
+           client::shard_record({{{txn, 0, commit::nonces_per_block}}, index},
+                                Buffer::copy_of(bytes_of("other"))))
+          .value();
+    }
+  }
+  writing.put("data", noise(0, 4096));
+  EXPECT_THAT([&] { writing.commit(); },
+              testing::ThrowsMessage<Error>(HasSubstr("already holds other bytes")));
 }
 
 TEST_F(Scoped, QueriesNeitherTouchNorNameAnotherRun) {
