@@ -10,6 +10,12 @@
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
+namespace {
+
+// For all nodes together, so that a long backlog holds up no heartbeat.
+constexpr std::size_t most_listed_per_step = 4096;
+
+}  // namespace
 
 Coordinator::Coordinator(const Settings& settings, Ledger ledger)
     : state_(settings, std::move(ledger)),
@@ -22,19 +28,17 @@ void Coordinator::receive(Batch batch) {
   const Roster::Arrival arrival = state_.roster.arrive(batch, state_.now);
   if (arrival == Roster::Arrival::ignore) return;
   const NodeId node = batch.node;
+  // A node that is still being told other things would only get the same fates many times.
+  const bool wants_fates =
+      arrival == Roster::Arrival::new_session || (state_.roster.idle(node) && !listed_up_to_.contains(node));
   if (arrival == Roster::Arrival::new_session) {
     lose_touch(node);
-    for (const auto& [order, txn] : state_.ledger.unpersisted()) {
-      // A catalog that was founded halted has never served. The next recovery would take its testimony as
-      // proof that it had, and drop the versions that it did not hear of.
-      if (!state_.ledger.cluster().halted.empty() && incarnation_of(txn) < state_.settings.incarnation)
-        continue;
-      state_.roster.ruling(node).committed.push_back({state_.settings.incarnation, state_.ledger.at(txn)});
-    }
+    listed_up_to_[node] = 0;
   }
+  batch.more ? void(behind_.insert(node)) : void(behind_.erase(node));
   if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
   // A catalog that may be behind the archive must not have anything deleted on its word.
-  if (batch.facts && serving_ && state_.ledger.cluster().halted.empty()) {
+  if (batch.facts && wants_fates && serving_ && state_.ledger.cluster().halted.empty()) {
     for (const TxnId txn : batch.facts->unsettled) {
       if (const auto fate = state_.fate_of(txn)) state_.roster.ruling(node).fates.push_back(*fate);
     }
@@ -58,6 +62,8 @@ void Coordinator::disconnected(NodeId node, const SessionMark& mark) {
 }
 
 void Coordinator::lose_touch(NodeId node) {
+  listed_up_to_.erase(node);
+  behind_.erase(node);
   state_.tasks.fail_all_on(node);
   for (const PartyId id : state_.parties.orphan_all_at(node, state_.now)) {
     unread_.erase(id);
@@ -100,13 +106,39 @@ bool Coordinator::may_serve() const {
   }
   for (NodeId node = 0; node < state_.roster.size() && state_.now < timing::node_silence; ++node) {
     if (state_.ledger.members()[node].retired()) continue;
+    if (behind_.contains(node)) return false;
     if (!state_.roster.connected(node) && (node != settings.predecessor || node == settings.self))
       return false;
   }
   return true;
 }
 
+void Coordinator::list_unpersisted() {
+  const auto& unpersisted = state_.ledger.unpersisted();
+  // A catalog that was founded halted has never served. The next recovery would take its testimony as proof
+  // that it had, and drop the versions that it did not hear of.
+  const Incarnation first = state_.ledger.cluster().halted.empty() ? 0 : state_.settings.incarnation;
+  std::size_t left = most_listed_per_step;
+  for (auto entry = listed_up_to_.begin(); entry != listed_up_to_.end() && left > 0;) {
+    auto& [node, order] = *entry;
+    if (!state_.roster.idle(node)) {
+      ++entry;
+      continue;
+    }
+    Ruling& ruling = state_.roster.ruling(node);
+    auto next = unpersisted.upper_bound(order);
+    for (; next != unpersisted.end() && left > 0; ++next, --left) {
+      order = next->first;
+      if (incarnation_of(next->second) >= first)
+        ruling.committed.push_back({state_.settings.incarnation, state_.ledger.at(next->second)});
+    }
+    ruling.listed = next == unpersisted.end();
+    if (ruling.listed) entry = listed_up_to_.erase(entry);
+  }
+}
+
 void Coordinator::step() {
+  list_unpersisted();
   drain_.collect();
   if (!serving_ && may_serve()) {
     serving_ = true;

@@ -33,6 +33,8 @@ class Coordinator {
  private:
   void lose_touch(NodeId node);
   bool may_serve() const;
+  /// Goes on telling the nodes of new sessions every unpersisted version.
+  void list_unpersisted();
   void answer_all();
   void tell_events();
 
@@ -49,6 +51,8 @@ class Coordinator {
 
   bool serving_ = false;
   std::set<PartyId> unread_;  ///< Parties whose reports came before it was serving.
+  std::set<NodeId> behind_;   ///< Nodes whose last batch did not hold all that they have to say.
+  std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;
   Millis confirmed_{0};
   std::uint64_t flushes_seen_ = 0;

@@ -107,7 +107,12 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
 }  // namespace
 
 int spare_shards(const Roster& roster, const Holding& holding) {
-  return static_cast<int>(roster.live_shards(holding)) - static_cast<int>(holding.placement.data_shards());
+  const auto missing = static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding));
+  if (missing == 0) return limits::parity_shards;
+  int most = 0;
+  for (const std::uint16_t stripe : holding.stripes)
+    most = std::max(most, std::popcount(static_cast<std::uint16_t>(stripe & missing)));
+  return static_cast<int>(limits::parity_shards) - (holding.stripes.empty() ? std::popcount(missing) : most);
 }
 
 std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair) {

@@ -128,6 +128,13 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
           fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
     }
   }
+  const auto pass_entries = [&] {
+    if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
+      cluster.log_position = result.position;
+      state_.ledger.save(cluster);
+    }
+  };
+  if (result.unfinished) return pass_entries();
   checked_ = true;
   for (const Record& sent : published_) {
     Record record = state_.ledger.at(sent.txn);
@@ -139,10 +146,7 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
     record.published = sent.revision;
     state_.announce(record);
   }
-  if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
-    cluster.log_position = result.position;
-    state_.ledger.save(cluster);
-  }
+  pass_entries();
   if (appending_) log_repair_.appended();
 }
 

@@ -17,10 +17,11 @@ struct Holder {
   auto operator<=>(const Holder&) const = default;
 };
 
-/// Who synced the shards of a segment. Segments that went the same way share one.
+/// Who synced the shards of one or more segments in a group; see HoldingSet.
 struct Holding {
-  format::Placement placement;
+  format::Placement placement;  ///< The slots of all of them together.
   std::vector<Holder> holders;
+  std::vector<std::uint16_t> stripes;  ///< Each one's slots. Empty if each has all.
 
   auto operator<=>(const Holding&) const = default;
 };
@@ -178,6 +179,7 @@ struct TaskResult {
   std::vector<TxnId> found;          ///< A sweep's `find`: in order.
   std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
   bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
+  bool unfinished = false;  ///< Publish: it appended nothing, and has more to pass from `position` on.
 };
 
 struct NodeFacts {
@@ -185,7 +187,7 @@ struct NodeFacts {
   std::uint64_t pinned_bytes = 0;
   std::uint64_t damage = 0;  ///< Changes when shards are found bad.
   bool disk_failed = false;
-  std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict.
+  std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict. A long list comes in turns.
   std::string host;              ///< With the rack, as its own configuration has it.
   std::string rack;
   std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's voters. Empty while they are changing.
@@ -228,6 +230,7 @@ struct Batch {
   std::vector<std::pair<TaskId, TaskResult>> results;
   std::uint64_t rulings = 0;         ///< How many it has heard in this session.
   std::map<TxnId, OpenCopy> copies;  ///< In the first batch of a session: all that it keeps.
+  bool more = false;                 ///< It has filled the node's SendWindow, so the rest waits for a ruling.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -258,6 +261,9 @@ struct Ruling {
   std::optional<std::uint64_t> bequeathed_bytes;
   std::vector<TaskId> released;
   std::map<TxnId, OpenCopy> copies;  ///< To add to those that it keeps. An empty one drops that copy.
+  std::uint64_t batches = 0;         ///< How many it has heard in this session.
+  bool more = false;    ///< It has filled the coordinator's SendWindow, so the rest waits for a batch.
+  bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
 };
 
 }  // namespace cairn::commit

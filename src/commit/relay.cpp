@@ -5,6 +5,19 @@
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
+namespace {
+
+constexpr std::size_t unsettled_per_beat = 512;
+
+void append(auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); }
+
+void append_outcomes(auto& from, Relay::Effects& to) {
+  append(from.committed, to.committed);
+  append(from.fates, to.fates);
+  append(from.doubted, to.doubted);
+}
+
+}  // namespace
 
 void Relay::follow(Term term) {
   if (term <= term_) return;
@@ -19,6 +32,8 @@ void Relay::restart_session() {
   for (const auto& [party, entry] : entries_) changed_.insert(party);
   tasks_.clear();
   results_.clear();
+  window_ = {};
+  held_ = Effects{};
   effects_.started.clear();
   effects_.cancel_all_tasks = true;
 }
@@ -29,6 +44,8 @@ void Relay::receive(Ruling ruling) {
   if (ruling.mark.number < rulings_) return;
   ++rulings_;
   heard_ = now_;
+  window_.heard(ruling.batches);
+  owes_batch_ |= ruling.more;
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
   if (ruling.map) map_.update(std::move(*ruling.map));
@@ -56,13 +73,14 @@ void Relay::receive(Ruling ruling) {
   keep_copies(ruling);
   for (const auto& [id, task] : ruling.started) tasks_.insert(id);
   for (const TaskId id : ruling.cancelled) tasks_.erase(id);
-  const auto append = [](auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); };
   append(ruling.started, effects_.started);
   append(ruling.cancelled, effects_.cancelled);
   append(ruling.released, effects_.released);
-  append(ruling.committed, effects_.committed);
-  append(ruling.fates, effects_.fates);
-  append(ruling.doubted, effects_.doubted);
+  append_outcomes(ruling, held_ ? *held_ : effects_);
+  if (ruling.listed && held_) {
+    append_outcomes(*held_, effects_);
+    held_.reset();
+  }
   if (ruling.bequeathed_bytes) effects_.bequeathed_bytes = ruling.bequeathed_bytes;
 }
 
@@ -147,22 +165,54 @@ bool Relay::heartbeat_due() const {
 bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
 
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
-  if (term_ != 0 && (facts || (mark_.number > 0 && !(changed_.empty() && results_.empty())))) {
-    if (facts) beaten_ = now_;
-    Batch& batch = effects_.batch.emplace(
-        Batch{self_, term_, mark_, std::move(facts), {}, std::exchange(results_, {}), rulings_});
-    if (mark_.number++ == 0) batch.copies = copies_;
-    for (const PartyId party : std::exchange(changed_, {})) {
-      Entry& entry = entries_.at(party);
-      if (!entry.report) continue;
-      entry.passed_on = now_;
-      entry.kept_back = false;
-      if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
-      Report& report = batch.reports.emplace_back(*entry.report);
-      if (report.writing && !entry.has_keys) report.writing->receipt.reset();
-    }
-  }
+  const bool news = window_.open() && !(changed_.empty() && results_.empty());
+  if (term_ != 0 && (facts || (mark_.number > 0 && (news || owes_batch_))))
+    effects_.batch = next_batch(std::move(facts));
   return std::exchange(effects_, {});
+}
+
+Batch Relay::next_batch(std::optional<NodeFacts> facts) {
+  if (facts) {
+    beaten_ = now_;
+    take_turn(*facts);
+  }
+  owes_batch_ = false;
+  Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
+  if (mark_.number++ == 0) batch.copies = copies_;
+  window_.begin();
+  for (; window_.open() && !results_.empty(); results_.pop_front())
+    window_.add(serial::encode(batch.results.emplace_back(std::move(results_.front()))).size());
+  auto next = changed_.lower_bound(resume_at_);
+  while (window_.open() && !changed_.empty()) {
+    if (next == changed_.end()) next = changed_.begin();
+    pass_on(*next, batch);
+    next = changed_.erase(next);
+  }
+  resume_at_ = next == changed_.end() ? 0 : *next;
+  batch.more = !window_.open();
+  return batch;
+}
+
+void Relay::take_turn(NodeFacts& facts) {
+  if (facts.unsettled.size() <= unsettled_per_beat) return;
+  // Those that may be open are always named, since a node does not retire while it holds one.
+  const auto rest =
+      std::ranges::partition(facts.unsettled, [&](TxnId txn) { return facts.open_bytes.contains(txn); });
+  if (rest.size() <= unsettled_per_beat) return;
+  unsettled_turn_ = (unsettled_turn_ + unsettled_per_beat) % rest.size();
+  std::ranges::rotate(rest, rest.begin() + static_cast<std::ptrdiff_t>(unsettled_turn_));
+  facts.unsettled.erase(rest.begin() + unsettled_per_beat, rest.end());
+}
+
+void Relay::pass_on(PartyId party, Batch& batch) {
+  Entry& entry = entries_.at(party);
+  if (!entry.report) return;
+  entry.passed_on = now_;
+  entry.kept_back = false;
+  if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
+  Report& report = batch.reports.emplace_back(*entry.report);
+  if (report.writing && !entry.has_keys) report.writing->receipt.reset();
+  window_.add(serial::encode(report).size());
 }
 
 void Relay::notify(PartyId party, Entry& entry) {

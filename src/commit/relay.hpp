@@ -5,6 +5,7 @@
 #include <set>
 
 #include "commit/messages.hpp"
+#include "commit/send_window.hpp"
 
 namespace cairn::commit {
 
@@ -67,6 +68,10 @@ class Relay {
   };
 
   void restart_session();
+  Batch next_batch(std::optional<NodeFacts> facts);
+  /// Cuts a long list of unsettled transactions down to those whose turn it is.
+  void take_turn(NodeFacts& facts);
+  void pass_on(PartyId party, Batch& batch);
   void keep_copies(const Ruling& ruling);
   void notify(PartyId party, Entry& entry);
   /// Whether the newer report can wait: the rank only got on with its work, well within its room.
@@ -93,7 +98,14 @@ class Relay {
   std::set<PartyId> changed_;
   std::map<TxnId, OpenCopy> copies_;
   std::set<TaskId> tasks_;
-  std::vector<std::pair<TaskId, TaskResult>> results_;
+  std::deque<std::pair<TaskId, TaskResult>> results_;
+  SendWindow window_;
+  PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
+  std::size_t unsettled_turn_ = 0;
+  bool owes_batch_ = false;  ///< The coordinator waits for one.
+  /// The session's `committed`, `fates` and `doubted`, until its list of versions is whole. A recovery takes
+  /// one testimony of a new incarnation to mean that all without one were given up.
+  std::optional<Effects> held_;
   Effects effects_;
 };
 

@@ -1,7 +1,6 @@
 #include "commit/roster.hpp"
 
 #include <algorithm>
-#include <bitset>
 
 #include "commit/timing.hpp"
 
@@ -31,10 +30,13 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
     node.rulings = 0;
     node.map = {};
     node.draft.reset();
+    node.queue = {};
     ++upheavals_;
   }
   node.mark = mark;
   node.heard = now;
+  node.queue.heard(batch.rulings);
+  if (batch.more) ruling(batch.node);
   if (std::exchange(node.heeded, batch.rulings) != batch.rulings || starts) node.unheeded = {};
   if (batch.facts) {
     if (batch.facts->damage != node.facts.damage) {
@@ -149,18 +151,18 @@ std::uint64_t Roster::unevenness() const {
       std::clamp(fullest * static_cast<double>(live_capacity()) - pinned, 0.0, 0x1p62));
 }
 
-std::uint32_t Roster::live_shards(const Holding& holding) const {
+std::uint16_t Roster::live_slots(const Holding& holding) const {
   if (holding.placement.group >= map_.groups.size()) return 0;
   const Group& group = map_.groups[holding.placement.group];
-  std::bitset<256> slots;
+  std::uint16_t slots = 0;
   for (const Holder& holder : holding.holders) {
     if (holder.slot < group.size() && !group[holder.slot].empty() &&
         group[holder.slot].front() == holder.node && map_.up(holder.node) &&
         nodes_[holder.node].mark.boot == holder.boot) {
-      slots.set(holder.slot);
+      slots |= 1U << holder.slot;
     }
   }
-  return slots.count();
+  return slots;
 }
 
 Ruling& Roster::ruling(NodeId node) {
@@ -192,6 +194,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
     }
     if (!node.connected) {
       node.draft.reset();
+      node.queue = {};
       continue;
     }
     // Until every node has had time to report, the map would show too few.
@@ -199,14 +202,19 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
       ruling(id).map = map_.news_for(node.map);
       node.map = map_.stamp;
     }
-    if (!node.draft && !news) continue;
-    Ruling& ready = ruling(id);
-    ready.term = map_.stamp.term;
-    ready.mark = {node.mark.boot, node.mark.session, node.rulings++};
-    ready.serving = serving;
-    ready.halted = halted;
-    outbox.add(id, std::move(ready));
-    node.draft.reset();
+    if (node.draft || news) {
+      Ruling& ready = ruling(id);
+      ready.serving = serving;
+      ready.halted = halted;
+      node.queue.push(std::move(ready));
+      node.draft.reset();
+    }
+    while (std::optional<Ruling> next = node.queue.pop()) {
+      next->term = map_.stamp.term;
+      next->mark = {node.mark.boot, node.mark.session, node.rulings++};
+      next->batches = node.mark.number + 1;
+      outbox.add(id, std::move(*next));
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "commit/messages.hpp"
 #include "commit/outbox.hpp"
+#include "commit/ruling_queue.hpp"
 
 namespace cairn::commit {
 
@@ -45,8 +46,8 @@ class Roster {
   /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much.
   std::uint64_t unevenness() const;
 
-  /// How many of a segment's shards are on live nodes that have not restarted and still have the slot.
-  std::uint32_t live_shards(const Holding& holding) const;
+  /// A bit for each slot whose holder is live, has not restarted and still has the slot.
+  std::uint16_t live_slots(const Holding& holding) const;
   /// Whether a node that has a shard of these segments is leaving.
   bool any_leaving(const auto& holdings) const {
     const auto leaving = [this](const Holder& holder) {
@@ -62,6 +63,8 @@ class Roster {
 
   /// The ruling being put together for a node. What is added for one out of touch is dropped.
   Ruling& ruling(NodeId node);
+  /// Whether the node has kept up with its rulings.
+  bool idle(NodeId node) const { return nodes_[node].queue.idle(); }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(Outbox& outbox, bool serving, const std::string& halted, Millis now);
 
@@ -77,6 +80,7 @@ class Roster {
     NodeFacts facts;
     MapStamp map;
     std::optional<Ruling> draft;
+    RulingQueue queue;
     std::optional<SessionMark> broken;  ///< A session that must be told to start again.
   };
 

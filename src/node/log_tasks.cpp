@@ -9,6 +9,7 @@ namespace cairn::node {
 namespace {
 
 constexpr Millis archive_patience = 10s;
+constexpr std::size_t most_met = 256;
 
 bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
@@ -49,9 +50,21 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     std::ranges::move(payload.records, std::back_inserter(result.met));
   };
   // The audit finds whatever this skips.
-  if (!task.appends || latest.position >= task.position)
-    result.position = archive::scan_log(archive, task.position, patience, meet, [](std::uint64_t) {});
-  if (!task.appends) return result;
+  const auto skip = [&](std::uint64_t next) { result.position = next; };
+  // A catalog that is far behind has more entries to pass than one result could hold.
+  struct Full {};
+  const auto pass = [&](const archive::LogEntry& entry) {
+    if (result.met.size() >= most_met) throw Full();
+    meet(entry);
+    ++result.position;
+  };
+  try {
+    if (!task.appends || latest.position >= task.position)
+      result.position = archive::scan_log(archive, task.position, patience, pass, skip);
+  } catch (const Full&) {
+    result.unfinished = true;
+  }
+  if (!task.appends || result.unfinished) return result;
 
   const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
   while (!result.superseded) {

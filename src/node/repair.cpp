@@ -2,6 +2,7 @@
 
 #include "client/tiers/survey.hpp"
 #include "client/write/shard_sender.hpp"
+#include "commit/holding_set.hpp"
 #include "format/parity.hpp"
 #include "node/peer_protocol.hpp"
 
@@ -58,11 +59,10 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
   const Boots boots = boots_of(node.links(), *map);
 
   std::mutex mutex;
-  std::set<commit::Holding> holdings;
-  const auto note = [&](commit::Holding holding) {
-    std::ranges::sort(holding.holders);
+  commit::HoldingSet holdings;
+  const auto note = [&](const commit::Holding& holding) {
     const std::lock_guard lock(mutex);
-    holdings.insert(std::move(holding));
+    holdings.add(holding);
   };
   const auto mend = [&](const std::vector<Survey::Finding>& findings) {
     check_stop(stop);
@@ -83,12 +83,12 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
         }
       }
       if (gaps.empty()) {
-        note(std::move(holding));
+        note(holding);
         continue;
       }
       jobs.push_back({std::size_t{3} * segment.length, [&, gaps, holding]() mutable {
                         fill(node.links(), reader, segment, gaps, holding);
-                        note(std::move(holding));
+                        note(holding);
                       }});
     }
     background.run_all(jobs, stop);
@@ -96,7 +96,7 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
   Survey survey(node.links(), map, [&](NodeId other) { return boots.contains(other); }, wait, mend);
   visit_portion(portion, reader, [&](const format::SegmentRef& segment) { survey.add(segment); });
   survey.settle();
-  return {holdings.begin(), holdings.end()};
+  return holdings.joined();
 }
 
 }  // namespace cairn::node

@@ -47,7 +47,7 @@ std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   settled_.wait(lock, stop, [this] { return flights_.empty() || !failure_.ok(); });
   if (!failure_.ok()) raise(failure_);
   check_stop(stop);
-  return {holdings_.begin(), holdings_.end()};
+  return holdings_.joined();
 }
 
 Status ShardSender::close() {
@@ -137,8 +137,7 @@ void ShardSender::settle_if_ready(const FlightPtr& flight) {
       return;
     }
   }
-  std::ranges::sort(holding.holders);
-  holdings_.insert(std::move(holding));
+  holdings_.add(holding);
   end(flight);
 }
 

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <list>
-#include <set>
 
 #include "client/protocol.hpp"
 #include "client/write/home.hpp"
 #include "client/write/memory_pool.hpp"
+#include "commit/holding_set.hpp"
 
 namespace cairn::client {
 
@@ -69,7 +69,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   mutable std::mutex mutex_;
   std::condition_variable_any settled_;
   std::list<FlightPtr> flights_;
-  std::set<commit::Holding> holdings_;
+  commit::HoldingSet holdings_;
   Status failure_;
   bool ticking_ = false;
 };

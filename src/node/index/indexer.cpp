@@ -1,6 +1,7 @@
 #include "node/index/indexer.hpp"
 
 #include "client/read/open_index.hpp"
+#include "commit/holding_set.hpp"
 #include "node/index/inheritance.hpp"
 #include "node/index/merge.hpp"
 #include "node/index/ranges.hpp"
@@ -93,7 +94,9 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
   const format::FrameRef root = format::join_index(all.links, pages.sink());
   pages.finish(all);
   check_boxes(task.txn, root, std::move(suspects));
-  return {.holdings = std::move(all.holdings), .root = root, .totals = all.totals};
+  commit::HoldingSet holdings;
+  for (const commit::Holding& holding : all.holdings) holdings.add(holding);
+  return {.holdings = holdings.joined(), .root = root, .totals = all.totals};
 }
 
 }  // namespace cairn::node

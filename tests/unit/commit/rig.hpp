@@ -59,6 +59,9 @@ class Rig {
   void upward(NodeId node) {
     Relay& relay = relays[node];
     Relay::Effects effects = relay.take(relay.heartbeat_due() ? std::optional(facts[node]) : std::nullopt);
+    if (watch) watch(node, effects);
+    if (effects.batch)
+      most_bytes_at_once = std::max(most_bytes_at_once, serial::encode(*effects.batch).size());
     if (effects.batch) coordinator->receive(std::move(*effects.batch));
     for (const auto& [peer, notice] : effects.notices) {
       if (notice.verdict) verdicts[notice.party] = *notice.verdict;
@@ -76,7 +79,9 @@ class Rig {
     if (auto changes = coordinator->outbox().begin_flush()) write_ = std::move(changes);
     if (!slow_catalog) end_write();
     Output output = coordinator->outbox().release();
+    std::map<NodeId, std::size_t> bytes;
     for (auto& [node, ruling] : output.rulings) {
+      most_bytes_at_once = std::max(most_bytes_at_once, bytes[node] += serial::encode(ruling).size());
       if (node != deaf) relays[node].receive(std::move(ruling));
     }
     for (auto& [ticket, reply] : output.answers) answer = std::move(reply);
@@ -129,8 +134,9 @@ class Rig {
   bool log_answers = false;
   std::function<TaskResult(const SweepTask&)> sweep;
   std::function<std::optional<TaskResult>(const Task&)> log;  ///< Is given publications and audits.
+  std::function<void(NodeId, const Relay::Effects&)> watch;
+  std::size_t most_bytes_at_once = 0;  ///< In a batch, or in one step's rulings for a node.
 
- private:
   void store(const std::vector<catalog::Change>& changes) {
     for (const catalog::Change& change : changes) {
       catalog.erase(change.key);
@@ -138,6 +144,7 @@ class Rig {
     }
   }
 
+ private:
   /// No drain ever succeeds.
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
