@@ -36,7 +36,9 @@ Context::Context(const ClientConfig& config, const StoreOptions& given)
       segment_memory(segment_share(options, batch_bytes)),
       intake_memory(pooled_bytes(options) - segment_share(options, batch_bytes)),
       shard_bytes(
-          round_up(segment_share(options, batch_bytes) / segments_in_flight / widest_stripe, page_bytes)) {}
+          round_up(segment_share(options, batch_bytes) / segments_in_flight / widest_stripe, page_bytes)) {
+  session.seen.emplace();
+}
 
 Context::~Context() {
   writers_.clear();

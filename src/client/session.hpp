@@ -4,6 +4,7 @@
 #include "base/threads.hpp"
 #include "client/links.hpp"
 #include "client/read/bare_archive.hpp"
+#include "client/seen.hpp"
 #include "commit/queries.hpp"
 
 namespace cairn::client {
@@ -54,6 +55,8 @@ class Session {
   Links links;
   /// If set, there are no nodes: it answers the questions, and a SegmentReader reads from it.
   const std::unique_ptr<BareArchive> archive;
+  /// If set before the first question, all but those on health throw Lost once the cluster lacks what it had.
+  std::optional<Seen> seen;
 
  private:
   std::atomic<NodeId> contact_;

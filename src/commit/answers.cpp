@@ -129,16 +129,21 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
   if (const std::string& halted = state.ledger.cluster().halted; !halted.empty()) {
     return {.status = {Errc::unavailable, halted}};
   }
+  bool reached = false;
+  Answer given;
   try {
+    for (const HighWater& seen : ask.seen) check_reached(state, seen);
+    reached = true;
     const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
-    Answer given = std::visit(Answerer{lookups, state, versions, plans}, ask.query);
+    given = std::visit(Answerer{lookups, state, versions, plans}, ask.query);
     for (Record& record : given.records) {
       if (record.state == State::open) show_progress(versions.all().at(record.txn), record);
     }
-    return given;
   } catch (const Error&) {
-    return {.status = current_failure()};
+    given = {.status = current_failure()};
   }
+  if (reached) given.high_water = high_water(state);
+  return given;
 }
 
 }  // namespace cairn::commit

@@ -49,6 +49,10 @@ class Ledger {
   const std::set<TxnId>& unswept() const { return unswept_; }
   /// The latest version to be swept, or for a ledger just loaded any that is.
   TxnId last_swept() const { return last_swept_; }
+  /// The sum of all records' revisions. Within an incarnation it only rises.
+  std::uint64_t revisions() const { return revisions_; }
+  /// The latest version to commit, whatever has become of it.
+  TxnId last_commit() const { return last_commit_.second; }
   const std::map<CredentialId, Grant>& grants() const { return grants_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
@@ -89,6 +93,8 @@ class Ledger {
   std::vector<Group> groups_;
   Membership members_;
   std::uint64_t last_order_ = 0;
+  std::uint64_t revisions_ = 0;
+  std::pair<std::uint64_t, TxnId> last_commit_{0, TxnId::none};  ///< With its order.
   std::vector<catalog::Change> changes_;
 };
 

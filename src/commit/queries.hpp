@@ -5,6 +5,7 @@
 
 #include "commit/cluster_map.hpp"
 #include "commit/grant.hpp"
+#include "commit/high_water.hpp"
 
 namespace cairn::commit {
 namespace query {
@@ -156,6 +157,7 @@ struct Answer {
   Rule rule;
   Advice advice;
   std::vector<Grant> grants;
+  std::optional<HighWater> high_water;  ///< Unless the cluster is halted, or lacks what the asker has seen.
 };
 
 /// Client to any node, which passes it to the coordinator.
@@ -166,6 +168,7 @@ struct Ask {
   MapStamp map;
   bool forwarded = false;
   CredentialId caller = CredentialId::node;  ///< The node that a client asks sets it.
+  std::vector<HighWater> seen;
 };
 
 }  // namespace cairn::commit

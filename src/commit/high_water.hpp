@@ -1,0 +1,28 @@
+// How a client finds out that the whole cluster has gone back to an older state. No node can, if every disk
+// did.
+#pragma once
+
+#include "base/clock.hpp"
+#include "base/ids.hpp"
+
+namespace cairn::commit {
+
+/// How far the catalog had come when a coordinator told a client something.
+struct HighWater {
+  Incarnation incarnation = 0;
+  std::uint64_t coordinator = 0;  ///< Random for each term. Terms themselves repeat after a roll-back.
+  std::uint64_t revisions = 0;    ///< Of all versions: it rises with each commit, mark, loss and prune.
+  /// These tell the latest commit from any that a cluster makes after a roll-back.
+  TxnId last_commit = TxnId::none;
+  Millis decided{0};
+
+  bool operator==(const HighWater&) const = default;
+};
+
+struct CoordinatorState;
+
+HighWater high_water(const CoordinatorState& state);
+/// Throws Lost if the catalog lacks some of what it had then, and no recovery has accepted that since.
+void check_reached(const CoordinatorState& state, const HighWater& seen);
+
+}  // namespace cairn::commit
