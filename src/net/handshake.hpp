@@ -9,7 +9,7 @@
 
 namespace cairn::net {
 
-constexpr std::uint32_t protocol_version = 2;
+constexpr std::uint32_t protocol_version = 3;
 
 enum class Role : std::uint8_t { client, server };
 

@@ -53,6 +53,11 @@ TEST_F(BadClient, NothingButASmallHandshakeIsTakenFromAStranger) {
   newer.connect(address);
   newer.greet(Handshake(Role::client, own, anywhere, 77).hello());
   newer.expect_goodbye(Errc::refused, "client speaks protocol version 77");
+  // 0.2.0 draws the names of its segments at random, and keeps its catalog elsewhere.
+  RawPeer older;
+  older.connect(address);
+  older.greet(Handshake(Role::client, own, anywhere, 2).hello());
+  older.expect_goodbye(Errc::refused, "client speaks protocol version 2");
   EXPECT_EQ(kept.size() + closed.size(), 0U);
 }
 
