@@ -61,7 +61,7 @@ def test_a_node_with_an_old_disk_catches_up(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
 @pytest.mark.parametrize("lagging", [1, 2])
-def test_the_case_in_which_plain_etcd_loses_a_commit(cluster: Cluster, lagging: int, disk: str) -> None:
+def test_a_commit_that_a_plain_majority_would_lose(cluster: Cluster, lagging: int, disk: str) -> None:
     """Some members lag. Of those with the commit, one forgets it and the others die."""
     put(cluster, "r", 1, 100)
     cluster.wait_healthy()

@@ -1,16 +1,12 @@
 """Whatever a later release may store is refused by name, and left as it is."""
 
-import base64
 import contextlib
-import http.client
-import json
-import ssl
 import struct
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from catalog_store import change_store, records_in, store_file
 from faults.cluster import Cluster, wait_for
 from support import INVALID, REFUSED, UNAVAILABLE, Start, check, drain_held, put, put_cold, shard_files
 
@@ -93,6 +89,15 @@ def newer_shard(file: Path) -> bytearray:
     return bytearray(a ^ b for a, b in zip(header, mask)) + data[64:]
 
 
+def newer_store(file: Path) -> bytes:
+    change_store(file)  # This folds SQLite's log into the file.
+    before = file.read_bytes()
+    change_store(file, store_format=99)
+    newer = file.read_bytes()
+    file.write_bytes(before)
+    return newer
+
+
 def test_in_the_archive(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, 100)
     archive = next((cluster.dir / "archive").rglob("log")).parent
@@ -128,11 +133,9 @@ def test_in_a_nodes_folder(cluster: Cluster) -> None:
     def refusal(code: int = REFUSED) -> str:
         return cluster.run("node", "--config", config, "--node", 0, code=code).err
 
-    shards, memory = shard_files(cluster, 0)[0], folder / "catalog" / "memory"
-    after_length = next(at for at, byte in enumerate(memory.read_bytes()) if byte < 0x80) + 1
+    shards, store = shard_files(cluster, 0)[0], store_file(folder)
     for file, newer in [(shards, newer_shard(shards)), (testimony, newer_sealed(testimony)),
-                        (folder / "map", newer_sealed(folder / "map")),
-                        (memory, with_byte(memory.read_bytes(), after_length, 99))]:
+                        (folder / "map", newer_sealed(folder / "map")), (store, newer_store(store))]:
         with changed(file, newer):
             assert "upgrade" in refusal()
     marker = shards.with_name("format-99")
@@ -145,28 +148,33 @@ def test_in_a_nodes_folder(cluster: Cluster) -> None:
     cluster.wait_healthy()
 
 
-def put_in_catalog(cluster: Cluster, key: str, value: bytes) -> None:
-    """Writes as a later release's node 0 would, with that node's certificate."""
-    node = tomllib.loads((cluster.dir / "cluster.toml").read_text())["node"][0]
-    folder = cluster.node_dir(0) / "catalog"
-    context = ssl.create_default_context(cafile=folder / "authority.pem")
-    context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
-    body = {"key": base64.b64encode(key.encode()).decode(), "value": base64.b64encode(value).decode()}
-    member = http.client.HTTPSConnection("127.0.0.1", node["catalog_client_port"], context=context)
-    with contextlib.closing(member):
-        member.request("POST", "/v3/kv/put", json.dumps(body))
-        assert member.getresponse().status == 200
-
-
-@pytest.mark.parametrize("key, value", [("r/run/r", b"\x63"), ("r/novelty", b"\x01"), ("head", b"\x01\x63")],
-                         ids=["record", "key", "layout"])
-def test_in_the_catalog(cluster: Cluster, key: str, value: bytes) -> None:
+def stopped_stores(cluster: Cluster) -> list[Path]:
     put(cluster, "r", 1, 100)
     cluster.run("persist", "r", 1)
-    put_in_catalog(cluster, key, value)
+    cluster.wait_healthy()
     cluster.kill(0, 1, 2, 3)
+    return [store_file(cluster.node_dir(node)) for node in range(4)]
+
+
+@pytest.mark.parametrize("key, value", [(b"run/r", b"\x63"), (b"novelty", b"\x01")], ids=["record", "key"])
+def test_in_the_catalog(cluster: Cluster, key: bytes, value: bytes) -> None:
+    stores = stopped_stores(cluster)
+    for store in stores:
+        change_store(store, {key: value})
     cluster.up("--timeout", "1s", code=None)
     cluster.wait_status("the reason", lambda status: "upgrade" in str(status["problems"]))
     cluster.run("newest", "r", "--timeout", "1s", code=UNAVAILABLE)
     # Replacing the catalog would lose what only a later release can read.
     assert "upgrade" in cluster.run("recover", "--yes", code=REFUSED).err
+    cluster.kill(0, 1, 2, 3)
+    assert [records_in(store)[key] for store in stores] == [value] * 4
+
+
+def test_the_catalogs_layout(cluster: Cluster) -> None:
+    stores, config = stopped_stores(cluster), cluster.dir / "cluster.toml"
+    with contextlib.ExitStack() as changes:
+        for node, store in enumerate(stores):
+            changes.enter_context(changed(store, newer_store(store)))
+            assert "upgrade" in cluster.run("node", "--config", config, "--node", node, code=REFUSED).err
+    cluster.up()
+    check(cluster, "r", 1, 100)
