@@ -8,7 +8,6 @@ import argparse
 import contextlib
 import json
 import os
-import shutil
 import signal
 import subprocess
 import tempfile
@@ -54,7 +53,7 @@ class Cluster:
         return json.loads(output.splitlines()[-1])
 
     def of_nodes(self, name: str) -> list[str]:
-        """A file from /proc for each node, without its etcd."""
+        """A file from /proc for each node."""
         return [Path("/proc", pid.read_text().strip(), name).read_text()
                 for pid in self.folder.glob("node-*.pid")]
 
@@ -178,7 +177,8 @@ def library(options: argparse.Namespace) -> Figures:
 def commands(options: argparse.Namespace) -> Figures:
     """On copies of a program, which the codec was not made for."""
     figures = {}
-    sample = Path(shutil.which("etcd") or "/usr/bin/etcd").read_bytes()
+    compiler = subprocess.check_output(["g++", "-print-prog-name=cc1plus"], text=True)
+    sample = Path(compiler.strip()).read_bytes()
     with local_cluster(options, 6) as cluster:
         file = cluster.folder.parent / "input"
         for run, size in ("small", 1000), ("large", options.bytes):

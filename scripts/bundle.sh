@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Packs the installation, etcd, and every shared library but the C library. Run it as `make bundle`.
+# Packs the installation and every shared library but the C library. Run it as `make bundle`.
 set -euo pipefail
 build=${CAIRN_BUILD:-build}
 stage=$(mktemp -d)
@@ -7,7 +7,6 @@ trap 'rm -rf "$stage"' EXIT
 root=$stage/cairn
 
 DESTDIR='' cmake --install "$build" --prefix "$root" --strip >/dev/null
-install -m 755 "$(command -v etcd)" "$root/bin/etcd"
 mkdir -p "$root/lib/cairn" "$root/share/licenses"
 mapfile -t ours < <(find "$root/bin" "$root/lib" -maxdepth 1 -type f \( -name 'cairn*' -path '*/bin/*' -o -name '*.so*' \))
 
@@ -17,11 +16,10 @@ add_license() {
   package=$(dpkg-query -S "*/$(basename "$(dirname "$1")")/$(basename "$1")" | sed -n '1s/:.*//p')
   cp "/usr/share/doc/$package/copyright" "$root/share/licenses/$package"
 }
-add_license "$(realpath "$(command -v etcd)")"
 cp -r /usr/share/common-licenses "$root/share/licenses/"
 
 # The C library must be the host's own, as it goes with the host's loader and name services.
-LD_LIBRARY_PATH=$root/lib ldd "${ours[@]}" "$root/bin/etcd" |
+LD_LIBRARY_PATH=$root/lib ldd "${ours[@]}" |
   awk '$2 == "=>" && $1 !~ /^(lib(c|m|dl|rt|pthread|resolv)\.so|libcairn|cairn-)/ { print $3 }' | sort -u |
   while read -r library; do
     cp "$library" "$root/lib/cairn/"

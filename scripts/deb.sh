@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Packs the installation and etcd as a Debian package, in the folder given or the build's. Run it as `make deb`.
+# Packs the installation as a Debian package, in the folder given or the build's. Run it as `make deb`.
 set -euo pipefail
 CAIRN_BUILD=$(realpath "${CAIRN_BUILD:-build}")
 export CAIRN_BUILD

@@ -24,13 +24,11 @@ if ((EUID != 0)); then
   as_root=(sudo)
 fi
 
-# Nodes start their own etcd, and tests their own Prometheus. The packages' services would be open to every user.
-for package in etcd-server prometheus; do
-  [[ " ${missing[*]} " == *" $package "* && -d /run/systemd/system ]] || continue
-  service=${package%-server}.service
-  echo "Masking $service, which Cairn does not use. To undo: systemctl unmask $service" >&2
-  "${as_root[@]}" systemctl mask "$service"
-done
+# Tests start their own Prometheus. The package's service would be open to every user.
+if [[ " ${missing[*]} " == *" prometheus "* && -d /run/systemd/system ]]; then
+  echo "Masking prometheus.service, which Cairn does not use. To undo: systemctl unmask prometheus.service" >&2
+  "${as_root[@]}" systemctl mask prometheus.service
+fi
 "${as_root[@]}" apt-get update -q
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
   apt-get install -qy --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"

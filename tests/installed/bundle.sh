@@ -21,6 +21,10 @@ if find cairn/bin cairn/lib -maxdepth 2 -type f \( -path '*/bin/*' -o -name '*.s
   exit 1
 fi
 
+echo "== It holds no program but its own, and SQLite comes with its licence"
+diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-object-service)
+ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite3-0
+
 echo "== It runs the main job"
 "${bare[@]}" cairn/bin/cairn up cluster --nodes 4 --capacity 256MiB
 "${bare[@]}" cairn/bin/cairn bench --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'

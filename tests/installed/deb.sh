@@ -9,8 +9,10 @@ dpkg-deb --raw-extract cairn_*.deb root
 echo "== It follows Debian's policy"
 lintian --fail-on error,warning cairn_*.deb
 
-echo "== It needs no etcd service, and neither starts nor enables its own"
-if dpkg-deb --field cairn_*.deb Depends Recommends | grep etcd || grep -E 'invoke.* (re)?start' root/DEBIAN/postinst; then
+echo "== It takes SQLite from Debian, holds no program but its own, and starts nothing"
+dpkg-deb --field cairn_*.deb Depends | grep -o libsqlite3-0
+if find root/usr -type f -executable ! -name 'cairn*' | grep . || dpkg-deb --field cairn_*.deb | grep etcd ||
+  grep -E 'invoke.* (re)?start' root/DEBIAN/postinst; then
   exit 1
 fi
 
@@ -18,7 +20,7 @@ echo "== systemd has no complaint about the unit"
 sed "s|^ExecStart=|&$PWD/root|" root/lib/systemd/system/cairn-node.service >cairn-node.service
 systemd-analyze verify --man=no --recursive-errors=no ./cairn-node.service
 
-echo "== It runs the main job, with its own etcd"
+echo "== It runs the main job"
 env -i PATH=/nonexistent root/usr/bin/cairn up cluster --nodes 4 --capacity 256MiB
 root/usr/bin/cairn bench --config cluster/client.toml --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'
 
