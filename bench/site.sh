@@ -53,7 +53,6 @@ mkdir -p "$folder"
   IFS=, read -ra hosts <<<"$buffers"
   for i in "${!hosts[@]}"; do
     printf '[[node]]\naddress = "%s:7420"\nfolder = "node-%d"\ncapacity = "%s"\n' "${hosts[i]}" "$i" "$capacity"
-    printf 'catalog_peer_port = 7421\ncatalog_client_port = 7422\n'
   done
 } >"$folder/cluster.toml"
 

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t min_secret_bytes = 16;
 constexpr std::uint64_t min_node_memory_bytes = 32 * MiB;
 constexpr std::string_view retired_word = "retired";
+constexpr int http_port_offset = 3;
 
 void check_node_count(const ConfigTable& table, std::string_view key, std::size_t count) {
   if (count >= limits::min_nodes && count <= limits::nodes) return;
@@ -36,9 +37,9 @@ Millis read_silence(const ConfigTable& table, std::string_view key, Millis fallb
   return duration;
 }
 
-std::uint16_t read_port(const ConfigTable& table, std::string_view key, std::uint64_t fallback) {
-  const std::uint64_t port = table.number(key, fallback);
-  if (port == 0 || port > 65535) table.reject(key, fmt::format("a port is from 1 to 65535, not {}", port));
+std::uint16_t read_http_port(const ConfigTable& table) {
+  const std::uint64_t port = table.number("http_port");
+  if (port > 65535) table.reject("http_port", fmt::format("a port is from 1 to 65535, not {}", port));
   return static_cast<std::uint16_t>(port);
 }
 
@@ -52,10 +53,7 @@ NodeConfig read_node(const ConfigTable& table) {
   } catch (const Invalid& error) {
     table.reject("address", error.what());
   }
-  node.catalog_peer_port = read_port(table, "catalog_peer_port", node.address.port + 1);
-  node.catalog_client_port = read_port(table, "catalog_client_port", node.address.port + 2);
-  if (table.has("http_port"))
-    node.http_port = table.number("http_port") == 0 ? 0 : read_port(table, "http_port", 0);
+  if (table.has("http_port")) node.http_port = read_http_port(table);
   node.folder = table.path("folder");
   if (table.has("disks")) node.disks = table.paths("disks");
   node.capacity_bytes = read_size(
@@ -66,13 +64,32 @@ NodeConfig read_node(const ConfigTable& table) {
   return node;
 }
 
+/// Up to 0.2.0 a node had two ports for the catalog, and no page where one of those lay.
+void keep_pages_off_former_ports(const std::vector<ConfigTable>& tables, std::vector<NodeConfig>& nodes) {
+  std::set<std::pair<std::string, std::uint64_t>> former;
+  bool named = false;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    std::uint64_t usual = nodes[i].address.port;
+    for (const std::string_view key : {"catalog_peer_port", "catalog_client_port"}) {
+      named = named || tables[i].has(key);
+      if (!nodes[i].retired) former.emplace(nodes[i].address.host, tables[i].number(key, ++usual));
+    }
+  }
+  for (NodeConfig& node : nodes) {
+    if (named && !node.http_port &&
+        former.contains({node.address.host, node.address.port + http_port_offset}))
+      node.http_port = 0;
+  }
+}
+
 std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
   std::vector<NodeConfig> nodes;
   std::set<Address> ports;
   std::set<std::pair<std::string, std::filesystem::path>> folders;
   std::set<std::pair<std::string, std::filesystem::path>> disks;
   std::map<std::string, std::string> racks;
-  for (const ConfigTable& table : top.tables("node")) {
+  const std::vector<ConfigTable> tables = top.tables("node");
+  for (const ConfigTable& table : tables) {
     const NodeConfig& node = nodes.emplace_back(read_node(table));
     if (node.retired) continue;
     const auto claim = [&](std::string_view key, std::uint16_t port) {
@@ -80,8 +97,6 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
       if (!ports.insert(address).second) table.reject(key, to_string(address) + " is used twice");
     };
     claim("address", node.address.port);
-    claim("catalog_peer_port", node.catalog_peer_port);
-    claim("catalog_client_port", node.catalog_client_port);
     if (node.http_port > 0) claim("http_port", *node.http_port);
     if (!folders.emplace(node.address.host, (node.folder / "").lexically_normal()).second) {
       table.reject("folder", "another node on this host has the same folder");
@@ -94,6 +109,7 @@ std::vector<NodeConfig> read_nodes(const ConfigTable& top) {
       table.reject("rack", "another node on this host is in another rack");
   }
   check_node_count(top, "node", active_nodes(membership_of(nodes)).size());
+  keep_pages_off_former_ports(tables, nodes);
   return nodes;
 }
 
@@ -197,11 +213,10 @@ Address parse_address(std::string_view text, std::uint16_t default_port) {
 
 std::uint16_t ClusterConfig::http_port_of(std::size_t node) const {
   const NodeConfig& own = nodes.at(node);
-  const int usual = own.address.port + 3;
+  const int usual = own.address.port + http_port_offset;
   const auto takes_it = [&](const NodeConfig& other) {
     return !other.retired && other.address.host == own.address.host &&
-           (other.address.port == usual || other.catalog_peer_port == usual ||
-            other.catalog_client_port == usual || other.http_port == usual);
+           (other.address.port == usual || other.http_port == usual);
   };
   return own.http_port.value_or(usual > 65535 || std::ranges::any_of(nodes, takes_it) ? 0 : usual);
 }
@@ -262,11 +277,9 @@ std::string to_toml(const std::vector<Address>& nodes) {
 }
 
 std::string to_toml(const NodeConfig& node) {
-  std::string text = fmt::format(
-      "[[node]]\n{}address = {}\ncatalog_peer_port = {}\ncatalog_client_port = {}\nfolder = {}\n"
-      "capacity = \"{}\"\n",
-      node.retired ? "retired = true\n" : "", toml_string(to_string(node.address)), node.catalog_peer_port,
-      node.catalog_client_port, toml_string(node.folder.string()), exact_size(node.capacity_bytes));
+  std::string text = fmt::format("[[node]]\n{}address = {}\nfolder = {}\ncapacity = \"{}\"\n",
+                                 node.retired ? "retired = true\n" : "", toml_string(to_string(node.address)),
+                                 toml_string(node.folder.string()), exact_size(node.capacity_bytes));
   std::string disks;
   for (const auto& disk : node.disks) disks += (disks.empty() ? "" : ", ") + toml_string(disk.string());
   if (!disks.empty()) text += fmt::format("disks = [{}]\n", disks);

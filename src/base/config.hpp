@@ -46,8 +46,6 @@ struct ClientConfig {
 
 struct NodeConfig {
   Address address;
-  std::uint16_t catalog_peer_port = 0;
-  std::uint16_t catalog_client_port = 0;
   std::filesystem::path folder;  ///< Absolute once loaded.
   std::uint64_t capacity_bytes = 0;
   std::vector<std::filesystem::path> disks;  ///< Where its shards go. If there are none, in its folder.

@@ -16,12 +16,10 @@ std::vector<NodeId> nodes_before(const Membership& members, Tenure limit) {
 }  // namespace
 
 NodeRecord record_of(const NodeConfig& node) {
-  return {node.address,
-          node.catalog_peer_port,
-          node.catalog_client_port,
-          node.host.empty() ? node.address.host : node.host,
-          node.rack,
-          node.retired ? Tenure::retired : Tenure::active};
+  return {.address = node.address,
+          .host = node.host.empty() ? node.address.host : node.host,
+          .rack = node.rack,
+          .tenure = node.retired ? Tenure::retired : Tenure::active};
 }
 
 Membership membership_of(const std::vector<NodeConfig>& nodes) {
@@ -66,10 +64,8 @@ void AddressBook::learn(const Membership& recorded, Edition edition) {
   known.resize(std::max(known.size(), recorded.size()));
   for (NodeId node = 0; node < recorded.size(); ++node) {
     known[node] = recorded[node];
-    if (node >= configured_.size() || configured_[node].retired()) continue;
-    known[node].address = configured_[node].address;
-    known[node].catalog_peer_port = configured_[node].catalog_peer_port;
-    known[node].catalog_client_port = configured_[node].catalog_client_port;
+    if (node < configured_.size() && !configured_[node].retired())
+      known[node].address = configured_[node].address;
   }
   known_ = std::make_shared<Membership>(std::move(known));
 }

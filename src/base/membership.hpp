@@ -18,11 +18,15 @@ enum class Tenure : std::uint8_t {
   retired,  ///< Nothing depends on it.
 };
 
+/// Holds the place of a port that records of 0.2.0 have. Its value makes no difference.
+enum class FormerPort : std::uint16_t {};
+constexpr bool operator==(FormerPort, FormerPort) { return true; }
+
 /// Stored in the catalog: see base/serial.hpp before changing it.
 struct NodeRecord {
   Address address;
-  std::uint16_t catalog_peer_port = 0;
-  std::uint16_t catalog_client_port = 0;
+  FormerPort former_peer_port{};
+  FormerPort former_client_port{};
   std::string host;
   std::string rack;
   Tenure tenure = Tenure::active;

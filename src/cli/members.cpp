@@ -27,9 +27,9 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
   const NodeId model = replaces.value_or(active_nodes(membership_of(config.nodes)).back());
   const NodeConfig& like = config.nodes[model];
   const NodeId number = config.nodes.size();
-  NodeConfig node = new_node(parse_address(*arguments.text("ADDRESS"), like.address.port),
-                             renumbered(like.folder, model, number),
-                             arguments.size("--capacity").value_or(like.capacity_bytes));
+  NodeConfig node{parse_address(*arguments.text("ADDRESS"), like.address.port),
+                  renumbered(like.folder, model, number),
+                  arguments.size("--capacity").value_or(like.capacity_bytes)};
   for (const fs::path& disk : like.disks) node.disks.push_back(renumbered(disk, model, number));
   set_folders(arguments, number, node);
   if (like.http_port == 0) node.http_port = 0;

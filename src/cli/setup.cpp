@@ -60,15 +60,6 @@ std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes) {
   return total_bytes / nodes;
 }
 
-NodeConfig new_node(const Address& address, const std::filesystem::path& folder,
-                    std::uint64_t capacity_bytes) {
-  if (address.port + ports_per_node > 65536) {
-    fail(Errc::invalid, "a node needs {} ports in a row, so {} is too high", ports_per_node, address.port);
-  }
-  return {address, static_cast<std::uint16_t>(address.port + 1), static_cast<std::uint16_t>(address.port + 2),
-          folder, capacity_bytes};
-}
-
 void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node) {
   const auto own = [number](std::string_view flag, const std::filesystem::path& path) {
     if (!path.is_absolute())

@@ -7,9 +7,6 @@
 
 namespace cairn::cli {
 
-/// A node listens on its own port, on the next two for its catalog member, and on one more for its page.
-constexpr std::uint32_t ports_per_node = 4;
-
 /// `own`, then the parameters that new_cluster reads besides --archive.
 std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own);
 
@@ -18,8 +15,6 @@ ClusterConfig new_cluster(const Arguments& arguments);
 
 /// Each node's part of the whole buffer. Throws Invalid if the count or that part is outside the limits.
 std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes);
-NodeConfig new_node(const Address& address, const std::filesystem::path& folder,
-                    std::uint64_t capacity_bytes);
 /// Sets what --folder and --disk say, if they are given. A new folder alone leaves it no other disks.
 void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node);
 

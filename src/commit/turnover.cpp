@@ -26,15 +26,6 @@ const NodeRecord& known_node(const Membership& members, NodeId node) {
   return members[node];
 }
 
-bool share_a_port(const NodeRecord& a, const NodeRecord& b) {
-  const auto ports = [](const NodeRecord& node) {
-    return std::array{node.address.port, node.catalog_peer_port, node.catalog_client_port};
-  };
-  return a.address.host == b.address.host && std::ranges::any_of(ports(a), [&](std::uint16_t port) {
-           return std::ranges::count(ports(b), port) > 0;
-         });
-}
-
 // A successor that has never come up does not count, since the node that it replaces will then stay.
 std::size_t lasting_nodes(const Membership& members) {
   return std::ranges::count_if(members, [&](const NodeRecord& node) {
@@ -80,7 +71,7 @@ void enlist(CoordinatorState& state, const query::Enlist& order) {
     return;
   }
   for (const NodeId other : present_nodes(members)) {
-    if (share_a_port(members[other], node)) {
+    if (members[other].address == node.address) {
       fail(Errc::refused, "node {} has the address {}; to give it new hardware, just start it there", other,
            to_string(members[other].address));
     }

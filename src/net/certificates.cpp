@@ -15,7 +15,6 @@ using Memory = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
 void check(bool ok) { check_openssl(ok, "cannot set up TLS"); }
 
-/// It has no common name, which etcd would take for a user's.
 Certificate draft(std::string_view unit, long serial, EVP_PKEY* key) {
   Certificate made(X509_new(), X509_free);
   check(made && X509_set_version(made.get(), X509_VERSION_3) == 1 &&
@@ -40,10 +39,9 @@ void sign(const Certificate& certificate, const Certificate& issuer, EVP_PKEY* i
         X509_sign(certificate.get(), issuer_key, nullptr) > 0);
 }
 
-template <class Write>
-std::string pem(Write write) {
+std::string pem(const Certificate& certificate) {
   const Memory memory(BIO_new(BIO_s_mem()), BIO_free);
-  check(memory && write(memory.get()) == 1);
+  check(memory && PEM_write_bio_X509(memory.get(), certificate.get()) == 1);
   char* data = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &data);
   return {data, static_cast<std::size_t>(size)};
@@ -75,29 +73,21 @@ int has_key(X509_STORE_CTX* chain, void* key) {
 
 }  // namespace
 
-Pem certify(const std::string& name, EVP_PKEY* authority_key, EVP_PKEY* key, const std::string& host,
-            long serial) {
-  const Certificate authority = draft(name + " authority", 1, authority_key);
+Pem node_certificate(const std::string& cluster_secret, const std::string& host) {
+  const SigningKey authority_key = SigningKey::derive(cluster_secret, "cairn authority");
+  const Certificate authority = draft("cairn cluster authority", 1, authority_key.get());
   extend(authority, NID_basic_constraints, "critical,CA:TRUE");
   extend(authority, NID_key_usage, "critical,keyCertSign");
-  sign(authority, authority, authority_key);
+  sign(authority, authority, authority_key.get());
 
-  const Certificate certificate = draft(name + " member", serial, key);
-  extend(certificate, NID_key_usage, "critical,digitalSignature");
-  extend(certificate, NID_ext_key_usage, "serverAuth,clientAuth");
-  extend(certificate, NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host);
-  sign(certificate, authority, authority_key);
-
-  return {pem([&](BIO* out) { return PEM_write_bio_X509(out, authority.get()); }),
-          pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }), pem([&](BIO* out) {
-            return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr);
-          })};
-}
-
-Pem node_certificate(const std::string& cluster_secret, const std::string& host) {
   // These signatures differ each time, and browsers refuse two certificates with one serial number.
-  return certify("cairn cluster", SigningKey::derive(cluster_secret, "cairn authority").get(),
-                 node_key(cluster_secret).get(), host, static_cast<long>(random_u64() >> 2) + 2);
+  const long serial = static_cast<long>(random_u64() >> 2) + 2;
+  const Certificate certificate = draft("cairn cluster member", serial, node_key(cluster_secret).get());
+  extend(certificate, NID_key_usage, "critical,digitalSignature");
+  extend(certificate, NID_ext_key_usage, "serverAuth");
+  extend(certificate, NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host);
+  sign(certificate, authority, authority_key.get());
+  return {pem(authority), pem(certificate)};
 }
 
 TlsContext server_context(const std::string& cluster_secret, const std::string& host) {

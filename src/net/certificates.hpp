@@ -8,13 +8,8 @@ namespace cairn::net {
 /// PEM text.
 struct Pem {
   std::string authority;
-  std::string certificate;  ///< For use as a server on the host, and as a client.
-  std::string key;
+  std::string certificate;
 };
-
-/// `name` tells the authority and its certificates from others.
-Pem certify(const std::string& name, EVP_PKEY* authority_key, EVP_PKEY* key, const std::string& host,
-            long serial = 2);
 
 /// What a node shows. Cairn's clients know its key; other programs can trust the authority.
 Pem node_certificate(const std::string& cluster_secret, const std::string& host);

@@ -171,7 +171,7 @@ def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:
     put(cluster, "r", 1, MiB)
     cluster.run("persist", "r", 1)
     ports = listening_ports(cluster)
-    assert len(ports) > 3 * 4
+    assert len(ports) == 2 * 4 + 1, "each node's own and its page's, and the archive's"
     for port in ports:
         for request in ("GET /", "GET /metrics", "GET /status.json", "GET /health", "GET /debug/vars",
                         "POST /v3/kv/range", "POST /v3/kv/deleterange", "GET /members", "GET /cairn",
@@ -222,5 +222,5 @@ def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:
     assert len(set(secrets)) == 4
     assert not [text for text in seen for secret in secrets if secret in text]
 
-    private = [cluster.dir, *cluster.dir.iterdir(), *cluster.dir.rglob("*.pem")]
+    private = [cluster.dir, *cluster.dir.iterdir(), *cluster.dir.glob("node-*/catalog")]
     assert not [path for path in private if path.stat().st_mode & 0o077]

@@ -167,7 +167,7 @@ class Cluster:
         return int(self.pid_file(node).read_text())
 
     def kill(self, *nodes: int | str) -> None:
-        """Kills them all at once, with their catalog members, and waits until they are gone."""
+        """Kills them all at once, and waits until they are gone."""
         groups = [self.group(node) for node in nodes]
         for group in groups:
             with contextlib.suppress(ProcessLookupError):

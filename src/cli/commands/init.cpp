@@ -34,16 +34,11 @@ std::vector<NodeConfig> nodes_of(const Arguments& arguments) {
   for (const std::string& host : hosts) {
     const Address address = parse_address(host, port);
     const NodeId number = nodes.size();
-    NodeConfig& node = nodes.emplace_back(new_node(address, {}, capacity));
+    NodeConfig& node = nodes.emplace_back(NodeConfig{.address = address, .capacity_bytes = capacity});
     set_folders(arguments, number, node);
     if (!racks.empty()) node.rack = racks[number];
-    // A node can do without its page.
-    constexpr std::uint32_t needed = ports_per_node - 1;
-    for (std::uint32_t i = 0; i < needed; ++i) {
-      if (taken.insert({address.host, static_cast<std::uint16_t>(address.port + i)}).second) continue;
-      fail(Errc::invalid, "two nodes on {} would share a port; write them as HOST:PORT, {} ports apart",
-           address.host, needed);
-    }
+    if (!taken.insert(address).second)
+      fail(Errc::invalid, "two nodes on {} would share a port; write them as HOST:PORT", address.host);
   }
   return nodes;
 }
@@ -80,7 +75,7 @@ Command init_command() {
           with_setup_parameters(
               {{"[DIR]", "Where to write cluster.toml and client.toml [.]"},
                {"--hosts LIST...", "At least 4 of HOST or HOST:PORT, between commas, spaces or lines"},
-               {"--port PORT", "A node listens on this port and the next three [7420]"},
+               {"--port PORT", "A node listens on this port, and its page on the third after it [7420]"},
                {"--folder PATH", "On each host's fast disk; node I stores in PATH/node-I"},
                {"--disk PATH...", "Its shards go to PATH/node-I instead; once for each disk"},
                {"--racks LIST...", "Each host's rack, in the same order"},

@@ -1,7 +1,7 @@
 #include "cli/local/resize.hpp"
 
+#include "cli/local/settings.hpp"
 #include "cli/members.hpp"
-#include "cli/setup.hpp"
 
 namespace cairn::cli::local {
 
@@ -15,9 +15,7 @@ bool change_nodes(const Folder& folder, std::optional<std::uint64_t> nodes, Port
 
   const std::vector<NodeConfig> listed = load_cluster_config(folder.cluster_file()).nodes;
   for (std::size_t added = 0; active.size() + added < wanted; ++added) {
-    const NodeConfig& like = listed.at(active.back());
-    const Address address{like.address.host, ports.claim(ports_per_node)};
-    members.add(new_node(address, Folder::node_name(listed.size() + added), like.capacity_bytes),
+    members.add(new_node(listed.size() + added, listed.at(active.back()).capacity_bytes, ports),
                 std::nullopt);
   }
   for (NodeId node = 0; node < listed.size(); ++node) {

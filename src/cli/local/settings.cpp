@@ -15,14 +15,15 @@ constexpr const char* loopback = "127.0.0.1";
 /// Nodes that stay keep their ports. Folders are relative, so that the cluster's folder can move.
 void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes, Ports& ports) {
   const std::uint64_t capacity = node_capacity(total_bytes, count);
-  const std::size_t kept = std::min(count, config.nodes.size());
-  std::uint16_t port = count > kept ? ports.claim((count - kept) * ports_per_node) : 0;
-  config.nodes.resize(count);
-  for (NodeId node = 0; node < count; ++node) {
-    const Address address = node < kept ? config.nodes[node].address
-                                        : Address{loopback, std::exchange(port, port + ports_per_node)};
-    config.nodes[node] = new_node(address, Folder::node_name(node), capacity);
+  config.nodes.resize(std::min(count, config.nodes.size()));
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    NodeConfig& kept = config.nodes[node];
+    kept = {.address = kept.address,
+            .folder = Folder::node_name(node),
+            .capacity_bytes = capacity,
+            .http_port = kept.http_port};
   }
+  while (config.nodes.size() < count) config.nodes.push_back(new_node(config.nodes.size(), capacity, ports));
 }
 
 void save_throttle(const Folder& folder, const Throttle& throttle) {
@@ -104,6 +105,14 @@ Request::Request(const Arguments& arguments)
     fail(Errc::invalid,
          "--archive-rate and --archive-latency are for the local object service, not --archive");
   }
+}
+
+NodeConfig new_node(NodeId number, std::uint64_t capacity_bytes, Ports& ports) {
+  const std::uint16_t port = ports.claim(2);
+  return {.address = {loopback, port},
+          .folder = Folder::node_name(number),
+          .capacity_bytes = capacity_bytes,
+          .http_port = port + 1};
 }
 
 Settings new_settings(const Request& request, Ports& ports) {

@@ -37,6 +37,9 @@ struct Request {
   std::string tls;
 };
 
+/// With a port of its own, and the next for its page.
+NodeConfig new_node(NodeId number, std::uint64_t capacity_bytes, Ports& ports);
+
 /// Chooses ports and secrets, and writes nothing.
 Settings new_settings(const Request& request, Ports& ports);
 void save_settings(const Folder& folder, const Settings& settings);

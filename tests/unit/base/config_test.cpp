@@ -14,6 +14,7 @@ namespace cairn {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -35,7 +36,7 @@ folder = "/nvme"
 capacity = "1GiB"
 [[node]]
 address = "b3:7420"
-catalog_peer_port = 9000
+http_port = 9000
 folder = "/nvme"
 capacity = "1GiB"
 )";
@@ -64,6 +65,28 @@ class Config : public testing::Test {
     return complaint(load_cluster_config, file_with(boost::replace_first_copy(cluster_text, from, to)));
   }
 
+  struct Entry {
+    int port = 0;
+    std::string lines;
+  };
+
+  /// The HTTP ports of these nodes on one host. They must outlast a rewriting of the file.
+  std::vector<int> pages_of(const std::vector<Entry>& nodes) const {
+    std::string text = cluster_text.substr(0, cluster_text.find("[[node]]"));
+    for (const auto& [port, lines] : nodes)
+      text +=
+          fmt::format("[[node]]\naddress = 'h:{0}'\nfolder = '{0}'\ncapacity = '1GB'\n{1}\n", port, lines);
+    const ClusterConfig config = load_cluster_config(file_with(text));
+    EXPECT_THAT(to_toml(config), Not(HasSubstr("catalog")));
+    const ClusterConfig rewritten = load_cluster_config(file_with(to_toml(config)));
+    std::vector<int> pages;
+    for (std::size_t node = 0; node < nodes.size(); ++node) {
+      pages.push_back(config.http_port_of(node));
+      EXPECT_EQ(rewritten.http_port_of(node), pages.back());
+    }
+    return pages;
+  }
+
   fs::path folder_ = fs::temp_directory_path() / ("cairn-config-" + random_token(8));
 };
 
@@ -75,9 +98,26 @@ TEST_F(Config, ReadsValuesAndDefaults) {
   EXPECT_EQ(config.nodes[0].capacity_bytes, 2'000'000'000U);
   EXPECT_EQ(config.nodes[1].capacity_bytes, MiB);
   EXPECT_EQ(config.nodes[2].address, (Address{"fd00::2", 7420}));
-  EXPECT_EQ(config.nodes[2].catalog_peer_port, 7421);
-  EXPECT_EQ(config.nodes[3].catalog_peer_port, 9000);
-  EXPECT_EQ(config.nodes[3].catalog_client_port, 7422);
+  EXPECT_EQ(config.http_port_of(2), 7423);
+  EXPECT_EQ(config.http_port_of(3), 9000);
+}
+
+TEST_F(Config, NodesOnAHostMayHavePortsInARow) {
+  EXPECT_THAT(pages_of({{7420}, {7421}, {7422}, {7423}}), ElementsAre(0, 7424, 7425, 7426));
+}
+
+TEST_F(Config, AFileWithTheCatalogsPortsHasThePagesThatItHad) {
+  const auto written = [](int port) {
+    return Entry{port, fmt::format("catalog_peer_port = {}\ncatalog_client_port = {}", port + 1, port + 2)};
+  };
+  EXPECT_THAT(pages_of({written(100), written(104), written(108), written(112)}),
+              ElementsAre(103, 107, 111, 115));
+  EXPECT_THAT(pages_of({written(100), written(103), written(106), written(109)}), ElementsAre(0, 0, 0, 112));
+  EXPECT_THAT(pages_of({{100, "catalog_client_port = 103"},
+                        {200, "catalog_peer_port = 900\ncatalog_client_port = 901"},
+                        {201},
+                        {300, "catalog_peer_port = 303\nhttp_port = 80"}}),
+              ElementsAre(0, 0, 204, 80));
 }
 
 TEST_F(Config, RelativePathsStartAtTheFile) {
@@ -109,13 +149,14 @@ TEST_F(Config, MistakesNameTheFileAndLine) {
       {"\"disk\"", "\"~/disk\"", "line 7: folder: ~ is not expanded"},
       {"1048576", "1048575", "line 12: capacity: must be at least 1 MiB"},
       {"1048576", "-1", "line 12: capacity: '-1' is not a size"},
-      {"b1:7420", "b0:7421", "line 10: address: b0:7421 is used twice"},
+      {"b1:7420", "b0:7420", "line 10: address: b0:7420 is used twice"},
+      {"9000", "7420", "line 19: http_port: b3:7420 is used twice"},
       {"b3:7420", "b1:8000", "line 20: folder: another node"},
       {"\"disk\"", "\"disk\"\ndisks = [\"/a\", \"/a/\"]", "line 8: disks: /a/ is used twice"},
       {"\"disk\"", "\"disk\"\ndisks = \"/a\"", "line 8: disks: must be a list"},
       {"\"disk\"", "\"disk\"\nretired = 1", "line 8: retired: must be true or false"},
       {"\"disk\"", "\"disk\"\nretired = true", "line 5: node: a cluster has 4 to 1024 nodes, not 3"},
-      {"9000", "70000", "line 19: catalog_peer_port: a port is from 1 to 65535"},
+      {"9000", "70000", "line 19: http_port: a port is from 1 to 65535"},
       {cluster_text.substr(cluster_text.rfind("[[node]]")), "",
        "line 5: node: a cluster has 4 to 1024 nodes"},
       {"secret = \"0123456789abcdef\"", "", "secret is missing"},
