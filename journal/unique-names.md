@@ -30,7 +30,8 @@ The refusal has to fail the writer. Treated as any other failure, the node would
 
 A shard's checksum is made after its parity, so it cannot show wrong parity. For `verify`, a node reads a segment's shards, finds k
 whose frames pass, encodes again and compares. That moves the version once between nodes. Short linear fingerprints of the shards would
-move almost nothing, but would neither check the frames nor give the right bytes.
+move almost nothing, but would neither check the frames nor give the right bytes. An unpersisted GiB on eight nodes takes 1.5 s in place of 0.7
+(medians of three, on a crowded machine).
 
 A wrong shard is forgotten and written again on the same disk, where the newer file wins at a restart. If that write fails, repair
 may use another disk, and a restart can then bring the wrong one back until the next `verify`.
