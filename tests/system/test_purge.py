@@ -207,6 +207,16 @@ def test_a_purged_position_does_not_let_a_superseded_cluster_append(cluster: Clu
     assert not taken.exists()
 
 
+def test_an_idle_cluster_keeps_its_records_through_a_purge(cluster: Cluster, archive: Path) -> None:
+    persist(cluster, "ended", 1)
+    old = ages(archive)
+    persist(cluster, "r", 1)
+    purge(old)
+    wait_mended(cluster)
+    assert cluster.run("newest", "ended", "--archive", archive).text == "1\n"
+    cluster.run("verify", "r", 1, "--archive", archive)
+
+
 def test_a_log_with_only_its_first_entry_left_is_not_new(cluster: Cluster, archive: Path) -> None:
     persist(cluster, "r", 1)
     cluster.kill(0, 1, 2, 3)
@@ -215,9 +225,15 @@ def test_a_log_with_only_its_first_entry_left_is_not_new(cluster: Cluster, archi
     recover_from_archive(cluster)
 
 
-def test_an_emptied_archive_is_used_again_after_init(cluster: Cluster, archive: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize("down", [False, True])
+def test_an_emptied_archive_is_used_again_after_init(cluster: Cluster, archive: Path, tmp_path: Path,
+                                                     down: bool) -> None:
     persist(cluster, "r", 1)
+    if down:
+        cluster.down()
     purge(ages(archive))
+    if down:
+        cluster.up(code=None)
     cluster.wait_status("a problem", lambda status: any("cairn init" in text for text in status["problems"]))
     assert not ages(archive)
     cluster.run("init", tmp_path / "spare", "--hosts", "a,b,c,d", "--folder", "/spare", "--capacity", "1GiB",
