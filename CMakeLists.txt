@@ -36,7 +36,8 @@ cairn_part(commit cairn_format)
 cairn_part(client cairn_commit cairn_net cairn_archive)
 cairn_part(files cairn_client PkgConfig::xxhash)
 cairn_part(monitor cairn_client nlohmann_json::nlohmann_json spdlog::spdlog PkgConfig::prometheus)
-cairn_part(node cairn_monitor cairn_store cairn_catalog)
+cairn_part(upgrade cairn_client cairn_catalog PkgConfig::xxhash)
+cairn_part(node cairn_monitor cairn_store cairn_catalog cairn_upgrade)
 
 # Programs, tests and installation: one file each.
 file(GLOB targets CONFIGURE_DEPENDS cmake/targets/*.cmake)

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "base/serial.hpp"
+#include "base/threads.hpp"
 #include "net/network.hpp"
 
 namespace cairn::net {
@@ -108,5 +109,23 @@ class Router {
  private:
   std::unordered_map<std::uint16_t, decltype(ServerHooks::on_message)> handlers_;
 };
+
+/// Answers a call with what `work` returns or throws, on one of the pool's threads.
+template <class Request, class Work>
+void serve_on(Pool& pool, Router& router, Work work) {
+  router.on_call<Request>([&pool, work = std::move(work)](Request request, Call<Request> call) {
+    pool.run([work, request = std::move(request),
+              reply = std::move(call.reply)] { reply(attempt([&] { return work(request); })); },
+             call.client);
+  });
+}
+
+/// The same for work that does not block.
+template <class Request, class Work>
+void serve_now(Router& router, Work work) {
+  router.on_call<Request>([work = std::move(work)](Request&& request, const Call<Request>& call) {
+    call.reply(work(std::move(request)));
+  });
+}
 
 }  // namespace cairn::net

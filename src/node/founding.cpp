@@ -21,6 +21,14 @@ Incarnation reserve_next_incarnation(archive::Archive& archive, Incarnation last
   return archive::reserve_incarnation(archive, last, {.stop = stop});
 }
 
+std::vector<commit::Testimony> gather_testimonies(Resources& node) {
+  std::vector<commit::Testimony> all;
+  for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
+    if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(all));
+  }
+  return all;
+}
+
 void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,
                    commit::Ledger& ledger, const std::stop_token& stop) {
   if (ledger.cluster().founding == 0) {
@@ -42,9 +50,7 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
 
   // The members come first, since they say whom to ask.
   const Registry::Legacy legacy = registry.gather();
-  for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
-    if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(remains.testimonies));
-  }
+  remains.testimonies = gather_testimonies(node);
   remains.groups = legacy.groups;
   commit::found(ledger, remains, legacy.members);
   catalog.write(ledger.take_changes(), stop);

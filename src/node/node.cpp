@@ -17,6 +17,7 @@
 #include "node/shard_check.hpp"
 #include "node/shared_reads.hpp"
 #include "node/stager.hpp"
+#include "upgrade/import.hpp"
 
 namespace cairn::node {
 namespace {
@@ -201,6 +202,7 @@ class Node {
 
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
   const Descriptor lock = lock_folder(config.nodes.at(self).folder);
+  upgrade::import_old_catalog(config, self);
   Node node(config, self);
   node.start();
   node.run(stop);

@@ -31,7 +31,11 @@ Membership members_for(const std::vector<commit::Group>& groups, const ClusterCo
 
 Office::Office(Resources& node, catalog::Catalog& catalog, RelayHost& relay, Registry& registry,
                net::Router& router)
-    : node_(node), catalog_(catalog), relay_(relay), registry_(registry) {
+    : node_(node),
+      catalog_(catalog),
+      relay_(relay),
+      registry_(registry),
+      old_members_(node.own().folder, node.links(), router) {
   router.on_notice<commit::Batch>([this](commit::Batch batch, const std::shared_ptr<net::Peer>& peer) {
     if (const auto held = term()) held->receive(std::move(batch), peer);
   });
@@ -118,12 +122,13 @@ void Office::find_coordinator() {
 void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
   const bool cold_start = relay_.contact().coordinator.term == 0;
   commit::Ledger ledger = [&] {
-    const catalog::Records records = catalog_.load(stop);
+    catalog::Records records = catalog_.load(stop);
     monitor::log_event(spdlog::level::info, "failover",
                        {{"term", claim.term},
                         {"previous", monitor::or_null(claim.predecessor)},
                         {"records", records.size()}});
     metrics_.count_term();
+    old_members_.run(records, catalog_, [this] { return gather_testimonies(node_); }, stop);
     return commit::Ledger(records);
   }();
   const bool founded = ledger.cluster().founded;

@@ -5,6 +5,7 @@
 #include "catalog/catalog.hpp"
 #include "node/relay_host.hpp"
 #include "node/term.hpp"
+#include "upgrade/comparison.hpp"
 
 namespace cairn::node {
 
@@ -16,7 +17,10 @@ class Office {
   void start() {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
-  void stop() { thread_ = {}; }
+  void stop() {
+    thread_ = {};
+    old_members_.stop();
+  }
 
   /// Has another node take the role, if this one holds it. Waits a second or so at most.
   void hand_over();
@@ -29,6 +33,7 @@ class Office {
   void disconnected(std::uint64_t peer);
   /// Why this node is out of touch with a coordinator, as far as it knows.
   std::string problem() const;
+  std::string notice() const { return old_members_.notice(); }
   const monitor::Metrics& metrics() const { return metrics_; }
 
  private:
@@ -42,6 +47,7 @@ class Office {
   catalog::Catalog& catalog_;
   RelayHost& relay_;
   Registry& registry_;
+  upgrade::Comparison old_members_;
   monitor::Metrics metrics_;
 
   mutable std::mutex mutex_;

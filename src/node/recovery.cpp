@@ -5,6 +5,7 @@
 #include "commit/ledger.hpp"
 #include "node/founding.hpp"
 #include "node/unreadable.hpp"
+#include "upgrade/pending.hpp"
 
 namespace cairn::node {
 namespace {
@@ -18,7 +19,11 @@ constexpr Millis founding_wait = 10min;
 
 /// Throws Refused if only a later release can read the catalog, which is then not lost.
 void check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
-  const auto read = attempt([&] { return commit::Ledger(catalog.peek(stop)), Done{}; });
+  const auto read = attempt([&] {
+    catalog::Records records = catalog.peek(stop);
+    records.erase(std::string(upgrade::pending_key));
+    const commit::Ledger readable(records);
+  });
   if (read.code() == Errc::refused)
     fail(Errc::refused, "the catalog is left as it is: {}", read.failure().message);
 }

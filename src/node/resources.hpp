@@ -46,22 +46,4 @@ struct Resources {
 
 using client::object_name;
 
-/// Answers a call with what `work` returns or throws, on one of the pool's threads.
-template <class Request, class Work>
-void serve_on(Pool& pool, net::Router& router, Work work) {
-  router.on_call<Request>([&pool, work = std::move(work)](Request request, net::Call<Request> call) {
-    pool.run([work, request = std::move(request),
-              reply = std::move(call.reply)] { reply(attempt([&] { return work(request); })); },
-             call.client);
-  });
-}
-
-/// The same for work that does not block.
-template <class Request, class Work>
-void serve_now(net::Router& router, Work work) {
-  router.on_call<Request>([work = std::move(work)](Request&& request, const net::Call<Request>& call) {
-    call.reply(work(std::move(request)));
-  });
-}
-
 }  // namespace cairn::node

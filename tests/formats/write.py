@@ -4,8 +4,6 @@ Run it once for each release, after `make all`. Never replace the sample of a re
 """
 
 import os
-import re
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -14,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 
 from faults.cluster import Cluster, wait_for  # noqa: E402
 from faults.sample import HOSTS, SAMPLES, codecs_in, sample_addresses  # noqa: E402
+from faults.tarball import pack  # noqa: E402
 
 
 def configure(cluster: Cluster) -> None:
@@ -56,16 +55,6 @@ def fill(cluster: Cluster) -> None:
     wait_for("a sealed file", lambda: any(map(is_sealed, cluster.dir.glob("node-*/shards/*.shards"))))
     cluster.down()
     unmounted.rename(archive)
-
-
-def pack(cluster: Cluster, sample: Path) -> None:
-    """Leaves out the secret and what is made from it. The test draws a new one."""
-    config = cluster.dir / "cluster.toml"
-    config.write_text(re.sub(r"(?m)^secret = .*", 'secret = "SECRET"', config.read_text()))
-    left_out = ["logs", "client.toml", "plots.toml", "*.pem", "*.log", "*.pid", "*.tmp", ".Uploads"]
-    subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--owner=0", "--group=0",
-                    *(f"--exclude={name}" for name in left_out), "--file", sample, "."],
-                   cwd=cluster.dir, env={**os.environ, "XZ_OPT": "-9"}, check=True)
 
 
 def main() -> None:

@@ -1,9 +1,7 @@
 """What every release has stored still opens, whole. tests/formats holds a sample of each."""
 
-import secrets
 import shutil
 import stat
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,17 +9,14 @@ import pytest
 from conftest import clean_up
 from faults.cluster import Cluster
 from faults.sample import SAMPLES, codecs_in, sample_addresses
+from faults.tarball import unpack
 from support import NOT_FOUND, block
 
 
 @pytest.fixture(params=sorted(sample.name for sample in SAMPLES.glob("*.tar.xz")))
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path / "cluster")
-    cluster.dir.mkdir()
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", SAMPLES / request.param],
-                   cwd=cluster.dir, check=True)
-    config = cluster.dir / "cluster.toml"
-    config.write_text(config.read_text().replace('"SECRET"', f'"{secrets.token_hex(32)}"'))
+    unpack(SAMPLES / request.param, cluster)
     (cluster.dir / "alone.toml").write_text('[archive]\nurl = "archive"\n')
     with sample_addresses():
         yield cluster

@@ -10,6 +10,7 @@
 #include "cli/output.hpp"
 #include "cli/setup.hpp"
 #include "cli/waiting.hpp"
+#include "upgrade/old_catalog.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -97,6 +98,18 @@ void create_cluster(const Folder& folder, const Request& request, Ports& ports, 
   }
 }
 
+/// Nodes of 0.1.0 and 0.2.0 cannot serve beside this release's. Each upgrades its folder at its next start.
+void stop_old_nodes(const Folder& folder, const ClusterConfig& config) {
+  std::vector<Process> old;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    if (folder.node(node).running() && upgrade::is_old(config.nodes[node].folder))
+      old.push_back(folder.node(node));
+  }
+  if (old.empty()) return;
+  tell("stopping the nodes of an earlier release, to upgrade them");
+  stop(old);
+}
+
 /// Nodes go on following a coordinator for some seconds after it has lost its catalog. Only its answer shows
 /// that it has not.
 bool all_serve(const ClusterStatus& status) {
@@ -149,7 +162,9 @@ void up(const Arguments& arguments) {
   const Instant deadline = after(timeout);
   Ports ports;
   if (!exists(folder.cluster_file())) create_cluster(folder, request, ports, deadline);
-  ClusterStatus status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
+  const Settings settings = update_settings(folder, request, ports);
+  stop_old_nodes(folder, settings.config);
+  ClusterStatus status = start_and_wait(folder, settings, deadline);
   if (all_serve(status) && change_nodes(folder, request.nodes, ports, deadline)) {
     status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
   } else if (request.nodes.value_or(status.nodes.size()) != status.nodes.size()) {

@@ -1,0 +1,117 @@
+#include "upgrade/merge.hpp"
+
+#include <ranges>
+
+namespace cairn::upgrade {
+namespace {
+
+using commit::Ledger;
+using commit::Record;
+
+auto progress(const Record& record) {
+  return std::tuple(record.revision, record.published, record.swept, record.state != State::open);
+}
+
+}  // namespace
+
+void Merge::add(const Ledger& other) {
+  for (const auto& [name, run] : other.runs()) {
+    for (const auto& [version, attempts] : run.attempts) {
+      for (const TxnId txn : attempts) add(other.at(txn));
+    }
+    add_run(name, run);
+  }
+  for (const auto& [id, grant] : other.grants()) {
+    const auto ours = ledger_.grants().find(id);
+    if (ours == ledger_.grants().end() || (grant.revoked && !ours->second.revoked)) ledger_.save(grant);
+  }
+  add_members(other.members());
+}
+
+void Merge::add(const Record& theirs) {
+  const Record* ours = ledger_.find(theirs.txn);
+  if (theirs.state == State::open || (ours != nullptr && progress(*ours) >= progress(theirs))) return;
+  if (theirs.readable() && (ours == nullptr || !ours->readable())) {
+    if (const std::string why = obstacle(theirs); !why.empty()) {
+      findings_[theirs.txn] =
+          fmt::format("{} may have been acknowledged, but is lost: {}", name_of(theirs), why);
+      return;
+    }
+    findings_[theirs.txn] = fmt::format("{} was not committed on all of them, and is kept", name_of(theirs));
+    // As at a commit: no restart may get an older version than this one.
+    if (const commit::RunRecord& run = ledger_.run(theirs.run).record; run.pick)
+      ledger_.save(theirs.run, commit::RunRecord{run.owner});
+  }
+  ledger_.save(theirs);
+}
+
+std::string Merge::obstacle(const Record& theirs) const {
+  if (const Record* ours = ledger_.find(theirs.txn); ours != nullptr && ours->state == State::aborted)
+    return "it was also aborted, which deletes its data";
+  if (ledger_.run(theirs.run).readable.contains(theirs.version)) return "its ID was written again";
+  if (const Record* base = theirs.base ? ledger_.find(theirs.base->txn) : nullptr;
+      theirs.base && (base == nullptr || !(base->readable() || base->state == State::pruned)))
+    return "its base is gone";
+  return {};
+}
+
+void Merge::add_run(const std::string& name, const Ledger::Run& theirs) {
+  for (const std::string& job : theirs.fenced) {
+    if (!ledger_.run(name).fenced.contains(job)) ledger_.fence(name, job);
+  }
+  const Ledger::Run& ours = ledger_.run(name);
+  const auto can_own = [&](const std::string& job) { return !job.empty() && !ours.fenced.contains(job); };
+  if (!can_own(ours.record.owner) && can_own(theirs.record.owner))
+    ledger_.save(name, commit::RunRecord{theirs.record.owner});
+  if (theirs.rule.revision > ours.rule.revision) ledger_.save(name, theirs.rule);
+}
+
+void Merge::add_members(const Membership& theirs) {
+  Membership members = ledger_.members();
+  for (NodeId node = 0; node < theirs.size(); ++node) {
+    if (node == members.size()) members.push_back(theirs[node]);
+    members[node].tenure = std::max(members[node].tenure, theirs[node].tenure);
+  }
+  if (members != ledger_.members()) ledger_.save(members);
+}
+
+void Merge::restore_invariants() {
+  std::set<std::uint64_t> orders;
+  for (const auto& [name, run] : ledger_.runs()) {
+    // Versions drain in this order, which must be unique, and rise with a run's IDs.
+    std::uint64_t previous = 0;
+    for (const auto& [version, txn] : std::map(run.readable)) {
+      Record record = ledger_.at(txn);
+      if (record.state != State::committed) continue;
+      if (record.order <= previous || orders.contains(record.order)) {
+        record.order = ledger_.next_order();
+        ledger_.save(record);
+      }
+      orders.insert(previous = record.order);
+    }
+    // Only a run's owner commits, and only above its newest version.
+    const VersionId newest = run.readable.empty() ? 0 : run.readable.rbegin()->first;
+    for (const auto& [version, txn] : std::map(run.open)) {
+      Record record = ledger_.at(txn);
+      if (record.job == run.record.owner && (run.readable.empty() || version > newest)) continue;
+      record.state = State::aborted;
+      record.ending =
+          failure(Errc::aborted, "{} was still open when the catalog was upgraded", name_of(record));
+      findings_.try_emplace(
+          txn,
+          fmt::format("{} is aborted: its run had gone on, but no member that answered had it as committed",
+                      name_of(record)));
+      ledger_.save(record);
+    }
+  }
+}
+
+Merge::Merged Merge::finish() && {
+  restore_invariants();
+  for (catalog::Change& change : ledger_.take_changes())
+    records_[change.key] = std::move(change.value).value();
+  const auto sentences = std::views::values(findings_);
+  return {std::move(records_), {sentences.begin(), sentences.end()}};
+}
+
+}  // namespace cairn::upgrade

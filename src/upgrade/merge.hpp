@@ -1,0 +1,40 @@
+// Joins the records of old members that have diverged. No I/O.
+//
+// A coordinator loaded its records from any one member, so what any member shows may have been acknowledged.
+// Each rule below only moves a record forward, so a member that merely lags adds nothing, and a join that is
+// cut short can be repeated.
+#pragma once
+
+#include "commit/ledger.hpp"
+#include "upgrade/etcd_data.hpp"
+
+namespace cairn::upgrade {
+
+class Merge {
+ public:
+  /// Placement groups, restart picks and the position in the archive's log are taken from `base` alone.
+  explicit Merge(KeyValues base) : records_(std::move(base)), ledger_(records_) {}
+
+  /// Takes the versions, marks, fences, rules, credentials and members in which another member is ahead.
+  void add(const commit::Ledger& other);
+  void add(const commit::Record& theirs);
+
+  struct Merged {
+    KeyValues records;
+    std::vector<std::string> findings;  ///< A sentence for each version that was taken, or given up.
+  };
+  Merged finish() &&;
+
+ private:
+  void add_run(const std::string& name, const commit::Ledger::Run& theirs);
+  void add_members(const Membership& theirs);
+  /// Why the version cannot be taken as committed, or nothing.
+  std::string obstacle(const commit::Record& theirs) const;
+  void restore_invariants();
+
+  KeyValues records_;
+  commit::Ledger ledger_;
+  std::map<TxnId, std::string> findings_;
+};
+
+}  // namespace cairn::upgrade

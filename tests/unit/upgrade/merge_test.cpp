@@ -1,0 +1,147 @@
+#include "upgrade/merge.hpp"
+
+#include <gmock/gmock.h>
+
+namespace cairn::upgrade {
+namespace {
+
+using commit::Ledger;
+using commit::Record;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Record version(VersionId id, State state, std::uint64_t order, std::uint64_t attempt = 0) {
+  Record record{.txn = TxnId{id + 100 * attempt},
+                .run = "sim",
+                .version = id,
+                .job = "job",
+                .ranks = 1,
+                .state = state,
+                .order = order};
+  if (!record.readable()) return record;
+  record.root = {.segment = {.length = 1, .placement = {.slots = 0b111}}, .length = 1};
+  record.revision = 1;
+  record.published = state == State::persisted ? 1 : 0;
+  return record;
+}
+
+/// The records of a member that has made these changes to a run of the job "job".
+KeyValues member(const std::function<void(Ledger&)>& change) {
+  Ledger ledger({});
+  ledger.save("sim", commit::RunRecord{"job"});
+  change(ledger);
+  KeyValues records;
+  for (const catalog::Change& one : ledger.take_changes()) {
+    if (one.value) {
+      records[one.key] = *one.value;
+    } else {
+      records.erase(one.key);
+    }
+  }
+  return records;
+}
+
+KeyValues with_versions(const std::vector<Record>& records) {
+  return member(
+      [&](Ledger& ledger) { std::ranges::for_each(records, [&](auto& one) { ledger.save(one); }); });
+}
+
+Merge::Merged merge(const KeyValues& base, const KeyValues& other) {
+  Merge merge(base);
+  merge.add(Ledger(other));
+  return std::move(merge).finish();
+}
+
+std::vector<VersionId> drain_order(const Ledger& ledger) {
+  std::vector<VersionId> order;
+  for (const auto& [turn, txn] : ledger.unpersisted()) order.push_back(ledger.at(txn).version);
+  return order;
+}
+
+void early_changes(Ledger& ledger) {
+  ledger.save(version(1, State::committed, 1));
+  ledger.save(version(2, State::open, 2));
+  ledger.save("sim", commit::Rule{Retention{}, 1});
+  ledger.save(commit::Grant{.id = CredentialId{7}});
+  ledger.save(Membership(4));
+}
+
+void all_changes(Ledger& ledger) {
+  early_changes(ledger);
+  Record marked = version(1, State::persisted, 1);
+  marked.pinned = true;
+  marked.published = ++marked.revision;
+  ledger.save(marked);
+  ledger.save(version(2, State::aborted, 2));
+  ledger.fence("sim", "job");
+  ledger.save("sim", commit::RunRecord{"next"});
+  ledger.save("sim", commit::Rule{std::nullopt, 2});
+  ledger.save(commit::Grant{.id = CredentialId{7}, .revoked = true});
+  ledger.save(commit::Grant{.id = CredentialId{8}});
+  Membership members(5);
+  members[0].tenure = Tenure::leaving;
+  ledger.save(members);
+}
+
+TEST(Merge, AMemberThatLagsAddsNothing) {
+  const KeyValues bundled = member([](Ledger& ledger) {
+    all_changes(ledger);
+    ledger.bundle(2);
+  });
+  const auto merged = merge(bundled, member(early_changes));
+  EXPECT_EQ(merged.records, bundled);
+  EXPECT_THAT(merged.findings, ElementsAre());
+}
+
+TEST(Merge, TakesEveryKindOfChangeThatTheBaseMissed) {
+  EXPECT_EQ(merge(member(early_changes), member(all_changes)).records, member(all_changes));
+}
+
+TEST(Merge, KeepsACommitOfOneMemberAndDrainsItInIdOrder) {
+  // The coordinator that missed version 2's commit gave its turn to version 1 of another run.
+  Record other = version(1, State::committed, 9, 1);
+  other.run = "other";
+  const auto merged =
+      merge(with_versions({version(2, State::open, 1), version(3, State::committed, 4), other}),
+            with_versions({version(2, State::committed, 9)}));
+  EXPECT_THAT(drain_order(Ledger(merged.records)), ElementsAre(1, 2, 3));
+  EXPECT_THAT(merged.findings, ElementsAre(HasSubstr("version 2 of run \"sim\" was not committed on all")));
+}
+
+TEST(Merge, NoRestartGetsAVersionBelowOneThatIsKept) {
+  const KeyValues picked = member([](Ledger& ledger) {
+    ledger.save(version(1, State::persisted, 1));
+    ledger.save("sim", commit::RunRecord{"job", commit::Pick{0, TxnId{1}}});
+  });
+  EXPECT_FALSE(
+      Ledger(merge(picked, with_versions({version(2, State::committed, 2)})).records).run("sim").record.pick);
+}
+
+TEST(Merge, NamesACommitThatCannotBeKept) {
+  Record heir = version(2, State::committed, 2);
+  heir.base = commit::Base{1, TxnId{1}};
+  const std::map<std::string, Record> rivals{{"also aborted", version(2, State::aborted, 1)},
+                                             {"written again", version(2, State::persisted, 1, 1)},
+                                             {"base is gone", version(1, State::lost, 1)}};
+  for (const auto& [why, rival] : rivals) {
+    const auto merged = merge(with_versions({rival}), with_versions({heir}));
+    EXPECT_EQ(merged.records, with_versions({rival}));
+    EXPECT_THAT(merged.findings, ElementsAre(HasSubstr(why)));
+  }
+}
+
+TEST(Merge, AbortsAndNamesAnOpenVersionThatCanNoLongerCommit) {
+  const auto overtaken =
+      merge(with_versions({version(1, State::open, 1), version(2, State::committed, 2)}), {});
+  const auto fenced = merge(with_versions({version(1, State::open, 1)}), member([](Ledger& ledger) {
+                              ledger.fence("sim", "job");
+                              ledger.save("sim", commit::RunRecord{"next"});
+                            }));
+  for (const auto& merged : {overtaken, fenced}) {
+    EXPECT_EQ(Ledger(merged.records).at(TxnId{1}).state, State::aborted);
+    EXPECT_THAT(merged.findings, ElementsAre(HasSubstr("version 1 of run \"sim\" is aborted")));
+  }
+}
+
+}  // namespace
+}  // namespace cairn::upgrade
