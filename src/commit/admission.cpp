@@ -40,7 +40,7 @@ void Admission::consider(Party& party) {
   const Record* earlier = ledger.find(report.run, writing.version, report.job, writing.attempt);
   const bool fenced = ledger.run(report.run).fenced.contains(report.job);
   if (earlier != nullptr && earlier->state == State::aborted) {
-    return state_.parties.tell(party, final_verdict(*earlier));
+    return state_.parties.tell(party, final_verdict(state_, *earlier));
   }
   if (earlier != nullptr && earlier->state == State::open && !fenced)
     return continue_version(party, *earlier);
@@ -67,7 +67,7 @@ void Admission::continue_version(Party& party, const Record& record) {
   // The writer's credential was checked only for the run that it gave.
   if (party.report.run != record.run)
     return refuse(party, {Errc::invalid, "a writer of another version names the transaction of another run"});
-  if (record.state != State::open) return state_.parties.tell(party, final_verdict(record));
+  if (record.state != State::open) return state_.parties.tell(party, final_verdict(state_, record));
   const Writing& writing = *party.report.writing;
   if (party.report.job != record.job || writing.version != record.version) {
     return refuse(party, failure(Errc::invalid, "a writer of another version names the transaction of {}",

@@ -3,6 +3,7 @@
 
 #include "base/clock.hpp"
 #include "commit/cluster_map.hpp"
+#include "commit/high_water.hpp"
 
 namespace cairn::commit {
 
@@ -69,8 +70,9 @@ struct Verdict {
   Term term = 0;              ///< In which it was admitted, or committed.
   std::uint64_t allowed = 0;  ///< The room that the rank may use in all. It can be lowered.
   format::FrameRef root;
-  Millis report_within{0};  ///< How long its home may keep mere progress to itself.
-  std::uint32_t nonce = 0;  ///< For the names of the rank's packs.
+  Millis report_within{0};              ///< How long its home may keep mere progress to itself.
+  std::uint32_t nonce = 0;              ///< For the names of the rank's packs.
+  std::optional<HighWater> high_water;  ///< Once the version has committed.
 
   bool final() const { return state != State::open; }
   bool operator==(const Verdict&) const = default;

@@ -23,8 +23,10 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
 
 }  // namespace
 
-Verdict final_verdict(const Record& record) {
-  return {record.txn, record.state, record.ending, record.commit_term, 0, record.root};
+Verdict final_verdict(const CoordinatorState& state, const Record& record) {
+  Verdict verdict{record.txn, record.state, record.ending, record.commit_term, 0, record.root};
+  if (record.readable()) verdict.high_water = high_water(state);
+  return verdict;
 }
 
 Status reserve_nonces(Ledger& ledger, OpenVersion& version) {
@@ -96,7 +98,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
     const PartyId id = report.party;
     abort(txn, ending->code == Errc::buffer_full ? Errc::buffer_full : Errc::aborted, ending->message);
     if (Party* untold = state_.parties.find(id))
-      state_.parties.tell(*untold, final_verdict(state_.ledger.at(txn)));
+      state_.parties.tell(*untold, final_verdict(state_, state_.ledger.at(txn)));
     return;
   }
 
@@ -211,7 +213,7 @@ void OpenVersions::commit(TxnId txn) {
 }
 
 void OpenVersions::close(TxnId txn) {
-  const Verdict verdict = final_verdict(state_.ledger.at(txn));
+  const Verdict verdict = final_verdict(state_, state_.ledger.at(txn));
   for (const auto& [number, rank] : versions_.at(txn).ranks.present()) {
     if (Party* party = state_.parties.find(rank.party)) state_.parties.tell(*party, verdict);
   }

@@ -83,6 +83,6 @@ class OpenVersions {
 Status reserve_nonces(Ledger& ledger, OpenVersion& version);
 
 /// What a party to a version that is no longer open is told.
-Verdict final_verdict(const Record& record);
+Verdict final_verdict(const CoordinatorState& state, const Record& record);
 
 }  // namespace cairn::commit

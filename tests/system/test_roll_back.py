@@ -49,12 +49,12 @@ def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:
         for op in ("newest", "open", "versions", "next", "restart"):
             assert "older state" in fail(reader.step(op, version=1, limit_ms=1, take_over=True), "lost")[0]
 
-        # Later commits do not hide it, whoever makes them.
+        # Later commits do not hide it, whoever makes them. The writer has yet to ask anything.
         for version in (2, 3, 4):
             put(cluster, "other", version, 100)
         begin_and_put(writer, 1, run="third")
         succeed(commit(writer, 1, run="third"))
-        fail(reader.step("newest"), "lost")
+        fail(reader.step("newest") + writer.step("newest"), "lost")
 
         cluster.wipe(*NODES)
         cluster.up()

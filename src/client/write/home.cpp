@@ -134,6 +134,8 @@ void Home::hear(std::uint64_t moves, const net::Incoming& message) {
   auto decoded = attempt([&] { return serial::decode<commit::VerdictNotice>(message.head); });
   if (message.type != commit::VerdictNotice::type || !decoded.ok()) return;
   commit::VerdictNotice& notice = decoded.value();
+  if (notice.verdict && notice.verdict->high_water && session_.seen)
+    session_.seen->note(*notice.verdict->high_water);
   if (notice.map) session_.links.adopt(std::move(*notice.map));
 
   const std::lock_guard lock(mutex_);
