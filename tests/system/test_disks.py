@@ -192,13 +192,13 @@ def test_a_small_file_system_keeps_a_reserve_of_its_own_size(start: Start) -> No
         assert cluster.json("verify", "r", 3)["bad_shards"] == 0
 
 
-def restart_on_bad_disk(cluster: Cluster, node: int) -> Path:
-    """Returns the folder for the faults that bad_disk.cpp describes."""
+def restart_on_bad_disk(cluster: Cluster, node: int, part: str = "shards") -> Path:
+    """Returns the folder for the faults that bad_disk.cpp describes. They hit that part of the node's."""
     faults = cluster.dir / f"faults-{node}"
-    faults.mkdir()
+    faults.mkdir(exist_ok=True)
     cluster.kill(node)
     cluster.start_node(node, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
-                       f"BAD_DISK_FOLDER={cluster.node_dir(node)}/", f"BAD_DISK_FAULTS={faults}")
+                       f"BAD_DISK_FOLDER={cluster.node_dir(node) / part}/", f"BAD_DISK_FAULTS={faults}")
     cluster.wait_healthy()
     return faults
 
@@ -219,6 +219,31 @@ def test_a_disk_that_fails_is_named_left_out_and_rebuilt(cluster: Cluster, call:
         cluster.wipe(0)
         for version in (1, 2):
             check(cluster, "r", version, LARGE)
+
+
+@pytest.mark.parametrize("part", [".", "catalog"], ids=["folder", "catalog"])
+def test_syncs_fail_under_a_member_of_the_catalog_and_then_the_coordinator(start: Start, part: str) -> None:
+    cluster = start("--nodes", 5, "--capacity", "320MiB")
+    faults = [restart_on_bad_disk(cluster, node, part) / "sync" for node in range(5)]
+    with drain_held(cluster):
+        for version, after_coordinator in (1, 1), (3, 0):
+            node = (cluster.coordinator() + after_coordinator) % 5
+            assert node in members(cluster)
+            faults[node].touch()
+            put(cluster, "r", version, MiB)
+            put(cluster, "r", version + 1, MiB)
+            status = cluster.wait_status("the node to be blamed", lambda status: any(
+                f"node {node}" in text and "has failed" in text for text in status["problems"]))
+            assert faults[node].stat().st_size > 0 and not status["healthy"]
+            faults[node].unlink()
+            if part != "catalog":  # A disk of shards that has failed stays out until a restart.
+                restart_on_bad_disk(cluster, node, part)
+            cluster.wait_healthy()
+        cluster.kill(*range(5))
+        cluster.up()
+        assert newest(cluster, "r") == 4
+        for version in range(1, 5):
+            check(cluster, "r", version, MiB)
 
 
 @pytest.mark.parametrize("fault", ["full", "quota"])
