@@ -66,9 +66,9 @@ void LogRepair::appended() {
   if (gap_->sent) return void(gap_->copied = *gap_->sent);
   ClusterRecord cluster = state_.ledger.cluster();
   cluster.log_start = gap_->copy_start;
+  cluster.log_mended = state_.wall;
   state_.ledger.save(cluster);
   gap_.reset();
-  mended_at_ = state_.now;
   audit_at_ = state_.now + shortest_rest;
 }
 
@@ -76,7 +76,7 @@ void LogRepair::describe(Health& health) const {
   const ClusterRecord& cluster = state_.ledger.cluster();
   health.log = {cluster.log_start, cluster.log_position, gap_ ? std::optional(gap_->position) : std::nullopt,
                 cluster.founded_over_gap};
-  if (mended_at_ && state_.now - *mended_at_ < mention_mending_for) {
+  if (cluster.log_mended && state_.since(*cluster.log_mended) < mention_mending_for) {
     health.problems.emplace_back(
         "a gap in the archive's log has been mended; whatever deleted its entries may have deleted the data "
         "of "

@@ -38,7 +38,6 @@ class LogRepair {
   Millis appended_at_{0};
   std::optional<Gap> gap_;
   bool copy_under_way_ = false;  ///< The entry that was last filled is part of the gap's copy.
-  std::optional<Millis> mended_at_;
 };
 
 }  // namespace cairn::commit

@@ -108,6 +108,7 @@ struct ClusterRecord {
   std::string halted;              ///< Why the cluster may not go on until it is recovered.
   std::uint64_t log_start = 0;     ///< No entry of the log before it is needed.
   std::string founded_over_gap;    ///< Describes the gap that the log had then, if any.
+  std::optional<Millis> log_mended;  ///< When a gap last was, since 1970.
 };
 
 constexpr std::string_view superseded_message =

@@ -78,7 +78,7 @@ def test_recent_versions_outlive_a_purge_and_the_buffer(start: Start, archive: P
     for command in (["get", "r", "1", "data"], ["newest", "ended"], ["verify", "r", "4"]):
         assert "gap" in cluster.run(*command, *alone, code=1).err
 
-    recover_from_archive(cluster)
+    assert "gap" in recover_from_archive(cluster)
     assert cluster.run("get", "r", "restart", "data").out == content("r", 3, SIZE)
     check(cluster, "r", 4, SIZE)
     persist(cluster, "r", 5)

@@ -46,7 +46,8 @@ TEST(GoldenBytes, LaterFieldsOfAManifest) {
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
   EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4})), "01050102036404");
-  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap"})), "010c050106037768790403676170");
+  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms})),
+            "010e0501060377687904036761700109");
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("010705010603776879")).halted, "why");
   EXPECT_EQ(hex(encode_stored(LogPayload{5, {}, {TxnId{1}}, {TxnId{2}}, {}, 3})), "01080500010101020003");
   EXPECT_EQ(hex(encode_stored(first_groups(Membership(4)))), "0101040100010101020103");

@@ -1,0 +1,72 @@
+# Surviving a purge of the archive
+
+Most scratch file systems, and many buckets, delete files by age. In 0.2.0 a reader needed the log from its first entry, and that entry
+also marked a directory as an archive. So the first purge made the newest version unreadable, and `recover` failed. With one entry gone,
+status was healthy and `verify` exited 0. `tests/system/test_purge.py` shows each of these on 0.2.0.
+
+## What a purge can do
+
+Every entry holds whole records, and a mark or a prune is younger than the version's packs. So a purge that goes strictly by age leaves a
+suffix of the log that is right for every version whose packs remain. That needs no new format, and works for the archives of 0.1.0 and 0.2.0.
+
+Real purges are not that tidy. Lifecycle rules delete over days and in any order, some sites go by access time, and people delete one file.
+So the design assumes that any set of old objects may be gone.
+
+Fences, rules, credentials and members were never in the log, so a purge does not touch them.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Touch or rewrite old entries on a timer | It must know the purge's age, rewrites an object for each version, and does nothing for a cluster that is down or for an old archive |
+| A periodic snapshot | The same two faults, a second format, and 15 MB a period at 100,000 versions whether anything is purged or not |
+| One manifest for each version, overwritten by marks | No history to lose, but no fence either: a late write undoes a mark. Opening takes a request a version |
+| Use only what follows the last gap | Simple and safe, but one lost recent entry would discard every older version |
+| **Read past gaps, and append all records again when one is found** | It needs no clock and no setting. After a copy nothing older is needed, so a nightly purge costs one copy for each purge age |
+
+The copy goes through the ordinary append, so it is fenced like any entry, and the highest revision still wins.
+
+## What a gap can hide
+
+My first guess was that everything after the last gap could be believed. It cannot. A pin of version 3 may survive while the entries of
+4 and 5 do not, and 3 then looks like the newest. A run's versions are persisted in order, so the reader trusts "newest" only from the first
+version that was *persisted* after the gap. For old entries that is a record of revision 1. New entries also list those that were marked before
+they were persisted, or a job that pins every version would have none.
+
+Versions below that point are kept, and marked unfit. Marking them lost was the alternative, but a later prune deletes a lost version's packs.
+A prune that was lost matters only while its packs remain, so each entry repeats the prunes that await deletion. The list stops at 1,024:
+unbounded, a prune of 100,000 versions would add about 700 MB to the log, by calculation.
+
+A recovered catalog can now hold an heir without its base. The sweep and the repair plan would have thrown on the missing record. Worse, with the middle
+of a chain unknown, pruning its start would have deleted packs that its end borrows. So nothing up to an unknown base is freed.
+
+## The fence
+
+A superseded cluster stopped because its next position was taken, and a purge frees that position. Listing the log before each append
+would close that, but reads the whole folder on a file system. Trusting a recent check would rest on a timer. Instead each incarnation keeps
+a head, a copy of its latest entry, in a small folder that is listed before and after each append. The head also covers the loss of the last
+entry, which 0.2.0 answered with an older version in silence, and it marks a directory as an archive.
+
+A cluster does not mend an archive in which nothing is left. It cannot tell that from a wrong prefix, where it would report versions persisted
+that no recovery would find.
+
+## Cost
+
+On a 32-core VM with two to four times its cores in load, so the times are rough. S3 is the object service at 20 ms a request.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| `cairn mark`, which waits for one append; median of 11 | 0.17 s (0.15 to 0.41) | 0.29 s (0.25 to 0.46) |
+
+`bench/purge.py`, with 100,000 versions in 11,740 entries; `cairn newest` with no cluster, median of 5:
+
+| | A directory | S3 |
+|---|---|---|
+| The whole log | 1.6 s (1.4 to 2.2) | 2.2 s (1.8 to 2.6) |
+| Without its oldest tenth | 2.7 s (1.7 to 3.4) | 3.5 s (3.2 to 4.3) |
+| Mended, beside the running cluster | 7.9 s (4.5 to 9.7) | 8.4 s (4.9 to 10.0) |
+
+The mend took 11.5 s, and 58 entries of 15.1 MB in all. A reader then decodes most records twice, until the purge has taken the entries before
+the copy. That explains a factor of two at most, and I did not separate the rest from the load. Starting at the copy would avoid it, for two more requests in every open.
