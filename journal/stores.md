@@ -52,7 +52,7 @@ No node can notice, so the client must.
 | The client compares terms | They are used again after a roll-back |
 | The client remembers each run's newest ID | It misses a lost mark, and is blind once others have written higher IDs. Every query needs its own rule |
 | The catalog stores a counter for each term | Exact for all records, but it adds a key to every write |
-| **The sum of all revisions, and the identity of the last commit** | Chosen. Both follow from the records, so nothing is stored, and one check covers every query |
+| **The identity of the last commit, and the number of marks and prunes** | Chosen. Both follow from the records, so nothing is stored, and one check covers every query. Later marks can hide a lost one, but nothing hides a lost commit |
 
 The coordinator does the check, because its answers wait for the term's confirmation: a deposed one cannot raise a false alarm. Verdicts
 do not wait for that, so writers are not refused. They only collect marks, one for each coordinator, for their next question.

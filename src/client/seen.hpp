@@ -16,7 +16,7 @@ class Seen {
   void note(const commit::HighWater& mark) {
     const std::lock_guard lock(mutex_);
     commit::HighWater& kept = marks_.try_emplace(mark.coordinator, mark).first->second;
-    if (mark.revisions > kept.revisions) kept = mark;
+    if (mark.later_than(kept)) kept = mark;
   }
 
   std::vector<commit::HighWater> marks() const {

@@ -9,6 +9,7 @@ HighWater high_water(const CoordinatorState& state) {
   if (const Record* last = state.ledger.find(state.ledger.last_commit())) {
     now.last_commit = last->txn;
     now.decided = last->times.decided;
+    now.order = last->order;
   }
   return now;
 }

@@ -11,11 +11,14 @@ namespace cairn::commit {
 struct HighWater {
   Incarnation incarnation = 0;
   std::uint64_t coordinator = 0;  ///< Random for each term. Terms themselves repeat after a roll-back.
-  std::uint64_t revisions = 0;    ///< Of all versions: it rises with each commit, mark, loss and prune.
+  std::uint64_t revisions = 0;    ///< Of all versions: it rises with each mark, loss and prune.
   /// These tell the latest commit from any that a cluster makes after a roll-back.
   TxnId last_commit = TxnId::none;
   Millis decided{0};
+  std::uint64_t order = 0;  ///< Of that commit.
 
+  /// Of two marks of one coordinator.
+  bool later_than(const HighWater& other) const { return order > other.order || revisions > other.revisions; }
   bool operator==(const HighWater&) const = default;
 };
 

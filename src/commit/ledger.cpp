@@ -113,7 +113,7 @@ void Ledger::index(const Record& record) {
     unpublished_.erase(old.txn);
     unswept_.erase(old.txn);
   }
-  revisions_ = revisions_ - place->second.revision + record.revision;
+  revisions_ = revisions_ - std::max(place->second.revision, 1U) + std::max(record.revision, 1U);
   if (record.revision > 0) last_commit_ = std::max(last_commit_, {record.order, record.txn});
   place->second = record;
   last_order_ = std::max(last_order_, record.order);

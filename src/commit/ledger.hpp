@@ -49,7 +49,8 @@ class Ledger {
   const std::set<TxnId>& unswept() const { return unswept_; }
   /// The latest version to be swept, or for a ledger just loaded any that is.
   TxnId last_swept() const { return last_swept_; }
-  /// The sum of all records' revisions. Within an incarnation it only rises.
+  /// How often versions have been marked, lost or pruned since their commits. Within an incarnation it only
+  /// rises.
   std::uint64_t revisions() const { return revisions_; }
   /// The latest version to commit, whatever has become of it.
   TxnId last_commit() const { return last_commit_.second; }

@@ -69,5 +69,6 @@ def test_so_is_a_lost_mark_but_not_a_roll_back_that_loses_nothing(cluster: Clust
         old = snapshot_all(cluster)
         succeed(late.step("mark", version=1, mark="unfit"))
         roll_back_all(cluster, old)
+        put(cluster, "r", 2, 100)
         fail(late.step("open", version=1), "lost")
         succeed(early.step("open", version=1))
