@@ -45,9 +45,9 @@ def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:
             roll_back_all(cluster, old)
 
         assert newest(cluster, "r") == 1
-        assert "older state" in watch.finish(1).err
         for op in ("newest", "open", "versions", "next", "restart"):
             assert "older state" in fail(reader.step(op, version=1, limit_ms=1, take_over=True), "lost")[0]
+        assert "older state" in watch.finish(1).err
 
         # Later commits do not hide it, whoever makes them. The writer has yet to ask anything.
         for version in (2, 3, 4):
