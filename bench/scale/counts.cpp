@@ -18,6 +18,7 @@ using client::Standing;
 constexpr Millis patience = std::chrono::minutes(30);
 constexpr std::uint32_t segments_per_pack = 4;
 constexpr unsigned ranks_at_once = 8;
+constexpr std::uint64_t segments_in_flight = 64;
 
 // A block's bytes are its key.
 std::string key_of(std::uint32_t rank, std::uint64_t number) { return fmt::format("{}/{}", rank, number); }
@@ -55,6 +56,8 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
                        format::shard_sum_of(segment),
                        format::hash_of(format::ShardId{id, format::staged_copy})};
     id.offset += length;
+    // A node refuses a client that has too many calls under way.
+    if (number % segments_in_flight == segments_in_flight - 1) sender->finish({});
   }
   const client::SortedKeys keys = list.sort(rank, seat.party());
   receipt.index_entries = keys.entries;

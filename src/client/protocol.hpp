@@ -108,9 +108,15 @@ struct Held {
   std::uint64_t staged_sum = 0;
 };
 
+struct HeldPage {
+  std::vector<Held> held;
+  std::optional<TxnId> next;  ///< Where to go on, unless this is the last page.
+};
+
 struct ListHeld {
   static constexpr std::uint16_t type = 18;
-  using Reply = std::vector<Held>;
+  using Reply = HeldPage;
+  TxnId from = TxnId::none;
 };
 
 struct NodeReport {
@@ -125,9 +131,14 @@ struct GetStatus {
   using Reply = NodeReport;
 };
 
+struct Recovered {
+  RecoverReport report;  ///< Without `lost`, which would name a run once for each version.
+  std::map<std::string, std::set<VersionId>> lost;
+};
+
 struct Recover {
   static constexpr std::uint16_t type = 20;
-  using Reply = RecoverReport;
+  using Reply = Recovered;
 };
 
 /// Replies with the places in the list of those that the node holds. They are all of one transaction.

@@ -2,6 +2,7 @@
 
 #include "archive/log.hpp"
 #include "commit/founding.hpp"
+#include "node/testimonies.hpp"
 
 namespace cairn::node {
 
@@ -19,14 +20,6 @@ Incarnation reserve_next_incarnation(archive::Archive& archive, Incarnation last
     fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
   // A recovery that this node cannot hear may be under way. The later incarnation then replaces the earlier.
   return archive::reserve_incarnation(archive, last, {.stop = stop});
-}
-
-std::vector<commit::Testimony> gather_testimonies(Resources& node) {
-  std::vector<commit::Testimony> all;
-  for (auto& reply : node.links().ask_all(protocol::GetTestimonies{}, {10s, 2s})) {
-    if (reply.ok()) std::ranges::move(reply.value(), std::back_inserter(all));
-  }
-  return all;
 }
 
 void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,
@@ -50,7 +43,7 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
 
   // The members come first, since they say whom to ask.
   const Registry::Legacy legacy = registry.gather();
-  remains.testimonies = gather_testimonies(node);
+  remains.testimonies = gather_testimonies(node.links());
   remains.groups = legacy.groups;
   commit::found(ledger, remains, legacy.members);
   catalog.write(ledger.take_changes(), stop);

@@ -12,9 +12,6 @@ namespace cairn::node {
 Incarnation reserve_next_incarnation(archive::Archive& archive, Incarnation last,
                                      const std::stop_token& stop);
 
-/// Those of every node that answers.
-std::vector<commit::Testimony> gather_testimonies(Resources& node);
-
 /// Enters this incarnation in the archive's log, which stops any earlier cluster, and fills the new catalog
 /// from the log and the nodes' testimonies.
 void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalog, Incarnation incarnation,

@@ -131,18 +131,18 @@ void Gate::confine(Arrival& arrival, const std::shared_ptr<const Grant>& grant) 
 net::Respond Gate::filter_held(std::shared_ptr<const Grant> grant, net::Respond respond) {
   return [this, grant = std::move(grant), respond = std::move(respond)](Result<net::Outgoing> reply) {
     if (!reply.ok()) return respond(std::move(reply));
-    auto all = serial::decode<std::vector<Held>>(reply.value().head);
+    auto page = serial::decode<HeldPage>(reply.value().head);
     std::vector<TxnId> unknown;
-    for (const Held& held : all) {
+    for (const Held& held : page.held) {
       if (!vouchers_.run_of(held.txn)) unknown.push_back(held.txn);
     }
-    auto finish = [=, this, all = std::move(all)](const Status& fetched) mutable {
+    auto finish = [=, this, page = std::move(page)](const Status& fetched) mutable {
       if (!fetched.ok()) return respond(fetched);
-      std::erase_if(all, [&](const Held& held) {
+      std::erase_if(page.held, [&](const Held& held) {
         const auto run = vouchers_.run_of(held.txn);
         return !run || !grant->allows(Access::read, *run);
       });
-      respond(net::Outgoing{ListHeld::type, serial::encode(all)});
+      respond(net::Outgoing{ListHeld::type, serial::encode(page)});
     };
     unknown.empty() ? finish({}) : vouchers_.fetch(grant->id, std::move(unknown), std::move(finish));
   };

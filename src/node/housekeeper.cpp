@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.hpp"
-#include "node/peer_protocol.hpp"
 #include "node/sealed.hpp"
+#include "node/testimonies.hpp"
 
 namespace cairn::node {
 namespace {
@@ -38,12 +38,9 @@ Housekeeper::Housekeeper(Resources& node, const catalog::Catalog& catalog, net::
       fs::remove(file);  // The coordinator sends every record again.
     }
   }
-  serve_now<protocol::GetTestimonies>(router, [this](protocol::GetTestimonies) {
+  serve_now<protocol::GetTestimonies>(router, [this](protocol::GetTestimonies request) {
     const std::lock_guard lock(mutex_);
-    std::vector<commit::Testimony> all;
-    all.reserve(testimonies_.size());
-    for (const auto& [txn, testimony] : testimonies_) all.push_back(testimony);
-    return all;
+    return page_of(testimonies_, request);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "commit/timing.hpp"
 #include "monitor/log.hpp"
 #include "node/founding.hpp"
+#include "node/testimonies.hpp"
 
 namespace cairn::node {
 namespace {
@@ -128,7 +129,7 @@ void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
                         {"previous", monitor::or_null(claim.predecessor)},
                         {"records", records.size()}});
     metrics_.count_term();
-    old_members_.run(records, catalog_, [this] { return gather_testimonies(node_); }, stop);
+    old_members_.run(records, catalog_, [this] { return gather_testimonies(node_.links()); }, stop);
     return commit::Ledger(records);
   }();
   const bool founded = ledger.cluster().founded;

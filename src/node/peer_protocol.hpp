@@ -89,9 +89,11 @@ struct FindCoordinator {
   using Reply = std::optional<Announce>;
 };
 
+/// A page of them, in the order of their transactions. An empty one is the end.
 struct GetTestimonies {
   static constexpr std::uint16_t type = 106;
   using Reply = std::vector<commit::Testimony>;
+  TxnId after = TxnId::none;
 };
 
 /// The map that the node has kept, or only its stamp unless it is later than `known`.

@@ -54,17 +54,17 @@ void replace_catalog(Resources& node, catalog::Catalog& catalog) {
 
 }  // namespace
 
-RecoverReport recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
+protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
   if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
   RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, catalog, relay)};
   if (report.rebuilt_catalog) replace_catalog(node, catalog);
 
   const client::Patience patience{catalog_wait, node.stop()};
-  report.lost = lose_unreadable(node, patience);
+  auto lost = lose_unreadable(node, patience);
   const commit::Health health = node.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
   if (report.rebuilt_catalog) report.log_gap = health.log.founded_over_gap;
-  return report;
+  return {std::move(report), std::move(lost)};
 }
 
 }  // namespace cairn::node

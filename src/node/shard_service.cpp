@@ -8,6 +8,19 @@ namespace cairn::node {
 
 using namespace protocol;
 
+HeldPage held_page(const std::vector<store::TxnUsage>& txns, const ListHeld& request) {
+  // The gate may ask the coordinator for each one's run.
+  constexpr std::size_t held_per_page = 8192;
+  HeldPage page;
+  auto txn = std::ranges::lower_bound(txns, request.from, {}, &store::TxnUsage::txn);
+  for (; txn != txns.end() && page.held.size() < held_per_page; ++txn) {
+    page.held.push_back(
+        {txn->txn, txn->shard_bytes, txn->staged_bytes, txn->trimmed, txn->shard_sum, txn->staged_sum});
+  }
+  if (txn != txns.end()) page.next = txn->txn;
+  return page;
+}
+
 ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net::Router& router)
     : node_(node), housekeeper_(housekeeper) {
   router.on_call<PutShard>([this](const PutShard& request, net::Call<PutShard> call) {
@@ -46,14 +59,8 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
          call.client);
   });
 
-  serve_now<ListHeld>(router, [this](ListHeld) {
-    std::vector<Held> held;
-    for (const store::TxnUsage& txn : node_.store.usage().txns) {
-      held.push_back(
-          {txn.txn, txn.shard_bytes, txn.staged_bytes, txn.trimmed, txn.shard_sum, txn.staged_sum});
-    }
-    return held;
-  });
+  serve_now<ListHeld>(router,
+                      [this](ListHeld request) { return held_page(node_.store.usage().txns, request); });
   serve_now<FindShards>(router,
                         [this](const FindShards& request) { return node_.store.find(request.shards); });
 }

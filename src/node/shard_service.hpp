@@ -1,11 +1,15 @@
 // Stores and serves the shards on this node's disk.
 #pragma once
 
+#include "client/protocol.hpp"
 #include "node/hot_spots.hpp"
 #include "node/housekeeper.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
+
+/// `txns` are in order.
+protocol::HeldPage held_page(const std::vector<store::TxnUsage>& txns, const protocol::ListHeld& request);
 
 class ShardService {
  public:

@@ -108,17 +108,19 @@ void ReadabilityCheck::erase_archived(Findings& findings) {
   });
 }
 
-std::vector<std::pair<std::string, VersionId>> lose_unreadable(Resources& node,
-                                                               const client::Patience& patience) {
+std::map<std::string, std::set<VersionId>> lose_unreadable(Resources& node,
+                                                           const client::Patience& patience) {
   const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
   const auto in_archive = [&](const format::PackId& pack) {
     return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
   };
   ReadabilityCheck check(node.links(), in_archive, patience);
-  std::map<TxnId, std::pair<std::string, VersionId>> lost;
+  std::set<TxnId> lost;
+  std::map<std::string, std::set<VersionId>> names;
   const auto note = [&](const commit::Record& record) {
-    if (lost.try_emplace(record.txn, record.run, record.version).second)
-      spdlog::warn("{} is lost", commit::name_of(record));
+    if (!lost.insert(record.txn).second) return;
+    spdlog::warn("{} is lost", commit::name_of(record));
+    names[record.run].insert(record.version);
   };
   for (const commit::Record& record : unpersisted) {
     // An answer names only a page of the heirs that were lost with their base.
@@ -129,10 +131,6 @@ std::vector<std::pair<std::string, VersionId>> lose_unreadable(Resources& node,
       if (given_up.state == State::lost) note(given_up);
     }
   }
-  std::vector<std::pair<std::string, VersionId>> names;
-  names.reserve(lost.size());
-  for (auto& [txn, name] : lost) names.push_back(std::move(name));
-  std::ranges::sort(names);
   return names;
 }
 

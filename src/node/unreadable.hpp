@@ -38,9 +38,8 @@ class ReadabilityCheck {
   client::Survey survey_;
 };
 
-/// Marks as lost each unpersisted version that cannot be read, with its heirs, and returns them in order.
+/// Marks as lost each unpersisted version that cannot be read, with its heirs, and returns them by run.
 /// Throws if it cannot tell.
-std::vector<std::pair<std::string, VersionId>> lose_unreadable(Resources& node,
-                                                               const client::Patience& patience);
+std::map<std::string, std::set<VersionId>> lose_unreadable(Resources& node, const client::Patience& patience);
 
 }  // namespace cairn::node

@@ -54,9 +54,16 @@ RecoverReport Store::recover() const {
   client::Retry retry(context_->patience());
   for (NodeId node = 0;; node = (node + 1) % links.size()) {
     if (links.book().at(node).retired()) continue;
-    auto reply = await(links.start(node, client::Lane::small, protocol::Recover{}, {.silence = 2s}));
-    if (reply.ok()) return reply.value();
-    retry.again(reply.failure());
+    auto reply = await(links.start(node, client::Lane::small, protocol::Recover{}, {Millis::max(), 2s}));
+    if (!reply.ok()) {
+      retry.again(reply.failure());
+      continue;
+    }
+    auto [report, lost] = std::move(reply.value());
+    for (const auto& [run, versions] : lost) {
+      for (const VersionId version : versions) report.lost.emplace_back(run, version);
+    }
+    return report;
   }
 }
 

@@ -42,8 +42,24 @@ bool Owners::unpersisted(TxnId txn) {
   return record && record->state == State::committed;
 }
 
+std::vector<Result<std::vector<protocol::Held>>> list_held(Links& links, Wait wait) {
+  std::vector<Result<std::vector<protocol::Held>>> lists;
+  for (Result<protocol::HeldPage>& page : links.ask_all(protocol::ListHeld{}, wait)) {
+    const auto node = static_cast<NodeId>(lists.size());
+    lists.push_back(attempt([&] {
+      std::vector<protocol::Held> held = std::move(page.value().held);
+      while (const std::optional<TxnId> next = page.value().next) {
+        page = await(links.start(node, Lane::small, protocol::ListHeld{*next}, wait));
+        std::ranges::copy(page.value().held, std::back_inserter(held));
+      }
+      return held;
+    }));
+  }
+  return lists;
+}
+
 Census::Census(Context& context) : context_(context) {
-  for (auto& node : context.session.links.ask_all(protocol::ListHeld{}, {patience})) {
+  for (auto& node : list_held(context.session.links, {patience})) {
     all_answered_ &= node.ok() || node.code() == Errc::not_found;
     answering_.push_back(node.ok());
     if (!node.ok()) continue;

@@ -23,6 +23,9 @@ class Owners {
   std::map<TxnId, std::optional<commit::Record>> records_;
 };
 
+/// By node, all that it holds or why it did not say. A retired one gives NotFound.
+std::vector<Result<std::vector<protocol::Held>>> list_held(Links& links, Wait wait);
+
 /// A segment is in the buffer if nodes that answer hold k of its shards, or a staged copy. Once a node has
 /// evicted some of a transaction's shards to make room, the rest are about to go, and do not count.
 ///

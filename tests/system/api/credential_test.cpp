@@ -140,7 +140,7 @@ TEST_F(Scoped, NamingAnotherRunsSegmentReachesNoBytes) {
 
   std::set<TxnId> listed;
   for (auto& node : writer.links.ask_all(ListHeld{}, {60s, 60s})) {
-    for (const Held& held : node.value()) listed.insert(held.txn);
+    for (const Held& held : node.value().held) listed.insert(held.txn);
   }
   EXPECT_EQ(listed, std::set{own.record.txn});
 }
