@@ -13,23 +13,23 @@ from pathlib import Path
 from .cluster import ROOT
 
 PROGRAMS = ["cairn", "cairn-object-service", "cairn-load-client"]
+Edit = tuple[str, str, str]  # A file under src, a text that it holds once, and the replacement.
 
 
 @dataclass
 class Bug:
     what: str
-    edits: list[tuple[str, str, str]]  # A file under src, a text that it holds once, and the replacement.
+    edits: list[Edit]
     flags: str
     caught_by: str
 
 
 BUGS = {
     "P1": Bug("repair counts a missing shard as held",
-              [("node/repair.cpp", "if (!std::ranges::binary_search(",
-                "if (false && !std::ranges::binary_search(")],
+              [("node/repair.cpp", "if ((finding.in_place >> index & 1) != 0) {", "if (true) {")],
               "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
     "prune": Bug("a sweep forgets what kept versions borrow",
-                 [("commit/sweep_plan.cpp", "if (data) task.kept", "if (false) task.kept")],
+                 [("commit/sweep_plan.cpp", "task.kept = patch_of(", "if (false) task.kept = patch_of(")],
                  "--faults 8 --kinds kill wipe", "absence_is_true"),
     "sweep": Bug("a sweep leaves rank 1's packs, and nothing searches for strays",
                  [("node/sweep.cpp", "task.portion.covers(pack)",
@@ -61,23 +61,29 @@ BUGS = {
 }
 
 
-def edited(bug: Bug) -> dict[str, str]:
+def edited(edits: list[Edit]) -> dict[str, str]:
     """The new text of each file. Fails if the source has moved on."""
-    texts = {file: (ROOT / "src" / file).read_text() for file, _, _ in bug.edits}
-    for file, old, new in bug.edits:
+    texts = {file: (ROOT / "src" / file).read_text() for file, _, _ in edits}
+    for file, old, new in edits:
         if texts[file].count(old) != 1:
             raise LookupError(f"src/{file} does not hold this exactly once: {old}")
         texts[file] = texts[file].replace(old, new)
     return texts
 
 
-def build(bug: Bug, copy: Path, folder: Path) -> None:
-    """Leaves the programs with the bug in folder/bin, and the copy's source as it was."""
-    texts = edited(bug)
+def configured_copy(top: Path) -> Path:
+    copy = top / "cairn"
+    shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
+    subprocess.run(["cmake", "--preset", "release"], cwd=copy, check=True, stdout=sys.stderr)
+    return copy
+
+
+def build(edits: list[Edit], copy: Path, programs: list[str]) -> None:
+    """Leaves the programs with the bug in the copy's build/bin, and its source as it was."""
+    texts = edited(edits)
     for file, text in texts.items():
         (copy / "src" / file).write_text(text)
-    subprocess.run(["cmake", "--build", copy / "build", "--target", *PROGRAMS], check=True, stdout=sys.stderr)
-    shutil.copytree(copy / "build" / "bin", folder / "bin")
+    subprocess.run(["cmake", "--build", copy / "build", "--target", *programs], check=True, stdout=sys.stderr)
     for file in texts:
         shutil.copyfile(ROOT / "src" / file, copy / "src" / file)
 
@@ -95,13 +101,12 @@ def is_caught(promise: str, folder: Path, seed: int) -> bool:
 
 def run(args: Namespace) -> bool:
     for promise in args.promises:
-        edited(BUGS[promise])  # An edit that no longer fits should fail before the long build.
+        edited(BUGS[promise].edits)  # An edit that no longer fits should fail before the long build.
     with tempfile.TemporaryDirectory(prefix="cairn-planted-") as top, ThreadPoolExecutor() as pool:
-        copy = Path(top, "cairn")
-        shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
-        subprocess.run(["cmake", "--preset", "release"], cwd=copy, check=True, stdout=sys.stderr)
+        copy = configured_copy(Path(top))
         runs = []
         for promise in args.promises:
-            build(BUGS[promise], copy, Path(top, promise))
+            build(BUGS[promise].edits, copy, PROGRAMS)
+            shutil.copytree(copy / "build" / "bin", Path(top, promise, "bin"))
             runs.append(pool.submit(is_caught, promise, Path(top, promise), args.seed))
         return all(caught.result() for caught in runs)
