@@ -124,6 +124,7 @@ struct NodeReport {
   bool in_touch = false;  ///< With a coordinator.
   bool catalog_full_strength = false;
   std::vector<std::string> problems;  ///< That do not keep it from serving.
+  std::string notice;                 ///< One that does not make the cluster unhealthy either.
 };
 
 struct GetStatus {

@@ -52,6 +52,7 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
   ClusterStatus status;
   bool any_in_touch = false;
   bool full_strength = true;
+  std::vector<std::string> notices;
   for (auto& reply : links.ask_all(protocol::GetStatus{}, {2s, 1s})) {
     const NodeId number = next++;
     if (reply.code() == Errc::refused) raise(reply.failure());
@@ -65,6 +66,8 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
     if (reply.ok()) {
       for (const std::string& problem : reply.value().problems)
         status.problems.push_back(fmt::format("node {} {}", node.node, problem));
+      if (!reply.value().notice.empty())
+        notices.push_back(fmt::format("node {} {}", node.node, reply.value().notice));
     }
     any_in_touch |= reply.ok() && reply.value().in_touch;
     full_strength &= !reply.ok() || reply.value().catalog_full_strength;
@@ -73,6 +76,7 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
   if (!any_in_touch) return status;
   if (!full_strength) status.problems.emplace_back("the catalog is not at full strength");
   add_health(session, options, caller, status);
+  std::ranges::move(notices, std::back_inserter(status.problems));
   return status;
 }
 

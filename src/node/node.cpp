@@ -155,7 +155,7 @@ class Node {
     status.serving = status.problem.empty();
     status.needs_operator =
         !status.serving && (contact.in_touch || catalog.needs_recovery || !usage.disk_failure.empty());
-    return {status, contact.in_touch, catalog.full_strength, problems()};
+    return {status, contact.in_touch, catalog.full_strength, problems(), office_.notice()};
   }
 
   std::vector<std::string> problems() const {

@@ -1,6 +1,6 @@
 """Writes RELEASE-KIND.tar.xz beside this file: a small cluster of 0.1.0 or 0.2.0 whose nodes were all killed.
 
-Usage: CAIRN_BUILD=THE_OLD_BUILD write.py killed|three-voters|diverged
+Usage: CAIRN_BUILD=THE_OLD_BUILD write_old.py killed|three-voters|diverged
 """
 
 import base64

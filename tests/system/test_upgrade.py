@@ -1,0 +1,195 @@
+"""Clusters of 0.1.0 and 0.2.0 upgrade with everything. tests/upgrade/write_old.py made the samples."""
+
+import os
+import random
+import shutil
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from conftest import clean_up
+from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
+from faults.tarball import unpack
+from support import REFUSED, block
+
+Open = Callable[[str], Cluster]
+
+
+@pytest.fixture
+def old(tmp_path: Path) -> Iterator[Open]:
+    """old(sample) unpacks it, on loopback addresses of its own."""
+    cluster = Cluster(tmp_path / "cluster")
+
+    def open_sample(sample: str) -> Cluster:
+        unpack(ROOT / "tests" / "upgrade" / f"{sample}.tar.xz", cluster)
+        config = cluster.dir / "cluster.toml"
+        subnet = f"127.{random.randrange(128, 255)}.{random.randrange(256)}."
+        config.write_text(config.read_text().replace("127.77.1.", subnet))
+        (cluster.dir / "logs").mkdir()
+        cluster.env["CAIRN_CONFIG"] = str(config)
+        return cluster
+
+    yield open_sample
+    crashes = clean_up(cluster)
+    assert not crashes, "\n".join(crashes)
+
+
+def start_nodes(cluster: Cluster, *nodes: int) -> None:
+    for node in nodes:
+        cluster.start_node(node)
+    cluster.coordinator()
+
+
+def notices(cluster: Cluster) -> list[str]:
+    return [problem for problem in cluster.status()["problems"] if "diverged" in problem]
+
+
+def check_everything(cluster: Cluster, first_release: bool = False) -> None:
+    assert [(entry["version"], entry["pinned"], entry["unfit"]) for entry in cluster.json("ls", "sim")] == [
+        (1, True, False), (2, False, True), (3, False, False)]
+    assert [entry["state"] for entry in cluster.json("ls", "many")] == ["persisted"] * 70
+    for run, version in [("many", 1), ("sim", 1), ("sim", 2), ("sim", 3)]:
+        assert cluster.run("get", run, version, "k").text == f"{run} {version}\n"
+    new = block(cluster, "k", b"new")
+    cluster.run("put", "sim", 4, new, "--job", "first", "--take-over", code=REFUSED)
+    cluster.run("put", "sim", 4, new, "--job", "second", "--base", 3)
+    cluster.run("persist", "sim", 4)
+    if not first_release:
+        assert cluster.json("retain", "many")["keep_last"] == 1000
+        assert sorted((entry["name"], entry["state"]) for entry in cluster.json("credential", "list")) == [
+            ("gone", "revoked"), ("plots", "valid")]
+
+
+@pytest.mark.parametrize("sample, nodes", [
+    ("0.1.0-killed", [0, 1, 2, 3, 4]), ("0.2.0-killed", [1, 2, 3, 4, 5]),
+    ("0.2.0-three-voters", [0, 1, 2, 3])])
+def test_up_upgrades_a_killed_cluster(old: Open, sample: str, nodes: list[int]) -> None:
+    cluster = old(sample)
+    cluster.up()
+    cluster.wait_healthy()
+    assert [node["node"] for node in cluster.status()["nodes"] if node["catalog_member"]] == nodes
+    assert not notices(cluster)
+    check_everything(cluster, sample.startswith("0.1.0"))
+
+    # The old files are imported only once.
+    cluster.kill(*nodes)
+    cluster.up()
+    assert cluster.run("newest", "sim").text == "4\n"
+    # The old releases refuse a file `memory` whose format, which follows its length, is above 1.
+    memory = (cluster.node_dir(1) / "catalog" / "memory").read_bytes()
+    assert memory[1 if memory[0] < 0x80 else 2] == 2
+
+
+def test_unpersisted_versions_are_served_without_the_archive(old: Open) -> None:
+    cluster = old("0.2.0-killed")
+    (cluster.dir / "archive").rename(cluster.dir / "unmounted")
+    start_nodes(cluster, 1, 2, 3, 4, 5)
+    assert cluster.json("ls", "sim")[-1]["state"] == "committed"
+    assert cluster.run("get", "sim", 3, "k").text == "sim 3\n"
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
+def test_one_bad_disk_and_a_dead_node(old: Open, disk: str) -> None:
+    cluster = old("0.2.0-killed")
+    catalog = cluster.node_dir(2) / "catalog"
+    if disk == "damaged":
+        os.truncate(next(catalog.glob("member-*/member/snap/db")), 9000)
+    else:
+        shutil.rmtree(catalog)
+    if disk == "old":
+        copy_tree(cluster.dir / "old-disk" / "catalog", catalog)
+    start_nodes(cluster, 1, 2, 3, 4)
+    assert not notices(cluster)
+    cluster.start_node(5)
+    cluster.wait_healthy()
+    check_everything(cluster)
+
+
+@pytest.mark.parametrize("odd_node", ["wins", "loses", "is dead"])
+def test_a_version_that_one_diverged_member_has_is_kept(old: Open, odd_node: str) -> None:
+    """Of equal logs, that of the highest node wins."""
+    cluster = old("0.2.0-diverged")
+    odd = int((cluster.dir / "odd-node").read_text())
+    assert odd != 4
+    if odd_node == "wins":
+        catalogs = [cluster.node_dir(odd) / "catalog", cluster.node_dir(4) / "catalog", cluster.dir / "swap"]
+        for source, target in [(0, 2), (1, 0), (2, 1)]:
+            catalogs[source].rename(catalogs[target])
+    if odd_node == "is dead":
+        start_nodes(cluster, *(node for node in range(5) if node != odd))
+        cluster.start_node(odd)
+    else:
+        for note in cluster.dir.glob("node-*/committed/*"):
+            note.unlink()
+        assert "had diverged" in cluster.up().err
+    cluster.wait_healthy()
+    check_everything(cluster)
+
+    (report,) = cluster.dir.glob("node-*/catalog/diverged.txt")
+    assert 'version 3 of run "sim" was not committed on all of them, and is kept' in report.read_text()
+    assert str(report) in notices(cluster)[0]
+    report.unlink()
+    assert not notices(cluster)
+
+
+@pytest.mark.parametrize("step", ["importing", '"failover"', "had diverged", "is upgraded"])
+def test_a_crash_of_all_nodes_during_the_upgrade(old: Open, step: str) -> None:
+    cluster = old("0.2.0-diverged")
+    for note in cluster.dir.glob("node-*/committed/*"):
+        note.unlink()
+    for node in range(5):
+        cluster.start_node(node)
+    logs = sorted(cluster.dir.glob("logs/*"))
+    follow = ["timeout", "180", "tail", "-n+1", "-s0.01", "-f", *map(str, logs)]
+    with subprocess.Popen(follow, stdout=subprocess.PIPE) as tail:
+        assert tail.stdout and any(step.encode() in line for line in tail.stdout)
+        cluster.kill(*range(5))
+        tail.terminate()
+    assert "had diverged" in cluster.up().err
+    check_everything(cluster)
+
+
+def test_a_crash_between_the_import_and_its_mark(old: Open) -> None:
+    """The old release may then have run on, so the imported state must be replaced."""
+    cluster = old("0.2.0-killed")
+    catalog = cluster.node_dir(2) / "catalog"
+    catalog.rename(cluster.dir / "current")
+    copy_tree(cluster.dir / "old-disk" / "catalog", catalog)
+    cluster.start_node(2)
+    log = cluster.dir / "logs" / "node-2.log"
+    wait_for("its start", lambda: '"start"' in log.read_text())
+    cluster.stop(2)
+    shutil.copytree(cluster.dir / "current", catalog, dirs_exist_ok=True)
+    cluster.start_node(2)
+    wait_for("its second start", lambda: log.read_text().count('"start"') == 2)
+    assert log.read_text().count("importing") == 2
+    cluster.stop(2)
+    cluster.up()
+    check_everything(cluster)
+
+
+def test_up_replaces_old_nodes_that_still_run(old: Open) -> None:
+    cluster = old("0.1.0-killed")
+    folder = cluster.dir.stat()
+    for node in range(5):  # They stand in for the old release's, with the variable that `up` knows them by.
+        mark = f"CAIRN_LOCAL_PROCESS={folder.st_dev}:{folder.st_ino}:node-{node}"
+        cluster.start_process(f"node-{node}", ["env", mark, "sleep", "600"])
+        wait_for("its start", lambda: mark in Path(f"/proc/{cluster.group(node)}/environ").read_text())
+    groups = [cluster.group(node) for node in range(5)]
+    assert "earlier release" in cluster.up().err
+    assert not any(map(group_alive, groups))
+    check_everything(cluster, first_release=True)
+
+    groups = [cluster.group(node) for node in range(5)]
+    cluster.up()
+    assert all(map(group_alive, groups))
+
+
+def test_recover_works_when_too_few_old_members_are_left(old: Open) -> None:
+    cluster = old("0.1.0-killed")
+    for node in (1, 2, 3):
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    assert "cairn recover" in cluster.up().text
+    cluster.run("recover", "--yes")
+    assert cluster.run("get", "sim", "newest", "k").text == "sim 3\n"
