@@ -170,7 +170,7 @@ But three views show gaps. They were made up and given to the real function; no 
 | Nodes 0 and 4 are silent, and no other keeper has heard of the fifth voter | 1, 2, 3 | The same | Both old disks run, as the rule needs five known voters. Nodes 0 and 4 can resume later, if node 2 is then silent |
 
 The first takes only one failed disk, if that is both old and damaged, and lasts until someone acts. With that member's data gone, node 3 resumes.
-[The manual](../docs/catalog.md#a-nodes-own-member-decide_member-resumers) says that at most one such member runs, which the other two rows contradict.
+The manual says that at most one such member runs, which the other two rows contradict.
 
 **A forgotten vote also gives two leaders,** one after the other. [The journal of the guard](catalog-guard.md#two-majorities-after-growing-twice) had that by reasoning only. We searched the traces of all 50,000 seeds
 for an election that two nodes won. Leaving out 26 foundings that were begun again, there are two: 7,031,287 and 7,036,520. Each has three voters, one disk that went back, and a power cut.

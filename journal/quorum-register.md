@@ -1,0 +1,61 @@
+# The catalog as a quorum register
+
+This replaces [etcd and its guard](catalog-guard.md), whose last commit is fb764b1. The checks have their own files:
+[the model](catalog-model.md) and [the simulation](catalog-simulation.md). So has [the upgrade](upgrade.md).
+
+## The problem
+
+Release 0.2.0 lost an acknowledged version on five real processes, with pauses, kills and one folder put back. The old disk had forgotten its vote,
+so one Raft term got a second leader, and two members held different entries at one term and index. Raft takes such logs for equal and never compares them again.
+The guard then saw the same `head` on four members, and confirmed writes on top of records that differed.
+
+An old disk needs every election to share two nodes with every write. etcd elects with three of five, and nothing outside it can change that.
+
+## Why the earlier checks missed it
+
+| Check | Why it could not see it |
+|---|---|
+| The simulator | It ran a stand-in for Raft, in which an entry was a pointer to its parent. Two members could not hold different bytes at one term and index, so the harm had no way to be represented. It did show two leaders in one election, in 2 of 50,000 seeds, and we read "no record lost" as a result, when it was a property of the stand-in |
+| The Spin model | It modelled the guard's rules over an abstract log, and so assumed the very property of Raft that an old disk breaks |
+| The fault harness | It ran real etcd, but the loss needs a copy of a disk from before an election, a crash of all before the next, and a write in flight. Random faults did not line these up. Its checker saw only what clients saw, and diverged members answer alike until the one that has the commit stops coordinating |
+| We | We wrote the doubt down as an open finding and did not stage it. Staged, it takes ten seconds |
+
+So the simulator now runs the catalog's own code and compares the members' records, and a doubt is staged on real processes.
+`test_a_disk_that_forgot_an_election_elects_no_second_coordinator` does that for this one. It passes on 0.2.0, whose guard waits in this
+simpler order of events, and fails with the cause planted: an election by any three disks gives a version that was marked unfit.
+`test_all_restart_with_a_bad_disk_and_another_node_dead` fails on 0.2.0 with an empty disk.
+
+## Packaged systems
+
+None was built in. The design that we started from had tried etcd with more rules, and read NuRaft; the others elect by majority and trust their disks.
+
+## Where the build differs from the design that we started from
+
+Each of these takes something away. They were chosen by reasoning and then model-checked; no rival was built, so there are no numbers to compare.
+
+| The design had | Now | Why |
+|---|---|---|
+| Any node may win, and fetches the best records | A candidate adopts only its own, as in Raft | No fetch, and a failover reads the local disk. The node with the highest stamp must stand, so every node does, members first |
+| A rejoin is deposed unless the adopted records bear its term | The coordinator's latest state counts as a reply | A write under way needs no second look: the new ballot's first write covers it |
+| The last writes on disk | In memory | Half the bytes for each write. After a power cut a member that lags by one write takes a whole copy |
+| A rejoin never interrupts a copy | A copy's position is a stamp and a key, so any ballot can continue it | No rule needed. Writes go on meanwhile: each page comes with what has changed below it |
+| A back-off for each node that rejoins | One pause of 100 ms, and a store that fails rests for 3 s | A node that answers a heartbeat in time also answers the poll, which waits as long |
+| The founder writes a first state to all seats | It stores it, and any holder passes it on | A first state is only the oldest possible disk, so a founder may die at any point |
+| No set of three | Three founders give the fourth seat to a dead node | Three of four elect and write |
+| A cold start always asks the archive | Only if two or more nodes are unheard | A later incarnation that has served is on three nodes, and one at most is bad. So unpersisted versions can still be read after a restart of all while the archive is down |
+| The node's own logic for vacancies and handing over | The catalog's heartbeat, and a release that names a successor | One failure detector. `succession`, `TakeOver`, the floor and the witnesses went |
+
+Founding as an ordinary election over empty stores was the first idea. It fails when the first write reaches one node: the others are then "empty",
+and no election may count two of those.
+
+SQLite has no checksums, so one row holds the state and a sum of all records' hashes. It is checked when the store opens, and before every load or copy.
+The format number is inside that row, so a flipped bit cannot pass for a newer format.
+
+## Wrong guesses
+
+The model and a line-by-line reading found four faults in the first version of the code, none of which the tests on real stores had shown:
+
+- A member with a note but no records counted as empty. With one more bad disk later, the catalog waited for a dead node.
+- `load` could return empty records under a valid term, if a recovery emptied the node's own store between the claim and the read.
+- Poll answers counted as "heard" for skipping the archive, though those lives need not have run together, and the archive's word could be 5 s old. Now it is promises, or a word asked for after the poll.
+- A first state left a node "proven".
