@@ -216,9 +216,13 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
   if (!quorum_of(recent)) defeat_ = "too few of the catalog's members answer it";
 }
 
-void Leader::release(Calls& calls) const {
+void Leader::release(std::optional<NodeId> successor, Calls& calls) {
+  if (successor) {
+    followers_.at(*successor).writing = 0;
+    replicate(*successor, followers_.at(*successor), calls);
+  }
   for (const auto& [node, follower] : followers_) {
-    if (follower.up) calls.send(node, {}, Release{});
+    if (follower.up) calls.send(node, {}, Release{successor});
   }
 }
 
@@ -227,10 +231,14 @@ bool Leader::has_outsider() const {
                              [](const auto& entry) { return entry.second.up && entry.second.outside; });
 }
 
-bool Leader::has_successor(const Membership& members) const {
-  return !head_.seats.changing() && std::ranges::any_of(head_.seats.current, [&](NodeId node) {
-    return node != self_ && node < members.size() && members[node].active() && caught_up(node);
-  });
+std::optional<NodeId> Leader::successor(const Membership& members) const {
+  std::optional<NodeId> next;
+  for (const NodeId node : head_.seats.changing() ? Nodes{} : head_.seats.current) {
+    if (node != self_ && node < members.size() && members[node].active() && caught_up(node) &&
+        (!next || stands_before(node, *next, self_)))
+      next = node;
+  }
+  return next;
 }
 
 }  // namespace cairn::catalog

@@ -24,7 +24,8 @@ class Leader {
   void tick(const Membership& members, Millis replace_after, Calls& calls, Millis now);
   /// Call it after any of the above.
   void advance(Calls& calls, Millis now);
-  void release(Calls& calls) const;
+  /// Tells the nodes that the term has ended. A successor first gets the writes that it may lack.
+  void release(std::optional<NodeId> successor, Calls& calls);
 
   /// Whether a reply shows that another has won a later election.
   bool overtaken_by(const Reply& reply) const;
@@ -42,8 +43,8 @@ class Leader {
   bool includes(NodeId node) const { return followers_.contains(node) && followers_.at(node).life; }
   /// Whether a node answers, but is outside the ballot.
   bool has_outsider() const;
-  /// Whether an active member could take over.
-  bool has_successor(const Membership& members) const;
+  /// An active member that could take over.
+  std::optional<NodeId> successor(const Membership& members) const;
 
  private:
   struct Follower {

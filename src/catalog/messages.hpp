@@ -63,7 +63,9 @@ struct Check {
 };
 
 /// The coordinator has resigned.
-struct Release {};
+struct Release {
+  std::optional<NodeId> successor;  ///< The others let it stand first.
+};
 
 struct Found {
   Head first;

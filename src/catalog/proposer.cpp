@@ -1,5 +1,7 @@
 #include "catalog/proposer.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace cairn::catalog {
@@ -45,15 +47,12 @@ Nodes Proposer::first_nodes() const {
   return founding_seats(*members_, {present.begin(), present.end()});
 }
 
-// Downwards from the last coordinator, since nodes are usually restarted upwards, and the role should not run
-// ahead of the restarts.
 Millis Proposer::own_turn() const {
   const Head& head = own_->state.latest();
   const Nodes seats = head.exists() ? head.seats.current : first_nodes();
   if (!seats.contains(self()) || !members_->at(self()).active()) return last_turn * timing::turn;
-  const auto distance = [&](NodeId node) -> NodeId { return head.coordinator.value_or(1) - node - 1; };
-  return timing::turn *
-         std::ranges::count_if(seats, [&](NodeId node) { return distance(node) < distance(self()); });
+  const auto earlier = [&](NodeId node) { return stands_before(node, self(), head.coordinator.value_or(1)); };
+  return timing::turn * std::ranges::count_if(seats, earlier);
 }
 
 void Proposer::watch() {
@@ -228,18 +227,18 @@ void Proposer::submit(std::vector<Change> changes) {
   advance();
 }
 
-void Proposer::resign(std::string why) {
+void Proposer::resign(std::string why, std::optional<NodeId> successor) {
   if (!leader_) return;
   why_resigned_ = std::move(why);
-  leader_->release(calls_);
+  leader_->release(successor, calls_);
   leader_.reset();
   end_election();
 }
 
 bool Proposer::hand_over() {
-  if (!leader_ || !leader_->has_successor(*members_)) return false;
-  resign("it is handing over");
-  return true;
+  const auto successor = leader_ ? leader_->successor(*members_) : std::nullopt;
+  if (successor) resign(fmt::format("it is handing over to node {}", *successor), successor);
+  return successor.has_value();
 }
 
 void Proposer::found(Incarnation incarnation) {

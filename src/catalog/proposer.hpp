@@ -48,7 +48,7 @@ class Proposer {
   /// succeeded when it is no longer busy, and still has the same claim.
   void submit(std::vector<Change> changes);
   bool busy() const { return leader_ && leader_->busy(); }
-  void resign(std::string why);
+  void resign(std::string why, std::optional<NodeId> successor = {});
   /// Resigns if another member could take over, and says whether it did.
   bool hand_over();
   /// It will not stand again.

@@ -38,7 +38,10 @@ void Replica::listen(const Request& request, Millis now) {
     }
   };
   std::visit(hear, request.body);
-  if (same && std::holds_alternative<Release>(request.body)) heard_.reset();
+  if (const auto* release = std::get_if<Release>(&request.body); release != nullptr && same) {
+    heard_ = release->successor ? std::optional(Heard{*release->successor}) : std::nullopt;
+    heard_at_ = now;
+  }
 }
 
 bool Replica::grant(const Promise& promise) {
@@ -82,10 +85,19 @@ bool Replica::grant(const Copy& copy) {
   return true;
 }
 
+bool Replica::is_news(const Check& check) const {
+  // Only a state of this ballot is sure to cover all that an old disk has forgotten.
+  return check.note.stamp.ballot == check.ballot && check.note.stamp > store_.state().latest().stamp;
+}
+
+bool Replica::needs_disk(const Request& request) const {
+  const auto* check = std::get_if<Check>(&request.body);
+  return check != nullptr ? is_news(*check) : !std::holds_alternative<Poll>(request.body);
+}
+
 bool Replica::grant(const Check& check) {
   if (!holds(check.ballot)) return false;
-  // Only a state of this ballot is sure to cover all that an old disk has forgotten.
-  if (check.note.stamp.ballot == check.ballot && check.note.stamp > store_.state().latest().stamp) {
+  if (is_news(check)) {
     Durable state = store_.state();
     state.note = check.note;
     store_.save(state, {});

@@ -15,6 +15,8 @@ class Replica {
 
   /// All that the reply shows is durable. Throws what the store throws.
   Reply answer(const Request& request, Millis now);
+  /// If not, answer neither blocks nor throws.
+  bool needs_disk(const Request& request) const;
 
  private:
   bool grant(const Promise& promise);
@@ -25,6 +27,7 @@ class Replica {
   /// Polls, reads and releases change nothing on disk.
   bool grant(const auto&) { return true; }
 
+  bool is_news(const Check& check) const;
   void listen(const Request& request, Millis now);
   bool holds(const Ballot& ballot) const { return store_.state().promised == ballot; }
 

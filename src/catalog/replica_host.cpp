@@ -10,6 +10,8 @@ namespace {
 // Long enough for the node to count as down, so that a disk which keeps failing loses its seat.
 constexpr Millis rest = timing::call + 1s;
 
+Millis now() { return std::chrono::floor<Millis>(Clock::now().time_since_epoch()); }
+
 }  // namespace
 
 ReplicaHost::ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Router& router)
@@ -18,9 +20,26 @@ ReplicaHost::ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Ro
     if (begun.code() == Errc::refused) raise(begun.failure());
     end_life(begun.failure());
   }
-  router.on_call<Request>([this](Request request, net::Call<Request> call) {
-    thread_.run(
-        [this, request = std::move(request), reply = std::move(call.reply)] { reply(answer(request)); });
+  router.on_call<Request>(std::bind_front(&ReplicaHost::receive, this));
+}
+
+// A confirmation is on the path of every read, so it skips the thread when that has nothing to do.
+void ReplicaHost::receive(Request request, net::Call<Request> call) {
+  if (request.to != self_) return call.reply(failure(Errc::unavailable, "this is node {}", self_));
+  std::unique_lock lock(mutex_);
+  if (queued_ == 0 && replica_ && !replica_->needs_disk(request)) {
+    Reply reply = replica_->answer(request, now());
+    lock.unlock();
+    return call.reply(std::move(reply));
+  }
+  ++queued_;
+  thread_.run([this, request = std::move(request), reply = std::move(call.reply)] {
+    auto result = answer(request);
+    {
+      const std::lock_guard held(mutex_);
+      --queued_;
+    }
+    reply(std::move(result));
   });
 }
 
@@ -30,11 +49,10 @@ std::string ReplicaHost::trouble() const {
 }
 
 Result<Reply> ReplicaHost::answer(const Request& request) {
-  if (request.to != self_) return failure(Errc::unavailable, "this is node {}", self_);
   if (!replica_ && Clock::now() < next_life_) return Status{Errc::unavailable, trouble()};
   auto reply = attempt([&] {
     if (!replica_) begin_life();
-    return replica_->answer(request, std::chrono::floor<Millis>(Clock::now().time_since_epoch()));
+    return replica_->answer(request, now());
   });
   if (!reply.ok()) end_life(reply.failure());
   return reply;

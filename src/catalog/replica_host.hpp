@@ -18,6 +18,7 @@ class ReplicaHost {
   std::string trouble() const;
 
  private:
+  void receive(Request request, net::Call<Request> call);
   Result<Reply> answer(const Request& request);
   void begin_life();
   void end_life(const Status& cause);
@@ -25,12 +26,13 @@ class ReplicaHost {
   const NodeId self_;
   const std::filesystem::path folder_;
 
-  // Only the thread touches these.
+  // These belong to the thread while anything is queued, and are otherwise guarded by the mutex.
   std::unique_ptr<Store> store_;
   std::optional<Replica> replica_;
   Instant next_life_;
 
   mutable std::mutex mutex_;
+  std::size_t queued_ = 0;
   std::string trouble_;
   Pool thread_{1};
 };

@@ -19,6 +19,12 @@ struct Availability {
 Nodes choose_seats(const Nodes& current, const Membership& members, const Availability& nodes,
                    Millis replace_after);
 
+/// The order in which members follow a coordinator: downwards, since nodes are usually restarted upwards, and
+/// the role should not run ahead of the restarts.
+constexpr bool stands_before(NodeId one, NodeId other, NodeId coordinator) {
+  return coordinator - one - 1 < coordinator - other - 1;
+}
+
 /// The seats of a new incarnation: the first five of the nodes that answer, with silent ones to make up four.
 Nodes founding_seats(const Membership& members, const Nodes& answering);
 

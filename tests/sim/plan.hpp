@@ -33,7 +33,7 @@ struct Plan {
         flaws(random.one_of({0, 2, 10})) {}
 
   NodeRecord record_of(NodeId node) const {
-    return {{std::to_string(node), 1}, 2, 3, std::to_string(node), std::to_string(node % racks)};
+    return {{std::to_string(node), 1}, {}, {}, std::to_string(node), std::to_string(node % racks)};
   }
 
   /// One node fails once and nothing else goes wrong, so only a flawed version may be aborted.

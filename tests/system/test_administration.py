@@ -18,8 +18,8 @@ def test_the_coordinators_role_goes_to_a_node_that_has_had_its_restart(start: St
         cluster.start_node(node)
     cluster.run("wait")
     notes = [event["message"] for event in events(cluster, "note")]
-    handed = [(event["node"], int(event["message"].split()[-1])) for event in events(cluster, "note")
-              if event["message"].startswith("handing the coordinator's role")]
+    handed = [(event["node"], int(event["reason"].split()[-1])) for event in events(cluster, "resign")
+              if "handing over" in event["reason"]]
     assert handed and all(heir == (node - 1) % 4 for node, heir in handed)
     terms = {(event["node"], event["term"]) for event in events(cluster, "failover")}
     assert {(event["node"], event["term"]) for event in events(cluster, "resign")} <= terms
