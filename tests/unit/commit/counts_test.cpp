@@ -170,7 +170,8 @@ TEST(Counts, JoinedHoldingsHaveTheSpareShardsOfTheirWorstSegment) {
   for (NodeId node = 0; node < 16; ++node) group.push_back({node});
   std::mt19937_64 random(1);
   const auto few_slots = [&] {
-    return static_cast<std::uint16_t>(random() & random() & random() & random());
+    const std::uint64_t bits = random();
+    return static_cast<std::uint16_t>(bits & bits >> 16 & bits >> 32 & bits >> 48);
   };
   for (int trial = 0; trial < 2000; ++trial) {
     Roster roster(Membership(16), 1, 0, {group});
