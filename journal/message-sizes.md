@@ -86,6 +86,7 @@ the loss of a rack would then cost a survey before each commit. Keeping each dis
 
 Four nodes with their folders in memory, on a shared machine at a load of 15 to 100. The first table has 1,872,000 segments in
 472,000 packs from 8,000 ranks: 1.4 million shards a node. It is from commit a482b92, before the rulings and holdings changed.
+A second run, with all the changes and the new catalog, passed the write, the first repair and two recoveries, and was stopped there.
 
 | Step | Seconds |
 |---|---|
