@@ -129,8 +129,10 @@ void Leader::begin_next(const Calls& calls) {
   }
   const Seats& seats = head_.seats;
   if (seats.changing()) return write_next({seats.next}, {});
-  if (!wanted_.empty() && wanted_ != seats.current &&
-      std::ranges::all_of(wanted_, [&](NodeId node) { return seats.contains(node) || caught_up(node); }))
+  // A change cannot be called off, and a member that is dead may not count as silent yet.
+  const auto ready = [this](NodeId node) { return caught_up(node); };
+  if (wanted_ != seats.current && std::cmp_greater_equal(std::ranges::count_if(wanted_, ready), quorum) &&
+      std::ranges::all_of(wanted_, [&](NodeId node) { return seats.contains(node) || ready(node); }))
     return write_next({seats.current, wanted_}, {});
   if (!operation_) return;
 
