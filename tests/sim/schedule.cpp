@@ -16,7 +16,8 @@ void Schedule::send(const Process& from, Process& to, Action action) {
   if (random_.percent(weather.repeated)) after(to, random_.between(0ms, weather.latest), action);
   if (random_.percent(weather.late))
     return after(to, random_.between(0ms, weather.latest), std::move(action));
-  to.inbox_until = std::max({to.inbox_until, to.paused_until + 1ms, now_ + random_.between(1ms, 4ms)});
+  const Millis delay = random_.between(1ms, 4ms) + (&from == &to ? 0ms : weather.distance);
+  to.inbox_until = std::max({to.inbox_until, to.paused_until + 1ms, now_ + delay});
   after(to, to.inbox_until - now_, std::move(action));
 }
 

@@ -71,6 +71,7 @@ struct Weather {
   unsigned repeated = 0;
   unsigned late = 0;  ///< These are also overtaken.
   Millis latest{0};
+  Millis distance{0};  ///< Added to each message that is not late.
 };
 
 class Schedule {

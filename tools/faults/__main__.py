@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from . import campaign, checker, history, planted, tiers
+from . import campaign, checker, history, planted, planted_catalog, tiers
 from .load import Load
 from .nemesis import USUAL, WEIGHTS
 
@@ -48,6 +48,13 @@ def parser() -> argparse.ArgumentParser:
     plant.set_defaults(action=planted.run)
     plant.add_argument("--promises", nargs="+", choices=planted.BUGS, default=list(planted.BUGS))
     plant.add_argument("--seed", type=int, default=11)
+
+    rules = commands.add_parser("plant-catalog", help="show that the catalog needs each of its rules")
+    rules.set_defaults(action=planted_catalog.run)
+    rules.add_argument("--rules", nargs="+", choices=planted_catalog.RULES, metavar="RULE",
+                       default=list(planted_catalog.RULES))
+    rules.add_argument("--seeds", type=int, default=30000, help="the most for each rule")
+    rules.add_argument("--threads", type=int, default=10)
 
     write = commands.add_parser("load", help="load a running cluster, then read every version")
     write.add_argument("--seconds", type=float, default=60)

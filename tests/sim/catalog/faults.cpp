@@ -15,6 +15,7 @@ CatalogFaults::CatalogFaults(Simulation& simulation, BareCluster& cluster)
       spoiled_restarts_(random_.one_of({0, 30, 100})),
       fatal_syncs_(random_.one_of({0, 0, 1, 5})),
       held_requests_(random_.one_of({0, 0, 5, 30})),
+      split_changes_(random_.one_of({0, 70})),
       past_disks_(cluster.nodes.size(), {CatalogDisk{}}) {
   using F = CatalogFaults;
   for (const auto kind :
@@ -99,6 +100,16 @@ void CatalogFaults::bounce(NodeId id) {
 // The crash comes before the reply, or just after it.
 void CatalogFaults::stored(NodeId id) {
   past_disks_[id].push_back(cluster_[id].host.disk());
+  const Seats& seats = cluster_[id].host.disk().state.head.seats;
+  if (!calm_ && seats.changing() && std::exchange(last_split_, seats) != seats &&
+      random_.percent(split_changes_)) {
+    std::uint64_t side = 0;
+    for (const NodeId node : seats.current)
+      side |= !seats.next.contains(node) || random_.percent(30) ? 1U << node : 0;
+    simulation_.schedule.after(simulation_.outside, random_.one_of({0ms, 0ms, 5ms, 30ms}), [this, side] {
+      if (!calm_) split(side);
+    });
+  }
   if (calm_ || !random_.percent(fatal_syncs_)) return;
   ++simulation_.counts["crashes at a sync"];
   const Millis delay = random_.between(0ms, 2 * cluster_.catalog.disk_time);
@@ -146,8 +157,7 @@ void CatalogFaults::pause() {
   simulation_.trace("FAULT: node {} pauses until {}", id, process.paused_until.count());
 }
 
-void CatalogFaults::partition() {
-  const std::uint64_t side = random_.next();
+void CatalogFaults::split(std::uint64_t side) {
   const bool both_ways = random_.percent(60);
   const auto inside = [&](const auto& node) { return (side >> node.host.id & 1) != 0; };
   for (auto& one : cluster_.nodes) {
@@ -211,12 +221,16 @@ void CatalogFaults::resign() {
 // Safety must not depend on who is thought to be leaving, and this makes the seats change often.
 void CatalogFaults::reseat() {
   Membership believed = cluster_.members;
-  for (NodeRecord& record : believed) {
-    if (record.active() && random_.percent(35)) record.tenure = Tenure::leaving;
+  std::uint64_t side = 0;
+  for (const NodeId id : cluster_.catalog.oracle.latest().seats.current) {
+    if (believed[id].active() && active_nodes(believed).size() > fewest_seats && random_.percent(60))
+      believed[id].tenure = Tenure::leaving;
+    if (!believed[id].active() || random_.percent(20)) side |= 1U << id;
   }
-  if (!cluster_.coordinator() || active_nodes(believed).size() < fewest_seats) return;
+  if (!cluster_.coordinator()) return;
   simulation_.trace("FAULT: the coordinator wants other seats");
   cluster_[*cluster_.coordinator()].members = std::make_shared<Membership>(std::move(believed));
+  if (random_.percent(split_changes_ / 2)) split(side);
 }
 
 void CatalogFaults::leave() {

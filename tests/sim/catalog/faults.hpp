@@ -26,13 +26,15 @@ class CatalogFaults {
   void bounce(NodeId id);
   void stored(NodeId id);
   void intercept(const catalog::Request& request, const Schedule::Action& deliver);
+  /// `side` has a bit for each node.
+  void split(std::uint64_t side);
   void mend_network();
 
   void crash() { bounce(victim()); }
   void power_cut();
   void bad_disk();
   void pause();
-  void partition();
+  void partition() { split(random_.next()); }
   void isolate();
   void bad_weather();
   void replay();
@@ -55,6 +57,8 @@ class CatalogFaults {
   const unsigned spoiled_restarts_;  ///< In percent.
   const unsigned fatal_syncs_;       ///< The percent of syncs that the node's crash follows at once.
   const unsigned held_requests_;     ///< The percent of promises and writes that are held up.
+  const unsigned split_changes_;     ///< The percent of changes of members that a partition divides.
+  catalog::Seats last_split_;
   std::vector<std::vector<CatalogDisk>> past_disks_;
   std::vector<Schedule::Action> past_requests_;
   std::set<NodeId> absent_;  ///< They stay down until the faults end.

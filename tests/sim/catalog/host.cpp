@@ -54,7 +54,6 @@ void CatalogHost::replace_disk(CatalogDisk disk) {
 void CatalogHost::tick(Millis last) {
   const Millis now = simulation_.now();
   simulation_.schedule.after(process, cluster_.tick, [this, now] { tick(now); });
-  if (clock_rate == 0) return;
   const Millis elapsed = (now - last) * clock_rate;
   clock_ += elapsed - (now - last);
   std::vector<Ticket> overdue;
@@ -189,10 +188,13 @@ std::optional<Reply> CatalogHost::answer(const Request& request) {
   if (!run.replica) {
     if (simulation_.now() < run.next_life) return std::nullopt;
     run.store.emplace(disk_, [this](CatalogDisk disk) { sync(std::move(disk)); });
+    run.born_after = cluster_.oracle.latest().stamp;
     run.replica.emplace(Life{simulation_.random.next(), 0}, *run.store, cluster_.sizes);
   }
   try {
-    return run.replica->answer(request, simulation_.now() + clock_);
+    Reply reply = run.replica->answer(request, simulation_.now() + clock_);
+    CatalogOracle::replied(id, reply, run.born_after);
+    return reply;
   } catch (const FailedSync&) {
     ++simulation_.counts["failed syncs"];
     fail_store();

@@ -77,7 +77,7 @@ class CatalogHost {
   const NodeId id;
   Process& process;
   Millis slow_until{0};     ///< No sync ends before then.
-  unsigned clock_rate = 1;  ///< Its clock gains this many seconds a second. At 0 it starts nothing by itself.
+  unsigned clock_rate = 1;  ///< Its clock gains this many seconds a second.
 
  private:
   using Answer = std::function<void(std::optional<catalog::Reply>)>;
@@ -93,6 +93,7 @@ class CatalogHost {
 
     std::optional<MemoryStore> store;
     std::optional<catalog::Replica> replica;
+    catalog::Stamp born_after;
     Millis next_life{0};
     Millis busy_until{0};
   };

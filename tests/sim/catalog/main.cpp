@@ -182,7 +182,12 @@ class Scenario {
     demand(cluster_.catalog.oracle.ballots_won() == before, "a needless ballot {}", when);
   }
 
-  void stay_quiet() { expect_no_ballots("in a quiet cluster", 2500ms); }
+  // A heartbeat that the storm lost holds up the next one until it times out, and that may cost a ballot.
+  void stay_quiet() {
+    advance(timing::call);
+    heal();
+    expect_no_ballots("in a quiet cluster", 2500ms);
+  }
 
   // All lose power. One comes back with a bad disk, and one never does.
   void restart_all() {
@@ -213,9 +218,12 @@ class Scenario {
     const NodeId first = cluster_.coordinator().value();
     Nodes seats = cluster_.catalog.oracle.latest().seats.current;
     const bool five = seats.size() == most_seats;
+    simulation_.schedule.weather.distance = random_.one_of({0ms, 0ms, 30ms, 100ms});
     cluster_.crash(first);
     seats.erase(first);
     if (five) cluster_.crash(any_of({seats.begin(), seats.end()}));
+    if (const NodeId id = any_of({seats.begin(), seats.end()}); five && random_.percent(30))
+      cluster_.set_tenure(id, Tenure::leaving);
     await_write("outliving the coordinator");
     if (!five) return;
     await("replacing the dead", [this] {

@@ -115,6 +115,16 @@ void CatalogOracle::stored(NodeId node, const CatalogDisk& disk) const {
   if (state.write.head != head || *state.records != *disk.records) diverge(node, head.stamp);
 }
 
+void CatalogOracle::replied(NodeId node, const Reply& reply, const Stamp& born_after) {
+  const auto covers = [&](const Head& head) {
+    return head.exists() && !head.is_first() &&
+           (head.stamp > born_after || head.incarnation() < born_after.ballot.incarnation);
+  };
+  if ((reply.steady && !covers(reply.state.head)) || (reply.proven && !covers(reply.state.latest())))
+    throw Divergence{{fmt::format("P6: node {} counts as repaired too soon, at {}", node,
+                                  text_of(reply.state.latest().stamp))}};
+}
+
 void CatalogOracle::claimed(NodeId node, const Claim& claim) {
   const Write* first = &write_of(writers_[node].proposed);
   demand(first->head.term == claim.term, "P6: node {} claims a term in which it has not written", node);

@@ -21,6 +21,9 @@ class CatalogOracle {
   void sent(const catalog::Request& request);
   /// The records must be those of the stamp, byte for byte.
   void stored(NodeId node, const CatalogDisk& disk) const;
+  /// `born_after` was the latest acknowledged state when the replica's life began. What it calls steady or
+  /// proven must lie above that, or it may lack what an earlier life stored.
+  static void replied(NodeId node, const catalog::Reply& reply, const catalog::Stamp& born_after);
 
   // What a proposer tells its own node.
   void claimed(NodeId node, const catalog::Claim& claim);
