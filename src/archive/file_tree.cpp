@@ -51,9 +51,10 @@ void ObjectFile::read(std::uint64_t offset, ByteSpan into) const {
 FileTree::Upload::Upload(const FileTree& tree)
     : tree_(tree), temporary_name_(std::string(uploads_folder) + random_token(16)) {
   const int root = tree_.root_.get();
-  check(::mkdirat(root, folder_of(temporary_name_).c_str(), 0777) == 0 || errno == EEXIST, "create",
+  check(::mkdirat(root, folder_of(temporary_name_).c_str(), 0700) == 0 || errno == EEXIST, "create",
         tree_.path_, uploads_folder);
-  file_ = Descriptor(::openat(root, temporary_name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  file_ = Descriptor(::openat(root, temporary_name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                              tree_.shared_mode() & 0666));
   check(bool(file_), "create", tree_.path_, temporary_name_);
 }
 
@@ -163,13 +164,21 @@ Descriptor FileTree::open_folder(const std::string& folder) const {
   return open_if_there(folder, O_DIRECTORY);
 }
 
+unsigned FileTree::shared_mode() const {
+  struct stat status{};
+  check(::fstatat(root_.get(), std::string(uploads_folder).c_str(), &status, 0) == 0, "examine", path_,
+        uploads_folder);
+  return status.st_mode & 0777;
+}
+
 Descriptor FileTree::make_folder(const std::string& folder) const {
   Descriptor parent = open_folder("");
   if (!parent) fail_on("open", path_, ENOENT);
+  const unsigned mode = shared_mode();
   for (std::string above; above != folder;) {
     const std::string next = folder.substr(0, folder.find('/', above.size()) + 1);
     const char* leaf = next.c_str() + above.size();
-    check(::mkdirat(parent.get(), leaf, 0777) == 0 || errno == EEXIST, "create", path_, next);
+    check(::mkdirat(parent.get(), leaf, mode) == 0 || errno == EEXIST, "create", path_, next);
     // Even if it existed: whoever made it may not have synced it yet.
     sync(parent, above);
     Descriptor made(::openat(parent.get(), leaf, O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -65,6 +65,8 @@ class FileTree {
   Descriptor open_if_there(const std::string& name, int flags) const;
   /// `folder` is empty or ends in a slash, here and below. The result is empty if it does not exist.
   Descriptor open_folder(const std::string& folder) const;
+  /// That of the folder for uploads, which is private until the administrator opens it to others.
+  unsigned shared_mode() const;
   Descriptor make_folder(const std::string& folder) const;
   void sync(const Descriptor& file, const std::string& name) const;
   void walk(const std::string& folder, const std::string& prefix, bool deep,

@@ -11,6 +11,14 @@ namespace {
 
 constexpr std::size_t most_patterns = 64;
 
+// A prefix never ends inside a name, so "ada" does not cover "adam/run".
+bool covers(std::string_view prefix, std::string_view run) {
+  constexpr std::string_view separators = "/-_.:";
+  if (!run.starts_with(prefix)) return false;
+  return prefix.empty() || separators.find(prefix.back()) != std::string_view::npos ||
+         run.size() == prefix.size() || run[prefix.size()] == '/';
+}
+
 }  // namespace
 
 std::string_view name_of(Access access) {
@@ -24,7 +32,7 @@ WallTime wall_time() {
 bool Grant::all_runs() const { return std::ranges::count(prefixes, "") > 0; }
 
 bool Grant::allows(Access wanted, std::string_view run) const {
-  const auto begins = [&](const std::string& prefix) { return run.starts_with(prefix); };
+  const auto begins = [&](const std::string& prefix) { return covers(prefix, run); };
   return wanted <= access && (std::ranges::count(runs, run) > 0 || std::ranges::any_of(prefixes, begins));
 }
 

@@ -88,6 +88,40 @@ def test_a_writer_does_the_whole_job_in_its_own_runs_and_nothing_elsewhere(share
         assert "ada" in shared.run(*words, *ada, code=REFUSED).err
 
 
+def test_a_prefix_does_not_end_inside_a_name(shared: Cluster, run: str) -> None:
+    writer = issue(shared, "prefixed", "--access", "write", "--prefix", f"{run}/ada", "--prefix", f"{run}/x-")
+    for own in ("ada", "ada/run", "x-1"):
+        put(shared, f"{run}/{own}", 1, KiB, *writer)
+    for other in (f"{run}/adam/run", f"{run}/ada-lovelace/run", f"{run}/xy"):
+        put(shared, other, 1, KiB)
+        shared.run("get", other, 1, "data", *writer, code=REFUSED)
+        shared.run("prune", other, "--keep-last", 1, *writer, code=REFUSED)
+    assert shared.run("ls", *writer).text.split() == [f"{run}/ada", f"{run}/ada/run", f"{run}/x-1"]
+
+
+def test_a_directory_archive_is_private_until_it_is_shared(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive.mkdir(0o755)
+    umask = os.umask(0o022)
+    try:
+        cluster = start("--nodes", 4, "--archive", archive)
+    finally:
+        os.umask(umask)
+
+    def modes() -> set[int]:
+        return {path.stat().st_mode & 0o066 for path in archive.glob("data/**/*")}
+
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    assert modes() == {0}
+    assert {path.stat().st_mode & 0o077 for path in archive.iterdir()} == {0}
+    for path in [*archive.iterdir(), *archive.glob("data/**/*")]:
+        path.chmod(path.stat().st_mode | 0o050)
+    put(cluster, "r", 2, KiB)
+    cluster.run("persist", "r", 2)
+    assert modes() == {0o040}
+
+
 def test_a_reader_reads_until_its_credential_expires(shared: Cluster, run: str) -> None:
     put(shared, run, 1, KiB)
     reader = issue(shared, "reader", "--access", "read", "--run", run, "--expires", "1h")

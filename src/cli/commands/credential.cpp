@@ -143,7 +143,8 @@ void list(const Arguments& arguments) {
   print_line(row, "NAME", "STATE", "ACCESS", "EXPIRES", "RUNS");
   for (const Grant& grant : grants) {
     std::vector<std::string> scope = grant.runs;
-    for (const std::string& prefix : grant.prefixes) scope.push_back(prefix + "*");
+    for (const std::string& prefix : grant.prefixes)
+      scope.push_back(prefix + (grant.allows(grant.access, prefix + "x") ? "*" : "[/*]"));
     print_line(row, printable(grant.name), state_of(grant), name_of(grant.access),
                grant.expires ? time_of(*grant.expires) : "never",
                printable(fmt::to_string(fmt::join(scope, ", "))));
@@ -173,7 +174,7 @@ Command credential_command() {
            {"[NAME]", "The credential's name, such as its holder's"},
            {"--access LEVEL", "read, write or administer; each includes those before it"},
            {"--run NAME...", "A run that it is for"},
-           {"--prefix TEXT...", "It is for every run whose name starts so"},
+           {"--prefix TEXT...", "It is for the run TEXT and all under TEXT/"},
            {"--all-runs", "It is for every run"},
            {"--expires TIME", "How long it lasts [until revoked]"},
            {"--output FILE", "The client's configuration to write, readable only by you"},
