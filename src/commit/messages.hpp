@@ -184,6 +184,12 @@ struct TaskResult {
   bool unfinished = false;  ///< Publish: it appended nothing, and has more to pass from `position` on.
 };
 
+struct Announce {
+  static constexpr std::uint16_t type = 104;
+  Term term = 0;
+  NodeId coordinator = 0;
+};
+
 struct NodeFacts {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t pinned_bytes = 0;
@@ -192,12 +198,11 @@ struct NodeFacts {
   std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict. A long list comes in turns.
   std::string host;              ///< With the rack, as its own configuration has it.
   std::string rack;
-  std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's voters. Empty while they are changing.
+  std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's members. Empty while they are changing.
   std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
   std::uint64_t archived_bytes = 0;   ///< Of uploads that the archive has confirmed.
   std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
   std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
-  std::vector<NodeId> catalog_witnesses;      ///< Former voters' nodes that a lagging disk may need to hear.
   bool out_of_space = false;  ///< Its file systems refuse shards that its capacity has room for.
 
   /// What it will have pinned when repair is done.

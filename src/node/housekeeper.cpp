@@ -141,7 +141,6 @@ commit::NodeFacts Housekeeper::facts() {
           node_.archive->counters.bytes_written,
           owed,
           std::move(open),
-          {},
           usage.out_of_space};
 }
 

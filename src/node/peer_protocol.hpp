@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/protocol.hpp"
-#include "commit/succession.hpp"
 #include "format/array/array_table.hpp"
 
 namespace cairn::protocol {
@@ -108,13 +107,6 @@ struct KeepMap {
   static constexpr std::uint16_t type = 108;
   using Reply = Done;
   commit::ClusterMap map;
-};
-
-/// The coordinator asks a node to claim the next term at once.
-struct TakeOver {
-  static constexpr std::uint16_t type = 150;
-  using Reply = Done;
-  Term term = 0;
 };
 
 }  // namespace cairn::protocol

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "commit/coordinator.hpp"
-#include "commit/succession.hpp"
 #include "sim/world.hpp"
 
 namespace cairn::sim {
