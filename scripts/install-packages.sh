@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian packages in packages.txt that are missing. With none missing, it needs no root.
+# It never removes a package: if one is in the way, apt names it and stops.
 # That file's paragraphs are for: the library alone, as pip builds it; the rest of a build; the tests and lint.
 # The argument `build` leaves out the last.
 set -euo pipefail
@@ -10,6 +11,8 @@ if ! command -v dpkg-query >/dev/null; then
 fi
 
 installed=$(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p')
+# Debian's releases of Boost conflict with each other, and any of them will do.
+! grep -qx 'libboost[0-9.]*-dev' <<<"$installed" || installed+=$'\n'libboost-dev
 [[ ${1:-} == build ]] && paragraphs=2 || paragraphs=3
 mapfile -t missing < <(awk -v RS= "NR <= $paragraphs" "$(dirname "$0")/packages.txt" | grep -vxF -e "$installed")
 ((${#missing[@]} > 0)) || exit 0
@@ -31,4 +34,4 @@ if [[ " ${missing[*]} " == *" prometheus "* && -d /run/systemd/system ]]; then
 fi
 "${as_root[@]}" apt-get update -q
 "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
-  apt-get install -qy --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"
+  apt-get install -qy --no-remove --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"

@@ -16,7 +16,7 @@ if ! dpkg -s "${packages[@]}" &>/dev/null; then
     "${as_root[@]}" systemctl mask ceph-crash.service
   fi
   "${as_root[@]}" apt-get update -q >&2
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends "${packages[@]}" >&2
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-remove --no-install-recommends "${packages[@]}" >&2
 fi
 
 if [[ ! -x $build/conda/bin/mpirun ]]; then

@@ -5,8 +5,6 @@
 // or removed. The same holds for the alternatives of a variant and the values of an enum.
 #pragma once
 
-#include <boost/pfr/core.hpp>
-
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -19,6 +17,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/fields.hpp"
 #include "base/ids.hpp"
 #include "base/result.hpp"
 
@@ -98,7 +97,7 @@ void put(std::string& out, const T& value) {
     std::visit([&](const auto& held) { put(out, held); }, value);
   } else {
     const std::size_t start = out.size();
-    boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
+    for_each_field(value, [&](const auto& field) { put(out, field); });
     std::string length;
     put_varint(length, out.size() - start);
     out.insert(start, length);
@@ -150,7 +149,7 @@ void get(Reader& in, T& value) {
     }(std::make_index_sequence<std::variant_size_v<T>>());
   } else {
     Reader fields(in.take(in.varint()));
-    boost::pfr::for_each_field(value, [&](auto& field) {
+    for_each_field(value, [&](auto& field) {
       if (!fields.done()) get(fields, field);
     });
   }

@@ -149,9 +149,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
     being_served_ = true;
     limit(reply_time);
-    const std::string_view target = request.target();
+    const std::string target(request.target());
     shared_.handler(
-        {std::string(target.substr(0, target.find('?'))), secret_of(request[http::field::authorization])},
+        {target.substr(0, target.find('?')), secret_of(std::string(request[http::field::authorization]))},
         [mailbox = shared_.mailbox, weak = weak_from_this()](HttpReply answer) {
           const std::lock_guard lock(mailbox->mutex);
           if (mailbox->loop == nullptr) return;

@@ -1,7 +1,7 @@
 // What the store holds, where, and what it costs. No I/O and no lock.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <unordered_set>
 
 #include <map>
 #include <memory>
@@ -129,7 +129,7 @@ class Holdings {
   struct Txn {
     Group shards;
     Group staged;
-    boost::unordered_flat_set<Place, PlaceHash, SameShard> index;
+    std::unordered_set<Place, PlaceHash, SameShard> index;
     std::optional<std::uint64_t> age;  ///< Set if it is evictable.
     bool trimmed = false;
   };

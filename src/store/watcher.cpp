@@ -1,11 +1,13 @@
 #include "store/watcher.hpp"
 
+#include <unordered_set>
+
 namespace cairn::store {
 namespace {
 
 /// `names` is a listing that began at `listed`.
 void forget_missing(State& state, Janitor& janitor, const std::vector<std::string>& names, Instant listed) {
-  boost::unordered_flat_set<std::uint64_t> salts;
+  std::unordered_set<std::uint64_t> salts;
   for (const std::string& name : names) {
     if (const auto file = FileName::parse(name)) salts.insert(file->salt);
   }

@@ -11,7 +11,7 @@ if PATH=$PWD/empty "$python" -m pip install --no-index --no-cache-dir "$SOURCE" 
   exit 1
 fi
 grep 'the PATH has no clang-19' missing.log
-grep 'apt-get install clang-19 .* pybind11-dev' missing.log
+grep 'apt-get install --no-remove clang-19 .* pybind11-dev' missing.log
 
 echo "== It builds and works"
 CMAKE_BUILD_PARALLEL_LEVEL=$(($(nproc) / 4 + 2)) "$python" -m pip install --no-index --no-cache-dir "git+file://$SOURCE"

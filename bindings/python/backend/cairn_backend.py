@@ -24,7 +24,7 @@ PACKAGES = (ROOT / "scripts/packages.txt").read_text().split("\n\n")[0].split()
 def give_up(cause: str) -> NoReturn:
     sys.exit(f"\nCairn cannot be built here: {cause}.\n"
              f"On Debian 12, this installs all that it needs:\n\n"
-             f"    sudo apt-get install {' '.join(PACKAGES)}\n\n"
+             f"    sudo apt-get install --no-remove {' '.join(PACKAGES)}\n\n"
              f"A wheel from `make wheel` on another machine needs none of them.")
 
 
