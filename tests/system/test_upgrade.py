@@ -91,6 +91,7 @@ def test_unpersisted_versions_are_served_without_the_archive(old: Open) -> None:
 
 @pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
 def test_one_bad_disk_and_a_dead_node(old: Open, disk: str) -> None:
+    """Only the dead node knows that the last entry of the log is committed."""
     cluster = old("0.2.0-killed")
     catalog = cluster.node_dir(2) / "catalog"
     if disk == "damaged":
@@ -99,9 +100,9 @@ def test_one_bad_disk_and_a_dead_node(old: Open, disk: str) -> None:
         shutil.rmtree(catalog)
     if disk == "old":
         copy_tree(cluster.dir / "old-disk" / "catalog", catalog)
-    start_nodes(cluster, 1, 2, 3, 4)
+    start_nodes(cluster, 1, 2, 4, 5)
     assert not notices(cluster)
-    cluster.start_node(5)
+    cluster.start_node(3)
     cluster.wait_healthy()
     check_everything(cluster)
 
