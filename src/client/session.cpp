@@ -26,6 +26,7 @@ Session::Session(const ClientConfig& config, unsigned threads)
       contact_(links.any_node()) {}
 
 void Session::require_cluster(std::string_view deed) const {
+  owner.check();
   if (archive) commit::refuse_without_cluster(deed);
 }
 
@@ -40,6 +41,7 @@ void Session::await_map(const commit::MapStamp& stamp, const Patience& patience)
 }
 
 commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
+  owner.check();
   if (archive) return archive->ask(query, patience.timeout);
   const bool checked = seen && !std::holds_alternative<commit::query::Health>(query);
   const std::vector<commit::HighWater> marks = checked ? seen->marks() : std::vector<commit::HighWater>();

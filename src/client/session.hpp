@@ -1,6 +1,7 @@
 // What it takes to talk to a cluster. A Store has one, and so has each node, for its own reads and writes.
 #pragma once
 
+#include "base/fork.hpp"
 #include "base/threads.hpp"
 #include "client/links.hpp"
 #include "client/read/bare_archive.hpp"
@@ -51,6 +52,7 @@ class Session {
   /// Waits until the map has the groups and members of that one, or later ones. Throws Unavailable.
   void await_map(const commit::MapStamp& stamp, const Patience& patience) const;
 
+  const OwningProcess owner;
   net::Network network;
   Links links;
   /// If set, there are no nodes: it answers the questions, and a SegmentReader reads from it.

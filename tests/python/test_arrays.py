@@ -39,7 +39,7 @@ def test_slices_are_coordinates_and_gaps_are_masked(run: cairn.Run, order: Liter
     for _ in range(100):
         index: list[int | slice] = []
         local: list[int | slice] = []
-        for first, count in zip(ORIGIN, array.shape):
+        for first, count in zip(ORIGIN, array.bounds.count):
             step = draw.choice([1, 1, 1, 2, -1, -9, 17])
             start, stop = sorted((draw.randint(1, count + 5) for _ in range(2)), reverse=step < 0)
             shift = first - margin
@@ -53,6 +53,25 @@ def test_slices_are_coordinates_and_gaps_are_masked(run: cairn.Run, order: Liter
     assert array[-10, 0, 5] == array.cell(ORIGIN) == padded[3, 3, 3]
     assert array[HOLE.start] is np.ma.masked and array.cell(HOLE.start) is None
     pytest.raises(cairn.Invalid, np.asarray, array).match("covers")
+
+
+@pytest.mark.parametrize("start", [(0, 0), (4, 4), (-3, 2)])
+def test_what_has_a_shape_is_indexed_as_in_numpy(run: cairn.Run, start: tuple[int, int]) -> None:
+    values = noise(8, 6)
+    with run.begin(1) as tx:
+        tx.put_box("rho", start, values)
+        tx.put("rho", values)
+    array = run.open(1).array("rho")
+    pytest.raises(AttributeError, getattr, array, "shape").match("view")
+    like: Any
+    index: Any
+    for like in (array.view(), run.open(1)["rho"]):
+        assert (like.shape, like.ndim, like.size, len(like)) == (values.shape, 2, 48, 8)
+        for index in np.s_[0, -1, :4, -3:, 4:99, 0:0, ::-3, 5:2, ..., (0, -1), (slice(-99, 2), slice(4, 8))]:
+            assert_same(np.asarray(like[index]), np.asarray(values[index]))
+        assert_same(np.asarray(like), values)
+        pytest.raises(IndexError, like.__getitem__, 8)
+        pytest.raises(IndexError, like.__getitem__, (0, -7))
 
 
 def test_regions_fill_any_memory_and_report_the_uncovered(run: cairn.Run) -> None:

@@ -7,7 +7,7 @@
 """
 
 from . import mpi
-from ._array import Array, Region
+from ._array import Array, ArrayView, Region
 from ._block import Block
 from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Lost, NotFound, OutcomeUnknown,
                       Refused, Unavailable)
@@ -22,12 +22,12 @@ from ._values import (Advice, ArrayInfo, Box, Participant, PruneReport, RecoverR
 from ._version import Version
 
 __all__ = [
-    "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "AwaitedRanks", "Block", "Box", "BufferFull",
-    "ClusterStatus", "Commit", "Corrupt", "DrainStatus", "Error", "Exposure", "Invalid", "IoError", "Lost",
-    "NodeStatus", "NotFound", "OpenStatus", "OutcomeUnknown", "Participant", "PruneReport", "RecoverReport",
-    "Refused", "Region", "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Store", "Transaction",
-    "Unavailable", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__",
-    "connect", "mpi", "open_archive",
+    "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "ArrayView", "AwaitedRanks", "Block", "Box",
+    "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DrainStatus", "Error", "Exposure", "Invalid",
+    "IoError", "Lost", "NodeStatus", "NotFound", "OpenStatus", "OutcomeUnknown", "Participant", "PruneReport",
+    "RecoverReport", "Refused", "Region", "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Store",
+    "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats",
+    "__version__", "connect", "mpi", "open_archive",
 ]
 
 # Tracebacks and help() then show the public names.

@@ -2,15 +2,16 @@
 
 from collections.abc import Iterable, Sequence
 from itertools import product
+from math import prod
 from operator import index as as_int
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
 from ._errors import Invalid
-from ._slicing import Index, Piece, ascending, dense_strides, per_axis, pieces, shape_of
+from ._slicing import Index, Piece, ascending, by_position, dense_strides, per_axis, pieces, shape_of
 from ._values import Box, Values, array_info, check_out
 
 
@@ -32,7 +33,7 @@ class Array:
     """Indexed by integers, slices and an ellipsis, which hold coordinates: -1 is the cell before 0.
 
     A slice's open ends are the array's bounds. The result is a masked array, whose mask is the cells that no
-    box covers.
+    box covers. So that nothing takes it for a NumPy array, it has no `shape`; its view() has.
     """
 
     def __init__(self, native: _native.Array):
@@ -42,9 +43,12 @@ class Array:
         self.dtype = info.dtype
         self.bounds = info.bounds
         self.order = info.order
-        self.shape = info.bounds.count
-        self.ndim = len(self.shape)
+        self.ndim = len(info.bounds.count)
         self._blank = np.nan if self.dtype.kind == "f" else 0
+
+    def view(self) -> "ArrayView":
+        """The bounds, indexed as in NumPy, for dask and other code that expects that. It reads nothing."""
+        return ArrayView(self)
 
     def boxes(self, region: Box | None = None) -> list[Box]:
         """The boxes as they were put: all, or those that meet `region`."""
@@ -79,7 +83,9 @@ class Array:
 
     def __getitem__(self, index: Index) -> Any:
         """A masked array. If every axis has an integer, a number or numpy.ma.masked."""
-        chosen = list(map(_choose, per_axis(index, self.ndim), self.bounds.start, self.bounds.stop))
+        return self._pick(list(map(_choose, per_axis(index, self.ndim), self.bounds.start, self.bounds.stop)))
+
+    def _pick(self, chosen: list[int | range]) -> Any:
         values = np.empty(shape_of(chosen), self.dtype, self.order)
         mask = np.zeros(values.shape, bool, self.order)
         axes, target = ascending(chosen, values)
@@ -102,7 +108,7 @@ class Array:
         flip = slice(None, None, 1 if self.order == "C" else -1)
         axes = axes[flip]
         out, mask = (out, mask) if self.order == "C" else (out.T, mask.T)
-        extents = [max(count, axis.stop - axis.start) for count, axis in zip(self.shape[flip], axes)]
+        extents = [max(count, axis.stop - axis.start) for count, axis in zip(self.bounds.count[flip], axes)]
         for piece, _ in pieces(axes, dense_strides(extents, self.dtype.itemsize), out):
             self._fill_piece(piece, flip, out[piece.where], mask[piece.where])
         return bool(mask.any())
@@ -131,7 +137,37 @@ class Array:
             raise Invalid(f"no box of {self.name!r} covers {uncovered[0]}; use [...] for a masked array")
         return np.asarray(values, dtype)
 
+    if not TYPE_CHECKING:
+        @property
+        def shape(self) -> NoReturn:
+            raise AttributeError("a cairn.Array is indexed by coordinates, so it has no shape; "
+                                 "use its view(), which is indexed as in NumPy, or bounds.count")
+
     __iter__ = None  # Indexing never runs out, so iteration by it would never end.
 
     def __repr__(self) -> str:
         return f"<cairn.Array {self.name!r}: {self.dtype} in {self.bounds}>"
+
+
+class ArrayView:
+    """An Array's bounds, indexed as in NumPy: 0 is the first cell and -1 the last. Gaps are masked."""
+
+    def __init__(self, array: Array):
+        self._array = array
+        self.dtype = array.dtype
+        self.shape = array.bounds.count
+        self.ndim = array.ndim
+        self.size = prod(self.shape)
+
+    def __getitem__(self, index: Index) -> Any:
+        bounds = self._array.bounds
+        return self._array._pick(by_position(index, list(map(range, bounds.start, bounds.stop))))
+
+    def __array__(self, dtype: DTypeLike = None, copy: bool | None = None) -> Values:
+        return self._array.__array__(dtype, copy)
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __repr__(self) -> str:
+        return f"<cairn.ArrayView of {self._array.name!r}: {self.dtype} of shape {self.shape}>"

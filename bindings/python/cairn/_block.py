@@ -8,14 +8,8 @@ from numpy.typing import DTypeLike
 
 from . import _native
 from ._errors import Invalid
-from ._slicing import Index, Piece, ascending, dense_strides, per_axis, pieces, shape_of
+from ._slicing import Index, Piece, ascending, by_position, dense_strides, pieces, shape_of
 from ._values import DTYPES, Values, check_out
-
-
-def _choose(part: int | slice, length: int) -> int | range:
-    if isinstance(part, int) and not -length <= part < length:
-        raise IndexError(f"index {part} is outside an axis of {length}")
-    return range(length)[part]
 
 
 class Block:
@@ -40,7 +34,7 @@ class Block:
 
     def read(self, index: Index = ..., out: Values | None = None) -> Values:
         """The same as indexing. `out` must have the result's type and shape, and may have any strides."""
-        chosen = list(map(_choose, per_axis(index, self.ndim), self.shape))
+        chosen = by_position(index, list(map(range, self.shape)))
         shape = shape_of(chosen)
         out = np.empty(shape, self.dtype) if out is None else check_out(out, shape, self.dtype)
         axes, view = ascending(chosen, np.asarray(out))

@@ -40,6 +40,16 @@ def per_axis(index: Index, ndim: int) -> list[int | slice]:
     return parts + [slice(None)] * (ndim - len(parts))
 
 
+def by_position(index: Index, axes: Sequence[range]) -> list[int | range]:
+    """What the index picks from each axis, by NumPy's rules."""
+    chosen: list[int | range] = []
+    for part, axis in zip(per_axis(index, len(axes)), axes):
+        if isinstance(part, int) and not -len(axis) <= part < len(axis):
+            raise IndexError(f"index {part} is outside an axis of {len(axis)}")
+        chosen.append(axis[part])
+    return chosen
+
+
 def shape_of(chosen: Sequence[int | range]) -> tuple[int, ...]:
     return tuple(len(axis) for axis in chosen if isinstance(axis, range))
 

@@ -6,7 +6,6 @@
 namespace cairn::python {
 namespace {
 
-unsigned forks = 0;
 PyObject* error_classes = nullptr;  // By code. Never freed.
 
 // Python ends a daemon thread with pthread_exit when it asks for the GIL after the exit has begun.
@@ -42,10 +41,7 @@ void translate(std::exception_ptr thrown) {
 void prepare_calls() {
   error_classes = py::object(py::module_::import("cairn._errors").attr("BY_CODE")).release().ptr();
   py::register_local_exception_translator(translate);
-  pthread_atfork(nullptr, nullptr, [] { ++forks; });
 }
-
-unsigned fork_depth() { return forks; }
 
 Unlocked::~Unlocked() { lock(thread_); }
 

@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include "base/fork.hpp"
 #include "base/interrupt.hpp"
 #include "base/result.hpp"
 
@@ -10,7 +11,7 @@ namespace cairn::python {
 
 namespace py = pybind11;
 
-/// Maps the library's exceptions to those of cairn._errors, and starts counting forks.
+/// Maps the library's exceptions to those of cairn._errors.
 void prepare_calls();
 
 /// Gives up the GIL for its lifetime. A thread that comes back while the interpreter is exiting sleeps for
@@ -48,14 +49,11 @@ auto without_gil(const Work& work) {
   throw py::error_already_set();
 }
 
-/// How many forks lie between this process and the one that loaded the module.
-unsigned fork_depth();
-
 /// Python's reference to an object of the library. Use it with the GIL held.
 template <class Object>
 class Handle {
  public:
-  explicit Handle(Object object) : object_(new Object(std::move(object)), Deleter{depth_}) {}
+  explicit Handle(Object object) : object_(new Object(std::move(object)), Deleter{owner_}) {}
 
   /// Returns `work(object)`, or Done if that returns nothing, run as by without_gil. The work may take the
   /// Unlocked as a second argument.
@@ -76,15 +74,14 @@ class Handle {
 
   /// Calls in progress go on, and later ones throw Invalid.
   void close() { object_.reset(); }
-  bool usable() const { return object_ && depth_ == fork_depth(); }
+  bool usable() const { return object_ && owner_.is_current(); }
 
  private:
   struct Deleter {
-    unsigned depth;
+    OwningProcess owner;
 
     void operator()(Object* object) const {
-      // A forked child has none of the object's threads, and its connections are the parent's.
-      if (depth != fork_depth()) return;
+      if (!owner.is_current()) return;
       const Unlocked unlocked;
       const InterruptScope never(nullptr);
       delete object;
@@ -92,13 +89,12 @@ class Handle {
   };
 
   std::shared_ptr<Object> share() const {
-    if (depth_ != fork_depth())
-      fail(Errc::invalid, "this was opened before a fork; call cairn.connect again in the new process");
+    owner_.check();
     if (!object_) fail(Errc::invalid, "this has been closed, or its Store has");
     return object_;
   }
 
-  unsigned depth_ = fork_depth();
+  OwningProcess owner_;
   std::shared_ptr<Object> object_;
 };
 

@@ -55,7 +55,8 @@ void read_into(const Self& self, const py::iterable& reads) {
     const auto [key, offset, into] = given.cast<std::tuple<py::object, py::object, py::object>>();
     const View& view = views.emplace_back(into, View::write);
     view.require_plain_bytes();
-    requests.push_back({to_text(key, "a key"), to_offset(offset), view.data(), view.size()});
+    requests.push_back(
+        {to_text(key, "a key"), to_offset(offset), view.data(), view.size(), view.wide_type()});
   }
   self.use([&](const Version& version) { version.get_many(requests); });
 }

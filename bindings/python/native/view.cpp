@@ -38,6 +38,13 @@ Type View::type() const {
        quote(buffer_.format));
 }
 
+Type View::wide_type() const {
+  const bool record = std::string_view(buffer_.format).find_first_of("{s") != std::string_view::npos;
+  if (buffer_.itemsize == 1 || record) return Type::bytes;
+  if (std::string_view(buffer_.format) == "Zf") return Type::f32;
+  return std::string_view(buffer_.format) == "Zd" ? Type::f64 : type();
+}
+
 Layout View::layout() const {
   Layout layout{type()};
   if (layout.type != Type::bytes) layout.shape.assign(buffer_.shape, buffer_.shape + buffer_.ndim);

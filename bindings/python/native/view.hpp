@@ -26,6 +26,8 @@ class View {
   void require_plain_bytes() const;
   /// Throws Invalid for elements that the store has no type for.
   Type type() const;
+  /// The same for numbers wider than a byte. Bytes and records give Type::bytes.
+  Type wide_type() const;
   Layout layout() const;
   Point count() const { return {buffer_.shape, buffer_.shape + buffer_.ndim}; }
   Target cells() const;

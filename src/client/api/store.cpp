@@ -26,12 +26,13 @@ Store Store::connect(const StoreOptions& options) {
     fail(Errc::invalid, "the client's memory must be at least {}",
          format_size(limits::min_client_memory_bytes));
   }
-  return Store(std::make_shared<client::Context>(find_config(options), options));
+  return Store(make_process_owned<client::Context>(find_config(options), options));
 }
 
 Run Store::run(const std::string& name) const {
+  context_->session.owner.check();
   commit::check_run_name(name);
-  return Run(std::make_shared<client::RunHandle>(context_, name));
+  return Run(make_process_owned<client::RunHandle>(context_, name));
 }
 
 std::vector<std::string> Store::runs() const {
@@ -44,6 +45,7 @@ std::vector<std::string> Store::runs() const {
 }
 
 ClusterStatus Store::status(const StatusOptions& options) const {
+  context_->session.owner.check();
   return client::survey_cluster(context_->session, options);
 }
 

@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 #include <span>
 
 #include "base/result.hpp"
 #include "base/text.hpp"
+#include "client/array/cell_map.hpp"
 
 namespace cairn::client {
 namespace {
@@ -32,6 +35,10 @@ std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_
   return wanted;
 }
 
+bool differ_in_sign(Type one, Type other) {
+  return one != other && one != Type::bytes && other != Type::bytes;
+}
+
 }  // namespace
 
 void check_expectation(const ReadRequest& request, Type type, std::uint64_t size) {
@@ -40,6 +47,8 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
     fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
          elements(request.type));
   }
+  if (request.type != Type::bytes && request.offset % size_of(type) != 0)
+    fail(Errc::invalid, "the offset {} in {} falls inside an element", request.offset, quote(request.key));
   if (request.whole && request.offset + request.size != size) {
     fail(Errc::invalid, "the block {} has {} bytes, but the read is of {}", quote(request.key), size,
          request.offset + request.size);
@@ -57,6 +66,30 @@ std::uint64_t check_expectation(const BlockRequest& request, const Layout& layou
     return size;
   fail(Errc::invalid, "the block {} is {} of shape {}, but the place for it is {} of shape {}",
        quote(request.key), name_of(layout.type), shape, name_of(request.into.type), request.shape);
+}
+
+void check_values(const ReadRequest& request, Type type) {
+  if (!differ_in_sign(request.type, type)) return;
+  const std::span bytes(static_cast<const signed char*>(request.into), request.size);
+  for (std::size_t highest = size_of(type) - 1; highest < bytes.size(); highest += size_of(type)) {
+    if (bytes[highest] < 0) {
+      fail(Errc::invalid, "the block {} holds {}, and one of its values does not fit in {}",
+           quote(request.key), name_of(type), name_of(request.type));
+    }
+  }
+}
+
+void check_values(const BlockRequest& request, Type type) {
+  if (!differ_in_sign(request.into.type, type)) return;
+  if (request.into.strides.empty() || std::ranges::count(request.shape, 0) > 0) {
+    const std::uint64_t size =
+        std::accumulate(request.shape.begin(), request.shape.end(), size_of(type), std::multiplies());
+    return check_values(ReadRequest{request.key, 0, request.into.data, size, request.into.type}, type);
+  }
+  const auto source = source_in_c_order(request.shape, request.into);
+  std::array<std::byte, 4096> part{};
+  while (const std::size_t size = source(part.data(), part.size()))
+    check_values(ReadRequest{request.key, 0, part.data(), size, request.into.type}, type);
 }
 
 }  // namespace cairn::client

@@ -10,4 +10,9 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
 /// Throws Invalid unless the block matches as the request asks. Returns the bytes to read.
 std::uint64_t check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size);
 
+/// For after a read from a block of this type. Signed and unsigned integers of one width stand for each
+/// other, so this throws Invalid if a value means something else in the request's type.
+void check_values(const ReadRequest& request, Type type);
+void check_values(const BlockRequest& request, Type type);
+
 }  // namespace cairn::client

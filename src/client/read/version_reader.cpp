@@ -32,7 +32,7 @@ VersionReader::VersionReader(std::shared_ptr<Context> context, const commit::Rec
 
 std::optional<BlockInfo> VersionReader::stat(std::string_view key) const {
   commit::check_key(key);
-  const auto value = index_.find(format::block_key(key));
+  const auto value = index().find(format::block_key(key));
   if (!value) return std::nullopt;
   format::BlockEntry entry = format::parse_block(*value);
   return BlockInfo{std::string(key), entry.size, std::move(entry.layout)};
@@ -42,7 +42,7 @@ void VersionReader::list(std::string_view prefix, std::string_view after,
                          const std::function<bool(BlockInfo)>& visit) const {
   const std::string first = format::block_key(prefix);
   const std::string from = std::max(first, format::block_key(after) + '\0');
-  for (const auto blocks = index_.scan(from, format::prefix_end(first)); blocks->next();) {
+  for (const auto blocks = index().scan(from, format::prefix_end(first)); blocks->next();) {
     format::BlockEntry entry = format::parse_block(blocks->value());
     if (!visit({std::string(*format::block_named_by(blocks->key())), entry.size, std::move(entry.layout)}))
       return;
@@ -56,7 +56,7 @@ std::uint64_t VersionReader::size_of(std::string_view key) const {
 
 format::BlockEntry VersionReader::block(std::string_view key, format::IndexReader::Finger& finger) const {
   commit::check_key(key);
-  const auto value = index_.find(format::block_key(key), finger);
+  const auto value = index().find(format::block_key(key), finger);
   if (!value) fail(Errc::not_found, "{} has no key {}", name_, quote(key));
   return format::parse_block(*value);
 }
@@ -125,6 +125,7 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
 }
 
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
+  check_process();
   return FrameReads({segments_, context_->frames, context_->crew,
                      restart_ ? FrameReads::Staging::always : staging,
                      std::min(context_->options.memory_bytes / 3, 32 * MiB)});
@@ -140,8 +141,15 @@ void VersionReader::read_all(std::span<const Request> requests) {
 
   FrameReads reads = new_reads();
   format::IndexReader::Finger finger;
-  for (const Request* request : sorted) plan(*request, block(request->key, finger), reads);
+  std::vector<Type> types;
+  types.reserve(sorted.size());
+  for (const Request* request : sorted) {
+    const format::BlockEntry entry = block(request->key, finger);
+    plan(*request, entry, reads);
+    types.push_back(entry.layout.type);
+  }
   reads.fill();
+  for (std::size_t i = 0; i < sorted.size(); ++i) check_values(*sorted[i], types[i]);
 }
 
 void VersionReader::read(std::span<const ReadRequest> requests) {

@@ -25,7 +25,12 @@ class VersionReader {
 
   // For readers of its arrays.
   const std::string& name() const { return name_; }
-  const format::IndexReader& index() const { return index_; }
+  const format::IndexReader& index() const {
+    check_process();
+    return index_;
+  }
+  /// Throws Invalid in a forked child.
+  void check_process() const { context_->session.owner.check(); }
   FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large);
 
  private:
