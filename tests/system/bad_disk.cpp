@@ -1,6 +1,7 @@
 // Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write"
 // or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file. With "full" or
 // "quota", writes fail with ENOSPC or EDQUOT. With "sectors", direct I/O must be aligned to 16 KiB.
+// With "stall", SQLite's writes wait until that file is gone.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -55,6 +56,11 @@ extern "C" int statx(int folder, const char* path, int flags, unsigned mask, str
     status->stx_dio_offset_align = sector_bytes;
   }
   return result;
+}
+
+extern "C" ssize_t pwrite64(int descriptor, const void* bytes, std::size_t size, off_t offset) {
+  while (fails("stall", descriptor)) usleep(5000);
+  return original<decltype(pwrite64)>("pwrite64")(descriptor, bytes, size, offset);
 }
 
 // A write that fails has stored its first piece.

@@ -65,6 +65,8 @@ GOOD = [
     call(1001, "versions", 1, [info(1, "persisted")], settled=True),
     call(1002, "read", 1, blocks(1), final_alone=True),
     call(1003, "census", result={"indexes": 1, "remains": []}),
+    call(54, "status", result={"needs_recovery": False}),
+    *(call(1005, "store", result={"stamp": [1, 1, stamp], "digest": str(stamp)}) for stamp in (8, 9, 9)),
 ]
 
 BAD = {
@@ -126,6 +128,10 @@ BAD = {
                        [call(1004, "census", result={"indexes": 1, "remains": [[0]]})]),
     "a stranger is answered": ("credentials_hold", [call(60, "forbidden_newest", result=3)]),
     "a stranger is told more": ("credentials_hold", [call(60, "forbidden_open", 2, error="not_found")]),
+    "members diverge": ("a_stamp_names_one_state",
+                        [call(1006, "store", result={"stamp": [1, 1, 8], "digest": "9"})]),
+    "a false alarm": ("one_bad_disk_needs_no_recovery",
+                      [call(60, "status", result={"needs_recovery": True})]),
     "a hang": ("every_call_ends", [call(60, "wait", 4, error="hung")]),
     "a committed version denied": ("absence_is_true", [call(60, "open", 1, error="not_found")]),
     "a committed attempt denied": ("absence_is_true", [call(60, "outcome", 1, error="not_found")]),
@@ -164,6 +170,14 @@ def test_skew_excuses_only_what_it_could_explain() -> None:
 def test_outages_excuse_errors_but_not_wrong_answers() -> None:
     assert not check(GOOD + BAD["a failed read"][1], outages=True)
     assert check(GOOD + BAD["a committed version denied"][1], outages=True)
+
+
+def test_a_purge_excuses_the_archives_errors_until_the_mend_but_no_denial() -> None:
+    failed = [call(60, "archive_open", 1, error="corrupt")]
+    purged = GOOD + [call(60, "fault", kind="purge-log")]
+    assert not check(purged + failed)
+    assert check(GOOD + [call(59, "fault", kind="purge-log")] + failed)
+    assert check(purged + BAD["denied by archive"][1])
 
 
 def test_a_history_cut_short_still_loads(tmp_path: Path) -> None:

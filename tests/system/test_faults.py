@@ -10,8 +10,8 @@ from faults.cluster import ROOT, Cluster
 HARNESS = [sys.executable, "-m", "tools.faults"]
 
 
-@pytest.mark.parametrize("seed, kinds",
-                         [(1, "kill pause"), (2, "wipe roll-back"), (3, "isolate deafen mute")])
+@pytest.mark.parametrize("seed, kinds", [(1, "kill pause"), (2, "wipe roll-back"), (3, "isolate deafen mute"),
+                                         (4, "storm crash-all outvote")])
 def test_the_promises_hold_under_faults(tmp_path: Path, seed: int, kinds: str) -> None:
     flags = f"--seed {seed} --faults 4 --kinds {kinds}".split()
     subprocess.run([*HARNESS, "run", "--dir", str(tmp_path), *flags], cwd=ROOT, check=True)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from catalog_store import change_store, records_in, store_file
+from faults.catalog_store import change_store, records_in, store_file
 from faults.cluster import Cluster, wait_for
 from support import INVALID, REFUSED, UNAVAILABLE, Start, check, drain_held, put, put_cold, shard_files
 

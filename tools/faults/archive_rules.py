@@ -7,6 +7,15 @@ from .facts import SAVED, Facts, Findings, described
 from .history import Call, Txn
 
 
+def without_gaps(calls: list[Call]) -> list[Call]:
+    """Until a purged log is mended, a reader of the archive alone may fail, list less, and add marks.
+    It must still deny nothing, and give the right bytes."""
+    purges = [call for call in calls if call.op == "fault" and call.args["kind"] == "purge-log"]
+    return [call for call in calls if not (
+        call.op.startswith("archive_") and call.error not in ("not_found", "hung", "crashed")
+        and any(purge.start < call.end and call.start < purge.end for purge in purges))]
+
+
 def archive_shows_the_persisted(facts: Facts) -> Findings:
     persisted: dict[str, dict[int, Call]] = defaultdict(dict)
     for call in sorted(facts.calls, key=lambda call: call.end):

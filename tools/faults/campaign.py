@@ -19,6 +19,7 @@ from .facts import Facts
 from .hosts import HostedCluster
 from .load import Load
 from .nemesis import IN_RACKS, Nemesis
+from .outages import record_stores
 
 ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 
@@ -38,11 +39,12 @@ def exercise(cluster: HostedCluster, recorder: history.Recorder, args: Namespace
             nemesis.strike()
     cluster.wait_healthy()
     load.settle()
-    bucket = cluster.dir / "archive" / "cairn"
     expected = expected_census(Facts(history.load([args.dir / "history.jsonl"]), 0))
     with contextlib.suppress(TimeoutError):  # The checker says what differs.
-        wait_for("the sweeps", lambda: tiers.census(bucket) == expected, 60)
-    tiers.record_census(bucket, recorder)
+        wait_for("the sweeps", lambda: tiers.census(cluster.bucket) == expected, 60)
+    tiers.record_census(cluster.bucket, recorder)
+    cluster.kill(*cluster.members)
+    record_stores(cluster, recorder, cluster.members)
 
 
 def instance(args: Namespace) -> bool:
@@ -52,7 +54,8 @@ def instance(args: Namespace) -> bool:
     in_racks = any(kind in IN_RACKS for kind in args.kinds)
     recorder = history.Recorder(args.dir / "history.jsonl")
     problems = []
-    with contextlib.closing(HostedCluster(args.dir, args.nodes or (8 if in_racks else nodes))) as cluster:
+    nodes = args.nodes or (8 if in_racks else nodes)
+    with contextlib.closing(HostedCluster(args.dir, nodes, stallable="outvote" in args.kinds)) as cluster:
         try:
             cluster.create(32 * args.version_bytes, replace_after_s=draw.choice([5, 30]), in_racks=in_racks)
             cluster.set_archive(f"rate={draw.choice([8, 40]) * args.version_bytes}")

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from . import archive_rules
+from . import archive_rules, catalog_rules
 from .facts import SAVED, WRITES, Facts, Findings, described, infos, said_pruned, version_given
 from .history import Call, Txn
 
@@ -256,6 +256,8 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P5", every_call_ends),
     ("P6", absence_is_true),
     ("P6", one_failure_costs_only_time),
+    ("Catalog", catalog_rules.a_stamp_names_one_state),
+    ("Catalog", catalog_rules.one_bad_disk_needs_no_recovery),
     ("Pruning", archive_rules.prunes_take_what_they_should),
     ("Pruning", archive_rules.archive_holds_just_what_is_needed),
     ("Security", credentials_hold),
@@ -264,7 +266,8 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
 
 def check(calls: list[Call], skew_s: float = 0, outages: bool = False) -> list[Violation]:
     """With `outages`, several nodes were down at once: calls may fail, but answers must be right."""
-    facts = Facts(calls, skew_s)
+    facts = Facts(archive_rules.without_gaps(calls), skew_s)
+    outages = outages or any(facts.of("outage"))
     found = [Violation(promise, rule.__name__, text, call) for promise, rule in RULES
              if not (outages and rule is one_failure_costs_only_time) for text, call in rule(facts)]
     return sorted(found, key=lambda violation: violation.call.start)
@@ -280,6 +283,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
             "pruned": len(facts.pruned), "opened_alone": done["archive_open"],
             "folders": sum(txn.run.endswith("-folders") for txn in facts.acknowledged),
             "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
+            "stores_compared": catalog_rules.stores_compared(facts),
             "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
 
 

@@ -16,6 +16,13 @@ from .cluster import BIN, PATIENCE_S, Cluster, wait_for
 HUB = "10.201.0.1"
 ARCHIVE_PORT = 9000
 MATCH = {"all": "!= 0.0.0.0", "nodes": f"!= {HUB}", "clients": HUB}
+CUTS = {  # Whose packets are dropped on their way in, and on their way out.
+    "isolate": ("all", "all"),
+    "deafen": ("all", None),
+    "mute": (None, "all"),
+    "cut-from-nodes": ("nodes", "nodes"),
+    "cut-from-clients": ("clients", "clients"),
+}
 
 
 def address_of(node: int) -> str:
@@ -27,10 +34,12 @@ def configure(program: list[str], script: str) -> None:
 
 
 class HostedCluster(Cluster):
-    def __init__(self, folder: Path, nodes: int):
+    def __init__(self, folder: Path, nodes: int, stallable: bool):
         if os.getpid() != 1:
             raise RuntimeError("this would change a network that is not the harness's own")
         super().__init__(folder)
+        self.stallable = stallable
+        self.bucket = folder / "archive" / "cairn"
         self.members = list(range(nodes))
         self.env.update(AWS_ACCESS_KEY_ID=secrets.token_hex(8), AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
         configure(["ip", "-batch", "-"], f"link set lo up\nlink add hub up type bridge\n"
@@ -41,6 +50,18 @@ class HostedCluster(Cluster):
 
     def on_host(self, node: int) -> list[str]:
         return ["nsenter", "--net", "--target", str(self.holders[node])]
+
+    def stall_file(self, node: int) -> Path:
+        """If the cluster is stallable, the node's writes to its catalog wait while this exists."""
+        return self.dir / f"faults-{node}" / "stall"
+
+    def start_node(self, node: int, *wrapper: object, config: Path | None = None) -> None:
+        if self.stallable:
+            self.stall_file(node).parent.mkdir(exist_ok=True)
+            wrapper = ("env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
+                       f"BAD_DISK_FOLDER={self.node_dir(node)}/catalog/",
+                       f"BAD_DISK_FAULTS={self.stall_file(node).parent}", *wrapper)
+        super().start_node(node, *wrapper, config=config)
 
     def add_host(self, node: int) -> None:
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
@@ -53,7 +74,7 @@ class HostedCluster(Cluster):
 
     def create(self, node_capacity: int, replace_after_s: int, in_racks: bool) -> None:
         """If `in_racks`, each two nodes share a rack, and each has two disks inside its folder."""
-        (self.dir / "archive" / "cairn").mkdir(parents=True)
+        self.bucket.mkdir(parents=True)
         (self.dir / "logs").mkdir()
         self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
                                        "--listen", f"{HUB}:{ARCHIVE_PORT}"])

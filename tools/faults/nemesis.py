@@ -1,4 +1,4 @@
-"""Breaks or changes one node at a time, mends it, and demands that the cluster heals by itself."""
+"""Breaks or changes nodes, mends them, and demands that the cluster heals by itself."""
 
 import contextlib
 import random
@@ -10,22 +10,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from .cluster import wait_for
 from .history import Recorder
-from .hosts import HostedCluster
+from .hosts import CUTS, HostedCluster
+from .outages import OUTAGES, Outage
 
-CUTS = {  # Whose packets are dropped on their way in, and on their way out.
-    "isolate": ("all", "all"),
-    "deafen": ("all", None),
-    "mute": (None, "all"),
-    "cut-from-nodes": ("nodes", "nodes"),
-    "cut-from-clients": ("clients", "clients"),
-}
-DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk")
+DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", *OUTAGES)
 CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
 USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 DURING_CHANGE = ("kill-during-change", "pause-during-change")
 IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
-WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS], 3)}
+WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log"], 3)}
 
 
 def repaired(status: dict[str, Any]) -> bool:
@@ -70,7 +65,7 @@ class Nemesis:
         time.sleep(rest_s)
         if aimed:
             node = self.cluster.coordinator()
-        if kind == "roll-back" and node not in self.snapshots:
+        if kind in ("roll-back", *OUTAGES) and node not in self.snapshots:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
@@ -82,6 +77,10 @@ class Nemesis:
             self.disturb_change(kind.partition("-")[0], node, seconds)
         elif kind in IN_RACKS:
             self.inflict_in_rack(kind, node, seconds)
+        elif kind in OUTAGES:
+            OUTAGES[kind](Outage(self.cluster, self.recorder, self.random, self.snapshots), node)
+        elif kind == "purge-log":
+            self.purge_log(seconds)
         else:
             self.inflict(kind, node, seconds)
         self.recorder.got(*record, {})
@@ -125,6 +124,19 @@ class Nemesis:
             time.sleep(delay_s)
             self.inflict(kind, node, seconds)
             changing.result()
+
+    def purge_log(self, seconds: float) -> None:
+        """Deletes all but the packs that the archive has held for that long, and waits for the mend."""
+        self.reject_uploads(False)
+        run = self.cluster.json("ls")[0]
+        version = int(self.cluster.run("newest", run).text)
+        self.cluster.run("persist", run, version)
+        limit = time.time() - seconds
+        for folder in ("log", "incarnations"):
+            for file in (self.cluster.bucket / folder).rglob("*"):
+                if file.is_file() and file.stat().st_mtime < limit:
+                    file.unlink()
+        wait_for("the log's mend", lambda: self.cluster.run("verify", run, version, code=None).code == 0)
 
     def inflict_in_rack(self, kind: str, node: int, seconds: float) -> None:
         rack = (node, node ^ 1)

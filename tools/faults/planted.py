@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .cluster import ROOT
 
-PROGRAMS = ["cairn", "cairn-object-service", "cairn-load-client"]
+PROGRAMS = ["cairn", "cairn-object-service", "cairn-load-client", "bad_disk"]
 Edit = tuple[str, str, str]  # A file under src, a text that it holds once, and the replacement.
 
 
@@ -58,6 +58,9 @@ BUGS = {
     "P6": Bug("the coordinator answers without confirming its term",
               [("commit/outbox.cpp", "answers_.push_back({begun_ + 1,", "answers_.push_back({done_,")],
               "--faults 14 --kinds pause isolate cut-from-nodes", "newest_never_goes_back"),
+    "catalog": Bug("any three members elect, steady or not",
+                   [("catalog/election.cpp", "if (reply.steady && reply", "if (reply")],
+                   "--faults 3 --nodes 5 --kinds outvote", "newest_never_goes_back"),
 }
 
 
@@ -108,5 +111,7 @@ def run(args: Namespace) -> bool:
         for promise in args.promises:
             build(BUGS[promise].edits, copy, PROGRAMS)
             shutil.copytree(copy / "build" / "bin", Path(top, promise, "bin"))
+            Path(top, promise, "lib").mkdir()
+            shutil.copy(copy / "build" / "lib" / "libbad_disk.so", Path(top, promise, "lib"))
             runs.append(pool.submit(is_caught, promise, Path(top, promise), args.seed))
         return all(caught.result() for caught in runs)
