@@ -50,7 +50,7 @@ program heat
     t(1:n, low:high) = (t(0:n - 1, low:high) + t(2:n + 1, low:high) + t(1:n, low - 1:high - 1) + &
       t(1:n, low + 1:high + 1)) / 4
     if (mod(step, 50) /= 0) cycle
-    call cairn_begin(run, step, transaction, me, step=step, time=0.25_real64 * step)
+    call cairn_begin_next(run, transaction, me, step=step, time=0.25_real64 * step)
     call cairn_put_box(transaction, 'temperature', t, lbound(t), ghost=1)
     call cairn_commit(transaction)
     if (me%rank == 0) print '(a, i0, a, es24.17)', 'saved step ', step, ' with t(5, 5) =', t(5, 5)

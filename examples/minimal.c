@@ -1,4 +1,4 @@
-// Saves a version every 10 steps. Run it again, and it goes on from the last one.
+// Saves a version every 10 steps. Run it again, and it goes on from the newest that is not marked unfit.
 #include <cairn/cairn.h>
 
 #include <inttypes.h>
@@ -19,24 +19,26 @@ int main(void) {
 
   static double heat[64 * 64];
   for (int i = 0; i < 64 * 64; ++i) heat[i] = 1000;
-  uint64_t step = 0;
+  int64_t step = 0;
   cairn_version* saved;
   check(cairn_restart(run, NULL, &saved));
   if (saved) {  // NULL only if there surely is none.
     check(cairn_get(saved, "heat", 0, heat, sizeof heat));
-    step = cairn_describe_version(saved)->version;
+    const cairn_version_info* info = cairn_describe_version(saved);
+    step = info->step ? *info->step : (int64_t)info->version;
     cairn_close_version(saved);
   }
 
-  for (const uint64_t end = step + 30; step < end;) {
+  for (const int64_t end = step + 30; step < end;) {
     for (int i = 0; i < 64 * 64; ++i) heat[i] *= 0.99;
     if (++step % 10 != 0) continue;
     cairn_transaction* transaction;
-    check(cairn_begin(run, step, NULL, NULL, &transaction));
+    const cairn_write_options options = {.struct_size = sizeof options, .step = &step};
+    check(cairn_begin_next(run, NULL, &options, &transaction));  // The store chooses the ID.
     check(cairn_put(transaction, "heat", heat, sizeof heat, &(cairn_layout){CAIRN_F64, 2, {64, 64}}));
     check(cairn_commit(transaction));
     cairn_close_transaction(transaction);
-    printf("saved step %" PRIu64 " at %.3f K\n", step, heat[0]);
+    printf("saved step %" PRId64 " at %.3f K\n", step, heat[0]);
   }
   cairn_close_run(run);
   cairn_close_store(store);

@@ -1,4 +1,4 @@
-// Saves a version every 10 steps. Run it again, and it goes on from the last one.
+// Saves a version every 10 steps. Run it again, and it goes on from the newest that is not marked unfit.
 #include <cairn/cairn.hpp>
 
 #include <iostream>
@@ -8,16 +8,18 @@ int main() try {
   const auto run = cairn::Store::connect().run("minimal");  // $CAIRN_CONFIG names the cluster.
 
   std::vector<double> heat(64 * 64, 1000.0);
-  cairn::VersionId step = 0;
+  std::int64_t step = 0;
   if (const auto saved = run.restart()) {  // Empty only if there surely is none.
     saved->get("heat", 0, heat.data(), heat.size() * sizeof(double));
-    step = saved->id();
+    step = saved->info().step.value_or(saved->id());
   }
 
   for (const auto end = step + 30; step < end;) {
     for (double& cell : heat) cell *= 0.99;
     if (++step % 10 != 0) continue;
-    auto transaction = run.begin(step);
+    cairn::WriteOptions options;
+    options.step = step;
+    auto transaction = run.begin_next({}, options);  // The store chooses the ID.
     transaction.put("heat", heat, {64, 64});
     transaction.commit();
     std::cout << "saved step " << step << " at " << heat[0] << " K\n";

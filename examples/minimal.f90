@@ -1,4 +1,4 @@
-! Saves a version every 10 steps. Run it again, and it goes on from the last one.
+! Saves a version every 10 steps. Run it again, and it goes on from the newest that is not marked unfit.
 program minimal
   use cairn
   implicit none
@@ -17,13 +17,14 @@ program minimal
   if (found) then
     call cairn_get(saved, 'heat', heat)
     last = int(saved%info%id)
+    if (allocated(saved%info%step)) last = int(saved%info%step)
     call cairn_close(saved)
   end if
 
   do step = last + 1, last + 30
     heat = 0.99d0 * heat
     if (mod(step, 10) /= 0) cycle
-    call cairn_begin(run, step, transaction)
+    call cairn_begin_next(run, transaction, step=step)  ! The store chooses the ID.
     call cairn_put(transaction, 'heat', heat)
     call cairn_commit(transaction)
     print '(a, i0, a, f0.3, a)', 'saved step ', step, ' at ', heat(1, 1), ' K'

@@ -27,7 +27,8 @@ module cairn
   use cairn_cluster
   use cairn_versions
   use cairn_pruning
-  use cairn_writing, only: cairn_begin, cairn_put_stream, cairn_erase, cairn_erase_box, cairn_erase_array, &
+  use cairn_writing, only: cairn_begin_next, cairn_transaction_id, cairn_begin, &
+    cairn_put_stream, cairn_erase, cairn_erase_box, cairn_erase_array, &
     cairn_advance, cairn_commit, cairn_commit_async, cairn_commit_ready, cairn_abort, cairn_stats, &
     cairn_write_stats
   use cairn_reading, only: cairn_restart, cairn_open_version, cairn_get_text, cairn_get_many, cairn_stream, &

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs LAMMPS, unchanged, and saves its restart files in Cairn after each leg. Whatever ends it, start it
-# again, in any folder and with any number of ranks, and it continues from the newest version.
+# again, in any folder and with any number of ranks, and it continues from the newest fit version.
 #
 #   run.sh RUN LAST_STEP [STEPS_IN_A_LEG]      with CAIRN_CONFIG set, and perhaps LAUNCH="mpirun -n 64"
 set -euo pipefail
@@ -12,14 +12,12 @@ input=$(dirname "$0")/in.melt
 absent() { (($1 == 3)) || exit "$1"; }
 "${launch[@]}" cairn restore "$run" restart state || { absent $?; mkdir -p state; echo 0 >state/step; }
 step=$(<state/step)
-# IDs only rise, also after a restart that passed over an unfit version.
-id=$(cairn newest "$run" 2>/dev/null) || { absent $?; id=0; }
 
 while ((step < last)); do
   next=$((step + leg < last ? step + leg : last))
   "${launch[@]}" lmp -in "$input" -var from "$step" -var to "$next" -log "log.$next" -screen none
   step=$next
   echo "$step" >state/step
-  "${launch[@]}" cairn save "$run" $((++id)) state --step "$step"
+  "${launch[@]}" cairn save "$run" next state --step "$step"
 done
 cairn persist "$run" newest

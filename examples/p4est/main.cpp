@@ -1,5 +1,5 @@
-// An adaptive mesh solver that checkpoints into Cairn, and goes on from its run's newest version if there
-// is one. A version's ID is its step.
+// An adaptive mesh solver that checkpoints into Cairn, and goes on from its run's newest fit version if
+// there is one.
 //
 //   mpirun -n 8 p4est_advection blob --die-at 120
 //   mpirun -n 5 p4est_advection blob
@@ -30,7 +30,7 @@ void checkpoint(const cairn::Run& run, const cairn::Participant& me, p4est_t& fo
   write.step = step;
   write.attributes = describe(forest);
   write.attributes["finest_level"] = std::to_string(options.finest_level);
-  auto transaction = run.begin(step, me, write);
+  auto transaction = run.begin_next(me, write);
   save(forest, transaction);
   if (step == options.die_at && me.rank == me.ranks / 2) std::raise(SIGKILL);
   transaction.commit();
@@ -48,7 +48,7 @@ void simulate(const cairn::Run& run, Options options) {
   int step = 0;
   if (const auto saved = run.restart(me)) {
     forest = load(*saved, MPI_COMM_WORLD, domain);
-    step = static_cast<int>(saved->id());
+    step = static_cast<int>(saved->info().step.value());
     options.finest_level = std::stoi(saved->info().attributes.at("finest_level"));
     if (me.rank == 0) std::printf("restarted from step %d on %u ranks\n", step, me.ranks);
   } else {

@@ -40,12 +40,12 @@ def read_history(run: cairn.Run, last: cairn.Version, point: list[float]) -> dic
     for level in range(int(last.info.attributes["finest_level"]) + 1):
         cell = [int(coordinate * 2 ** level) for coordinate in point]
         for sample in run.history(f"level/{level}/density", cell, last=last.id):
-            if sample.value is not None:
-                history[sample.version.version] = sample.value
+            if sample.value is not None and sample.version.step is not None and not sample.version.unfit:
+                history[sample.version.step] = sample.value
     return dict(sorted(history.items()))
 
 
-def draw(version: int, levels: dict[int, cairn.Array], density: NDArray[Any], point: list[float],
+def draw(step: int, levels: dict[int, cairn.Array], density: NDArray[Any], point: list[float],
          history: dict[int, float]) -> Figure:
     figure = Figure(figsize=(8.6, 3.5), layout="constrained")
     field, curve = figure.subplots(1, 2, width_ratios=[1, 1.15], gridspec_kw={"wspace": 0.1})
@@ -54,7 +54,7 @@ def draw(version: int, levels: dict[int, cairn.Array], density: NDArray[Any], po
              for level, array in levels.items() for box in array.boxes()]
     field.add_collection(PatchCollection(boxes, facecolor="none", edgecolor="#ffffff60", linewidth=0.3))
     field.plot(*point, "o", color=MARK, markeredgecolor="white")
-    field.set(title=f"Version {version}: density and boxes", xticks=[0, 0.5, 1], yticks=[0, 0.5, 1])
+    field.set(title=f"Step {step}: density and boxes", xticks=[0, 0.5, 1], yticks=[0, 0.5, 1])
     figure.colorbar(image, shrink=0.9).outline.set_visible(False)
 
     curve.plot(history.keys(), history.values(), ".-", color=MARK, markersize=4)
@@ -67,21 +67,23 @@ def draw(version: int, levels: dict[int, cairn.Array], density: NDArray[Any], po
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("run")
-    parser.add_argument("step", type=int, help="waits for the first version from this step on")
+    parser.add_argument("step", type=int, help="waits for the first fit version from this step on")
     parser.add_argument("picture", help="the file to write")
     parser.add_argument("--point", nargs=2, type=float, default=[0.5, 0.42], help="from 0 to 1")
     options = parser.parse_args()
 
     run = cairn.connect().run(options.run)
-    version = next(run.follow(after=max(options.step - 1, 0), timeout=600), None)
-    if version is None:
-        sys.exit(f"{run.name} did not reach step {options.step} within ten minutes")
+    for version in run.follow(timeout=600):
+        if (step := version.info.step or 0) >= options.step and not version.info.unfit:
+            break
+    else:
+        sys.exit(f"{run.name} saved nothing for ten minutes, and did not reach step {options.step}")
     levels = levels_of(version)
     density = read_slice(levels)
     history = read_history(run, version, options.point)
-    draw(version.id, levels, density, options.point, history).savefig(options.picture, dpi=110)
-    print(f"plotted step {version.id}: mass {density.mean():.12f}, {len(history)} samples; "
-          f"the run is now at step {run.newest()}")
+    draw(step, levels, density, options.point, history).savefig(options.picture, dpi=110)
+    print(f"plotted step {step}: mass {density.mean():.12f}, {len(history)} samples; "
+          f"the run is now at step {run.open().info.step}")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs a program in legs and saves its files after each. It restarts from the newest version, queues itself again
-# when its time runs short, and ends only when its last version is in the archive.
+# Runs a program in legs and saves its files after each. It restarts from the newest fit version, queues itself
+# again when its time runs short, and ends only when its last version is in the archive.
 #
 #   sbatch -n 256 -t 12:00:00 job.sh RUN PROGRAM [ARGUMENT]...      with CAIRN_CONFIG set
 #
@@ -23,15 +23,14 @@ absent() { (($1 == 3)) || exit "$1"; }
 # Each start has a new folder, so that nothing is left in it from a leg that was cut short.
 dir=$(mktemp -d "$PWD/state.XXXXXX")
 srun cairn restore "$run" restart "$dir" || absent $?
-# IDs only rise, also after a restart that passed over an unfit version.
-id=$(cairn newest "$run" 2>/dev/null) || { absent $?; id=0; }
 
 until [[ -e $dir/finished ]]; do
   srun "$@" "$dir"
-  srun cairn save "$run" $((++id)) "$dir" --base restart
+  srun cairn save "$run" next "$dir" --base restart
   if $warned; then break; fi
 done
 
+id=$(cairn newest "$run" --fit)
 cairn persist "$run" "$id"
 if [[ -e $dir/finished ]]; then
   echo "Finished: version $id of $run is persisted, and in $dir"

@@ -224,6 +224,11 @@ typedef struct cairn_write_stats {
   int64_t finished_ns;    ///< When all of this rank's shards were durable, since 1970.
 } cairn_write_stats;
 
+/// Begins the job's next version, under an ID that the store gives to all its ranks.
+CAIRN_API cairn_code cairn_begin_next(const cairn_run* run, const cairn_participant* me,
+                                      const cairn_write_options* options, cairn_transaction** transaction);
+CAIRN_API cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64_t* id);
+/// Begins a version under an ID of the caller's.
 CAIRN_API cairn_code cairn_begin(const cairn_run* run, uint64_t version, const cairn_participant* me,
                                  const cairn_write_options* options, cairn_transaction** transaction);
 /// Before a commit, this aborts the version. After cairn_commit_async, the commit goes on while any handle of
@@ -269,7 +274,7 @@ CAIRN_API cairn_code cairn_stats(const cairn_transaction* transaction, cairn_wri
 // ---- Reading blocks ----
 
 /// Claims the run and opens its newest fit version, the same for all ranks. Succeeds with NULL if there
-/// surely is none.
+/// surely is no version. Gives CAIRN_REFUSED if every version is unfit, as cairn_newest_fit does.
 CAIRN_API cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me,
                                    cairn_version** version);
 CAIRN_API cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version** version);
@@ -412,7 +417,7 @@ CAIRN_API cairn_code cairn_verify(const cairn_run* run, uint64_t id, cairn_verif
 /// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
 typedef struct cairn_retention {
   size_t struct_size;
-  uint64_t keep_last;   ///< The newest this many.
+  uint64_t keep_last;   ///< The newest this many fit ones, and the unfit among or after them.
   uint64_t keep_every;  ///< Those whose ID is a multiple of this.
 } cairn_retention;
 
@@ -492,6 +497,8 @@ typedef struct cairn_recover_report {
   size_t lost_count;
   const char* const* lost_runs;
   const uint64_t* lost_versions;
+  const char* log_gap;  ///< Describes the entries that the archive's log lacked. Empty if none.
+  const char* unknown;  ///< If not empty, more may be gone than is listed, and this says what.
 } cairn_recover_report;
 /// Accepts a loss beyond what the buffer survives, and continues from what is left and the archive.
 CAIRN_API cairn_code cairn_recover(const cairn_store* store, const cairn_recover_report** report);

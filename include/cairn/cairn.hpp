@@ -111,6 +111,8 @@ class CAIRN_API Transaction {
   Transaction& operator=(Transaction&& other) noexcept;
   ~Transaction();
 
+  VersionId id() const;
+
   /// The memory is reusable on return. Blocks while the memory budget is used up.
   void put(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
   /// Puts a contiguous container, such as a vector or string, with its element type.
@@ -159,14 +161,21 @@ class CAIRN_API Run {
  public:
   const std::string& name() const;
 
-  /// Throws Refused if the ID is not above the newest, or another job has the run.
+  /// Claims the run and begins the job's next version, under an ID that the store gives to all its ranks.
+  /// Every rank makes the same calls with the same step, or the version is aborted. Throws Refused if another
+  /// job has the run.
+  Transaction begin_next(const Participant& me = {}, WriteOptions options = {}) const;
+  /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
   /// Claims the run and opens its newest fit version, the same for all ranks of the job. Empty only if
-  /// there surely is none.
+  /// there surely is no version. Throws Refused if every version is unfit.
   std::optional<Version> restart(const Participant& me = {}) const;
+  /// The same without claiming the run. Ranks that ask a second time give a higher attempt.
+  std::optional<Version> peek(const Participant& me = {}) const;
 
   /// Empty only if there surely is none.
   std::optional<VersionId> newest() const;
+  /// Throws Refused if there are versions and every one is unfit.
   std::optional<VersionId> newest_fit() const;
   /// Throws NotFound unless the version is committed.
   Version open(VersionId version) const;
@@ -190,12 +199,14 @@ class CAIRN_API Run {
                       std::optional<std::uint32_t> attempt = {}) const;
   /// Aborts an open version. Throws Refused if it has committed.
   void abort(VersionId version, std::string_view reason = "aborted on request") const;
+  /// An unfit mark goes to all that inherits from the version too. Taking it off does not.
   void mark(VersionId version, const Marks& marks) const;
 
   /// Deletes the versions that the rule does not keep. They are gone on return, and the cluster then frees
   /// their bytes by itself. Throws Invalid if the rule keeps nothing.
   PruneReport prune(const Retention& rule, bool dry_run = false) const;
-  /// Has the cluster prune the run by this rule from now on. An empty one ends that.
+  /// Has the cluster prune the run by this rule from now on. An empty one ends that. Versions that an
+  /// earlier rule kept are left to prune.
   void set_retention(const std::optional<Retention>& rule) const;
   std::optional<Retention> retention() const;
 

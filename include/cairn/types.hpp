@@ -66,7 +66,7 @@ struct WriteOptions {
   Attributes attributes;                     ///< Rank 0's are kept, as are its step and time.
   std::optional<std::int64_t> step;
   std::optional<double> time;
-  /// A committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
+  /// A fit committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
   /// All ranks give the same.
   std::optional<VersionId> base;
   /// Facts that ranks which cannot talk to each other must share, each under a name. Two ranks that give one
@@ -148,7 +148,7 @@ struct Marks {
 
 /// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
 struct Retention {
-  std::uint64_t keep_last = 0;   ///< The newest this many.
+  std::uint64_t keep_last = 0;   ///< The newest this many fit ones, and the unfit among or after them.
   std::uint64_t keep_every = 0;  ///< Those whose ID is a multiple of this.
 
   bool operator==(const Retention& other) const {
@@ -181,6 +181,8 @@ struct RecoverReport {
   std::uint64_t kept_versions = 0;
   std::vector<std::pair<std::string, VersionId>> lost;  ///< Newly marked: run and version.
   std::string log_gap;  ///< Describes the entries that the archive's log lacked, if any.
+  /// If not empty, more may be gone than `lost` lists, and this says what.
+  std::string unknown;
 };
 
 }  // namespace cairn

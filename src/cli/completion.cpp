@@ -95,6 +95,7 @@ Words from_store(Typed typed, const Parameter& parameter, const std::string& sta
   }
   const bool readable = parameter.help == version_parameter.help || shape.name == "--base";
   Words words = readable ? Words{"newest", "restart"} : Words{};
+  if (parameter.help == new_version_parameter.help) words.emplace_back("next");
   for (const VersionInfo& info : run.versions()) {
     if (!readable || info.state == State::committed || info.state == State::persisted)
       words.push_back(std::to_string(info.version));

@@ -32,6 +32,12 @@ Store connect(const Arguments& arguments, bool alone) {
 
 std::string Target::label() const { return fmt::format("version {} of {}", version, printable(run.name())); }
 
+Version Target::open() const {
+  Version opened = run.open(version);
+  if (opened.info().unfit) tell(label() + " is marked unfit");
+  return opened;
+}
+
 Target find_target(const Arguments& arguments) {
   const std::string word = *arguments.text("VERSION");
   id_in(word, "VERSION");
@@ -52,8 +58,13 @@ VersionId existing_version(const Run& run, const std::string& word, std::string_
 VersionId find_newest(const Run& run, bool fit) {
   const Progress progress("finding the newest version");
   const auto found = fit ? run.newest_fit() : run.newest();
-  if (!found) fail(Errc::not_found, "run '{}' has no {} version", run.name(), fit ? "fit" : "committed");
+  if (!found) fail_no_version(run);
   return *found;
+}
+
+void fail_no_version(const Run& run) {
+  run.versions();  // Throws if there is no such run.
+  fail(Errc::not_found, "run {} has no committed version", quote(run.name()));
 }
 
 }  // namespace cairn::cli

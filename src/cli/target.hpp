@@ -23,6 +23,8 @@ struct Target {
 
   /// "version 7 of supernova", safe for a terminal.
   std::string label() const;
+  /// Tells the user if it is unfit.
+  Version open() const;
 };
 
 /// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
@@ -34,5 +36,7 @@ std::optional<VersionId> find_version(const Run& run, const std::string& word, s
 VersionId existing_version(const Run& run, const std::string& word, std::string_view what);
 /// The run's newest version, or its newest fit one. Throws NotFound likewise.
 VersionId find_newest(const Run& run, bool fit);
+/// Throws NotFound for a run with no committed version, and says whether the run exists at all.
+[[noreturn]] void fail_no_version(const Run& run);
 
 }  // namespace cairn::cli

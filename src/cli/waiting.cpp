@@ -39,10 +39,11 @@ Progress::Progress(std::string activity, std::optional<std::uint64_t> total_byte
   });
 }
 
-TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message) {
+TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message, Instant began) {
   if (!limit) return;
-  timer_ = std::jthread([limit = *limit, message = std::move(message)](const std::stop_token& stop) {
-    if (!sleep_for(limit + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
+  const Millis left = *limit - std::chrono::floor<Millis>(Clock::now() - began);
+  timer_ = std::jthread([limit = *limit, left, message = std::move(message)](const std::stop_token& stop) {
+    if (!sleep_for(left + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
     tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
     _exit(exit_code(Errc::unavailable));
   });

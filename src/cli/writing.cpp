@@ -5,6 +5,7 @@
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
+#include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/launcher.hpp"
 #include "cli/output.hpp"
@@ -61,6 +62,12 @@ std::pair<std::string, std::string> split_pair(const std::string& word, std::str
   const std::size_t equals = word.find('=');
   if (equals == 0 || equals == std::string::npos) fail(Errc::invalid, "'{}' is not {}", word, form);
   return {word.substr(0, equals), word.substr(equals + 1)};
+}
+
+std::optional<VersionId> new_version_of(const Arguments& arguments) {
+  const std::string word = *arguments.text("VERSION");
+  if (word == "next") return std::nullopt;
+  return parse_unsigned(word, "VERSION, unless it is next,");
 }
 
 Participant participant_of(const Arguments& arguments) {
@@ -122,22 +129,32 @@ WriteOptions options_of(const Arguments& arguments) {
   return options;
 }
 
-void write_version(const Arguments& arguments, const Target& target, const Part& part) {
+void write_version(const Arguments& arguments, const Run& run, const Part& part) {
+  const Instant began = Clock::now();
+  Transaction transaction = [&] {
+    const TimeLimit limit(arguments.timeout(), "the version was not begun");
+    const Progress progress("beginning a version of " + printable(run.name()));
+    return part.version ? run.begin(*part.version, part.me, part.options)
+                        : run.begin_next(part.me, part.options);
+  }();
+  const Target target{run, transaction.id()};
   const std::string advice =
       fmt::format("ask with: cairn outcome {} {} --job {} --attempt {}", shell_word(target.run.name()),
                   target.version, shell_word(part.me.job), part.me.attempt);
   WriteStats stats;
   try {
-    const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice);
+    const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice, began);
     std::optional<Progress> progress(std::in_place, "writing " + target.label(), part.bytes);
-    Transaction transaction = target.run.begin(target.version, part.me, part.options);
     fill_or_abort(transaction, part, *progress);
     progress.emplace("waiting for the commit of " + target.label());
     stats = transaction.commit();
   } catch (const OutcomeUnknown& error) {
     fail(error.code(), "{}\n{}", error.what(), advice);
   }
-  if (!arguments.has("--json")) return;
+  if (!arguments.has("--json")) {
+    if (!part.version && part.me.rank == 0) print_line("{}", target.version);
+    return;
+  }
   print_json({{"version", target.version},
               {"job", part.me.job},
               {"bytes", stats.bytes},

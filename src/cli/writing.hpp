@@ -7,7 +7,8 @@
 
 namespace cairn::cli {
 
-inline const Parameter new_version_parameter{"VERSION", "The new ID, above the run's newest"};
+inline const Parameter new_version_parameter{
+    "VERSION", "next for an ID from the store, which is printed, or an ID above the run's newest"};
 inline const Parameter per_parameter{
     "--per job|host|rank", "Whether all ranks see one DIR, or each host or each rank has its own [job]"};
 
@@ -16,6 +17,8 @@ std::vector<Parameter> with_rank_flags(std::vector<Parameter> own);
 /// `own`, and then those and the flags that options_of and write_version read.
 std::vector<Parameter> with_write_flags(std::vector<Parameter> own);
 
+/// From VERSION. Empty for next.
+std::optional<VersionId> new_version_of(const Arguments& arguments);
 Participant participant_of(const Arguments& arguments);
 /// Also reads --per.
 files::Member member_of(const Arguments& arguments);
@@ -26,6 +29,7 @@ WriteOptions options_of(const Arguments& arguments);
 std::pair<std::string, std::string> split_pair(const std::string& word, std::string_view form);
 
 struct Part {
+  std::optional<VersionId> version;
   Participant me;
   WriteOptions options;
   std::optional<std::uint64_t> bytes;  ///< For the progress line.
@@ -33,6 +37,6 @@ struct Part {
 };
 
 /// Begins the version, fills it and waits for the commit. If filling fails, all ranks are told why.
-void write_version(const Arguments& arguments, const Target& target, const Part& part);
+void write_version(const Arguments& arguments, const Run& run, const Part& part);
 
 }  // namespace cairn::cli

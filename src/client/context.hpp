@@ -25,6 +25,15 @@ class Context {
   std::uint32_t restart_round(const std::string& run, const std::string& job);
   void count_restart(const std::string& run, const std::string& job);
 
+  /// What one rank has begun in a run through this Store.
+  struct Begun {
+    VersionId highest = 0;
+    std::uint64_t next_calls = 0;  ///< Of Run::begin_next.
+  };
+  /// Notes that the rank asks for its next ID.
+  Begun count_next(const std::string& run, const Participant& me);
+  void note_begun(const std::string& run, const Participant& me, VersionId version);
+
   const StoreOptions options;
   const std::string token = random_token(12);
   Session session;
@@ -41,6 +50,8 @@ class Context {
   std::mutex mutex_;
   std::vector<std::shared_ptr<Writer>> writers_;
   std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;
+  /// By run, job, rank and rank count.
+  std::map<std::tuple<std::string, std::string, std::uint32_t, std::uint32_t>, Begun> begun_;
 };
 
 }  // namespace cairn::client

@@ -98,6 +98,11 @@ Status Admission::check_new_version(const Report& report) const {
     return failure(Errc::not_found, "run {} has no committed version {} to be the base of version {}",
                    quote(report.run), *writing.options.base, writing.version);
   }
+  if (const auto base = writing.options.base; base && state_.ledger.at(run.readable.at(*base)).unfit) {
+    return failure(Errc::refused,
+                   "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
+                   *base, quote(report.run));
+  }
   if (versions_.all().size() >= limits::open_versions) {
     return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
                    limits::open_versions);

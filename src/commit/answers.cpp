@@ -4,8 +4,10 @@
 #include "commit/advice.hpp"
 #include "commit/lookups.hpp"
 #include "commit/loss.hpp"
+#include "commit/next_id.hpp"
 #include "commit/open_losses.hpp"
 #include "commit/overview.hpp"
+#include "commit/peeks.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
 #include "commit/validate.hpp"
@@ -24,6 +26,27 @@ void show_progress(const OpenVersion& version, Record& record) {
   }
 }
 
+void mark(CoordinatorState& state, TxnId txn, const Marks& marks) {
+  Record record = state.ledger.at(txn);
+  record.unfit = marks.unfit.value_or(record.unfit);
+  record.pinned = marks.pinned.value_or(record.pinned);
+  if (record == state.ledger.at(txn)) return;
+  ++record.revision;
+  state.announce(record);
+}
+
+/// Heirs go before their bases, so that a failover leaves none fit on an unfit one.
+void mark_heirs_unfit(CoordinatorState& state, const Record& base) {
+  const auto& heirs = state.ledger.run(base.run).heirs;
+  std::vector<TxnId> line{base.txn};
+  for (std::size_t i = 0; i < line.size(); ++i) {
+    for (auto [heir, end] = heirs.equal_range(line[i]); heir != end; ++heir) line.push_back(heir->second);
+  }
+  for (std::size_t i = line.size() - 1; i > 0; --i) {
+    if (state.ledger.at(line[i]).readable()) mark(state, line[i], {.unfit = true});
+  }
+}
+
 struct Answerer : Lookups {
   CoordinatorState& state;
   OpenVersions& versions;
@@ -38,16 +61,17 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Restart& query) {
+    check_owner(ledger, query.run, query.job);
     RunRecord run = ledger.run(query.run).record;
-    if (run.owner != query.job) {
-      fail(Errc::refused, "run {} now belongs to job {}", quote(query.run), quote(run.owner));
-    }
     if (!run.pick || run.pick->round < query.round) {
       run.pick = {query.round, newest(query.run, true)};
       state.ledger.save(query.run, run);
     }
     return found(run.pick->txn);
   }
+
+  Answer operator()(const query::Peek& query) { return found(peek(state.ledger, *this, query)); }
+  Answer operator()(const query::NextId& query) const { return {.next_id = next_id(ledger, query)}; }
 
   Answer operator()(const query::Abort& query) {
     const Record record = known(query.txn);
@@ -61,14 +85,10 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Mark& query) {
-    Record record = known(query.txn);
+    const Record record = known(query.txn);
     if (!record.readable()) fail(Errc::not_found, "{} is {}", name_of(record), name_of(record.state));
-    record.unfit = query.marks.unfit.value_or(record.unfit);
-    record.pinned = query.marks.pinned.value_or(record.pinned);
-    if (record != ledger.at(query.txn)) {
-      ++record.revision;
-      state.announce(record);
-    }
+    if (query.marks.unfit.value_or(false)) mark_heirs_unfit(state, record);
+    mark(state, query.txn, query.marks);
     return found(query.txn);
   }
 
@@ -81,7 +101,7 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::PlanPrune& query) const {
-    if (ledger.run(query.run).attempts.empty()) fail(Errc::not_found, "there is no run {}", quote(query.run));
+    check_exists(ledger, query.run);
     return {.prune = plan_prune(ledger, query.run, query.rule)};
   }
 
@@ -92,7 +112,7 @@ struct Answerer : Lookups {
     check_run_name(query.run);
     if (query.rule.keep) check(*query.rule.keep);
     if (query.rule.revision == ledger.run(query.run).rule.revision + 1)
-      state.ledger.save(query.run, query.rule);
+      replace_rule(state.ledger, query.run, query.rule.keep);
     return {.rule = ledger.run(query.run).rule};
   }
 

@@ -42,6 +42,11 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
          gap_->describe());
   }
   return answer;
+} catch (const Refused&) {
+  // The marks may only stand for what the gap could have held.
+  if (gap_ && std::holds_alternative<query::Newest>(query))
+    fail(Errc::corrupt, "the newest fit version is not known, as {}", gap_->describe());
+  throw;
 } catch (const NotFound& absent) {
   if (gap_ && may_be_in_gap(query)) fail(Errc::corrupt, "{}, but {}", absent.what(), gap_->describe());
   fail(Errc::not_found, "{} (in the archive, which has only what was persisted)", absent.what());

@@ -12,6 +12,7 @@ constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
+constexpr std::string_view peeks_prefix = "peeks/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view grant_prefix = "grant/";
 constexpr std::string_view cluster_key = "cluster";
@@ -45,6 +46,8 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
     } else if (key.starts_with(rule_prefix)) {
       runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
+    } else if (key.starts_with(peeks_prefix)) {
+      runs_[key.substr(peeks_prefix.size())].peeks = decode_stored<std::vector<Peek>>(value);
     } else if (key.starts_with(fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
@@ -162,6 +165,11 @@ void Ledger::save(const std::string& run, const Rule& rule) {
   changes_.push_back({std::string(rule_prefix) + run, encode_stored(rule)});
   runs_[run].rule = rule;
   changed_runs_.insert(run);
+}
+
+void Ledger::save(const std::string& run, const std::vector<Peek>& peeks) {
+  changes_.push_back({std::string(peeks_prefix) + run, encode_stored(peeks)});
+  runs_[run].peeks = peeks;
 }
 
 void Ledger::save(const Grant& grant) {

@@ -25,6 +25,7 @@ class Ledger {
     /// borrows the packs of the versions up to it.
     std::optional<VersionId> unknown_base;
     Rule rule;
+    std::vector<Peek> peeks;  ///< Oldest first.
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -63,6 +64,7 @@ class Ledger {
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
   void save(const std::string& run, const Rule& rule);
+  void save(const std::string& run, const std::vector<Peek>& peeks);
   void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);

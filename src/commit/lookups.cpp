@@ -4,6 +4,15 @@
 
 namespace cairn::commit {
 
+void check_exists(const Ledger& ledger, const std::string& run) {
+  if (ledger.run(run).attempts.empty()) fail(Errc::not_found, "no such run: {}", quote(run));
+}
+
+void check_owner(const Ledger& ledger, const std::string& run, const std::string& job) {
+  if (const std::string& owner = ledger.run(run).record.owner; owner != job)
+    fail(Errc::refused, "run {} now belongs to job {}", quote(run), quote(owner));
+}
+
 Answer Lookups::found(TxnId txn) const {
   return txn == TxnId::none ? Answer{} : Answer{.records = {ledger.at(txn)}};
 }
@@ -13,7 +22,9 @@ TxnId Lookups::newest(const std::string& run, bool fit) const {
   for (auto entry = readable.rbegin(); entry != readable.rend(); ++entry) {
     if (!fit || !ledger.at(entry->second).unfit) return entry->second;
   }
-  return TxnId::none;
+  if (readable.empty()) return TxnId::none;
+  fail(Errc::refused, "every version of run {} is unfit; mark one fit, or start afresh under a new name",
+       quote(run));
 }
 
 Answer Lookups::operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
@@ -25,6 +36,7 @@ Answer Lookups::operator()(const query::Next& query) const {
 }
 
 Answer Lookups::operator()(const query::Open& query) const {
+  check_exists(ledger, query.run);
   const Ledger::Run& run = ledger.run(query.run);
   if (const auto entry = run.readable.find(query.version); entry != run.readable.end())
     return found(entry->second);
@@ -41,6 +53,7 @@ Answer Lookups::operator()(const query::Open& query) const {
 Answer Lookups::operator()(const query::Outcome& query) const {
   const Record* record = ledger.find(query.run, query.version, query.job, query.attempt);
   if (record == nullptr) {
+    check_exists(ledger, query.run);
     fail(Errc::not_found, "the store has no record of that attempt by job {} at version {} of run {}",
          quote(query.job), query.version, quote(query.run));
   }
@@ -53,7 +66,7 @@ Answer Lookups::operator()(const query::ByTxn& query) const {
 
 Answer Lookups::operator()(const query::Versions& query) const {
   const Ledger::Run& run = ledger.run(query.run);
-  if (run.attempts.empty()) fail(Errc::not_found, "there is no run {}", quote(query.run));
+  check_exists(ledger, query.run);
   Answer page;
   auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
   for (; entry != run.attempts.end() && page.records.size() < page_size; ++entry) {

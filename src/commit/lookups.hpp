@@ -9,6 +9,11 @@ namespace cairn::commit {
 /// The most items in one answer.
 constexpr std::size_t page_size = 1000;
 
+/// Throws NotFound if the run was never written.
+void check_exists(const Ledger& ledger, const std::string& run);
+/// Throws Refused unless the job owns the run.
+void check_owner(const Ledger& ledger, const std::string& run, const std::string& job);
+
 /// A visitor of queries. Each call throws the query's failure.
 struct Lookups {
   const Ledger& ledger;
@@ -16,6 +21,7 @@ struct Lookups {
 
   /// An answer with that record, or with none for TxnId::none.
   Answer found(TxnId txn) const;
+  /// Throws Refused if it must be fit and the run has only unfit ones.
   TxnId newest(const std::string& run, bool fit) const;
 
   Answer operator()(const query::Newest& query) const;

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "commit/nonces.hpp"
+#include "commit/peeks.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -54,6 +55,7 @@ TxnId OpenVersions::open(const Report& report) {
                 .attempt = writing.attempt,
                 .ranks = writing.ranks,
                 .order = state_.ledger.next_order(),
+                .step = writing.options.step,
                 .nonce_blocks = 1};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
@@ -203,7 +205,10 @@ void OpenVersions::commit(TxnId txn) {
           "versions commit in ID order");
   // The pick goes first, so that no restart can get an older version than this one.
   if (run.record.pick) state_.ledger.save(record.run, RunRecord{run.record.owner});
+  forget_peeks(state_.ledger, record.run, record.job);
   record.state = State::committed;
+  // Its base may have been marked while it was open.
+  record.unfit = record.base && state_.ledger.at(record.base->txn).unfit;
   record.times.decided = state_.wall;
   record.order = state_.ledger.next_order();
   record.commit_term = state_.settings.term;

@@ -15,9 +15,10 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
     grant.demand(access);
     if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
   };
-  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise>) {
+  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
+                      query::Peek>) {
     grant.demand(Access::read, question.run);
-  } else if constexpr (among<Question, Restart, Prune, SetRule>) {
+  } else if constexpr (among<Question, Restart, Prune, SetRule, NextId>) {
     grant.demand(Access::write, question.run);
   } else if constexpr (among<Question, ByTxn>) {
     by_txn(Access::read, question.txn);

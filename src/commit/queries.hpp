@@ -25,6 +25,25 @@ struct Restart {
   std::uint32_t round = 0;
 };
 
+/// As Restart, for a job that need not own the run. See peeks.hpp.
+struct Peek {
+  std::string run;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+  Uint128 call = 0;  ///< Random, and the same when the question is repeated.
+};
+
+/// See next_id.hpp.
+struct NextId {
+  std::string run;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  std::optional<std::int64_t> step;
+  VersionId after = 0;  ///< The highest that this rank has begun.
+};
+
 /// Fails with NotFound or Lost unless the version is readable.
 struct Open {
   std::string run;
@@ -126,7 +145,8 @@ using Query =
     std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
-                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire>;
+                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
+                 query::Peek, query::NextId>;
 
 struct LogHealth {
   std::uint64_t start = 0;  ///< The positions that a recovery needs.
@@ -158,6 +178,7 @@ struct Answer {
   Advice advice;
   std::vector<Grant> grants;
   std::optional<HighWater> high_water;  ///< Unless the cluster is halted, or lacks what the asker has seen.
+  VersionId next_id = 0;
 };
 
 /// Client to any node, which passes it to the coordinator.

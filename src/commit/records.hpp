@@ -90,10 +90,20 @@ struct RunRecord {
   std::optional<Pick> pick;
 };
 
+/// The version that every rank of a job gets from Run::peek.
+struct Peek {
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;  ///< With `call`, who asked first.
+  Uint128 call = 0;
+  TxnId txn = TxnId::none;
+};
+
 /// How a run is pruned as it goes.
 struct Rule {
   std::optional<Retention> keep;
-  std::uint64_t revision = 0;  ///< Rises with each change, so that a late order changes nothing.
+  std::uint64_t revision = 0;             ///< Rises with each change, so that a late order changes nothing.
+  std::optional<VersionId> spared_up_to;  ///< An earlier rule kept these, so only an order prunes them.
 };
 
 /// One place in a placement group. The first node holds its shards now. The others did before, and still

@@ -60,6 +60,11 @@ void prune(CoordinatorState& state, const std::string& run, VersionId version) {
   state.change(record);
 }
 
+bool keeps_all_of(const Retention& wider, const Retention& rule) {
+  return wider.keep_last >= rule.keep_last &&
+         (rule.keep_every == 0 || (wider.keep_every > 0 && rule.keep_every % wider.keep_every == 0));
+}
+
 }  // namespace
 
 void check(const Retention& rule) {
@@ -72,9 +77,12 @@ PruneReport plan_prune(const Ledger& ledger, const std::string& name, const Rete
   const Ledger::Run& run = ledger.run(name);
   const auto reasons = protected_versions(ledger, run);
   PruneReport report;
-  std::uint64_t later = run.readable.size();
+  // Unfit versions do not count, and stay for as long as an older fit one is among the last.
+  std::uint64_t fit_later = 0;
+  for (const auto& [version, txn] : run.readable) fit_later += ledger.at(txn).unfit ? 0 : 1;
   for (const auto& [version, txn] : run.readable) {
-    if (--later < rule.keep_last || (rule.keep_every > 0 && version % rule.keep_every == 0)) continue;
+    if (!ledger.at(txn).unfit) --fit_later;
+    if (fit_later < rule.keep_last || (rule.keep_every > 0 && version % rule.keep_every == 0)) continue;
     if (const auto reason = reasons.find(version); reason != reasons.end()) {
       report.spared.emplace_back(*reason);
     } else {
@@ -97,11 +105,22 @@ PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
   return report;
 }
 
+void replace_rule(Ledger& ledger, const std::string& name, const std::optional<Retention>& keep) {
+  const Ledger::Run& run = ledger.run(name);
+  const Rule& old = run.rule;
+  Rule rule{keep, old.revision + 1, old.spared_up_to};
+  const bool narrower = keep && old.revision > 0 && !(old.keep && keeps_all_of(*keep, *old.keep));
+  if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
+  ledger.save(name, rule);
+}
+
 void apply_rules(CoordinatorState& state) {
   for (const std::string& run : state.ledger.take_changed_runs()) {
-    const std::optional<Retention> rule = state.ledger.run(run).rule.keep;
-    if (!rule) continue;
-    for (const VersionId version : plan_prune(state.ledger, run, *rule).pruned) prune(state, run, version);
+    const Rule rule = state.ledger.run(run).rule;
+    if (!rule.keep) continue;
+    for (const VersionId version : plan_prune(state.ledger, run, *rule.keep).pruned) {
+      if (version > rule.spared_up_to) prune(state, run, version);
+    }
   }
 }
 

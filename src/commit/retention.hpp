@@ -13,6 +13,8 @@ void check(const Retention& rule);
 PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule);
 /// Reports those of the planned versions that are pruned, now or from before.
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order);
+/// If the new rule could take a version that an earlier one kept, it applies only to later versions.
+void replace_rule(Ledger& ledger, const std::string& run, const std::optional<Retention>& keep);
 /// Prunes the runs that have a rule and have changed since the last call.
 void apply_rules(CoordinatorState& state);
 

@@ -46,13 +46,15 @@ void check_writing(const Writing& writing) {
 
 void check_run_name(std::string_view run) { check_name("run name", run, limits::run_name_bytes); }
 
+void check_job_token(std::string_view job) { check_name("job token", job, limits::job_token_bytes); }
+
 void check_key(std::string_view key) { check_name("key", key, limits::key_bytes); }
 
 void check_array_name(std::string_view array) { check_name("array name", array, limits::array_name_bytes); }
 
 void check_report(const Report& report) {
   check_run_name(report.run);
-  check_name("job token", report.job, limits::job_token_bytes);
+  check_job_token(report.job);
   if (report.writing) check_writing(*report.writing);
 }
 

@@ -7,6 +7,7 @@ namespace cairn::commit {
 
 /// These throw Invalid.
 void check_run_name(std::string_view run);
+void check_job_token(std::string_view job);
 void check_key(std::string_view key);
 void check_array_name(std::string_view array);
 void check_report(const Report& report);

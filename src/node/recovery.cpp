@@ -63,7 +63,15 @@ protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const Re
   auto lost = lose_unreadable(node, patience);
   const commit::Health health = node.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
-  if (report.rebuilt_catalog) report.log_gap = health.log.founded_over_gap;
+  if (report.rebuilt_catalog) {
+    report.log_gap = health.log.founded_over_gap;
+    report.unknown =
+        "the old catalog is gone, so it is not known what the archive had yet to receive. Later versions, "
+        "pins, "
+        "unfit marks and prunes may be missing without being listed; check each run with `cairn ls` before "
+        "you "
+        "restart or prune. Retention rules are gone too; set them again with `cairn retain`";
+  }
   return {std::move(report), std::move(lost)};
 }
 

@@ -26,6 +26,8 @@ cmake -B build -DCMAKE_C_COMPILER=gcc
 cmake --build build
 build/minimal
 build/minimal | grep 'saved step 60 at 547.157 K'
+cairn mark minimal-c newest unfit
+build/minimal | grep 'saved step 60 at 547.157 K'
 
 flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread -lm)
 for test in blocks arrays versions errors process large; do

@@ -21,6 +21,8 @@ cmake -B build -DCMAKE_Fortran_COMPILER=gfortran
 cmake --build build
 build/minimal
 build/minimal | grep 'saved step 60 at 547.157 K'
+cairn mark minimal-fortran newest unfit
+build/minimal | grep 'saved step 60 at 547.157 K'
 
 echo "== Without stat, a failure stops the program and says why"
 if CAIRN_CONFIG=missing.toml build/minimal 2>stopped; then exit 1; fi

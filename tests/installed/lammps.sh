@@ -25,7 +25,7 @@ trap - EXIT
 rm -r killed
 
 # A commit may have been in flight. Claiming the run settles it.
-saved=$(cairn restore melt restart look --job after-the-kill)
+saved=$(cairn restore melt restart look --take-over)
 cairn persist melt "$saved"
 cairn evict melt "$saved"
 cairn ls melt | grep -E "^ *$saved +persisted +no "
@@ -45,6 +45,7 @@ if cmp -s look/restart.0 continued/state/restart.0; then
   echo "the atoms did not move" && exit 1
 fi
 
+cairn mark melt newest unfit
 (cd wider && LAUNCH="launch 3" ../example/run.sh melt $((last + leg)) $leg)
 cairn get melt newest restart.2 | cmp - wider/state/restart.2
 grep "on 3 procs for $leg steps with 2048 atoms" wider/log.$((last + leg))

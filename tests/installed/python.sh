@@ -16,6 +16,8 @@ fi
 
 echo "== The example saves and restarts"
 python minimal.py
+cairn mark heat 2 unfit
+cairn mark heat 3 unfit
 python minimal.py | grep -xF 'step 2: [0.25 0.5  0.25]'
 
 echo "== A user's mypy sees the types, and the stubs match the compiled module"

@@ -57,3 +57,10 @@ cairn ls batch | grep -E '^ *5 +persisted'
 cairn restore batch newest result
 [[ $(cd result && echo *) == "finished rank-0 rank-1 rank-2" ]]
 printf 'start %s\n' 1 1 2 3 3 | cmp - result/rank-2
+
+echo "== It runs a leg again after a mark, and stops if every version is unfit"
+cairn mark batch 5 unfit
+exits 0 env START=3 SLURM_JOB_ID=79 ./job.sh batch simulate
+cairn ls batch | grep -E '^ *6 +persisted'
+cairn mark batch 1 unfit
+exits 7 env START=4 SLURM_JOB_ID=80 ./job.sh batch simulate

@@ -39,7 +39,10 @@ void Job::restart(Rank& rank) {
 }
 
 void Job::restarted(const commit::Answer& answer, Incarnation incarnation) {
-  if (!answer.status.ok()) return kill(true);
+  // A job that finds every version unfit goes on from nothing.
+  const bool all_unfit =
+      answer.status.code == Errc::refused && answer.status.message.starts_with("every version");
+  if (!answer.status.ok() && !all_unfit) return kill(true);
   world_.oracle.restarted(incarnation, claim_, answer);
   ++restarted_;
   last_ = std::max(last_, world_.oracle.newest(claim_.run).version);

@@ -106,6 +106,7 @@ void Oracle::take_record(Book& book, const Record& record) {
   if (before.state == State::open && record.readable()) take_commit(book, record);
   if (before.state != State::pruned && record.state == State::pruned) take_prune(book, before);
   place->second = record;
+  if (record.unfit) once_unfit_.emplace(record.run, record.version);
   note_choice(book, record.run);
   if (before.state == record.state) return;
 
@@ -362,7 +363,10 @@ void Oracle::told(const commit::Report& report, Errc outcome, std::string_view r
   }
   const bool author = authors_.contains(report.party);
   if (outcome == Errc::ok) return demand(author, "P1: a writer is told of a commit that lacks its blocks");
-  demand(!world_.plan.single_failure, "one node failed, and a writer got error {}",
+  const auto base = report.writing->options.base;
+  const bool unfit_base = outcome == Errc::refused && base && once_unfit_.contains({report.run, *base}) &&
+                          reason.find("is unfit") != std::string_view::npos;
+  demand(!world_.plan.single_failure || unfit_base, "one node failed, and a writer got error {}",
          static_cast<int>(outcome));
   if (outcome == Errc::outcome_unknown) return void(++world_.counts["outcomes unknown"]);
   if (outcome == Errc::lost) return;
@@ -378,6 +382,7 @@ void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, con
   ++world_.counts["restarts"];
   demand(book.choices[claim.job].contains(got),
          "job {} restarts from {}, which was not the newest fit version", claim.job, label(got));
+  if (!answer.status.ok()) return;  // Every version was unfit, so nothing was picked.
   const TxnId first = book.picks.try_emplace(claim.job, got).first->second;
   demand(first == got || given_up_.contains(first) || given_up_.contains(got),
          "the ranks of job {} restart from different versions", claim.job);

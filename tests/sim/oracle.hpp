@@ -105,6 +105,7 @@ class Oracle {
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;
+  std::set<std::pair<std::string, VersionId>> once_unfit_;
   std::map<TxnId, std::map<commit::PartyId, Flaw>> flaws_;
   std::set<TxnId> aborted_for_flaw_;
 };

@@ -51,18 +51,21 @@ def test_a_killed_solver_restarts_from_the_archive_on_other_ranks(cluster: Clust
     mpirun(cluster, 8, "p4est_advection", "whole", *flags)
 
     mpirun(cluster, 8, "p4est_advection", "broken", *flags, "--die-at", 60, succeeds=False)
-    wait_for("the abort", lambda: states(cluster, "broken").get(60) == "aborted")
-    cluster.run("persist", "broken", 30)
-    cluster.run("evict", "broken", 30)
+    wait_for("the abort", lambda: states(cluster, "broken").get(2) == "aborted")
+    cluster.run("persist", "broken", 1)
+    cluster.run("evict", "broken", 1)
     fetched = cluster.json("status")["archive"]["bytes_read"]
 
     assert "restarted from step 30 on 5 ranks" in mpirun(cluster, 5, "p4est_advection", "broken", *flags)
     assert cluster.json("status")["archive"]["bytes_read"] > fetched
-    final = blocks(cluster, "whole", 120)
-    assert blocks(cluster, "broken", 120) == final
+    final = blocks(cluster, "whole", 4)
+    assert blocks(cluster, "broken", 4) == final
+    cluster.run("mark", "broken", 4, "unfit")
+    assert "restarted from step 90 on 2 ranks" in mpirun(cluster, 2, "p4est_advection", "broken", *flags)
+    assert blocks(cluster, "broken", 5) == final
 
     # The comparison means something: the mesh is adaptive, spans several blocks, and has moved on.
-    early, late = cells(blocks(cluster, "whole", 30)), cells(final)
+    early, late = cells(blocks(cluster, "whole", 1)), cells(final)
     assert len(final) >= 6 and len({level for level, _ in late}) >= 4 and len(early) != len(late)
     masses = [sum(density / 4 ** level for level, density in state) for state in (early, late)]
     assert masses[0] > 0.05 and abs(masses[0] - masses[1]) < 1e-12
@@ -71,19 +74,19 @@ def test_a_killed_solver_restarts_from_the_archive_on_other_ranks(cluster: Clust
 def test_the_solver_does_not_depend_on_the_rank_count(shared: Cluster) -> None:
     for ranks in (1, 3, 7):
         mpirun(shared, ranks, "p4est_advection", f"ranks-{ranks}", "--steps", 60, "--every", 60, "--level", 6)
-    one, three, seven = (blocks(shared, f"ranks-{ranks}", 60) for ranks in (1, 3, 7))
+    one, three, seven = (blocks(shared, f"ranks-{ranks}", 1) for ranks in (1, 3, 7))
     assert one and one == three == seven
 
 
 def test_the_arrays_hold_each_cell_at_its_level(shared: Cluster) -> None:
     mpirun(shared, 3, "p4est_advection", "levels", "--steps", 20, "--every", 20, "--level", 7)
-    saved = blocks(shared, "levels", 20)
+    saved = blocks(shared, "levels", 1)
     mesh = b"".join(data for key, data in sorted(saved.items()) if key.endswith("/mesh"))
     expected = {(f"level/{level}/density", f"{x >> 30 - level},{y >> 30 - level}"): density
                 for (x, y, level), (_, density) in zip(struct.iter_unpack("<3i", mesh), cells(saved))}
     found = {(array["array"], line.split()[0]): float(line.split()[1])
-             for array in shared.json("ls", "levels", 20, "--arrays")
-             for line in shared.run("read", "levels", 20, array["array"]).text.splitlines()}
+             for array in shared.json("ls", "levels", 1, "--arrays")
+             for line in shared.run("read", "levels", 1, array["array"]).text.splitlines()}
     assert found == expected and len(found) > 1024
 
 

@@ -48,9 +48,10 @@ class Heirs(Writers):
 
     def plain(self) -> bool:
         """A job that finds its last version unfit ends, and the next goes back in time."""
+        has_older = self.base > 0  # A run whose versions are all unfit cannot restart.
         if not super().plain():
             return False
-        mark = self.random.choices([None, "pinned", "unfit"], [18, 1, 1])[0]
+        mark = self.random.choices([None, "pinned", "unfit"], [18, 1, has_older])[0]
         return mark is None or self.step("mark", self.last, who=[0], mark=mark) and mark != "unfit"
 
 

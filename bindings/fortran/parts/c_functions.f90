@@ -51,6 +51,18 @@ module cairn_c_functions
       type(c_write_options), intent(in) :: options
       type(c_ptr), intent(out) :: transaction
     end function
+    integer(c_int32_t) function c_begin_next(run, me, options, transaction) bind(c, name='cairn_begin_next')
+      import
+      type(c_ptr), value :: run
+      type(c_participant), intent(in) :: me
+      type(c_write_options), intent(in) :: options
+      type(c_ptr), intent(out) :: transaction
+    end function
+    integer(c_int32_t) function c_transaction_id(transaction, id) bind(c, name='cairn_transaction_id')
+      import
+      type(c_ptr), value :: transaction
+      integer(c_int64_t), intent(out) :: id
+    end function
     subroutine c_close_transaction(transaction) bind(c, name='cairn_close_transaction')
       import
       type(c_ptr), value :: transaction

@@ -156,6 +156,6 @@ module cairn_c_types
     logical(c_bool) :: rebuilt_catalog
     integer(c_int64_t) :: kept_versions
     type(c_list) :: lost_runs
-    type(c_ptr) :: lost_versions
+    type(c_ptr) :: lost_versions, log_gap, unknown
   end type
 end module

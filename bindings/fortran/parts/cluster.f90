@@ -33,6 +33,8 @@ module cairn_cluster
     integer(int64) :: kept_versions = 0
     type(cairn_text), allocatable :: lost_runs(:)
     integer(int64), allocatable :: lost_versions(:)
+    character(:), allocatable :: log_gap  !< Describes the entries that the archive's log lacked, if any.
+    character(:), allocatable :: unknown  !< If not empty, more may be gone than is listed: this says what.
   end type
 
 contains
@@ -137,6 +139,8 @@ contains
       report%kept_versions = theirs%kept_versions
       call read_texts(theirs%lost_runs, report%lost_runs)
       report%lost_versions = numbers_in(c_list(theirs%lost_runs%count, theirs%lost_versions))
+      report%log_gap = text_at(theirs%log_gap)
+      report%unknown = text_at(theirs%unknown)
       call c_free(result)
     end if
     call finish(code, stat, errmsg)

@@ -33,10 +33,38 @@ module cairn_writing
 
 contains
 
+  !> Begins the job's next version, under an ID that the store gives to all its ranks.
+  subroutine cairn_begin_next(run, transaction, me, step, time, base, attributes, agreed, deadline_ms, &
+    room_wait_ms, refuse_when_full, stat, errmsg)
+    type(cairn_run), intent(in) :: run
+    type(cairn_transaction), intent(inout) :: transaction
+    type(cairn_participant), intent(in), optional :: me
+    class(*), intent(in), optional :: step, base, deadline_ms, room_wait_ms
+    real(real64), intent(in), optional :: time
+    type(cairn_attribute), intent(in), optional :: attributes(:), agreed(:)
+    logical, intent(in), optional :: refuse_when_full
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+
+    call cairn_begin(run, transaction=transaction, me=me, step=step, time=time, base=base, &
+      attributes=attributes, deadline_ms=deadline_ms, room_wait_ms=room_wait_ms, &
+      refuse_when_full=refuse_when_full, stat=stat, errmsg=errmsg, agreed=agreed)
+  end subroutine
+
+  subroutine cairn_transaction_id(transaction, id, stat, errmsg)
+    type(cairn_transaction), intent(in) :: transaction
+    integer(int64), intent(out) :: id
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+
+    call finish(c_transaction_id(transaction%handle, id), stat, errmsg)
+  end subroutine
+
+  !> Without an ID, this is cairn_begin_next.
   subroutine cairn_begin(run, id, transaction, me, step, time, base, attributes, deadline_ms, room_wait_ms, &
     refuse_when_full, stat, errmsg, agreed)
     type(cairn_run), intent(in) :: run
-    class(*), intent(in) :: id
+    class(*), intent(in), optional :: id
     type(cairn_transaction), intent(inout) :: transaction
     type(cairn_participant), intent(in), optional :: me
     class(*), intent(in), optional :: step, base, deadline_ms, room_wait_ms
@@ -73,7 +101,11 @@ contains
     options%deadline_ms = natural_from(deadline_ms, 'deadline_ms', code)
     options%room_wait_ms = natural_from(room_wait_ms, 'room_wait_ms', code)
     if (present(refuse_when_full)) options%refuse_when_full = merge(1, 0, refuse_when_full)
-    if (code == cairn_ok) code = c_begin(run%handle, version, participant, options, transaction%handle)
+    if (code == cairn_ok .and. present(id)) then
+      code = c_begin(run%handle, version, participant, options, transaction%handle)
+    else if (code == cairn_ok) then
+      code = c_begin_next(run%handle, participant, options, transaction%handle)
+    end if
     call finish(code, stat, errmsg)
   end subroutine
 

@@ -1,5 +1,6 @@
 """One simulation's series of versions."""
 
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, Self
 
@@ -26,6 +27,19 @@ class Run:
         self._family = family
         self.name = native.name()
 
+    def begin_next(self, me: Participant | mpi.Communicator = Participant(), *,
+                   step: int | None = None, time: float | None = None, base: int | None = None,
+                   attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
+                   deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
+                   room_wait: float | None = 3600) -> Transaction:
+        """As begin, under an ID that the store gives to all ranks of the job. It is the transaction's `id`.
+
+        Every rank makes the same calls with the same step, or the version is aborted.
+        """
+        native = self._native.begin(None, _participant(me), deadline, when_full, room_wait,
+                                    dict(attributes or {}), step, time, base, dict(agreed or {}))
+        return Transaction(native, self._family, self.name)
+
     def begin(self, version: int, me: Participant | mpi.Communicator = Participant(), *,
               step: int | None = None, time: float | None = None, base: int | None = None,
               attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
@@ -38,12 +52,17 @@ class Run:
         `deadline` is how long any rank may go without progress, and `room_wait` how long the version may wait
         for room in all. Raises Refused if the ID is not above the newest, or another job has the run.
         """
+        if version is None:
+            raise TypeError("the version must be an integer; begin_next has the store choose it")
         native = self._native.begin(version, _participant(me), deadline, when_full, room_wait,
                                     dict(attributes or {}), step, time, base, dict(agreed or {}))
-        return Transaction(native, self._family, f"version {version} of run {self.name!r}")
+        return Transaction(native, self._family, self.name)
 
     def restart(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:
-        """Claims the run and opens its newest fit version, the same for all ranks. None if there is none."""
+        """Claims the run and opens its newest fit version, the same for all ranks.
+
+        None only if there surely is no version. Raises Refused if every version is unfit.
+        """
         native = self._native.restart(_participant(me))
         return None if native is None else Version(native, self._family, self.name)
 
@@ -52,13 +71,23 @@ class Run:
         return self._native.newest()
 
     def newest_fit(self) -> int | None:
+        """Raises Refused if there are versions and every one is unfit."""
         return self._native.newest_fit()
 
     def open(self, version: int | None = None) -> Version:
-        """A committed version, by default the newest. Raises NotFound if there is none such."""
-        if version is None and (version := self.newest()) is None:
+        """A committed version. Raises NotFound if there is none such.
+
+        By default it is the newest, with a warning if that is unfit.
+        """
+        if version is not None:
+            return Version(self._native.open(version), self._family, self.name)
+        if (version := self.newest()) is None:
+            self.versions()  # Raises if there is no such run.
             raise NotFound(f"run {self.name!r} has no committed version")
-        return Version(self._native.open(version), self._family, self.name)
+        newest = self.open(version)
+        if newest.info.unfit:
+            warnings.warn(f"version {version}, the newest of run {self.name!r}, is unfit", RuntimeWarning, 2)
+        return newest
 
     def wait_next(self, after: int | None = None, timeout: float | None = None) -> int | None:
         """The lowest committed version above `after`, or None if the timeout passed first."""

@@ -72,10 +72,11 @@ class Transaction:
     commit, commit_async or abort, leaving it does nothing more.
     """
 
-    def __init__(self, native: _native.Transaction, family: Family, name: str):
+    def __init__(self, native: _native.Transaction, family: Family, run: str):
         self._native = family.adopt(native)
         self._family = family
-        self._name = name
+        self.id = native.id()
+        self._name = f"version {self.id} of run {run!r}"
         self._settled = False
         self._commit: Commit | None = None
 

@@ -191,6 +191,10 @@ class RecoverReport:
     kept_versions: int
     lost: list[tuple[str, int]]
     """Newly marked: run and version."""
+    log_gap: str = ""
+    """Describes the entries that the archive's log lacked, if any."""
+    unknown: str = ""
+    """If not empty, more may be gone than `lost` lists, and this says what."""
 
 
 def version_info(fields: dict[str, Any]) -> VersionInfo:

@@ -103,7 +103,9 @@ py::object to_python(const VerifyReport& report) {
 py::object to_python(const RecoverReport& report) {
   return record({{"rebuilt_catalog", report.rebuilt_catalog},
                  {"kept_versions", report.kept_versions},
-                 {"lost", report.lost}});
+                 {"lost", report.lost},
+                 {"log_gap", report.log_gap},
+                 {"unknown", report.unknown}});
 }
 
 }  // namespace cairn::python

@@ -25,7 +25,7 @@ std::optional<bool> to_mark(py::handle given) {
 py::object begin(const Self& self, py::handle id, py::handle who, py::handle deadline, py::handle when_full,
                  py::handle room_wait, const py::dict& attributes, py::handle step, py::handle time,
                  py::handle base, const py::dict& agreed) {
-  const VersionId version = to_version(id);
+  const auto version = id.is_none() ? std::nullopt : std::optional(to_version(id));
   const Participant me = to_participant(who);
   WriteOptions options{to_millis(deadline, "the deadline"), to_when_full(when_full),
                        to_millis(room_wait, "room_wait")};
@@ -34,7 +34,9 @@ py::object begin(const Self& self, py::handle id, py::handle who, py::handle dea
   options.step = to_optional<std::int64_t>(step, "the step");
   if (!time.is_none()) options.time = to_real(time, "the time");
   options.base = to_optional<VersionId>(base, "the base");
-  return wrap(self.use([&](const Run& run) { return run.begin(version, me, options); }));
+  return wrap(self.use([&](const Run& run) {
+    return version ? run.begin(*version, me, options) : run.begin_next(me, options);
+  }));
 }
 
 py::object restart(const Self& self, py::handle who) {

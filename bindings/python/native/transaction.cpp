@@ -90,7 +90,7 @@ class Chunks {
 /// A Transaction, its Commit, and the memory that they have borrowed.
 class Writing {
  public:
-  explicit Writing(Transaction transaction) : transaction_(std::move(transaction)) {}
+  explicit Writing(Transaction transaction) : id(transaction.id()), transaction_(std::move(transaction)) {}
   Writing(const Writing&) = delete;
   Writing& operator=(const Writing&) = delete;
 
@@ -99,6 +99,8 @@ class Writing {
     // A commit that nobody saw end may still be reading these.
     if (committing_) std::ranges::for_each(borrowed_, [](auto& view) { (void)view.release(); });
   }
+
+  const VersionId id;
 
   void close() {
     commit_.reset();
@@ -238,6 +240,7 @@ py::object wrap(Transaction transaction) {
 
 void define_transaction(py::module_& module) {
   define_class<Writing>(module, "Transaction")
+      .def("id", [](const Writing& self) { return self.id; })
       .def("put", &Writing::put)
       .def("put_many", &Writing::put_many)
       .def("put_stream", &Writing::put_stream)

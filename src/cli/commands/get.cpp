@@ -13,7 +13,7 @@ void get(const Arguments& arguments) {
   const auto length = arguments.size("--length");
   const Target target = find_target(arguments);
   std::optional<Progress> progress(std::in_place, "reading " + target.label(), length);
-  const Version version = target.run.open(target.version);
+  const Version version = target.open();
   if (isatty(STDOUT_FILENO) != 0) progress.reset();
   files::stream_file(version, *arguments.text("KEY"), offset, length,
                      [&](const void* data, std::size_t size) {

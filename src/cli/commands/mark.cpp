@@ -1,8 +1,22 @@
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
 
 namespace cairn::cli {
 namespace {
+
+void tell_heirs(const Target& target) {
+  std::set<VersionId> line{target.version};
+  for (const VersionInfo& info : target.run.versions()) {
+    if (info.unfit && info.base && line.contains(*info.base)) line.insert(info.version);
+  }
+  line.erase(target.version);
+  if (!line.empty()) tell(fmt::format("what inherits from it is unfit too: {}", fmt::join(line, ", ")));
+}
 
 void mark(const Arguments& arguments) {
   // Each mark may be written as a word or as a flag.
@@ -25,6 +39,7 @@ void mark(const Arguments& arguments) {
   const Target target = find_target(arguments);
   const Progress progress("marking " + target.label());
   target.run.mark(target.version, marks);
+  if (marks.unfit.value_or(false)) tell_heirs(target);
 }
 
 }  // namespace
@@ -35,7 +50,7 @@ Command mark_command() {
           {run_parameter,
            version_parameter,
            {"[MARK]...", "Any of the four flags below, without its dashes"},
-           {"--unfit", "Restarts skip it; it stays readable"},
+           {"--unfit", "Restarts skip it and what inherits from it; they stay readable"},
            {"--fit", "Restarts may use it again"},
            {"--pinned", "It is to be kept"},
            {"--unpinned", "It is no longer pinned"}},

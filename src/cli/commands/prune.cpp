@@ -6,7 +6,7 @@
 namespace cairn::cli {
 namespace {
 
-const Parameter keep_last{"--keep-last N", "Keep the newest N versions"};
+const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions"};
 const Parameter keep_every{"--keep-every K", "Keep the versions whose ID is a multiple of K"};
 
 std::optional<Retention> rule_of(const Arguments& arguments) {
@@ -36,6 +36,16 @@ void prune(const Arguments& arguments) {
   if (report.pruned.empty()) print_line("nothing to prune");
 }
 
+void tell_spared(const Run& run, const Retention& rule) {
+  // The run may not have been written yet.
+  auto left = attempt([&] { return run.prune(rule, true).pruned; });
+  if (!left.ok() || left.value().empty()) return;
+  tell(fmt::format(
+      "{} versions that an earlier rule kept are left; to delete them, run `cairn prune` with these "
+      "flags",
+      left.value().size()));
+}
+
 void retain(const Arguments& arguments) {
   const std::optional<Retention> wanted = rule_of(arguments);
   if (wanted && arguments.has("--all")) fail(Errc::invalid, "--all contradicts --keep-last and --keep-every");
@@ -45,6 +55,7 @@ void retain(const Arguments& arguments) {
     run.set_retention(wanted);
     return wanted;
   });
+  if (wanted) tell_spared(run, *wanted);
 
   if (arguments.has("--json"))
     return print_json(rule ? Json{{"keep_last", rule->keep_last}, {"keep_every", rule->keep_every}} : Json());

@@ -80,23 +80,21 @@ std::vector<std::string> erasures_of(const Arguments& arguments) {
 }
 
 void put(const Arguments& arguments) {
-  const VersionId version = *arguments.number("VERSION");
+  const std::optional<VersionId> version = new_version_of(arguments);
   const Participant me = participant_of(arguments);
   WriteOptions options = options_of(arguments);
   const std::vector<Input> inputs = inputs_of(arguments);
   const std::vector<std::string> erasures = erasures_of(arguments);
-  const Target target{connect(arguments, me.ranks == 1).run(*arguments.text("RUN")), version};
-  if (const auto base = arguments.text("--base"))
-    options.base = existing_version(target.run, *base, "--base");
+  const Run run = connect(arguments, me.ranks == 1).run(*arguments.text("RUN"));
+  if (const auto base = arguments.text("--base")) options.base = existing_version(run, *base, "--base");
   std::vector<std::string> changed = erasures;
   for (const Input& input : inputs) changed.push_back(input.key);
   const auto fill = [&](Transaction& transaction, Progress& progress) {
-    if (options.base && !changed.empty())
-      files::erase_pieces(transaction, target.run.open(*options.base), changed);
+    if (options.base && !changed.empty()) files::erase_pieces(transaction, run.open(*options.base), changed);
     for (const std::string& key : erasures) transaction.erase(key);
     for (const Input& input : inputs) send(transaction, input, progress);
   };
-  write_version(arguments, target, {me, options, total_size(inputs), fill});
+  write_version(arguments, run, {version, me, options, total_size(inputs), fill});
 }
 
 }  // namespace
@@ -109,11 +107,11 @@ Command put_command() {
                             {"[BLOCK]...", "KEY=FILE. The key ends at the first =, and - is standard input"},
                             {"--base VERSION", "Also have the blocks of this ID, newest or restart"},
                             {"--erase KEY...", "Leave out a block of the base; may be repeated"}}),
-          {"cairn put supernova 7 density=rho.bin --step 7000 --time 0.35",
-           "tar c state | cairn put supernova 8 state.tar=-",
-           "cairn put supernova 9 density=rho.bin --base 7 --erase tracers",
+          {"cairn put supernova next density=rho.bin --step 7000 --time 0.35",
+           "tar c state | cairn put supernova next state.tar=-",
+           "cairn put supernova next density=rho.bin --base restart --erase tracers",
            "cairn put supernova 10 part/1=p1.bin --rank 1 --ranks 4 --job launch-12",
-           "srun sh -c 'cairn put supernova 11 part/$SLURM_PROCID=restart.$SLURM_PROCID'"},
+           "srun sh -c 'cairn put supernova next part/$SLURM_PROCID=restart.$SLURM_PROCID'"},
           put};
 }
 

@@ -67,9 +67,8 @@ void read(const Arguments& arguments) {
   if (form != "text" && form != "raw" && form != "npy")
     fail(Errc::invalid, "--format is {}; it must be text, raw or npy", quote(form));
   const Target target = find_target(arguments);
-  const Array array = with_progress("opening " + target.label(), [&] {
-    return target.run.open(target.version).array(*arguments.text("ARRAY"));
-  });
+  const Array array = with_progress("opening " + target.label(),
+                                    [&] { return target.open().array(*arguments.text("ARRAY")); });
   const auto& [name, type, bounds, order] = array.info();
   const Box wanted = arguments.has("REGION") ? parse_region(*arguments.text("REGION"), bounds) : bounds;
   const Region region = format::region_of(wanted);

@@ -22,19 +22,23 @@ void recover(const Arguments& arguments) {
                     "marked unfit, and pinned where a pin may have been lost; check them with `cairn ls`",
                     report.log_gap));
   }
+  if (!report.unknown.empty()) tell(report.unknown);
 
   if (arguments.has("--json")) {
     Json lost = Json::array();
     for (const auto& [run, version] : report.lost) lost.push_back({{"run", run}, {"version", version}});
     return print_json({{"rebuilt_catalog", report.rebuilt_catalog},
                        {"kept_versions", report.kept_versions},
-                       {"lost", lost}});
+                       {"lost", lost},
+                       {"log_gap", report.log_gap},
+                       {"unknown", report.unknown}});
   }
   if (!report.rebuilt_catalog && report.lost.empty()) return print_line("Nothing to recover.");
   for (const auto& [run, version] : report.lost)
     print_line("lost: version {} of {}", version, printable(run));
-  print_line("{}Versions kept: {}. Versions lost: {}.", report.rebuilt_catalog ? "Rebuilt the catalog. " : "",
-             report.kept_versions, report.lost.size());
+  print_line("{}Versions kept: {}. Versions lost: {}{}.",
+             report.rebuilt_catalog ? "Rebuilt the catalog. " : "", report.kept_versions,
+             report.unknown.empty() ? "" : "not known, but at least ", report.lost.size());
 }
 
 }  // namespace

@@ -12,14 +12,29 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
-  // One who only looks at the files must not take the run from its job.
-  const bool claims = word == "restart" && (several || arguments.has("--job") || me.participant.take_over);
-  // An archive alone has no run to claim. Ranks with one folder agree on the version there.
-  const bool agree_in_folder = arguments.has("--archive") && me.per == files::Per::job;
-  if (!claims || agree_in_folder) return run.open(existing_version(run, word, "VERSION"));
-  const std::optional<Version> version = run.restart(me.participant);
-  if (!version) fail(Errc::not_found, "run '{}' has no fit version", run.name());
+  if (word != "restart") {
+    const Target target{run, existing_version(run, word, "VERSION")};
+    Version version = me.participant.rank == 0 && word != "newest" ? target.open() : run.open(target.version);
+    if (word == "newest" && version.info().unfit) {
+      fail(Errc::refused, "the newest, {}, is unfit; use restart for the newest fit one, or name its ID",
+           target.label());
+    }
+    return version;
+  }
+  // An archive alone cannot hold ranks to one version, but those with one folder agree on it there.
+  if (arguments.has("--archive") && me.per == files::Per::job) return run.open(find_newest(run, true));
+  // One who only looks at the files must not take the run from its job, so that is left to the first save.
+  const auto version = me.participant.take_over ? run.restart(me.participant) : run.peek(me.participant);
+  if (!version) fail_no_version(run);
   return *version;
+}
+
+// Exit code 3 tells a script to start afresh, which it must not do because a prune took this version.
+Version restore_picked(const Arguments& arguments, const std::function<Version()>& restore) try {
+  return restore();
+} catch (const NotFound& gone) {
+  if (arguments.text("VERSION") != "restart") throw;
+  fail(Errc::unavailable, "{}; it went during the restore, so run that again", gone.what());
 }
 
 void restore(const Arguments& arguments) {
@@ -29,8 +44,11 @@ void restore(const Arguments& arguments) {
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
   const std::string folder = *arguments.text("DIR");
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
-  const Version version = files::restore(run, pick(arguments, run, me), folder, me, deadline,
-                                         [&](std::uint64_t bytes) { progress->add(bytes); });
+  const Version picked = pick(arguments, run, me);
+  const Version version = restore_picked(arguments, [&] {
+    return files::restore(run, picked, folder, me, deadline,
+                          [&](std::uint64_t bytes) { progress->add(bytes); });
+  });
   progress.reset();
   if (me.participant.rank != 0) return;
   std::size_t arrays = 0;

@@ -6,29 +6,40 @@
 namespace cairn::cli {
 namespace {
 
-std::optional<Version> open_base(const Arguments& arguments, const Run& run) {
+// The folder decides what the version holds, so it is better saved whole than not at all.
+std::optional<Version> open_base(const Arguments& arguments, const Run& run, const Participant& me) {
   const auto word = arguments.text("--base");
-  const auto id = word ? find_version(run, *word, "--base") : std::nullopt;
-  return id ? std::optional(run.open(*id)) : std::nullopt;
+  if (!word) return std::nullopt;
+  auto id = attempt([&] { return find_version(run, *word, "--base"); });
+  if (!id.ok() && id.code() != Errc::refused) raise(id.failure());
+  // Where restart is refused, the newest is unfit too.
+  const auto found = id.ok() ? id.value() : run.newest();
+  if (!found) return std::nullopt;
+  Version base = run.open(*found);
+  if (!base.info().unfit) return base;
+  if (me.rank == 0)
+    tell(Target{run, *found}.label() + " is unfit, so it is not used as a base, and everything is sent");
+  return std::nullopt;
 }
 
 void save(const Arguments& arguments) {
-  const VersionId version = *arguments.number("VERSION");
+  const std::optional<VersionId> version = new_version_of(arguments);
   const files::Member me = member_of(arguments);
   WriteOptions options = options_of(arguments);
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
-  const Target target{connect(arguments, alone).run(*arguments.text("RUN")), version};
+  const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
   const std::string folder = *arguments.text("DIR");
   files::Save share = with_progress("scanning " + printable(folder), [&] {
-    const std::optional<Version> base = open_base(arguments, target.run);
+    const std::optional<Version> base = open_base(arguments, run, me.participant);
     if (base) options.base = base->id();
     return files::Save(folder, arguments.all("--exclude"), me, base);
   });
   options.agreed = share.agreed();
-  write_version(arguments, target,
-                {me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
-                   share.write(transaction, version, [&](std::uint64_t bytes) { progress.add(bytes); });
-                 }});
+  write_version(
+      arguments, run,
+      {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
+         share.write(transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); });
+       }});
 }
 
 }  // namespace
@@ -43,10 +54,10 @@ Command save_command() {
                         {"--base VERSION", "Send only what differs from this ID, newest or restart"},
                         {"--exclude PATTERN...", "Leave out the names or paths that match; may be repeated"},
                         per_parameter}),
-      {"cairn save supernova 7 checkpoint/ --step 7000",
-       "cairn save supernova 8 checkpoint/ --base newest --exclude '*.log'",
-       "srun cairn save supernova 9 /lustre/me/checkpoint",
-       "srun cairn save supernova 10 /local/scratch/checkpoint --per host"},
+      {"cairn save supernova next checkpoint/ --step 7000",
+       "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",
+       "srun cairn save supernova next /lustre/me/checkpoint",
+       "srun cairn save supernova next /local/scratch/checkpoint --per host"},
       save};
 }
 

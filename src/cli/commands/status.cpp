@@ -21,7 +21,7 @@ void status(const Arguments& arguments) {
   json ? print_json(monitor::json_of(found)) : print_status(found);
   if (std::ranges::none_of(found.nodes, &NodeStatus::reachable)) fail(Errc::unavailable, "no node answers");
   if (!options.run.empty() && found.coordinator && found.activity.run_count == 0)
-    fail(Errc::not_found, "there is no run {} that you may read", quote(options.run));
+    fail(Errc::not_found, "no such run, among those that you may read: {}", quote(options.run));
 }
 
 }  // namespace

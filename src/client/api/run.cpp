@@ -34,6 +34,25 @@ std::optional<VersionId> id_of(const std::optional<commit::Record>& record) {
   return record ? std::optional(record->version) : std::nullopt;
 }
 
+void take_run(RunHandle& run, const Participant& me) try {
+  run.claim(me)->admission(run.context->options.timeout);
+} catch (const Error&) {
+  run.withdraw(me.job);
+  throw;
+}
+
+// A version that was aborted before this rank came counts as begun, as it does for the other ranks.
+std::shared_ptr<client::Writer> admit(const RunHandle& run, VersionId version, const Participant& me,
+                                      const WriteOptions& options) try {
+  auto writer = std::make_shared<client::Writer>(*run.context, run.name, version, me, options);
+  run.context->note_begun(run.name, me, version);
+  return writer;
+} catch (const Error& error) {
+  if (error.code() == Errc::aborted || error.code() == Errc::buffer_full)
+    run.context->note_begun(run.name, me, version);
+  throw;
+}
+
 // Asks until `done`, more rarely the longer it takes. Returns false if `limit` passed first.
 bool poll(Millis limit, const std::function<bool()>& done) {
   const Instant began = Clock::now();
@@ -54,7 +73,7 @@ Transaction Run::begin(VersionId version, const Participant& given, const WriteO
   const auto& context = handle_->context;
   context->session.require_cluster("writing a version");
   const Participant me = with_token(*context, given);
-  auto writer = std::make_shared<client::Writer>(*context, name(), version, me, options);
+  auto writer = admit(*handle_, version, me, options);
   context->keep(writer);
   handle_->claim(me);
   // The writer refers to the context, so a handle owns both and lets the writer go first.
@@ -63,25 +82,47 @@ Transaction Run::begin(VersionId version, const Participant& given, const WriteO
   return Transaction({both, writer.get()});
 }
 
-std::optional<Version> Run::restart(const Participant& given) const {
+Transaction Run::begin_next(const Participant& given, WriteOptions options) const {
+  client::Context& context = *handle_->context;
+  context.session.require_cluster("writing a version");
+  const Participant me = with_token(context, given);
+  std::unique_lock lone(handle_->lone_begin, std::defer_lock);
+  if (me.ranks == 1) lone.lock();
+  const auto [highest, calls] = context.count_next(name(), me);
+  // A rank that has missed a version must not fill in that one with the data of its next.
+  if (options.step) {
+    options.agreed["the step"] = std::to_string(*options.step);
+  } else {
+    options.agreed["how many versions they have begun, and give no step"] = std::to_string(calls);
+  }
+  take_run(*handle_, me);
+  return begin(
+      context.ask(query::NextId{name(), me.job, me.attempt, me.ranks, options.step, highest}).next_id, me,
+      options);
+}
+
+std::optional<Version> Run::peek(const Participant& given) const {
   const auto& context = handle_->context;
-  if (context->session.archive) {
-    // A cluster may be adding to the archive, and nothing would hold the ranks to one version.
-    if (given.ranks > 1) {
-      fail(Errc::refused,
-           "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
-           "newest fit version, and open that on all");
-    }
-    const auto fit = newest_fit();
-    return fit ? std::optional(open(*fit)) : std::nullopt;
+  // A cluster may be adding to the archive, and nothing would hold the ranks to one version.
+  if (context->session.archive && given.ranks > 1) {
+    fail(Errc::refused,
+         "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
+         "newest fit version, and open that on all");
   }
   const Participant me = with_token(*context, given);
-  try {
-    handle_->claim(me)->admission(context->options.timeout);
-  } catch (const Error&) {
-    handle_->withdraw(me.job);
-    throw;
-  }
+  const auto record = me.ranks == 1
+                          ? find(*handle_, query::Newest{name(), true})
+                          : find(*handle_, query::Peek{name(), me.job, me.attempt, me.rank, random_u128()});
+  if (!record) return std::nullopt;
+  // A lone reader may only be looking, which is no reason to fill the buffer.
+  return Version(std::make_shared<client::VersionReader>(context, *record, me.ranks > 1));
+}
+
+std::optional<Version> Run::restart(const Participant& given) const {
+  const auto& context = handle_->context;
+  if (context->session.archive) return peek(given);
+  const Participant me = with_token(*context, given);
+  take_run(*handle_, me);
   const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job)});
   context->count_restart(name(), me.job);
   if (!record) return std::nullopt;

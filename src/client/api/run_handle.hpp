@@ -29,6 +29,7 @@ class RunHandle {
 
   const std::shared_ptr<Context> context;
   const std::string name;
+  std::mutex lone_begin;  ///< Threads of a lone rank must not be given one ID.
 
  private:
   std::mutex mutex_;

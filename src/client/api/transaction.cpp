@@ -33,6 +33,8 @@ Transaction::~Transaction() {
   if (writer_ && !writer_->committing()) writer_->abort("a rank dropped its transaction without committing");
 }
 
+VersionId Transaction::id() const { return usable(writer_).version(); }
+
 void Transaction::put(std::string_view key, const void* data, std::size_t size, const Layout& layout) {
   usable(writer_).put(key, view(data, size), layout, false);
 }

@@ -11,8 +11,10 @@ cairn_code find_version(const cairn_run* run, uint64_t* id, bool* found, const c
   return guarded([&] {
     auto& result = given(id, "the place for the ID");
     const std::optional<VersionId> version = find(of(run));
-    if (!tell(found, version.has_value()))
+    if (!tell(found, version.has_value())) {
+      of(run).versions();  // Throws if there is no such run.
       fail(Errc::not_found, "run {} has no {} version", quote(of(run).name()), kind);
+    }
     if (version) result = *version;
   });
 }

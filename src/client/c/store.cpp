@@ -73,9 +73,13 @@ cairn_code cairn_recover(const cairn_store* store, const cairn_recover_report** 
     auto& result = cleared(report);
     result = publish([&](Arena& arena) {
       const RecoverReport& done = arena.keep(of(store).recover());
-      return cairn_recover_report{done.rebuilt_catalog, done.kept_versions, done.lost.size(),
+      return cairn_recover_report{done.rebuilt_catalog,
+                                  done.kept_versions,
+                                  done.lost.size(),
                                   arena.array(done.lost, [](const auto& lost) { return lost.first.c_str(); }),
-                                  arena.array(done.lost, [](const auto& lost) { return lost.second; })};
+                                  arena.array(done.lost, [](const auto& lost) { return lost.second; }),
+                                  done.log_gap.c_str(),
+                                  done.unknown.c_str()};
     });
   });
 }

@@ -51,6 +51,18 @@ cairn_code cairn_begin(const cairn_run* run, uint64_t version, const cairn_parti
   });
 }
 
+cairn_code cairn_begin_next(const cairn_run* run, const cairn_participant* me,
+                            const cairn_write_options* options, cairn_transaction** transaction) {
+  return guarded([&] {
+    auto& result = cleared(transaction);
+    result = new cairn_transaction{of(run).begin_next(participant_from(me), options_from(options))};
+  });
+}
+
+cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64_t* id) {
+  return guarded([&] { given(id, "the place for the ID") = of(transaction).id(); });
+}
+
 void cairn_close_transaction(cairn_transaction* transaction) { delete transaction; }
 
 cairn_code cairn_put(cairn_transaction* transaction, const char* key, const void* data, size_t size,

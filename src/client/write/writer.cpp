@@ -34,6 +34,7 @@ void send_keys(Links& links, NodeId home, commit::PartyId party, const SortedKey
 Writer::Writer(Context& context, const std::string& run, VersionId version, const Participant& me,
                const WriteOptions& options)
     : context_(context),
+      version_(version),
       me_(me),
       options_(options),
       name_(fmt::format("version {} of run {}", version, quote(run))),

@@ -14,6 +14,7 @@ class Writer {
   /// Leaves without waiting for an outcome.
   ~Writer();
 
+  VersionId version() const { return version_; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);
@@ -45,6 +46,7 @@ class Writer {
   Status check_authorship(const Standing& standing);
 
   Context& context_;
+  const VersionId version_;
   const Participant me_;
   const WriteOptions options_;
   const std::string name_;

@@ -162,6 +162,9 @@ void cairn_close_store(cairn_store*);
 cairn_code cairn_open_run(const cairn_store*, const char*, cairn_run**);
 void cairn_close_run(cairn_run*);
 cairn_code cairn_agree_on_job(uint32_t, cairn_broadcast*, void*, const char**);
+cairn_code cairn_begin_next(const cairn_run*, const cairn_participant*, const cairn_write_options*,
+                            cairn_transaction**);
+cairn_code cairn_transaction_id(cairn_transaction*, uint64_t*);
 cairn_code cairn_begin(const cairn_run*, uint64_t, const cairn_participant*, const cairn_write_options*,
                        cairn_transaction**);
 void cairn_close_transaction(cairn_transaction*);

@@ -45,7 +45,9 @@ TEST(GoldenBytes, LaterFieldsOfAManifest) {
 
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
-  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4})), "01050102036404");
+  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9})), "010701020364040109");
+  const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
+  EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms})),
             "010e0501060377687904036761700109");
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("010705010603776879")).halted, "why");

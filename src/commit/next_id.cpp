@@ -1,0 +1,39 @@
+#include "commit/next_id.hpp"
+
+#include <ranges>
+
+#include "base/text.hpp"
+#include "commit/lookups.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Lost and pruned versions count, so that no ID names two states that readers have seen.
+VersionId highest_committed(const Ledger& ledger, const Ledger::Run& run) {
+  const auto committed = [&](TxnId txn) { return ledger.at(txn).revision > 0; };
+  for (const auto& [version, txns] : std::views::reverse(run.attempts)) {
+    if (std::ranges::any_of(txns, committed)) return version;
+  }
+  return 0;
+}
+
+// An attempt that may be the asker's own is not passed over, even if it was aborted: a late rank would
+// otherwise put its part into the version after it.
+bool surely_another(const Record& record, const query::NextId& query) {
+  return query.ranks == 1 || record.ranks != query.ranks || record.attempt > query.attempt ||
+         (record.step && query.step && record.step != query.step);
+}
+
+}  // namespace
+
+VersionId next_id(const Ledger& ledger, const query::NextId& query) {
+  check_owner(ledger, query.run, query.job);
+  VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
+  while (++id != 0) {
+    const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);
+    if (tried == nullptr || !surely_another(*tried, query)) return id;
+  }
+  fail(Errc::refused, "run {} has used the highest ID; go on in a new run", quote(query.run));
+}
+
+}  // namespace cairn::commit

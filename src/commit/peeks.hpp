@@ -1,0 +1,14 @@
+// Gives all ranks of a job one version to read, without making the job the run's owner.
+#pragma once
+
+#include "commit/lookups.hpp"
+
+namespace cairn::commit {
+
+/// The newest fit version when the job's first rank asked, or none. Throws Refused if that answer no longer
+/// holds, rather than give the ranks two.
+TxnId peek(Ledger& ledger, const Lookups& lookups, const query::Peek& query);
+/// For a job that commits: its ranks have all got their answers, and next time they need a new one.
+void forget_peeks(Ledger& ledger, const std::string& run, const std::string& job);
+
+}  // namespace cairn::commit
