@@ -148,7 +148,8 @@ def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_pat
     wait_state(shared, run, 4, "open")
     assert cairn(shared, "restore", run, "restart", tmp_path / "look").text == "2\n"
     job = ["--ranks", 2, "--job", "new", "--per", "rank"]
-    cairn(shared, "restore", run, "restart", tmp_path / "0", *job, code=REFUSED)
+    assert cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--attempt", 1).text == "2\n"
+    assert writer.running
     cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--take-over")
     writer.finish(ABORTED)
     shared.run("mark", run, 3, "fit")
