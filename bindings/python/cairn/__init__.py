@@ -1,9 +1,9 @@
 """The client of the Cairn checkpoint store.
 
     run = cairn.connect().run("supernova")
-    with run.begin(213, step=213) as tx:
+    with run.begin_next(step=213) as tx:
         tx.put("density", density)
-    plane = run.open(213)["density"][:, :, 17]
+    plane = run.open(tx.id)["density"][:, :, 17]
 """
 
 from . import mpi
