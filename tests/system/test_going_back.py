@@ -136,7 +136,7 @@ def test_all_unfit_is_not_none(shared: Cluster, run: str, tmp_path: Path) -> Non
     write(shared, run, 1)
     shared.run("mark", run, 1, "unfit")
     archive = ("--archive", shared.dir / "cluster.toml")
-    wait_for("the mark", lambda: shared.json("ls", run, *archive)[0]["unfit"])
+    wait_for("the mark", lambda: bool(shared.json("ls", run, *archive)[0]["unfit"]))
     restore = ("restore", run, "restart", tmp_path / "out")
     for command in (restore, (*restore, *archive), (*restore, "--ranks", 2, "--job", "j"),
                     (*restore, "--take-over"), ("newest", run, "--fit"), ("newest", run, "--fit", *archive),
@@ -155,7 +155,8 @@ def test_a_mistyped_run_is_no_such_run(shared: Cluster, run: str, tmp_path: Path
     for command in (("restore", run, "restart", tmp_path), ("restore", run, 1, tmp_path), ("newest", run),
                     ("restore", run, "restart", tmp_path, "--ranks", 2, "--job", "j"), ("ls", run),
                     ("get", run, "restart", "key"), ("mark", run, 1, "unfit"), ("abort", run, 1),
-                    ("prune", run, "--keep-last", 1), ("newest", run, "--archive", shared.dir / "cluster.toml")):
+                    ("prune", run, "--keep-last", 1),
+                    ("newest", run, "--archive", shared.dir / "cluster.toml")):
         assert "no such run" in shared.run(*command, code=NOT_FOUND).err
 
 
