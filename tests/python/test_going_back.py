@@ -32,9 +32,9 @@ def test_a_job_goes_on_after_an_abort_that_a_late_rank_missed(run: cairn.Run) ->
 
 
 def test_a_rank_whose_call_failed_does_not_mix_two_versions(run: cairn.Run) -> None:
-    first = run.begin_next(RANKS[0])
     with pytest.raises(cairn.NotFound):
         run.begin_next(RANKS[1], base=99)
+    first = run.begin_next(RANKS[0])
     with pytest.raises(cairn.Aborted, match="how many versions"):
         run.begin_next(RANKS[1])
     with pytest.raises(cairn.Aborted):

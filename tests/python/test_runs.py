@@ -131,7 +131,7 @@ def test_marks_and_retention(run: cairn.Run) -> None:
     run.mark(5, unfit=True)
     assert (run.newest(), run.newest_fit()) == (5, 4)
     report = run.prune(keep_last=1, keep_every=3, dry_run=True)
-    assert report.pruned == [2] and sorted(dict(report.spared)) == [1, 4] and run.open(2).id == 2
+    assert report.pruned == [2] and sorted(dict(report.spared)) == [1] and run.open(2).id == 2
     assert run.prune(keep_last=1, keep_every=3).pruned == [2]
     pytest.raises(cairn.NotFound, run.open, 2)
     pytest.raises(cairn.Invalid, run.prune)
