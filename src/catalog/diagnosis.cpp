@@ -5,20 +5,6 @@
 #include <algorithm>
 
 namespace cairn::catalog {
-namespace {
-
-Diagnosis lost(std::string_view cause) {
-  return {fmt::format("the catalog is lost: {}; `cairn recover` makes a new one", cause), true};
-}
-
-Diagnosis without_catalog(const Election& poll, const std::optional<ArchiveState>& archive) {
-  if (!archive) return {"no node that answers has a catalog, and the archive has yet to answer"};
-  if (archive->unused) return {"the catalog will be founded when the first five nodes answer"};
-  if (poll.unheard() < quorum) return lost("no node that answers has it, and the archive has been used");
-  return {fmt::format("no node that answers has the catalog, and {} are silent", poll.unheard())};
-}
-
-}  // namespace
 
 std::optional<NodeId> most_recent(const Replies& answers) {
   const auto best = std::ranges::max_element(
@@ -27,7 +13,7 @@ std::optional<NodeId> most_recent(const Replies& answers) {
                                                                    : std::nullopt;
 }
 
-Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& archive) {
+Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& archive, const Diagnosis& last) {
   Replies answers = poll.answers();
   Head latest;
   for (const auto& [node, answer] : answers) {
@@ -35,17 +21,28 @@ Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& arch
       return {fmt::format("this node does not hear node {}, which others follow", answer.heard->node)};
     if (answer.state.latest().stamp > latest.stamp) latest = answer.state.latest();
   }
-  if (!latest.exists()) return without_catalog(poll, archive);
+  const auto lost = [&](std::string_view cause) -> Diagnosis {
+    if (last.missing != latest.stamp) return {"the catalog may be lost", false, latest.stamp};
+    return {fmt::format("the catalog is lost: {}; `cairn recover` makes a new one", cause), true,
+            latest.stamp};
+  };
+  // Two silent nodes may be the sound ones among the three that have a write.
+  const bool heard_enough = poll.unheard() <= 1;
+  if (!latest.exists()) {
+    if (!archive) return {"no node that answers has a catalog, and the archive has yet to answer"};
+    if (archive->unused) return {"the catalog will be founded when the first five nodes answer"};
+    if (heard_enough) return lost("no node that answers has it, and the archive has been used");
+    return {fmt::format("no node that answers has the catalog, and {} are silent", poll.unheard())};
+  }
   if (archive && archive->incarnation > latest.incarnation()) {
     constexpr std::string_view cause = "a recovery has replaced the one that these nodes have";
-    return poll.unheard() < quorum ? lost(cause)
-                                   : Diagnosis{fmt::format("the catalog is unavailable: {}", cause)};
+    return heard_enough ? lost(cause) : Diagnosis{fmt::format("the catalog is unavailable: {}", cause)};
   }
 
   const auto holder = most_recent(answers);
   const bool held = holder && answers.at(*holder).state.head.stamp == latest.stamp;
   if (held && count_votes(latest, answers) >= Votes::cold) {
-    if (archive || poll.unheard() <= 1) return {"the catalog is electing a coordinator"};
+    if (archive || heard_enough) return {"the catalog is electing a coordinator"};
     return {
         fmt::format("{} nodes are silent, so the catalog waits for them or for the archive", poll.unheard())};
   }

@@ -13,12 +13,15 @@ struct ArchiveState {
 
 struct Diagnosis {
   std::string problem;
-  bool needs_recovery = false;  ///< Even if every silent node has its disk.
+  bool needs_recovery = false;   ///< Even if every silent node has its disk.
+  std::optional<Stamp> missing;  ///< The latest state that the poll heard of, if that seems lost.
 };
 
 /// The node whose records are the latest, if any has some.
 std::optional<NodeId> most_recent(const Replies& answers);
 
-Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& archive);
+/// A poll's answers are of different moments, and the later may tell of a write that the earlier lack. So a
+/// loss counts only if the `last` diagnosis found the same.
+Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& archive, const Diagnosis& last);
 
 }  // namespace cairn::catalog

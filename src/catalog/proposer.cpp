@@ -76,7 +76,7 @@ void Proposer::begin_election(const Head& head) {
   election_.emplace(nodes, calls_);
   polled_ = now_;
   asking_archive_ = Asking::no;
-  earlier_archive_ = std::exchange(archive_, std::nullopt);
+  archive_.reset();
 }
 
 void Proposer::end_election() {
@@ -114,9 +114,7 @@ void Proposer::conclude_poll() {
   const bool in_doubt = votes == Votes::cold && election_->unheard() > 1;
   if ((in_doubt || (to_found_ == 0 && !most_recent(answers))) && await_archive()) return;
   const bool current = archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt;
-  // A later word may tell of a founding that came after the poll's answers, which would then look like a
-  // loss.
-  diagnosis_ = diagnose(*election_, earlier_archive_);
+  diagnosis_ = diagnose(*election_, archive_, diagnosis_);
   rumoured_.reset();
   for (const auto& [node, answer] : answers) {
     if (!answer.granted) rumoured_ = answer.heard->node;

@@ -103,8 +103,7 @@ class Proposer {
   Votes enough_ = Votes::steady;  ///< What the promises must come to.
   enum class Asking : std::uint8_t { no, due, sent, done } asking_archive_ = Asking::no;
   Ticket question_ = 0;
-  std::optional<ArchiveState> archive_;          ///< As it was after this election's poll.
-  std::optional<ArchiveState> earlier_archive_;  ///< The last election's.
+  std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
   std::optional<Leader> leader_;
   std::string why_resigned_;
 };

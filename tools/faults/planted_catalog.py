@@ -127,9 +127,10 @@ RULES = {
                                                 "(joins(std::pair(0, Reply{})) && false)")]),
     "change-only-to-a-live-quorum": Rule([(LEADER, "(wanted_, ready), quorum)", "(wanted_, ready), 1)")],
                                          "ANewCoordinatorKeepsALeavingMemberThatItNeeds"),
-    "diagnose-by-an-earlier-archive": Rule(
-        [(PROPOSER, "diagnose(*election_, earlier_archive_)", "diagnose(*election_, archive_)")],
-        "APollFromBeforeTheFoundingIsNoSignOfALoss"),
+    "a-loss-takes-two-polls": Rule([("catalog/diagnosis.cpp", "last.missing != latest.stamp", "false")],
+                                   "APollFromBeforeTheFoundingIsNoSignOfALoss"),
+    "two-silent-nodes-are-no-loss": Rule([("catalog/diagnosis.cpp", "unheard() <= 1", "unheard() <= 2")],
+                                         "TwoSilentNodesOfFourAreNoSignOfALoss"),
 }
 
 

@@ -36,7 +36,6 @@ void BareCluster::enter_archive(NodeId id) {
     return node.host.feed([](Proposer& proposer) { proposer.resign("the archive does not answer"); });
   entered = std::max(entered, claim.incarnation);
   last_loaded_ = std::max(last_loaded_, {claim.term, id});
-  node.writes = 0;
   ++simulation_.counts["terms"];
   become_idle(id);
 }

@@ -17,7 +17,7 @@ class BareCluster {
     CatalogHost host;
     std::shared_ptr<const Membership> members;  ///< As far as it knows.
     bool idle = false;                          ///< It has loaded its term, and has nothing under way.
-    std::uint64_t writes = 0;                   ///< That have succeeded in this term.
+    std::uint64_t writes = 0;                   ///< That have succeeded, in all its terms.
   };
 
   /// No node runs yet.

@@ -80,12 +80,14 @@ class Scenario {
     }
   }
 
-  // As the coordinator does, it retires a node in a write, which fails if its seats are out of date.
+  // The real order to leave is a write, so it comes after any change of seats that was under way.
   void retire_unseated(BareCluster::Node& coordinator, const CatalogStatus& status) {
     for (NodeId id = 0; id < cluster_.members.size(); ++id) {
-      const Seats& seats = cluster_.catalog.oracle.latest().seats;
-      if (cluster_.members[id].tenure != Tenure::leaving || id == coordinator.host.id ||
-          status.seats.empty() || std::ranges::count(status.seats, id) > 0 || seats.contains(id) ||
+      if (cluster_.members[id].tenure != Tenure::leaving || id == coordinator.host.id) continue;
+      const auto ordered =
+          ordered_at_.try_emplace({coordinator.host.claim()->term, id}, coordinator.writes).first;
+      if (coordinator.writes < ordered->second + 2 || status.seats.empty() ||
+          cluster_.catalog.oracle.latest().seats.contains(id) || std::ranges::count(status.seats, id) > 0 ||
           cluster_.entered != cluster_.reserved)
         continue;
       simulation_.trace("node {} retires", id);
@@ -139,10 +141,12 @@ class Scenario {
   }
 
   void await_write(const char* stage) {
-    for (auto& node : cluster_.nodes) node.writes = 0;
-    await(stage, [this]() -> std::string {
+    std::vector<std::uint64_t> before;
+    before.reserve(cluster_.nodes.size());
+    for (const auto& node : cluster_.nodes) before.push_back(node.writes);
+    await(stage, [&]() -> std::string {
       const auto id = cluster_.coordinator();
-      return id && cluster_[*id].writes > 0 ? "" : "nothing is written";
+      return id && cluster_[*id].writes > before[*id] ? "" : "nothing is written";
     });
   }
 
@@ -264,6 +268,8 @@ class Scenario {
   Millis pace_ = random_.one_of({30ms, 100ms, 400ms});  ///< The longest gap between two writes.
   Millis recovered_ = -8s;
   std::uint64_t values_ = 0;
+  std::map<std::pair<Term, NodeId>, std::uint64_t>
+      ordered_at_;  ///< The coordinator's writes when it saw the node leaving.
 };
 
 Outcome run_seed(std::uint64_t seed, std::string* trace) {

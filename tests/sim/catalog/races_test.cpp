@@ -353,6 +353,22 @@ TEST_F(Races, ANewCoordinatorKeepsALeavingMemberThatItNeeds) {
   EXPECT_TRUE(write(2, "a"));
 }
 
+// Node 3 was down when the catalog first served, and node 0 is wiped.
+TEST_F(Races, TwoSilentNodesOfFourAreNoSignOfALoss) {
+  start(4);
+  reach[0] = everyone;
+  ASSERT_TRUE(eventually([&] { return disk(0).state.head.exists(); }));
+  crash({3});
+  ASSERT_TRUE(elects(0, everyone));
+  crash({1, 2});
+  put_back(0, {});
+  restart({3});
+  ASSERT_FALSE(disk(3).state.head.exists());
+  EXPECT_FALSE(eventually([&] { return cluster()[0].host.status().needs_recovery; }));
+  restart({1, 2});
+  EXPECT_TRUE(elects(1, everyone));
+}
+
 // Node 5's poll finds blank disks, and waits for node 4 while the others found the catalog.
 TEST_F(Races, APollFromBeforeTheFoundingIsNoSignOfALoss) {
   start(6);
