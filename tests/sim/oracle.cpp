@@ -32,7 +32,8 @@ void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& h
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       // A failure that the coordinator cannot have noticed yet is the one that P1 covers.
       const Segment& segment = world_.tiers.segment(number);
-      if (segment.archived) continue;
+      // A deposed coordinator may decide after its successor has swept the base. No catalog takes that.
+      if (segment.archived || gone_for_good(segment.ref.id.pack.txn)) continue;
       std::set<std::uint8_t> slots;
       std::set<NodeId> nodes;
       for (const auto& [slot, node, life] : segment.copies) {
