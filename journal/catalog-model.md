@@ -15,7 +15,7 @@ every message is a step, and `one_winner` is a property.
 Spin stores whole states, and knows nothing of nodes that can change places. The guard's model sorted its nodes by hand, which once hid a
 fault, and its largest finished search had 5.6 million states. `model/search.hpp` is a small explicit-state search that stores 8 bytes a state, on
 several cores. A state's fingerprint is a sum over its nodes, so symmetry needs no sorting. Two of n states share a fingerprint with a chance of
-about n²/2⁶⁵: 1 in 100,000 for CI's largest search, and 1 in 1,400 for the largest of all. That would hide one state. No Spin model of the register was built.
+about n²/2⁶⁵: 1 in 100,000 for CI's largest search, and 1 in 120 for the largest of all. That would hide one state. No Spin model of the register was built.
 
 Three arguments make the larger searches fit. Each is a setting, so smaller searches run without it.
 
@@ -81,7 +81,7 @@ CI's searches that end in `holds` are all complete. The largest has 17,778,921 s
 8 nodes, 4 ballots, 2 changes of members and 3 incarnations, though not all at once.
 Unless `FAULTS` is given, there is no bound on the number of bad disks, one after the other.
 
-These longer ones, in `model/deep.txt`, each ran once to the end with no error. They took 18 minutes in all, on 8 threads of a crowded machine.
+These longer ones, in `model/deep.txt`, each ran once to the end with no error. They took 27 minutes in all, on 8 threads of a crowded machine.
 
 | Search | States |
 |---|---|
@@ -96,12 +96,11 @@ These longer ones, in `model/deep.txt`, each ran once to the end with no error. 
 | `catalog STEPS=ballot DISKS=any BALLOTS=123 SETS=0123,0124,0145` | 92,460,131 |
 | `catalog STEPS=ballot DISKS=any BALLOTS=12 FAULTS=1 SETS=01234,01235,01256,01567` | 133,516,813 |
 | `catalog STEPS=ballot DISKS=any BALLOTS=1234 SETS=01234,01235` | 137,692,961 |
+| `catalog STEPS=ballot DISKS=any BALLOTS=12 FAULTS=2 SETS=01234,01235,01256,01567` | 557,456,108 |
 | `catch_up WRITES=5 BALLOTS=3` | 92,306,176 |
 
-Two more were **partial**. Each was stopped after 7 minutes with no error, and printed no count.
-
-- `catalog BALLOTS=12 DISKS=any SETS=01234,01235`: message by message, five seats, one replacement and any number of bad disks. It finishes with one.
-- `catalog STEPS=ballot DISKS=any BALLOTS=12 FAULTS=2 SETS=01234,01235,01256,01567`: disks three sets old, with five seats and two bad disks. It finishes with one, and with four seats and any number.
+One more was **partial**: `catalog BALLOTS=12 DISKS=any SETS=01234,01235`, which replaces one of five seats message by message, with any number of bad
+disks. It was stopped after 7 minutes with no error, and printed no count. It finishes with one bad disk, and ballot by ballot with any number.
 
 ## Limits
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the models' searches, and fails unless each ends as its table says. A model is NAME.pml for Spin, or NAME.cpp.
 #   model/check.sh                  those in expected.txt, on up to 4 cores (or $JOBS)
-#   model/check.sh --deep           those in deep.txt, one by one: each takes 8 cores and up to 4 GB
+#   model/check.sh --deep           those in deep.txt, one by one: each takes 8 cores, and a table of up to 8 GB
 #   model/check.sh MODEL SETTING... one search, with the steps that lead to its error
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
