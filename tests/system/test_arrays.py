@@ -56,6 +56,9 @@ def test_a_cell_has_a_history(shared: Cluster, run: str) -> None:
         (1, value(1, -3)), (2, None), (3, value(3, -3))]
     lines = shared.run("history", run, "field", -3, "--first", 2, "--last", 3).text.splitlines()
     assert [line.split() for line in lines[1:]] == [["2", "-", "-", "-"], ["3", "-", "-", str(value(3, -3))]]
+    shared.run("mark", run, 3, "unfit")
+    assert [sample["unfit"] for sample in shared.json("history", run, "field", -3)] == [False, False, True]
+    assert shared.run("history", run, "field", -3).text.endswith("  unfit\n")
     shared.run("history", run, "field", 99, code=3)
     shared.run("history", run, "field", "0,0", code=2)
     shared.run("history", run + "-absent", "field", 0, code=3)

@@ -38,16 +38,18 @@ void history(const Arguments& arguments) {
       list.add({{"version", version.version},
                 {"step", version.step ? Json(*version.step) : Json()},
                 {"time", version.time ? Json(*version.time) : Json()},
-                {"value", value_of(sample)}});
+                {"value", value_of(sample)},
+                {"unfit", version.unfit}});
     }
     return list.finish();
   }
-  constexpr std::string_view row = "{:>10}  {:>10}  {:>12}  {}";
-  print_line(row, "VERSION", "STEP", "TIME", "VALUE");
+  constexpr std::string_view row = "{:>10}  {:>10}  {:>12}  {}{}";
+  print_line(row, "VERSION", "STEP", "TIME", "VALUE", "");
   for (const Sample& sample : samples) {
     print_line(row, sample.version.version, text_or_dash(sample.version.step),
                text_or_dash(sample.version.time),
-               sample.covered ? format_value(sample.type, sample.bytes) : "-");
+               sample.covered ? format_value(sample.type, sample.bytes) : "-",
+               sample.version.unfit ? "  unfit" : "");
   }
 }
 
