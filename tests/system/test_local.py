@@ -1,7 +1,7 @@
-"""`cairn up` and `cairn down` on processes that they cannot inspect."""
+"""`cairn up` and `cairn down` on processes that they cannot inspect, or have no record of."""
 
 import pytest
-from faults.cluster import BIN, Cluster, Command
+from faults.cluster import BIN, Cluster, Command, group_alive
 from support import REFUSED
 
 
@@ -12,3 +12,14 @@ def test_another_user_namespace_is_refused_and_orphans_nothing(shared: Cluster, 
     assert "another user namespace" in Command(argv, shared.env).finish(REFUSED).err
     assert {file: file.read_text() for file in shared.dir.glob("*.pid")} == before
     shared.wait_healthy()
+
+
+def test_a_node_whose_start_was_never_recorded_is_found(cluster: Cluster) -> None:
+    group = cluster.group(0)
+    cluster.pid_file(0).unlink()
+    try:
+        cluster.up()
+        cluster.down()
+        assert not group_alive(group)
+    finally:
+        cluster.pid_file(0).write_text(f"{group}\n")

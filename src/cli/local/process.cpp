@@ -50,13 +50,23 @@ bool is_hidden(pid_t pid) {
   return stat(path.c_str(), &file) == 0 && file.st_uid == geteuid() && life_of(pid) > Life::exiting;
 }
 
-std::vector<pid_t> members_of(pid_t group) {
-  std::vector<pid_t> members;
-  if (kill(-group, 0) != 0) return members;
+bool has_variable(pid_t pid, const std::string& variable) {
+  return ('\0' + read_proc(pid, "environ")).find('\0' + variable + '\0') != std::string::npos;
+}
+
+std::vector<pid_t> every_process() {
+  std::vector<pid_t> all;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
     const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    if (pid > 0 && getpgid(pid) == group && life_of(pid) != Life::gone) members.push_back(pid);
+    if (pid > 0) all.push_back(pid);
   }
+  return all;
+}
+
+std::vector<pid_t> members_of(pid_t group) {
+  if (kill(-group, 0) != 0) return {};
+  std::vector<pid_t> members = every_process();
+  std::erase_if(members, [&](pid_t pid) { return getpgid(pid) != group || life_of(pid) == Life::gone; });
   return members;
 }
 
@@ -137,7 +147,14 @@ Process::Process(const fs::path& dir, const std::string& name)
 std::optional<pid_t> Process::recorded_group() const {
   pid_t group = 0;
   std::ifstream(pid_file_) >> group;
-  return group > 1 ? std::optional(group) : std::nullopt;
+  if (group > 1) return group;
+  // A `cairn up` that was killed may have started the process, and not yet written the file.
+  for (const pid_t pid : every_process()) {
+    if (getpgid(pid) != pid || !has_variable(pid, marker_)) continue;
+    write_file_durably(pid_file_, fmt::format("{}\n", pid));
+    return pid;
+  }
+  return std::nullopt;
 }
 
 bool Process::is_ours(pid_t pid) const {
@@ -150,7 +167,7 @@ bool Process::is_ours(pid_t pid) const {
         "or delete {} if it is not",
         pid, name_, pid_file_.string());
   }
-  return ('\0' + read_proc(pid, "environ")).find('\0' + marker_ + '\0') != std::string::npos;
+  return has_variable(pid, marker_);
 }
 
 bool Process::running() const {
