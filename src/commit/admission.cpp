@@ -15,11 +15,13 @@ void Admission::consider(Party& party) {
 
   const bool halted = !ledger.cluster().halted.empty();
   if (known != TxnId::none && (ledger.find(known) == nullptr || halted)) {
-    if (!halted && incarnation_of(known) >= state_.settings.incarnation) {
-      // A later coordinator opened it, and this one has yet to learn that it is deposed.
+    if (!halted && incarnation_of(known) > state_.settings.incarnation) {
+      // A later catalog opened it, and this one has yet to learn that it is replaced.
       if (party.txn == TxnId::none) state_.parties.dismiss(party);
       return;
     }
+    // A later coordinator may have opened it. Then this write fails, and the verdict behind it never leaves.
+    if (!halted) state_.ledger.save(ledger.cluster());
     const Status why = failure(Errc::outcome_unknown, "the store lost its catalog while version {} was open",
                                report.writing->version);
     return state_.parties.tell(party, {known, State::lost, why});

@@ -62,6 +62,15 @@ def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:
         assert succeed(reader.step("newest") + writer.step("newest")) == [1, 1]
 
 
+def test_a_writer_whose_open_version_is_gone_does_not_wait_for_ever(cluster: Cluster) -> None:
+    with drain_held(cluster), job_of(cluster, "r", 2) as job:
+        old = snapshot_all(cluster)
+        begin_and_put(job, 1)
+        succeed(job.step("finish", [0], version=1))
+        roll_back_all(cluster, old)
+        fail(commit(job, 1, [1]) + job.step("wait", [0], version=1), "outcome_unknown")
+
+
 def test_so_is_a_lost_mark_but_not_a_roll_back_that_loses_nothing(cluster: Cluster) -> None:
     with drain_held(cluster), job_of(cluster, "r", 1) as early, job_of(cluster, "r", 1) as late:
         put(cluster, "r", 1, 100)

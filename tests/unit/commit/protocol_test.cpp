@@ -168,9 +168,14 @@ TEST_F(Protocol, ANewLaunchUnderAnOldTokenSeesTheMark) {
 TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
   Report writer = writer_of(1, 1);
   writer.writing->txn = sample_txn;
+  slow_catalog = true;  // No write of a deposed coordinator ever ends.
   report(0, writer);
   settle();
   EXPECT_TRUE(verdicts.empty());
+  // If one does, it is not deposed, and the catalog has gone back.
+  slow_catalog = false;
+  settle();
+  EXPECT_EQ(verdicts.at(1).ending.code, Errc::outcome_unknown);
 }
 
 TEST_F(Protocol, ARestartsChoiceOutlivesTheResetOfItsOnlyConnection) {
