@@ -133,10 +133,10 @@ void Catalog::write(const std::vector<Change>& changes, const std::stop_token& s
   std::vector<Change> part;
   std::size_t bytes = 0;
   for (const Change& change : changes) {
-    if (change.bytes() > write_bytes)
+    if (change.bytes() > record_bytes)
       fail(Errc::invalid, "a record of {} bytes is too large for the catalog; the limit is {}",
-           change.bytes(), write_bytes);
-    if (bytes + change.bytes() > write_bytes) {
+           change.bytes(), record_bytes);
+    if (!part.empty() && bytes + change.bytes() > write_bytes) {
       submit(std::exchange(part, {}), stop);
       bytes = 0;
     }

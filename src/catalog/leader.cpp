@@ -213,7 +213,10 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
   for (auto& [node, follower] : followers_) {
     if (now >= follower.next_beat) check(node, follower, calls, now);
   }
-  const auto recent = [&](const Follower& follower) { return now - follower.granted < timing::patience; };
+  // A slow disk gets the whole time of its call, or a large write could never end.
+  const auto recent = [&](const Follower& follower) {
+    return follower.writing != 0 || now - follower.granted < timing::patience;
+  };
   if (!recent(followers_.at(self_))) defeat_ = "its own copy of the catalog does not answer";
   if (!quorum_of(recent)) defeat_ = "too few of the catalog's members answer it";
 }

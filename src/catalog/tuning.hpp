@@ -29,8 +29,10 @@ constexpr Millis patience = 5s;    ///< Without a quorum for this long, a coordi
 
 }  // namespace timing
 
-/// The most that one write may hold, by Change::bytes.
-constexpr std::size_t write_bytes = 8 * MiB;
+/// The largest record, by Change::bytes.
+constexpr std::size_t record_bytes = 8 * MiB;
+/// A list of changes is cut into writes of this size, since a node answers nothing while it stores one.
+constexpr std::size_t write_bytes = 1 * MiB;
 
 /// The history, one write more and a page must fit into one message.
 struct Sizes {

@@ -45,7 +45,7 @@ TEST(Catalog, ListsBeyondOneMessageSurviveAndReachAnEmptyMember) {
   Records records;
   std::vector<Change> changes;
   for (int i = 0; i < 80; ++i) changes.push_back({std::to_string(i), random_token(128 * KiB)});
-  changes.push_back({"largest", std::string(write_bytes - 100, 'x')});
+  changes.push_back({"largest", std::string(record_bytes - 100, 'x')});
   for (const Change& change : changes) records[change.key] = *change.value;
   cluster.write(changes);
   cluster.stop({3});
@@ -54,7 +54,7 @@ TEST(Catalog, ListsBeyondOneMessageSurviveAndReachAnEmptyMember) {
   cluster.await_full_strength();
   cluster.stop({0, 1, 2});
   EXPECT_TRUE(cluster.at(3).peek({}) == records);
-  EXPECT_THROW(cluster.at(3).write({{"too large", std::string(write_bytes, 'x')}}, {}), Invalid);
+  EXPECT_THROW(cluster.at(3).write({{"too large", std::string(record_bytes, 'x')}}, {}), Invalid);
 }
 
 TEST(Catalog, AWriteOnTwoDisksIsNotAcknowledged) {
