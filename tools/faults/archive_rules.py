@@ -55,7 +55,9 @@ def prunes_take_what_they_should(facts: Facts) -> Findings:
         ids = sorted(txn.version for txn in kept if txn.run == run)
         picks = [call.result["version"] for call in facts.of("restart") if call.result and call.run == run]
         fit = [version for version in ids if (run, version, "unfit") not in facts.marks]
-        spared = {*ids[-prune.args["keep_last"]:], *fit[-1:], *picks[-1:]}
+        last = fit[-prune.args["keep_last"]:]
+        oldest = last[0] if len(last) == prune.args["keep_last"] else 0
+        spared = {*(version for version in ids if version >= oldest), *picks[-1:]}
         for txn, call in kept.items():
             if (txn.run == run and txn.version not in spared and txn.version % prune.args["keep_every"]
                     and (run, txn.version, "pinned") not in facts.marks):
