@@ -1,5 +1,7 @@
 # The seeded simulator
 
+Up to release 0.2.0 it had a stand-in for Raft, as described here. It now runs [the real catalog](catalog-simulation.md).
+
 ## The problem
 
 The commit protocol's bugs need two or three things to cross within milliseconds. A harness on real
