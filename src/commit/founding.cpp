@@ -26,6 +26,7 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   LogPayload parsed = incarnation == 0 ? LogPayload{} : parse_log_payload(payload);
   ++log_position;
   if (incarnation == 0) return;
+  if (!parsed.adopted.empty()) adopted[incarnation].insert(parsed.adopted.begin(), parsed.adopted.end());
   if (founding != 0 && parsed.founding == founding) {
     entered = true;
     return;
@@ -48,6 +49,13 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
 
 namespace {
 
+constexpr std::size_t adopted_per_entry = 16'384;
+
+bool has_adopted(const Remains& remains, Incarnation incarnation, TxnId txn) {
+  const auto found = remains.adopted.find(incarnation);
+  return found != remains.adopted.end() && found->second.contains(txn);
+}
+
 // What a gap may have held is assumed to have been said, as far as it can be taken back by hand.
 void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
   const Remains::Gap& gap = *remains.gap;
@@ -69,7 +77,7 @@ void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
 
 }  // namespace
 
-void found(Ledger& ledger, const Remains& remains, const Membership& members) {
+void restore_versions(Ledger& ledger, const Remains& remains) {
   std::map<TxnId, Record> latest;
   std::map<std::pair<std::string, VersionId>, TxnId> by_id;
   const auto take = [&](const Record& record) {
@@ -92,11 +100,11 @@ void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   }
   for (const Testimony& testimony : remains.testimonies) served = std::max(served, testimony.incarnation);
   served = std::min(served, remains.last_incarnation);
-  std::multimap<std::uint64_t, const Record*> attested;
-  for (const Testimony& testimony : remains.testimonies) {
-    if (testimony.incarnation >= served && !archived.contains(testimony.record.txn)) {
-      attested.emplace(testimony.record.order, &testimony.record);
-    }
+  // Each incarnation numbers the commits afresh.
+  std::multimap<std::pair<Incarnation, std::uint64_t>, const Record*> attested;
+  for (const auto& [incarnation, record] : remains.testimonies) {
+    if ((incarnation >= served || has_adopted(remains, served, record.txn)) && !archived.contains(record.txn))
+      attested.emplace(std::pair(incarnation, record.order), &record);
   }
   for (const auto& [order, record] : attested) {
     const auto rival = by_id.find({record->run, record->version});
@@ -121,6 +129,19 @@ void found(Ledger& ledger, const Remains& remains, const Membership& members) {
     }
     ledger.save(record);
   }
+}
+
+std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& remains, Incarnation own) {
+  LogPayload payload{ledger.cluster().founding};
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    if (payload.adopted.size() < adopted_per_entry && !has_adopted(remains, own, txn))
+      payload.adopted.push_back(txn);
+  }
+  return payload.adopted.empty() || remains.superseded ? std::nullopt : std::optional(std::move(payload));
+}
+
+void found(Ledger& ledger, const Remains& remains, const Membership& members) {
+  restore_versions(ledger, remains);
   ledger.save(members);
   ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
   ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,

@@ -13,6 +13,7 @@ struct Remains {
   bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.
   std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   bool entered = false;       ///< The log has the new catalog's own entry.
+  std::map<Incarnation, std::set<TxnId>> adopted;  ///< What each has said that it took over.
 
   /// The last stretch of the log that is gone, unless a later copy of all records makes up for it.
   struct Gap {
@@ -37,9 +38,16 @@ struct Remains {
             Incarnation own = std::numeric_limits<Incarnation>::max());
 };
 
-/// Saves the versions that are proved to have committed, then marks the ledger as founded. It may be
-/// repeated after a crash. A version that a gap may have marked, or hidden a newer one than, gets the safe
-/// marks.
+/// Saves the versions that are proved to have committed. It may be repeated after a crash. A version that a
+/// gap may have marked, or hidden a newer one than, gets the safe marks.
+void restore_versions(Ledger& ledger, const Remains& remains);
+
+/// The next entry that the new catalog must append before it serves, if there is one. These name the
+/// unpersisted versions that it has restored, which the nodes' notes show as its own only some time later.
+/// The restored versions must be durable first, so that whoever repeats the founding has them too.
+std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& remains, Incarnation own);
+
+/// Restores the versions, then marks the ledger as founded.
 void found(Ledger& ledger, const Remains& remains, const Membership& members);
 
 }  // namespace cairn::commit

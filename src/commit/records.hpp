@@ -143,6 +143,7 @@ struct LogPayload {
   std::vector<TxnId> unswept;    ///< Versions that earlier entries pruned, and whose packs are still there.
   std::vector<Record> copies;    ///< Of records in earlier entries.
   std::uint64_t whole_from = 0;  ///< The entries from there to this one have every record. 0 says nothing.
+  std::vector<TxnId> adopted;    ///< Unpersisted versions that a new catalog has taken over from the last.
 };
 
 constexpr std::uint8_t record_format = 1;

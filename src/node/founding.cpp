@@ -29,7 +29,6 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
     catalog.write(ledger.take_changes(), stop);
   }
   const std::uint64_t founding = ledger.cluster().founding;
-  const archive::LogEntry own{incarnation, commit::encode_stored(commit::LogPayload{founding})};
 
   commit::Remains remains;
   const auto take = [&](const archive::LogEntry& entry) {
@@ -38,13 +37,19 @@ void found_catalog(Resources& node, Registry& registry, catalog::Catalog& catalo
   const archive::Patience patience{.stop = stop};
   archive::scan_log(*node.archive, 0, patience, take, [&](std::uint64_t next) { remains.skip(next); });
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
-  while (!remains.entered && !remains.superseded)
+  const auto append = [&](const commit::LogPayload& payload) {
+    const archive::LogEntry own{incarnation, commit::encode_stored(payload)};
     take(archive::append_log(*node.archive, remains.log_position, own, patience));
+  };
+  while (!remains.entered && !remains.superseded) append({founding});
 
   // The members come first, since they say whom to ask.
   const Registry::Legacy legacy = registry.gather();
   remains.testimonies = gather_testimonies(node.links());
   remains.groups = legacy.groups;
+  commit::restore_versions(ledger, remains);
+  catalog.write(ledger.take_changes(), stop);
+  while (const auto adoption = commit::next_adoption(ledger, remains, incarnation)) append(*adoption);
   commit::found(ledger, remains, legacy.members);
   catalog.write(ledger.take_changes(), stop);
 }

@@ -77,6 +77,13 @@ void Office::found() {
   }
   world_.oracle.founding(incarnation, remains.testimonies);
   remains.groups = tiers.disks[node_.id].map->groups;
+  commit::restore_versions(ledger, remains);
+  if (auto restored = ledger.take_changes(); !restored.empty())
+    return flush(std::move(restored), [this] { found(); });
+  while (const auto adoption = commit::next_adoption(ledger, remains, incarnation)) {
+    tiers.log.push_back({incarnation, encode_stored(*adoption)});
+    remains.take(incarnation, tiers.log.back().payload, founding, incarnation);
+  }
   commit::found(ledger, remains, *node_.book().read());
   flush(ledger.take_changes(), [this] { serve(false); });
 }

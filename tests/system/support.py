@@ -120,6 +120,19 @@ def drain_held(cluster: Cluster) -> Iterator[None]:
     cluster.set_archive("clear=1")
 
 
+def keep_unpersisted(cluster: Cluster) -> list[Path]:
+    """Puts files in the place of the committed versions' folders in the archive, and returns them.
+
+    Unlike drain_held, this lasts through a restart, and lets the log and other versions in.
+    """
+    notes = wait_for("a note", lambda: list(cluster.dir.glob("node-*/committed/" + "?" * 16)))
+    blockers = list({cluster.dir / "archive/cairn/data" / note.name for note in notes})
+    for blocker in blockers:
+        blocker.parent.mkdir(exist_ok=True)
+        blocker.touch(exist_ok=False)
+    return blockers
+
+
 def damage(file: Path) -> None:
     """Flips one byte in every 50,000, which no frame escapes."""
     with file.open("r+b") as opened:

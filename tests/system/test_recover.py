@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit,
-                     content, digests, drain_held, fail, info, job_of, newest, put, shard_files, succeed)
+                     content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest, put,
+                     shard_files, succeed)
 
 
 def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
@@ -152,6 +153,45 @@ def test_recover_keeps_an_unpersisted_version_when_only_the_catalog_is_lost(clus
     cluster.run("recover", "--yes")
     assert newest(cluster, "r") == 1 and digests(cluster, "r", 1) == sent
     cluster.run("persist", "r", 1)
+
+
+def lose_catalog(cluster: Cluster) -> None:
+    for node in range(6):
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    cluster.up()
+    cluster.run("recover", "--yes")
+
+
+@pytest.mark.parametrize("rewritten", [0, 1])
+def test_a_second_recovery_keeps_the_versions_whose_notes_are_still_old(cluster: Cluster,
+                                                                        rewritten: int) -> None:
+    """The power fails while the nodes rewrite their notes. By then a new version may be persisted."""
+    def notes() -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in cluster.dir.glob("node-*/committed/" + "?" * 16)}
+
+    cluster.set_archive("damage_upload=1")
+    for version in (1, 2, 3):
+        put(cluster, "r", version, MiB)
+    wait_for("the notes", lambda: len(notes()) == 3 * 6)
+    cluster.kill(*range(6))
+    old = notes()
+    keep_unpersisted(cluster)
+    cluster.set_archive("clear=1")
+    lose_catalog(cluster)
+    if not rewritten:
+        put(cluster, "other", 1, 100)
+        cluster.run("persist", "other", 1)
+    wait_for("new notes", lambda: not old.items() & notes().items())
+    cluster.kill(*range(6))
+    done = sorted({file.name for file in old})[:rewritten]
+    for file, note in old.items():
+        if file.name not in done:
+            file.write_bytes(note)
+
+    lose_catalog(cluster)
+    for version in (1, 2, 3):
+        assert info(cluster, "r", version).get("state") == "committed"
+        check(cluster, "r", version, MiB)
 
 
 def test_a_disk_from_before_the_recovery_brings_nothing_back(cluster: Cluster) -> None:

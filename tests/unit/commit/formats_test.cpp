@@ -51,7 +51,9 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms})),
             "010e0501060377687904036761700109");
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("010705010603776879")).halted, "why");
-  EXPECT_EQ(hex(encode_stored(LogPayload{5, {}, {TxnId{1}}, {TxnId{2}}, {}, 3})), "01080500010101020003");
+  EXPECT_EQ(hex(encode_stored(LogPayload{5, {}, {TxnId{1}}, {TxnId{2}}, {}, 3, {TxnId{4}}})),
+            "010a05000101010200030104");
+  EXPECT_EQ(decode_stored<LogPayload>(format::unhex("01080500010101020003")).whole_from, 3U);
   EXPECT_EQ(hex(encode_stored(first_groups(Membership(4)))), "0101040100010101020103");
 }
 
