@@ -21,7 +21,7 @@ constexpr std::size_t arrays = 65536;                   ///< In one version.
 constexpr std::size_t all_array_names_bytes = 4 * MiB;  ///< Of one version together.
 constexpr std::size_t attribute_bytes = 4 * KiB;        ///< Names and values of one version together.
 constexpr std::size_t reason_bytes = 2 * KiB;
-constexpr std::uint32_t ranks = 1U << 20;
+constexpr std::uint32_t ranks = 800'000;     ///< One message names them all.
 constexpr std::size_t open_versions = 1024;  ///< In the whole cluster.
 constexpr std::size_t min_client_memory_bytes = 8 * MiB;
 

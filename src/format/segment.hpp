@@ -21,7 +21,8 @@ struct PackId {
   auto operator<=>(const PackId&) const = default;
 };
 
-constexpr std::uint32_t index_rank = limits::ranks;
+constexpr std::uint32_t index_rank = 1U << 20;
+static_assert(index_rank >= limits::ranks);
 
 /// A segment's ID is also its place in the archive.
 struct SegmentId {

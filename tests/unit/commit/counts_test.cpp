@@ -31,6 +31,14 @@ void add_unpersisted(Rig& rig, std::uint64_t count, const Attributes& attributes
   rig.fail_over();
 }
 
+TEST(Counts, TheOrderForABuildNamesTheMostRanksInOneMessage) {
+  BuildTask task;
+  for (NodeId home = 0; home < limits::nodes; ++home)
+    task.sources.push_back({home, std::vector((limits::ranks / limits::nodes) + 1, ~PartyId{0})});
+  // A ruling has other items beside it.
+  EXPECT_LT(serial::encode(task).size() + SendWindow::most_bytes, limits::message_head_bytes);
+}
+
 TEST(Counts, EveryNodeLearnsEveryUnpersistedVersionAtOnce) {
   for (const auto& [count, attributes] : {std::pair{5000U, largest_attributes()}, {100'000U, {}}}) {
     Rig rig;
