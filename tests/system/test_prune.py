@@ -3,8 +3,8 @@
 from pathlib import Path
 
 from faults.cluster import Cluster, wait_for
-from support import (INVALID, NOT_FOUND, MiB, block, check, content, drain_held, info, put, put_cold,
-                     shard_files)
+from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, fail, info, job_of,
+                     put, put_cold, shard_files, succeed)
 
 
 def archived_packs(cluster: Cluster) -> dict[Path, bytes]:
@@ -127,3 +127,21 @@ def test_the_heirs_of_a_lost_base_are_lost_with_it(cluster: Cluster) -> None:
         cluster.run("recover", "--yes")
     assert [info(cluster, "r", version)["state"] for version in (2, 3)] == ["lost", "aborted"]
     check(cluster, "r", 4, MiB, "extra")
+
+
+def test_a_handle_on_a_pruned_version_gets_not_found_though_a_node_is_dead(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    with job_of(cluster, "r", 1, timeout_s=20) as reader:
+        put(cluster, "r", 1, 100)
+        cluster.run("persist", "r", 1)
+        old = set(archived_packs(cluster))
+        # It has a copy of both the data and the index.
+        holder = max(range(4), key=lambda n: sum(file.stat().st_size for file in shard_files(cluster, n)))
+        succeed(reader.step("open", version=1))
+        put(cluster, "r", 2, 100)
+        cluster.run("persist", "r", 2)
+        cluster.run("evict", "r", 1)
+        cluster.run("prune", "r", "--keep-last", 1)
+        wait_for("the sweep", lambda: old.isdisjoint(archived_packs(cluster)))
+        cluster.kill(holder)
+        assert "was pruned" in fail(reader.step("read"), "not_found")[0]

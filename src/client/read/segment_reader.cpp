@@ -22,6 +22,15 @@ Result<Buffer> checked(Result<Buffer> read, const format::FrameRef& range) {
 
 bool has_bytes(Result<Buffer>& read) { return read.ok() && !read.value().empty(); }
 
+/// Why the version of which the coordinator has these records can no longer be read, if that is so.
+Status ending_of(const std::vector<commit::Record>& records) {
+  if (records.empty()) return {Errc::lost, "this version was lost, and the store has since been recovered"};
+  const commit::Record& record = records.front();
+  if (record.ending.ok() && record.state == State::pruned)
+    return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
+  return record.ending;
+}
+
 }  // namespace
 
 NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
@@ -139,8 +148,13 @@ Buffer SegmentReader::finish(Pending pending) {
     if (why.code != Errc::refused && archived.code() == Errc::refused)
       why.message += "; and from the archive: " + archived.failure().message;
     retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
-    auto asked = attempt([&] { return session_.ask(commit::query::ByTxn{txn}, {0ms, patience_.stop}); });
+    auto asked = attempt(
+        [&] { return session_.ask(commit::query::ByTxn{version_or(txn)}, {0ms, patience_.stop}).records; });
     if (asked.code() == Errc::refused) raise(asked.failure());  // The credential has ended.
+    // What a silent node may still hold of a version that has ended is not worth waiting for.
+    if (asked.ok() && surely_gone(archived.code())) {
+      if (const Status ending = ending_of(asked.value()); !ending.ok()) raise(ending);
+    }
   }
 }
 
@@ -150,13 +164,9 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
   };
   // A base is pruned or lost no later than the last heir that needs it, so the heir is asked about second.
   const std::vector<commit::Record> owner = records_of(txn);
-  const std::vector<commit::Record> read =
-      version_ == TxnId::none || version_ == txn ? owner : records_of(version_);
-  if (read.empty()) return {Errc::lost, "this version was lost, and the store has since been recovered"};
+  const std::vector<commit::Record> read = version_or(txn) == txn ? owner : records_of(version_);
+  if (Status ending = ending_of(read); !ending.ok()) return ending;
   const commit::Record& record = read.front();
-  if (!record.ending.ok()) return record.ending;
-  if (record.state == State::pruned)
-    return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
   // A recovery keeps an heir whose base's record was purged.
   if (owner.empty() || owner.front().state == State::persisted || owner.front().state == State::pruned) {
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),

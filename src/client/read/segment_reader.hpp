@@ -49,6 +49,7 @@ class SegmentReader {
   Result<Buffer> try_buffer(const Pending& read, Millis silence);
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_shared(Pending& pending);
+  TxnId version_or(TxnId owner) const { return version_ == TxnId::none ? owner : version_; }
   bool evicted(TxnId txn);
   void set_evicted(TxnId txn, bool evicted);
   /// Both tiers say that they lack the segment. Asks the coordinator what that means.
