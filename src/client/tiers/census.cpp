@@ -12,6 +12,8 @@ constexpr unsigned versions_at_once = 16;
 
 bool sums_agree(std::uint64_t written, std::uint64_t held) { return written != 0 && written == held; }
 
+bool is_pruned(const commit::Record& record) { return record.state == State::pruned; }
+
 // Throws NotFound for a segment that is not in the buffer, and Unavailable if that is not certain.
 void demand_readable(const std::vector<Survey::Finding>& findings) {
   for (const Survey::Finding& finding : findings) {
@@ -19,6 +21,11 @@ void demand_readable(const std::vector<Survey::Finding>& findings) {
     if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
     fail(Errc::not_found, "a segment is not in the buffer");
   }
+}
+
+// It takes an answer to show that a part of an unpersisted version is missing.
+bool counts_as_held(const commit::Record& record, Errc survey) {
+  return survey == Errc::ok || (survey == Errc::unavailable && record.state == State::committed);
 }
 
 }  // namespace
@@ -77,14 +84,21 @@ Census::Census(Context& context) : context_(context) {
   }
 }
 
-std::vector<bool> Census::buffered(const std::vector<commit::Record>& records) {
+std::vector<bool> Census::buffered(std::vector<commit::Record>& records) {
   for (const commit::Record& record : records) owners_.note(record);
   std::vector<std::uint8_t> answers(records.size());
   Crew(versions_at_once).for_each(records.size(), [&](std::size_t item, unsigned) {
-    answers[item] = holds_version(records[item]) ? 1 : 0;
+    commit::Record& record = records[item];
+    answers[item] = holds_version(record) ? 1 : 0;
     check_interrupt();  // An interrupted survey has no answer.
+    if (answers[item] == 0 && record.state == State::committed) record = Owners(context_).of(record.txn);
   });
-  return {answers.begin(), answers.end()};
+  std::vector<bool> listed;
+  for (std::size_t item = 0; item < records.size(); ++item) {
+    if (!is_pruned(records[item])) listed.push_back(answers[item] != 0);
+  }
+  std::erase_if(records, is_pruned);
+  return listed;
 }
 
 bool Census::holds_all_of(TxnId txn) {
@@ -120,19 +134,19 @@ bool Census::holds_anywhere(TxnId txn) {
 bool Census::holds_version(const commit::Record& record) {
   if (!record.readable() || !holds_anywhere(record.txn)) return false;
   if (!record.base) return true;
-  return attempt([&] {
-           SegmentReader reader(context_.session, {patience});
-           Survey survey = start_survey();
-           std::map<TxnId, bool> whole;
-           format::visit_borrowed(open_index(reader, record.root, &context_.pages),
-                                  [&](const format::SegmentRef& segment) {
-                                    const auto [owner, fresh] = whole.try_emplace(segment.id.pack.txn);
-                                    if (fresh) owner->second = holds_anywhere(owner->first);
-                                    if (!owner->second) add_to(survey, segment);
-                                  });
-           survey.settle();
-         })
-      .ok();
+  const auto surveyed = attempt([&] {
+    SegmentReader reader(context_.session, {patience});
+    Survey survey = start_survey();
+    std::map<TxnId, bool> whole;
+    format::visit_borrowed(open_index(reader, record.root, &context_.pages),
+                           [&](const format::SegmentRef& segment) {
+                             const auto [owner, fresh] = whole.try_emplace(segment.id.pack.txn);
+                             if (fresh) owner->second = holds_anywhere(owner->first);
+                             if (!owner->second) add_to(survey, segment);
+                           });
+    survey.settle();
+  });
+  return counts_as_held(record, surveyed.code());
 }
 
 bool Census::survey_own(const commit::Record& record) {
@@ -146,8 +160,7 @@ bool Census::survey_own(const commit::Record& record) {
                            [&](const format::SegmentRef& segment) { add_to(survey, segment); });
     survey.settle();
   });
-  // Here too, it takes an answer to show that a part of an unpersisted version is missing.
-  return surveyed.ok() || (surveyed.code() == Errc::unavailable && record.state == State::committed);
+  return counts_as_held(record, surveyed.code());
 }
 
 Survey Census::start_survey() const {

@@ -35,8 +35,10 @@ class Census {
  public:
   explicit Census(Context& context);
 
-  /// For each version, whether the buffer holds all of it, with what it borrows.
-  std::vector<bool> buffered(const std::vector<commit::Record>& records);
+  /// For each version, whether the buffer holds all of it, with what it borrows. The record of a committed
+  /// one that it lacks is brought up to date, since the version may have been persisted and evicted since.
+  /// Pruned ones are taken out.
+  std::vector<bool> buffered(std::vector<commit::Record>& records);
   /// Whether reads of the segments that the transaction wrote all stay in the buffer.
   bool holds_all_of(TxnId txn);
 
