@@ -7,6 +7,7 @@
 #include <future>
 #include <map>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "store/disk.hpp"
@@ -83,10 +84,12 @@ DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_by
     if (disk.code() == Errc::refused || unopened_.size() == folders.size()) raise(disk.failure());
     spdlog::error("a disk is left out: {}", unopened_.back());
   }
+  forget_conflicting_copies();
   share_evictions();
 }
 
 DiskSet::DiskSet(std::vector<std::unique_ptr<ShardStore>> disks) : disks_(std::move(disks)) {
+  forget_conflicting_copies();
   share_evictions();
 }
 
@@ -102,6 +105,24 @@ bool DiskSet::unless_closing(const std::function<void()>& work) {
   if (open) work();
   --crossing_;
   return open;
+}
+
+// A disk that had failed may bring back a wrong shard that was replaced on another. Nothing here shows which
+// is right, so repair rebuilds it.
+void DiskSet::forget_conflicting_copies() {
+  if (disks_.size() == 1) return;
+  for (const TxnUsage& txn : usage().txns) {
+    std::vector<format::ShardId> ids = inventory(txn.txn);
+    std::ranges::sort(ids);
+    for (auto twice = ids.begin(); (twice = std::adjacent_find(twice, ids.end())) != ids.end(); ++twice) {
+      std::set<std::uint32_t> checksums;
+      for (const auto& disk : disks_) {
+        if (const auto checksum = disk->checksum_of(*twice)) checksums.insert(*checksum);
+      }
+      if (checksums.size() < 2) continue;
+      for (const auto& disk : disks_) disk->forget(*twice);
+    }
+  }
 }
 
 // A disk forgets a transaction with its last file, so the others must remember that some shards are gone.
@@ -152,7 +173,7 @@ void DiskSet::start(Put put) {
   if (!holders.empty()) {
     if (!put.replaces) return compare(*holders.front(), std::move(put));
     for (ShardStore* holder : holders) holder->forget(id);
-    // A restart finds the old shard again. The new one wins on its own disk, and the first disk is read.
+    // A restart may come before the old shard is erased. On its own disk the new one then wins.
     disks = {holders.front()};
   }
   put_on(std::move(disks), id, std::move(put.record), put.priority,

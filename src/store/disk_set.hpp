@@ -53,6 +53,7 @@ class DiskSet {
 
   /// For a callback of one disk that calls another. False, with nothing done, once they are being destroyed.
   bool unless_closing(const std::function<void()>& work);
+  void forget_conflicting_copies();
   void share_evictions();
   Disks working() const;
   void start(Put put);

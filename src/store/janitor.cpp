@@ -82,6 +82,14 @@ void Janitor::note_damage(File& file, std::uint32_t slot) {
   state_.wake_writer();
 }
 
+void Janitor::erase_shard(File& file, std::uint32_t slot) {
+  const auto clear = [this, name = file.name, offset = file.entries[slot].offset()] {
+    clear_page(name, offset);
+  };
+  note_damage(file, slot);
+  post(clear);
+}
+
 void Janitor::note_vanished(File& file) {
   if (file.retired) return;
   state_.damage += file.held;
@@ -177,6 +185,17 @@ void Janitor::unseal(File& file) {
   judge(error_of([&] {
     const auto handle = state_.disk->open(file.name.text(), Access::write);
     handle->truncate(file.end);
+    handle->sync();
+  }));
+}
+
+void Janitor::clear_page(const FileName& name, std::uint64_t offset) {
+  const Buffer zeros = Buffer::allocate(page_bytes);
+  std::ranges::fill(zeros.span(), std::byte{0});
+  const ByteView page = zeros;
+  judge(error_of([&] {
+    const auto handle = state_.disk->open(name.text(), Access::write);
+    handle->write({&page, 1}, offset);
     handle->sync();
   }));
 }

@@ -23,6 +23,8 @@ class Janitor {
   void recycle(File& victim, File& heir, std::function<void()> ready);
   /// Forgets a shard that failed its check.
   void note_damage(File& file, std::uint32_t slot);
+  /// The same for a wrong shard that passes its check, and that a restart would therefore find again.
+  void erase_shard(File& file, std::uint32_t slot);
   /// Forgets a file that someone else deleted, and fails the disk.
   void note_vanished(File& file);
 
@@ -42,6 +44,7 @@ class Janitor {
   void rename(const File& victim, const File& heir);
   void seal(File& file);
   void unseal(File& file);
+  void clear_page(const FileName& name, std::uint64_t offset);
   void remove(File& file);
   std::optional<DiskError> write_trimmed_marker(TxnId txn);
 

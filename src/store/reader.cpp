@@ -34,6 +34,25 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
   done(std::move(refusal));
 }
 
+std::optional<std::uint32_t> Reader::read_checksum(const format::ShardId& id) const {
+  FileName name;
+  std::uint64_t offset = 0;
+  {
+    const Guard guard(state_);
+    const Place* place = state_.holdings.find(id);
+    if (place == nullptr) return std::nullopt;
+    name = place->file->name;
+    offset = place->entry().offset();
+  }
+  auto checksum = attempt([&] {
+    const Buffer page = Buffer::allocate(page_bytes);
+    const std::size_t bytes = state_.disk->open(name.text(), Access::read)->read(page.span(), offset);
+    toggle_header_mask(page.span(), name, offset);
+    return format::read_shard_header(page.slice(0, bytes)).checksum;
+  });
+  return checksum.ok() ? std::optional(checksum.value()) : std::nullopt;
+}
+
 Result<Buffer> Reader::serve(const Request& request) {
   std::string cause;
   bool missing = false;

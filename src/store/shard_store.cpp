@@ -73,10 +73,14 @@ std::optional<std::uint32_t> ShardStore::length_of(const format::ShardId& id) co
   return place != nullptr ? std::optional(place->entry().length()) : std::nullopt;
 }
 
+std::optional<std::uint32_t> ShardStore::checksum_of(const format::ShardId& id) const {
+  return impl_->reader.read_checksum(id);
+}
+
 void ShardStore::forget(const format::ShardId& id) {
   const Guard guard(impl_->state);
   if (const Place* place = impl_->state.holdings.find(id))
-    impl_->janitor.note_damage(*place->file, place->slot);
+    impl_->janitor.erase_shard(*place->file, place->slot);
 }
 
 std::vector<format::ShardId> ShardStore::inventory(TxnId txn) const {

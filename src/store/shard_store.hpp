@@ -75,7 +75,9 @@ class ShardStore {
 
   bool holds(const format::ShardId& id) const { return length_of(id).has_value(); }
   std::optional<std::uint32_t> length_of(const format::ShardId& id) const;
-  /// Counts the shard as damaged, so that it can be put again.
+  /// From its header, so it waits for the disk. Empty if that cannot be read.
+  std::optional<std::uint32_t> checksum_of(const format::ShardId& id) const;
+  /// Counts the shard as damaged and erases it, so that it can be put again.
   void forget(const format::ShardId& id);
   /// The transaction's durable data and parity shards.
   std::vector<format::ShardId> inventory(TxnId txn) const;

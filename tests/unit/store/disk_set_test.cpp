@@ -11,14 +11,28 @@ constexpr std::uint32_t length = filling(16 * KiB);
 
 struct Disks {
   explicit Disks(const std::vector<std::uint64_t>& capacities) {
+    while (fakes.size() < capacities.size()) fakes.push_back(std::make_shared<FakeDisk>());
+    open(capacities);
+  }
+
+  /// Starts again on what `fakes` hold.
+  void open(const std::vector<std::uint64_t>& capacities) {
+    set.reset();
     std::vector<std::unique_ptr<ShardStore>> stores;
     stores.reserve(capacities.size());
     for (const std::uint64_t capacity : capacities) {
-      stores.push_back(std::make_unique<ShardStore>(StoreOptions{"buffer", capacity},
-                                                    fakes.emplace_back(std::make_shared<FakeDisk>()),
+      stores.push_back(std::make_unique<ShardStore>(StoreOptions{"buffer", capacity}, fakes[stores.size()],
                                                     quick_tuning(capacity)));
     }
     set.emplace(std::move(stores));
+  }
+
+  Errc replace(const ShardId& id) {
+    const auto outcome = std::make_shared<std::promise<Errc>>();
+    auto future = outcome->get_future();
+    set->replace(record_of(id, contents(id, length)),
+                 [outcome](const Result<Done>& result) { outcome->set_value(result.code()); });
+    return future.get();
   }
 
   Errc put(const ShardId& id) { return start_put(id, contents(id, length)).get(); }
@@ -66,6 +80,40 @@ TEST(DiskSet, ARepeatWithOtherBytesIsRefused) {
     EXPECT_EQ(disks.put(id), Errc::ok);
     EXPECT_TRUE(disks.serves(id));
   }
+}
+
+TEST(DiskSet, AWrongShardDoesNotReturnWithADiskThatFailedToReplaceIt) {
+  const std::vector<std::uint64_t> capacities(2, 4 * MiB);
+  Disks disks({capacities.front()});
+  const ShardId wrong = shard(1, 0);
+  const ShardId right = shard(1, 1);
+  ASSERT_EQ(disks.start_put(wrong, contents(right, length)).get(), Errc::ok);
+  ASSERT_EQ(disks.put(right), Errc::ok);
+  disks.fakes.push_back(std::make_shared<FakeDisk>());
+  disks.open(capacities);
+
+  const auto before = disks.fakes[0]->durable_part();
+  disks.fakes[0]->set_hook([](Op op, const std::string&) { return op == Op::write ? EIO : 0; });
+  ASSERT_EQ(disks.replace(wrong), Errc::io);
+  for (const ShardId& id : {wrong, right}) ASSERT_EQ(disks.put(id), Errc::ok);
+  disks.fakes[0] = before;
+  disks.open(capacities);
+  EXPECT_FALSE(disks.set->holds(wrong));
+  EXPECT_TRUE(disks.serves(right));
+  ASSERT_EQ(disks.put(wrong), Errc::ok);
+  EXPECT_TRUE(disks.serves(wrong));
+}
+
+TEST(DiskSet, AWrongShardDoesNotReturnWhenThereWasNoRoomToReplaceIt) {
+  Disks disks({4 * MiB});
+  const ShardId wrong = shard(1, 0);
+  ASSERT_EQ(disks.start_put(wrong, contents(shard(1, 1), length)).get(), Errc::ok);
+  std::uint32_t count = 1;
+  while (disks.put(shard(1, count)) == Errc::ok) ++count;
+  ASSERT_EQ(disks.replace(wrong), Errc::buffer_full);
+  disks.open({4 * MiB});
+  EXPECT_FALSE(disks.set->holds(wrong));
+  for (std::uint32_t number = 1; number < count; ++number) ASSERT_TRUE(disks.serves(shard(1, number)));
 }
 
 TEST(DiskSet, OfRivalsUnderWayOnlyTheFirstIsAcknowledged) {
