@@ -1,5 +1,5 @@
 // Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
-// appended again, so that nothing before that copy is needed.
+// appended again, so that nothing before that copy is needed. It also looks for versions whose data is gone.
 #pragma once
 
 #include "commit/state.hpp"
@@ -22,6 +22,7 @@ class LogRepair {
 
  private:
   void collect(const TaskResult& audit);
+  std::vector<format::PackId> sample_packs();
   void copy_records(LogPayload& payload);
 
   struct Gap {
@@ -34,6 +35,9 @@ class LogRepair {
   CoordinatorState& state_;
   TaskBoard::Handle audit_;
   Millis audit_at_{0};
+  std::set<TxnId> sampled_;            ///< By the audit under way.
+  TxnId sampled_up_to_ = TxnId::none;  ///< The versions take turns.
+  std::set<TxnId> purged_;
   bool renew_ = false;
   Millis appended_at_{0};
   std::optional<Gap> gap_;

@@ -150,6 +150,7 @@ struct AuditTask {
   Incarnation incarnation = 0;
   std::uint64_t start = 0;
   std::uint64_t end = 0;
+  std::vector<format::PackId> packs;  ///< These should be in the archive too.
 };
 
 /// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
@@ -178,7 +179,7 @@ struct TaskResult {
   std::uint64_t position = 0;        ///< Publish: the first free one.
   std::vector<Record> met;           ///< Publish: from entries that it had to pass.
   bool superseded = false;           ///< Publish: another cluster has taken the archive.
-  std::vector<TxnId> found;          ///< A sweep's `find`: in order.
+  std::vector<TxnId> found;          ///< A sweep's `find`: in order. Audit: those of the missing packs.
   std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
   bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
   bool unfinished = false;  ///< Publish: it appended nothing, and has more to pass from `position` on.

@@ -4,6 +4,7 @@
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
+#include "client/read/archived_frames.hpp"
 
 namespace cairn::node {
 namespace {
@@ -85,7 +86,12 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   const auto gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head;
-  return {.gap = gap,
+  std::vector<TxnId> purged;
+  for (const format::PackId& pack : task.packs) {
+    if (!archive.size_of(client::object_name(pack), patience)) purged.push_back(pack.txn);
+  }
+  return {.found = std::move(purged),
+          .gap = gap,
           .lacks_head = listed > task.incarnation ||
                         (listed < task.incarnation &&
                          !archive.size_of(archive::head_name(task.incarnation), patience))};

@@ -262,3 +262,17 @@ def test_an_earlier_releases_archive_needs_no_old_entry(start: Start, archive: P
     cluster.run("recover", "--yes")
     wait_mended(cluster)
     assert listing() == whole
+
+
+def test_status_names_a_version_whose_packs_are_purged(cluster: Cluster, archive: Path) -> None:
+    def lacking(status: dict[str, list[str]]) -> str:
+        return "".join(problem for problem in status["problems"] if "has lost data" in problem)
+
+    persist(cluster, "r", 1, 2)
+    old = ages(archive / "data")
+    persist(cluster, "r", 3)
+    purge(old)
+    found = lacking(cluster.wait_status("the purge to show", lambda status: "1 more" in lacking(status)))
+    assert "version 2 of run" in found
+    cluster.run("prune", "r", "--keep-last", 1)
+    assert not lacking(cluster.status())
