@@ -486,7 +486,7 @@ typedef struct cairn_cluster_status {
   uint64_t unpersisted_versions;
   uint64_t drain_backlog_bytes;
   uint64_t versions_awaiting_repair;
-  const char* survives;     ///< The loss of any one "node", "host" or "rack". Empty without a coordinator.
+  const char* survives;     ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
   cairn_name_list changes;  ///< Nodes that are being retired or replaced, and what each waits for.
 } cairn_cluster_status;
 CAIRN_API cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** status);

@@ -139,7 +139,7 @@ struct ClusterStatus {
   std::uint64_t drain_backlog_bytes = 0;
   std::uint64_t versions_awaiting_repair = 0;
   Activity activity;     ///< Empty without a coordinator.
-  std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty without a coordinator.
+  std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
   std::vector<std::string> changes;  ///< Nodes that are being retired or replaced, and what each waits for.
 };
 

@@ -79,7 +79,8 @@ void print_activity(const ClusterStatus& status) {
              format_size(room.unpersisted_bytes), format_size(room.open_bytes), format_size(room.free_bytes),
              format_size(room.limit_bytes));
   print_line("Drain:     {}", drain_text(status));
-  print_line("Survives:  the loss of any one {}", printable(status.survives));
+  print_line("Survives:  {}", status.survives.empty() ? "NOT assured until the problems above are mended"
+                                                      : "the loss of any one " + printable(status.survives));
   print_some("Change:", status.changes, printable);
   print_some("Reduced:", activity.exposed, exposure_text, activity.exposed.size() == Activity::most_exposed);
   print_some("Writing:", activity.open, open_text);

@@ -5,7 +5,9 @@
 namespace cairn::client {
 namespace {
 
-void add_health(Session& session, const StatusOptions& options, CredentialId caller, ClusterStatus& status) {
+void add_health(Session& session, const StatusOptions& options, CredentialId caller, bool full_strength,
+                ClusterStatus& status) {
+  if (!full_strength) status.problems.emplace_back("the catalog is not at full strength");
   auto answer = attempt([&] { return session.ask(commit::query::Health{options}, {1s}, caller); });
   if (!answer.ok()) return status.problems.push_back(answer.failure().message);
   const commit::Health& health = answer.value().health;
@@ -16,7 +18,9 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   status.versions_awaiting_repair = health.versions_awaiting_repair;
   const auto map = session.links.map();
   status.coordinator = map->coordinator;
-  status.survives = name_of(map->domains.kind);
+  const auto in_service = [&](const NodeStatus& node) { return node.serving && map->up(node.node); };
+  if (full_strength && health.versions_awaiting_repair == 0 && std::ranges::all_of(status.nodes, in_service))
+    status.survives = name_of(health.crowded ? DomainKind::node : map->domains.kind);
   status.changes = health.changes;
   for (const NodeStatus& node : status.nodes) {
     if (node.serving && !map->up(node.node))
@@ -74,8 +78,7 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
     status.nodes.push_back(std::move(node));
   }
   if (!any_in_touch) return status;
-  if (!full_strength) status.problems.emplace_back("the catalog is not at full strength");
-  add_health(session, options, caller, status);
+  add_health(session, options, caller, full_strength, status);
   std::ranges::move(notices, std::back_inserter(status.problems));
   return status;
 }

@@ -64,6 +64,14 @@ Status build_index(CoordinatorState& state, OpenVersion& version) {
   return {};
 }
 
+int spare_without(const Holding& holding, std::uint16_t missing) {
+  if (missing == 0) return limits::parity_shards;
+  int most = 0;
+  for (const std::uint16_t stripe : holding.stripes)
+    most = std::max(most, std::popcount(static_cast<std::uint16_t>(stripe & missing)));
+  return static_cast<int>(limits::parity_shards) - (holding.stripes.empty() ? std::popcount(missing) : most);
+}
+
 int least_spare(const Roster& roster, const OpenVersion& version) {
   int least = limits::parity_shards;
   for (const Holding& holding : version.holdings) least = std::min(least, spare_shards(roster, holding));
@@ -107,12 +115,17 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
 }  // namespace
 
 int spare_shards(const Roster& roster, const Holding& holding) {
-  const auto missing = static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding));
-  if (missing == 0) return limits::parity_shards;
-  int most = 0;
-  for (const std::uint16_t stripe : holding.stripes)
-    most = std::max(most, std::popcount(static_cast<std::uint16_t>(stripe & missing)));
-  return static_cast<int>(limits::parity_shards) - (holding.stripes.empty() ? std::popcount(missing) : most);
+  return spare_without(holding,
+                       static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding)));
+}
+
+bool crowded(const Roster& roster, const Holding& holding) {
+  const Domains& domains = roster.map().domains;
+  if (domains.kind == DomainKind::node) return false;
+  std::map<std::uint32_t, std::uint16_t> slots;
+  for (const Holder& holder : holding.holders) slots[domains.of(holder.node)] |= 1U << holder.slot;
+  return std::ranges::any_of(slots,
+                             [&](const auto& domain) { return spare_without(holding, domain.second) < 0; });
 }
 
 std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair) {
@@ -138,8 +151,10 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     } else if (next && safe_to_commit(state.roster, version)) {
       version.trouble = check_bases(state.ledger, repair, version.record);
       if (!version.trouble.ok()) continue;
-      const bool whole = least_spare(state.roster, version) == limits::parity_shards &&
-                         !state.roster.any_leaving(version.holdings);
+      const bool whole =
+          least_spare(state.roster, version) == limits::parity_shards &&
+          !state.roster.any_leaving(version.holdings) &&
+          std::ranges::none_of(version.holdings, std::bind_front(crowded, std::cref(state.roster)));
       if (!whole || version.damages != state.roster.damages()) degraded.push_back(txn);
       versions.commit(txn);
     }

@@ -56,7 +56,8 @@ Health redact(Health health, const Grant& caller) {
                .drain_backlog_bytes = health.drain_backlog_bytes,
                .versions_awaiting_repair = health.versions_awaiting_repair,
                .activity = std::move(health.activity),
-               .log = health.log};
+               .log = health.log,
+               .crowded = health.crowded};
   if (!health.problems.empty())
     shown.problems.emplace_back("the drain or repair has trouble, which a credential for all runs shows");
   // What a change waits for may be another's version.

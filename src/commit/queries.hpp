@@ -165,6 +165,7 @@ struct Health {
   Activity activity;
   std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
   LogHealth log;
+  bool crowded = false;  ///< An unpersisted version is not spread over today's failure domains.
 };
 
 struct Answer {

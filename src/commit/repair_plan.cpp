@@ -57,6 +57,7 @@ void RepairPlan::advance(const OpenVersions& versions) {
   };
   std::erase_if(running_, settled);
   std::erase_if(due_, settled);
+  std::erase_if(crowded_, [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; });
 
   for (const auto& [txn, version] : versions.all()) {
     for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);
@@ -77,6 +78,9 @@ void RepairPlan::advance(const OpenVersions& versions) {
     int least = done ? limits::parity_shards : 0;
     for (const Holding& holding : spread.holdings())
       least = std::min(least, spare_shards(state_.roster, holding));
+    crowded_.erase(txn);
+    if (std::ranges::any_of(spread.holdings(), std::bind_front(crowded, std::cref(state_.roster))))
+      crowded_.insert(txn);
     const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
     if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
       state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message});
@@ -108,6 +112,7 @@ std::vector<Exposure> RepairPlan::exposed() const {
 
 void RepairPlan::describe(Health& health) const {
   health.versions_awaiting_repair = due_.size();
+  health.crowded = !crowded_.empty();
   for (const NodeId node : state_.roster.taking_nodes()) {
     const NodeFacts& facts = state_.roster.facts(node);
     if (due_.empty() || facts.owed_bytes == 0 || facts.due_bytes() <= facts.capacity_bytes) continue;

@@ -46,6 +46,7 @@ class RepairPlan {
   std::uint64_t upheavals_ = 0;
   std::map<TxnId, Due> due_;  ///< Versions not known to have every shard.
   std::map<TxnId, Spread> running_;
+  std::set<TxnId> crowded_;  ///< As last surveyed.
 };
 
 }  // namespace cairn::commit

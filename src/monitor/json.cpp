@@ -145,7 +145,7 @@ Json json_of(const ClusterStatus& status) {
   return {{"healthy", status.healthy},
           {"coordinator", or_null(status.coordinator)},
           {"problems", status.problems},
-          {"survives", if_known(status.survives)},
+          {"survives", status.survives.empty() ? Json() : Json(status.survives)},
           {"changes", status.changes},
           {"now", moment(activity.now)},
           {"open_versions", status.open_versions},

@@ -14,8 +14,8 @@ from typing import Any
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
-                     check, commit, digests, drain_held, job_of, members, put, shard_files, succeed,
-                     wait_state)
+                     check, commit, digests, drain_held, job_of, keep_unpersisted, members, put,
+                     shard_files, succeed, wait_state)
 
 
 @contextlib.contextmanager
@@ -226,8 +226,22 @@ def test_a_lost_disk_costs_only_its_shards(start: Start) -> None:
         check(cluster, "r", 1, LARGE)
 
 
+def test_status_claims_no_rack_while_a_version_from_before_the_racks_is_unpersisted(start: Start) -> None:
+    cluster = start("--nodes", 9, "--capacity", "2GiB")
+    with drain_held(cluster):
+        put(cluster, "r", 1, 9 * MiB)
+        blockers = keep_unpersisted(cluster)
+    racks = "aaabbccdd"
+    restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')
+    assert cluster.json("status")["survives"] == "node"
+    for blocker in blockers:
+        blocker.unlink()
+    cluster.wait_status("the drain", lambda status: status["survives"] == "rack")
+
+
 def test_a_rack_can_be_lost_with_its_catalog_seats(start: Start) -> None:
     cluster = start("--nodes", 9, "--capacity", "2GiB")
+    cluster.run("wait")
     assert cluster.json("status")["survives"] == "node"
     racks = "aaabbccdd"
     restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')

@@ -73,6 +73,7 @@ def test_the_page_follows_versions_and_shows_users_text_as_text(cluster: Cluster
         wait_text(browser, "#exposed", "live")
     wait_text(browser, "#timeline details:last-child", "persisted")
     assert count(browser, "details[open]") == 2
+    wait_text(browser, "#cards", "A further loss may stop the cluster")
     assert not browser.get_log("browser")  # type: ignore[no-untyped-call]
 
     cluster.kill(host)

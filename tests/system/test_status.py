@@ -89,3 +89,13 @@ def test_a_lost_coordinator_shows_in_the_status_and_the_log(cluster: Cluster) ->
                if line.startswith("secret")]
     assert len(secrets) == 2
     assert not any(secret in logs + str(cluster.status()) for secret in [*secrets, owner_secret(cluster)])
+
+
+def test_status_claims_no_protection_once_a_node_is_gone(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    cluster.run("wait")
+    assert "the loss of any one node" in cluster.run("status").text
+    cluster.kill((cluster.coordinator() + 1) % 4)
+    status = cluster.wait_status("a coordinator", lambda status: status["coordinator"] is not None)
+    assert status["survives"] is None and status["versions_awaiting_repair"] == 0
+    wait_for("the same in text", lambda: "Survives:  NOT assured" in cluster.run("status").text)

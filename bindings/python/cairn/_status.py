@@ -132,7 +132,7 @@ class ClusterStatus:
     activity: Activity
     """Empty without a coordinator."""
     survives: str
-    """The loss of any one "node", "host" or "rack". Empty without a coordinator."""
+    """The loss of any one "node", "host" or "rack". Empty if that is not assured."""
     changes: list[str]
     """Nodes that are being retired or replaced, and what each waits for."""
 

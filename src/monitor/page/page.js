@@ -67,8 +67,9 @@ function drawCards({ room, drain, nodes, coordinator, ...status }) {
         drain.stalled ? "Stalled" : status.unpersisted_versions ? `${size(drain.left_bytes)} to go` : "Idle",
         plural(status.unpersisted_versions, "unpersisted version"), make("br"), drain.stalled ? "" : pace,
         drain.time_left_s ? `, done in ${duration(drain.time_left_s)}` : ""),
-      card("Protection", exposed ? "warn" : "plain", exposed ? "Reduced" : "Full",
-        exposed ? `${plural(exposed, "version")} awaiting repair` : `Survives the loss of any one ${status.survives}`));
+      status.survives ? card("Protection", "plain", "Full", `Survives the loss of any one ${status.survives}`)
+        : card("Protection", "warn", "Reduced",
+          exposed ? `${plural(exposed, "version")} awaiting repair` : "A further loss may stop the cluster"));
   }
   byId("cards").replaceChildren(...cards);
 }
