@@ -35,7 +35,7 @@ def test_the_whole_buffer_is_lost_twice(cluster: Cluster) -> None:
         check(cluster, "r", version, 9 * MiB)
         check(cluster, "r", 1, MiB)
         check(cluster, "other", 5, 100)
-        cluster.run("get", "other", "restart", "data", code=NOT_FOUND)
+        cluster.run("get", "other", "restart", "data", code=REFUSED)
     cluster.wait_healthy()
 
 
