@@ -50,7 +50,7 @@ These were already bounded, or stay far below the limit, and are unchanged.
 | A catalog record; a bundle; an entry of the log | 11 KB; 0.7 MB; 0.7 MB, all at worst | 64 records |
 | Status | Under 8 MiB\* with 100,000 versions | 10,000 runs, 1,000 in the timeline, 1,024 open |
 | A prune's plan | 0.3 MB (3 MB) if every version is spared | None: 16 MiB at 500,000 spared versions of one run |
-| The writers in a build's order | 0.2 MB (2 MB) | 19 bytes a rank: 16 MiB at 880,000 ranks |
+| The writers in a build's order | 0.2 MB (2 MB) | 19 bytes a rank: 16 MiB at 880,000 ranks, so the limit is 800,000 |
 | Admitted ranks, kept for the next coordinator | 16 KB (0.3 MB) | 3 bytes a rank |
 | Bytes of versions that a node does not know as committed | Only after a restart: 0.2 MB (2 MB), until their fates come | None: 16 MiB at 800,000 versions on one node |
 | A built range: links, lists of borrowed segments | 96 KiB; 40 bytes for 65,536 segments | A page of links, before their keys' shared starts are written out |
@@ -77,7 +77,7 @@ state machines page, where the simulator runs them: 2,000 seeds passed, on the c
 
 A node takes in the list of unpersisted versions only when it is whole. A recovery reads one testimony of a new incarnation as proof
 that all without one were given up, so half a list would lose the other half. The node's *files* are still rewritten one at a
-time, as in 0.2.0. A power cut of all nodes in those moments, with a second loss of the catalog, would show half a list. That is open.
+time, as in 0.2.0. A power cut in those moments shows half a list, so [the log names the versions too](caveats.md#a-second-loss-of-the-catalog).
 
 **Holdings.** The first idea was to join a group's holdings and count every dead node against every segment. That is bounded, but
 the loss of a rack would then cost a survey before each commit. Keeping each distinct set of slots costs 3 bytes and is exact.

@@ -34,7 +34,7 @@ move almost nothing, but would neither check the frames nor give the right bytes
 (medians of three, on a crowded machine).
 
 A wrong shard is forgotten and written again on the same disk, where the newer file wins at a restart. If that write fails, repair
-may use another disk, and a restart can then bring the wrong one back until the next `verify`.
+may use another disk, so [a start compares the copies](caveats.md#fixed).
 
 Our first draft replaced shards on the caller's word. A reader could have described a segment with a false length, and had right shards overwritten. The node
 now looks the segment up in the index first. So the shards of index pages, which only nodes write, and those that a pruned base lends, which are in the archive, are

@@ -277,9 +277,7 @@ void Oracle::recovering() const {
 
 void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {
   std::set<TxnId>& attested = books_[incarnation].attested = {};
-  for (const commit::Testimony& testimony : testimonies) {
-    if (testimony.incarnation >= current_) attested.insert(testimony.record.txn);
-  }
+  for (const commit::Testimony& testimony : testimonies) attested.insert(testimony.record.txn);
 }
 
 void Oracle::take_founding(Book& book, Incarnation incarnation) {
