@@ -34,7 +34,9 @@ def bench(cluster: Cluster, command: str, *flags: object) -> None:
 
 def recover(cluster: Cluster) -> Any:
     with step("recover"):
-        return cluster.json("recover", "--yes")
+        report = cluster.json("recover", "--yes")
+    assert report.pop("log_gap") == "" and bool(report.pop("unknown")) == report["rebuilt_catalog"]
+    return report
 
 
 def wait_repaired(cluster: Cluster, segments: int = 0) -> None:

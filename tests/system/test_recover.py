@@ -155,7 +155,7 @@ def test_recover_keeps_an_unpersisted_version_when_only_the_catalog_is_lost(clus
     cluster.run("persist", "r", 1)
 
 
-def lose_catalog(cluster: Cluster) -> None:
+def lose_catalog_and_recover(cluster: Cluster) -> None:
     for node in range(6):
         shutil.rmtree(cluster.node_dir(node) / "catalog")
     cluster.up()
@@ -177,7 +177,7 @@ def test_a_second_recovery_keeps_the_versions_whose_notes_are_still_old(cluster:
     old = notes()
     keep_unpersisted(cluster)
     cluster.set_archive("clear=1")
-    lose_catalog(cluster)
+    lose_catalog_and_recover(cluster)
     if not rewritten:
         put(cluster, "other", 1, 100)
         cluster.run("persist", "other", 1)
@@ -188,7 +188,7 @@ def test_a_second_recovery_keeps_the_versions_whose_notes_are_still_old(cluster:
         if file.name not in done:
             file.write_bytes(note)
 
-    lose_catalog(cluster)
+    lose_catalog_and_recover(cluster)
     for version in (1, 2, 3):
         assert info(cluster, "r", version).get("state") == "committed"
         check(cluster, "r", version, MiB)
