@@ -2,7 +2,7 @@
 ! library, and only the programs that use it link MPI.
 module cairn_mpi
   use, intrinsic :: iso_c_binding
-  use cairn_c_functions, only: c_agree_on_job
+  use cairn_c_functions, only: c_agree_on_job, c_check_world_of_one
   use cairn_constants
   use cairn_support
   use cairn_values, only: cairn_participant
@@ -22,7 +22,7 @@ module cairn_mpi
   end interface
 
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_rank, MPI_Comm_size, MPI_Type_create_f90_integer, &
-    MPI_Comm_test_inter, MPI_Bcast
+    MPI_Comm_test_inter, MPI_Comm_get_name, MPI_Bcast
 
 contains
 
@@ -58,10 +58,24 @@ contains
         code = failure(cairn_invalid, 'an intercommunicator has two ranks 0; merge it first')
       end if
     end if
+    if (code == cairn_ok .and. me%ranks == 1) then
+      if (is_world(comm)) code = c_check_world_of_one()
+    end if
     if (code == cairn_ok) code = c_agree_on_job(me%rank, c_funloc(broadcast), c_loc(comm), job)
     if (code == cairn_ok) me%job = text_at(job)
     call finish(code, stat, errmsg)
   end subroutine
+
+  ! The value of MPI_COMM_WORLD differs between MPI libraries, but its name does not.
+  logical function is_world(comm)
+    integer, intent(in) :: comm
+    character(1024) :: name
+    integer :: length, error
+
+    call MPI_Comm_get_name(comm, name, length, error)
+    is_world = error == 0
+    if (is_world) is_world = name(:length) == 'MPI_COMM_WORLD'
+  end function
 
   ! The value of MPI_CHARACTER differs between MPI libraries, but each can be asked for a type of integers.
   integer(c_int) function broadcast(bytes, count, comm) result(error) bind(c, name='')

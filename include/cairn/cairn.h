@@ -186,7 +186,7 @@ CAIRN_API void cairn_close_run(cairn_run* run);
 typedef struct cairn_participant {
   size_t struct_size;
   uint32_t rank;
-  uint32_t ranks;      ///< By default, 1.
+  uint32_t ranks;      ///< By default 1, but CAIRN_INVALID in one of several processes of a launcher.
   const char* job;     ///< Required with several ranks: the same in all, and new for each launch.
   uint32_t attempt;    ///< Raise it to write an aborted ID again.
   uint32_t take_over;  ///< Claims the run even while another job has a live writer.
@@ -198,6 +198,8 @@ typedef int cairn_broadcast(char* bytes, int size, void* user);
 /// process has had, or else a random one. So a launch keeps one token, if its first call includes all ranks.
 CAIRN_API cairn_code cairn_agree_on_job(uint32_t rank, cairn_broadcast* broadcast, void* user,
                                         const char** job);
+/// For when MPI_COMM_WORLD has one rank. Fails if the launcher started several, as another MPI's would.
+CAIRN_API cairn_code cairn_check_world_of_one(void);
 
 // ---- Writing ----
 
@@ -310,7 +312,7 @@ typedef struct cairn_section_request {
   bool whole;  ///< Fails unless the read ends where the block ends.
 } cairn_section_request;
 /// Like cairn_get_many, and fails if a block has another type than its section. Bytes go with any type, and
-/// integers with those of their width.
+/// integers with those of their width if the values fit.
 CAIRN_API cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,
                                         size_t count);
 

@@ -1,5 +1,5 @@
-// The Cairn client library. It installs no signal handler, never calls MPI, and never commits in a
-// destructor. Store, Run and Version are cheap to copy and safe to use from many threads.
+// The Cairn client library. It installs no signal handler, never calls MPI, and never starts a commit
+// in a destructor. Store, Run and Version are cheap to copy and safe to use from many threads.
 #pragma once
 
 #include <cairn/array.hpp>
@@ -62,11 +62,23 @@ class CAIRN_API Version {
 
   /// Throws NotFound for a missing key, and Invalid for a range past the block's end.
   void get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const;
+  /// Into numbers, it also throws Invalid if the block has another type, as for a ReadRequest.
+  template <class T, class = detail::IfNumbers<T>>
+  void get(std::string_view key, std::uint64_t offset, T* into, std::size_t size) const {
+    get_many({{std::string(key), offset, into, size, detail::buffer_type<T>}});
+  }
   std::vector<std::byte> get(std::string_view key) const;
-  /// Fills `cell`, a number or plain struct, from the byte `offset`.
+  /// Fills `cell`, a number or plain struct, from the byte `offset`. Throws Invalid if its numbers are of
+  /// another type than the block's.
   template <class T, class = std::enable_if_t<std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>>>
   void get(std::string_view key, std::uint64_t offset, T& cell) const {
-    get(key, offset, &cell, sizeof cell);
+    constexpr Type type = detail::Element<T>::type;
+    if constexpr (std::is_floating_point_v<T> && type == Type::bytes) {
+      if (const auto block = stat(key); block && block->layout.type != type)
+        throw Invalid(std::string("a long double cannot be read from a block of ") +
+                      name_of(block->layout.type));
+    }
+    get_many({{std::string(key), offset, &cell, sizeof cell, type}});
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
   void get_many(const std::vector<ReadRequest>& requests) const;
@@ -88,7 +100,8 @@ class CAIRN_API Version {
   std::shared_ptr<client::VersionReader> reader_;
 };
 
-/// A commit in progress. Dropping it does not cancel the commit, which goes on while the Store lives.
+/// A commit in progress. Dropping it does not cancel the commit, and the end of the Store or of the
+/// program waits for it. If it fails and nobody has called wait, standard error says so.
 class CAIRN_API Commit {
  public:
   /// Returns when the version is committed, or throws Aborted, BufferFull or OutcomeUnknown.
@@ -115,14 +128,24 @@ class CAIRN_API Transaction {
 
   /// The memory is reusable on return. Blocks while the memory budget is used up.
   void put(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
+  /// From numbers, it throws Invalid if the layout states another type.
+  template <class T, class = detail::IfNumbers<T>>
+  void put(std::string_view key, const T* data, std::size_t size, const Layout& layout = {}) {
+    put(key, as_stated(data, layout), size, layout);
+  }
   /// Puts a contiguous container, such as a vector or string, with its element type.
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
     static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
     put(key, values.data(), values.size() * sizeof(T), Layout{type_of<T>(), std::move(shape)});
   }
-  /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned.
+  /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If
+  /// the Store or the program ends first, the version is aborted.
   void put_borrowed(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
+  template <class T, class = detail::IfNumbers<T>>
+  void put_borrowed(std::string_view key, const T* data, std::size_t size, const Layout& layout = {}) {
+    put_borrowed(key, as_stated(data, layout), size, layout);
+  }
   /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it.
   void put_stream(std::string_view key,
                   const std::function<std::size_t(void* into, std::size_t capacity)>& source,
@@ -152,6 +175,15 @@ class CAIRN_API Transaction {
  private:
   friend class Run;
   explicit Transaction(std::shared_ptr<client::Writer> writer) : writer_(std::move(writer)) {}
+
+  template <class T>
+  static const void* as_stated(const T* data, const Layout& layout) {
+    constexpr Type type = detail::buffer_type<T>;
+    if (layout.type == Type::bytes || layout.type == type) return data;
+    throw Invalid(std::string("the data is ") + name_of(type) + ", but its layout says " +
+                  name_of(layout.type));
+  }
+
   std::shared_ptr<client::Writer> writer_;
 };
 
@@ -225,7 +257,8 @@ class CAIRN_API Run {
   std::shared_ptr<client::RunHandle> handle_;
 };
 
-/// A client of one cluster. A process may hold many. It must not be used across fork.
+/// A client of one cluster. A process may hold many. In a forked child, it and all that was opened through
+/// it throw Invalid, and destroying them does nothing.
 class CAIRN_API Store {
  public:
   /// Reads the configuration. Connections are made when they are first needed.

@@ -20,6 +20,7 @@ static inline cairn_code cairn_mpi_participant(MPI_Comm comm, cairn_participant*
   int rank = 0;
   int ranks = 0;
   int two_groups = 0;
+  int world = 0;
   MPI_Initialized(&started);
   MPI_Finalized(&ended);
   if (!started || ended)
@@ -27,9 +28,11 @@ static inline cairn_code cairn_mpi_participant(MPI_Comm comm, cairn_participant*
   if (comm == MPI_COMM_NULL) return cairn_fail(CAIRN_INVALID, "MPI_COMM_NULL has no participants");
   if (!me) return cairn_fail(CAIRN_INVALID, "the participant is a null pointer");
   if (MPI_Comm_rank(comm, &rank) != MPI_SUCCESS || MPI_Comm_size(comm, &ranks) != MPI_SUCCESS ||
-      MPI_Comm_test_inter(comm, &two_groups) != MPI_SUCCESS)
+      MPI_Comm_test_inter(comm, &two_groups) != MPI_SUCCESS ||
+      MPI_Comm_size(MPI_COMM_WORLD, &world) != MPI_SUCCESS)
     return cairn_fail(CAIRN_IO, "MPI could not tell the communicator's rank and size");
   if (two_groups) return cairn_fail(CAIRN_INVALID, "an intercommunicator has two ranks 0; merge it first");
+  if (world == 1 && cairn_check_world_of_one() != CAIRN_OK) return CAIRN_INVALID;
 
   const cairn_participant found = {sizeof found, (uint32_t)rank, (uint32_t)ranks, "", 0, 0};
   *me = found;

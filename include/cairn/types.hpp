@@ -29,12 +29,39 @@ template <class T>
 constexpr Type type_of() {
   if constexpr (std::is_same_v<T, float>) return Type::f32;
   if constexpr (std::is_same_v<T, double>) return Type::f64;
-  if constexpr (std::is_integral_v<T> && !std::is_same_v<T, char> && sizeof(T) <= 8) {
+  if constexpr (std::is_integral_v<T> && !std::is_same_v<T, char>) {
     constexpr int width = sizeof(T) == 8 ? 3 : sizeof(T) / 2;
-    return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
+    if (sizeof(T) <= 8) return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
   }
   return Type::bytes;
 }
+
+namespace detail {
+
+/// The type of the numbers in T, which may also be an enum, an array or a complex number.
+template <class T, class = void>
+struct Element {
+  static constexpr Type type = type_of<T>();
+};
+/// Memory of single bytes is a buffer, which may hold anything.
+template <class T>
+constexpr Type buffer_type = size_of(Element<T>::type) > 1 ? Element<T>::type : Type::bytes;
+template <class T>
+struct Element<T, std::enable_if_t<std::is_enum_v<T>>> {
+  static constexpr Type type = buffer_type<std::underlying_type_t<T>>;
+};
+template <class T>
+struct Element<T, std::enable_if_t<std::is_array_v<T>>> {
+  static constexpr Type type = buffer_type<std::remove_extent_t<T>>;
+};
+template <class T>
+struct Element<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0>> {
+  static constexpr Type type = buffer_type<typename T::value_type>;
+};
+template <class T>
+using IfNumbers = std::enable_if_t<buffer_type<T> != Type::bytes>;
+
+}  // namespace detail
 
 /// How a block's bytes are to be read. The last dimension varies fastest. An empty shape is a flat list.
 struct Layout {
@@ -51,7 +78,9 @@ struct BlockInfo {
 /// One rank of one job. All ranks of a version give the same ranks, job and attempt.
 struct Participant {
   std::uint32_t rank = 0;
-  std::uint32_t ranks = 1;
+  /// Left at 0, it is 1 for a process that is alone. In one of several that a launcher started, the call
+  /// throws Invalid. So a rank that saves for all says `{0, 1}`.
+  std::uint32_t ranks = 0;
   std::string job;            ///< Required with several ranks. If empty, the Store's own random token.
   std::uint32_t attempt = 0;  ///< Raise it to write an aborted ID again.
   bool take_over = false;     ///< Claim the run even while another job has a live writer.
@@ -136,7 +165,7 @@ struct ReadRequest {
   void* into = nullptr;
   std::size_t size = 0;
   /// The read throws Invalid if the block has another type. Bytes go with any, and integers with those of
-  /// their width.
+  /// their width if the values fit.
   Type type = Type::bytes;
   bool whole = false;  ///< The read throws Invalid unless it ends where the block ends.
 };

@@ -7,8 +7,8 @@
 #include "base/limits.hpp"
 #include "base/units.hpp"
 #include "cli/json.hpp"
-#include "cli/launcher.hpp"
 #include "cli/output.hpp"
+#include "client/launcher.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -23,6 +23,16 @@ std::optional<Number> signed_number(const Arguments& arguments, const std::strin
   if (error != std::errc() || stop != end || !std::isfinite(value))
     fail(Errc::invalid, "{} must be {}, not '{}'", name, form, *text);
   return value;
+}
+
+/// A further line for a message, if the launcher gave the count of ranks.
+std::string launch_advice(const Arguments& arguments) {
+  const auto launch = arguments.has("--ranks") ? std::nullopt : client::find_launch();
+  if (!launch) return "";
+  return fmt::format(
+      "\nThis command counts as one rank of several, as its environment has {}. If one rank of a running "
+      "job starts it for all, give --ranks 1",
+      launch->sign);
 }
 
 void fill_or_abort(Transaction& transaction, const Part& part, Progress& progress) {
@@ -72,12 +82,18 @@ std::optional<VersionId> new_version_of(const Arguments& arguments) {
 
 Participant participant_of(const Arguments& arguments) {
   const auto ranks = arguments.small_number("--ranks");
+  const auto rank = arguments.small_number("--rank");
+  const auto found = ranks == 1U ? std::nullopt : client::find_launch();
+  const client::Launch launch = found.value_or(client::Launch{.rank = 0, .ranks = 1});
+  const bool lacks_rank = !rank && !launch.rank;
+  if (lacks_rank || (!ranks && !launch.ranks)) {
+    fail(Errc::invalid,
+         "this process may be one of several, as its environment has {}: give {}. If it alone takes part, "
+         "give --ranks 1",
+         launch.sign, lacks_rank ? "--rank R --ranks N" : "the number of ranks, with --ranks N");
+  }
+  Participant me{rank ? *rank : *launch.rank, ranks ? *ranks : *launch.ranks, launch.job};
   // A lone rank's token is random even under a launcher, so that two puts in one step are two jobs.
-  Participant me = ranks == 1U ? Participant{} : launched_participant();
-  if (me.ranks == 0 && !ranks)
-    fail(Errc::invalid, "give --ranks: the launcher does not say how many there are");
-  me.ranks = ranks.value_or(me.ranks);
-  me.rank = arguments.small_number("--rank").value_or(me.rank);
   me.job = arguments.text("--job").value_or(me.ranks == 1 ? random_token(8) : me.job);
   me.attempt = arguments.small_number("--attempt").value_or(0);
   me.take_over = arguments.has("--take-over");
@@ -85,7 +101,8 @@ Participant participant_of(const Arguments& arguments) {
     fail(Errc::invalid, "--ranks must be from 1 to {}", limits::ranks);
   if (me.rank >= me.ranks) fail(Errc::invalid, "--rank {} must be below --ranks {}", me.rank, me.ranks);
   if (me.job.empty())
-    fail(Errc::invalid, "give --job TOKEN: the same for all ranks, and new for each launch");
+    fail(Errc::invalid, "give --job TOKEN: the same for all ranks, and new for each launch{}",
+         launch_advice(arguments));
   return me;
 }
 
@@ -94,7 +111,7 @@ files::Member member_of(const Arguments& arguments) {
   const bool alone = me.participant.ranks == 1;
   const std::string per = arguments.text("--per").value_or("job");
   if (per == "host") {
-    const std::optional<Host> host = alone ? Host{} : launched_host();
+    const auto host = alone ? client::Host{} : client::find_launch().value_or(client::Launch{}).host;
     if (!host)
       fail(Errc::invalid,
            "--per host needs a launcher that says which ranks share a host; "
@@ -143,13 +160,17 @@ void write_version(const Arguments& arguments, const Run& run, const Part& part)
                   target.version, shell_word(part.me.job), part.me.attempt);
   WriteStats stats;
   try {
-    const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice, began);
+    const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice + launch_advice(arguments),
+                          began);
     std::optional<Progress> progress(std::in_place, "writing " + target.label(), part.bytes);
     fill_or_abort(transaction, part, *progress);
     progress.emplace("waiting for the commit of " + target.label());
     stats = transaction.commit();
   } catch (const OutcomeUnknown& error) {
     fail(error.code(), "{}\n{}", error.what(), advice);
+  } catch (const Aborted& error) {
+    if (std::string_view(error.what()).find("(never arrived)") == std::string_view::npos) throw;
+    fail(error.code(), "{}{}", error.what(), launch_advice(arguments));
   }
   if (!arguments.has("--json")) {
     if (!part.version && part.me.rank == 0) print_line("{}", target.version);

@@ -1,6 +1,7 @@
 #include "client/context.hpp"
 
 #include "base/domains.hpp"
+#include "client/at_exit.hpp"
 #include "client/write/writer.hpp"
 
 namespace cairn::client {
@@ -41,15 +42,32 @@ Context::Context(const ClientConfig& config, const StoreOptions& given)
 }
 
 Context::~Context() {
+  finish_commits();
   writers_.clear();
   session.network.stop();
   Buffer::release_spare_memory();
 }
 
 void Context::keep(std::shared_ptr<Writer> writer) {
+  std::call_once(noted_for_exit_, [this] { finish_commits_at_exit(weak_from_this()); });
   const std::lock_guard lock(mutex_);
-  std::erase_if(writers_, [](const auto& kept) { return kept->ready(0ms); });
+  std::erase_if(writers_, [](const auto& kept) {
+    if (!kept->ready(0ms)) return false;
+    if (kept.use_count() == 1) kept->finish_unawaited();
+    return !kept->unawaited();
+  });
   writers_.push_back(std::move(writer));
+}
+
+void Context::finish_commits() {
+  std::vector<std::shared_ptr<Writer>> writers;
+  {
+    const std::lock_guard lock(mutex_);
+    writers = writers_;
+  }
+  // Those must stop reading at once.
+  std::ranges::partition(writers, &Writer::borrows);
+  for (const auto& writer : writers) writer->finish_unawaited();
 }
 
 std::uint32_t Context::restart_round(const std::string& run, const std::string& job) {

@@ -12,7 +12,7 @@ namespace cairn::client {
 
 class Writer;
 
-class Context {
+class Context : public std::enable_shared_from_this<Context> {
  public:
   Context(const ClientConfig& config, const StoreOptions& options);
   ~Context();
@@ -21,6 +21,8 @@ class Context {
   commit::Answer ask(const commit::Query& query) { return session.ask(query, patience()); }
   /// Keeps the writer until it has ended, though its handles may go sooner.
   void keep(std::shared_ptr<Writer> writer);
+  /// Lets the commits end that nobody waits for. The destructor does so, and else the program's exit.
+  void finish_commits();
   /// How many restarts of this run this job has made through this Store.
   std::uint32_t restart_round(const std::string& run, const std::string& job);
   void count_restart(const std::string& run, const std::string& job);
@@ -47,6 +49,7 @@ class Context {
   FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};
 
  private:
+  std::once_flag noted_for_exit_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Writer>> writers_;
   std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;

@@ -37,7 +37,7 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
   if (me.idle()) return version;
 
   const bool alone = me.per != Per::job || me.participant.ranks == 1;
-  const Participant team = alone ? Participant{.job = random_token(8)} : me.participant;
+  const Participant team = alone ? Participant{0, 1, random_token(8)} : me.participant;
   Folder target = make_target(folder);
   Staging staging(target, team, version.id(), deadline,
                   [&] { make_writable(target, wanted.entries.front()); });

@@ -39,3 +39,7 @@ done
 echo "== MPI"
 mpicc ranks.c "${flags[@]}" -o ranks
 launch 3 ./ranks
+
+echo "== Another MPI's launcher leaves each process a world of one"
+if PMI_RANK=0 PMI_SIZE=3 ./ranks >refused 2>&1; then exit 1; fi
+grep 'MPI_COMM_WORLD has one rank' refused

@@ -36,6 +36,9 @@ module cairn_c_functions
       import
       type(c_ptr), value :: run
     end subroutine
+    integer(c_int32_t) function c_check_world_of_one() bind(c, name='cairn_check_world_of_one')
+      import
+    end function
     integer(c_int32_t) function c_agree_on_job(rank, broadcast, user, job) bind(c, name='cairn_agree_on_job')
       import
       integer(c_int32_t), value :: rank

@@ -9,7 +9,8 @@ module cairn_values
 
   !> One rank of one job. The module cairn_mpi fills it in from a communicator.
   type :: cairn_participant
-    integer :: rank = 0, ranks = 1
+    integer :: rank = 0
+    integer :: ranks = 0  !< Left at 0, it is 1, but invalid in one of several processes of a launcher.
     character(256) :: job = ''  !< Required with several ranks: the same in all, and new for each launch.
     integer :: attempt = 0  !< Raise it to write an aborted ID again.
     logical :: take_over = .false.  !< Claims the run even while another job has a live writer.
@@ -192,8 +193,8 @@ contains
 
     theirs%struct_size = c_sizeof(theirs)
     if (.not. present(me)) return
-    if (me%rank < 0 .or. me%ranks < 1 .or. me%attempt < 0) &
-      code = failure(cairn_invalid, 'a participant needs rank >= 0, ranks >= 1 and attempt >= 0')
+    if (me%rank < 0 .or. me%ranks < 0 .or. me%attempt < 0) &
+      code = failure(cairn_invalid, 'a participant needs rank >= 0, ranks >= 0 and attempt >= 0')
     job = c_text(me%job)
     theirs = c_participant(c_sizeof(theirs), me%rank, me%ranks, c_loc(job), me%attempt, &
       merge(1, 0, me%take_over))

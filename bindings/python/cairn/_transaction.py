@@ -2,7 +2,8 @@
 
 import threading
 import warnings
-from collections.abc import Iterable, Mapping
+from array import ArrayType
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from typing import BinaryIO, Self, TypeAlias
 
@@ -12,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _native
 from ._errors import Error, Invalid
 from ._family import Family
-from ._values import Box, Key, Name, Values, WriteStats
+from ._values import Box, Key, Name, Values, WriteStats, check_storable
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
 _FILE_CHUNK_BYTES = 1 << 20
@@ -20,6 +21,18 @@ _FILE_CHUNK_BYTES = 1 << 20
 
 def _reason(error: BaseException) -> bytes:
     return f"the application raised {type(error).__name__}: {error}".encode(errors="backslashreplace")
+
+
+def _checked(chunks: Iterable[Buffer], dtype: DTypeLike) -> Iterator[Buffer]:
+    """Passes on chunks that are plain bytes or have that type."""
+    for chunk in chunks:
+        check_storable(chunk)
+        if dtype is not None:
+            view = memoryview(chunk)  # type: ignore[arg-type]
+            plain = view.format in "Bc" and not isinstance(chunk, (np.ndarray, np.generic, ArrayType))
+            if not plain and (found := np.asarray(view).dtype) != np.dtype(dtype):
+                raise Invalid(f"a chunk is {found}, but the stream is {np.dtype(dtype)}; use .astype()")
+        yield chunk
 
 
 class Commit:
@@ -100,12 +113,13 @@ class Transaction:
                    shape: Iterable[int] = ()) -> None:
         """Puts a block of any size, from a binary file or from contiguous chunks. With no dtype it is bytes.
 
-        An exception from the source aborts the version.
+        A chunk is bytes, or has that dtype. Any other, or an exception from the source, aborts the version.
         """
         if isinstance(source, (str, bytes, bytearray, memoryview, np.ndarray)):
             raise TypeError("put_stream takes a file or an iterable of chunks; use put for one buffer")
         chunks = iter(partial(source.read, _FILE_CHUNK_BYTES), b"") if hasattr(source, "read") else source
-        self._native.put_stream(key, chunks, b"" if dtype is None else np.empty(0, dtype), shape)
+        element = b"" if dtype is None else np.empty(0, dtype)
+        self._native.put_stream(key, _checked(chunks, dtype), element, shape)
 
     def put_box(self, array: Name, start: Iterable[int], values: ArrayLike) -> None:
         """Puts the box of an array whose first cell is at `start`. Boxes that overlap abort the version.

@@ -43,7 +43,8 @@ class Participant:
     """One rank of one job. All ranks of a version give the same ranks, job and attempt."""
 
     rank: int = 0
-    ranks: int = 1
+    ranks: int = 0
+    """Left at 0, it is 1 for a process that is alone. One of several that a launcher started gets Invalid."""
     job: Name = ""
     """Required with several ranks, and new for each launch. If empty, the Store's own random token."""
     attempt: int = 0

@@ -1,8 +1,10 @@
 """For mpi4py programs. Nothing here imports mpi4py or links MPI, so any build of them works."""
 
 import secrets
+import sys
 from typing import Any, Protocol
 
+from . import _native
 from ._errors import Invalid
 from ._values import Participant
 
@@ -36,6 +38,8 @@ def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False
         raise Invalid("the communicator is MPI.COMM_NULL")
     if comm.Is_inter():
         raise Invalid("an intercommunicator has two ranks 0; merge it first")
+    if (mpi := sys.modules.get("mpi4py.MPI")) and mpi.COMM_WORLD.Get_size() == 1:
+        _native.check_world_of_one()
     token = comm.bcast(_first_token or f"mpi-{secrets.token_hex(12)}", root=0)
     _first_token = _first_token or token
     return Participant(comm.Get_rank(), comm.Get_size(), token, attempt, take_over)

@@ -1,6 +1,7 @@
 #include <openssl/crypto.h>
 
 #include "classes.hpp"
+#include "client/launcher.hpp"
 
 PYBIND11_MODULE(_native, module) {
   using namespace cairn::python;
@@ -8,6 +9,7 @@ PYBIND11_MODULE(_native, module) {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   prepare_calls();
   module.attr("VERSION") = CAIRN_VERSION;
+  module.def("check_world_of_one", &cairn::client::check_world_of_one);
   define_array(module);
   define_version(module);
   define_transaction(module);

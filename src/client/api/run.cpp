@@ -1,5 +1,6 @@
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
+#include "client/launcher.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
@@ -11,7 +12,9 @@ namespace {
 namespace query = commit::query;
 using client::RunHandle;
 
-Participant with_token(const client::Context& context, Participant me) {
+Participant completed(const client::Context& context, const Participant& given) {
+  context.session.owner.check();
+  Participant me = client::with_rank_count(given);
   if (me.job.empty() && me.ranks > 1) {
     fail(Errc::invalid,
          "a job with several ranks needs a job token, the same in all ranks and new for each launch");
@@ -72,20 +75,20 @@ const std::string& Run::name() const { return handle_->name; }
 Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
   const auto& context = handle_->context;
   context->session.require_cluster("writing a version");
-  const Participant me = with_token(*context, given);
+  const Participant me = completed(*context, given);
   auto writer = admit(*handle_, version, me, options);
   context->keep(writer);
   handle_->claim(me);
   // The writer refers to the context, so a handle owns both and lets the writer go first.
   const auto both =
-      std::make_shared<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(context, writer);
+      make_process_owned<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(context, writer);
   return Transaction({both, writer.get()});
 }
 
 Transaction Run::begin_next(const Participant& given, WriteOptions options) const {
   client::Context& context = *handle_->context;
   context.session.require_cluster("writing a version");
-  const Participant me = with_token(context, given);
+  const Participant me = completed(context, given);
   std::unique_lock lone(handle_->lone_begin, std::defer_lock);
   if (me.ranks == 1) lone.lock();
   const auto [highest, calls] = context.count_next(name(), me);
@@ -109,24 +112,24 @@ std::optional<Version> Run::peek(const Participant& given) const {
          "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
          "newest fit version, and open that on all");
   }
-  const Participant me = with_token(*context, given);
+  const Participant me = completed(*context, given);
   const auto record = me.ranks == 1
                           ? find(*handle_, query::Newest{name(), true})
                           : find(*handle_, query::Peek{name(), me.job, me.attempt, me.rank, random_u128()});
   if (!record) return std::nullopt;
   // A lone reader may only be looking, which is no reason to fill the buffer.
-  return Version(std::make_shared<client::VersionReader>(context, *record, me.ranks > 1));
+  return Version(make_process_owned<client::VersionReader>(context, *record, me.ranks > 1));
 }
 
 std::optional<Version> Run::restart(const Participant& given) const {
   const auto& context = handle_->context;
   if (context->session.archive) return peek(given);
-  const Participant me = with_token(*context, given);
+  const Participant me = completed(*context, given);
   take_run(*handle_, me);
   const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job)});
   context->count_restart(name(), me.job);
   if (!record) return std::nullopt;
-  return Version(std::make_shared<client::VersionReader>(context, *record, true));
+  return Version(make_process_owned<client::VersionReader>(context, *record, true));
 }
 
 std::optional<VersionId> Run::newest() const { return id_of(find(*handle_, query::Newest{name(), false})); }
@@ -137,7 +140,7 @@ std::optional<VersionId> Run::newest_fit() const {
 
 Version Run::open(VersionId version) const {
   return Version(
-      std::make_shared<client::VersionReader>(handle_->context, readable(*handle_, version), false));
+      make_process_owned<client::VersionReader>(handle_->context, readable(*handle_, version), false));
 }
 
 std::optional<VersionId> Run::wait_next(std::optional<VersionId> seen, Millis limit) const {

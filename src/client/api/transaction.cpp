@@ -7,6 +7,7 @@ namespace {
 
 client::Writer& usable(const std::shared_ptr<client::Writer>& writer) {
   if (!writer) fail(Errc::invalid, "this Transaction has been moved from");
+  writer->owner.check();
   return *writer;
 }
 
@@ -18,11 +19,11 @@ ByteView view(const void* data, std::size_t size) {
 }  // namespace
 
 WriteStats Commit::wait() const {
-  if (const Status outcome = writer_->outcome(); !outcome.ok()) raise(outcome);
+  if (const Status outcome = usable(writer_).outcome(); !outcome.ok()) raise(outcome);
   return writer_->stats();
 }
 
-bool Commit::ready(Millis limit) const { return writer_->ready(limit); }
+bool Commit::ready(Millis limit) const { return usable(writer_).ready(limit); }
 
 Transaction& Transaction::operator=(Transaction&& other) noexcept {
   const Transaction replaced(std::exchange(writer_, std::move(other.writer_)));
@@ -30,7 +31,8 @@ Transaction& Transaction::operator=(Transaction&& other) noexcept {
 }
 
 Transaction::~Transaction() {
-  if (writer_ && !writer_->committing()) writer_->abort("a rank dropped its transaction without committing");
+  if (writer_ && writer_->owner.is_current() && !writer_->committing())
+    writer_->abort("a rank dropped its transaction without committing");
 }
 
 VersionId Transaction::id() const { return usable(writer_).version(); }

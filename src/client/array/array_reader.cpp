@@ -27,10 +27,11 @@ std::shared_ptr<const ArrayReader> ArrayReader::open(const std::shared_ptr<Versi
                                                      std::string_view name) {
   commit::check_array_name(name);
   const auto head = format::find_array(version->index(), name);
-  return head ? std::make_shared<const ArrayReader>(version, *head) : nullptr;
+  return head ? make_process_owned<const ArrayReader>(version, *head) : nullptr;
 }
 
 Region ArrayReader::checked(const Box& box) const {
+  version_->check_process();
   const Region region = format::region_of(box);
   if (region.dimensions != root_.bounds.dimensions) {
     fail(Errc::invalid, "the array {} in {} has {} dimensions, but {} has {}", quote(info_.name),

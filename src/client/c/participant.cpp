@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/c/handles.hpp"
+#include "client/launcher.hpp"
 
 namespace cairn::c {
 namespace {
@@ -35,7 +36,7 @@ const char* keep_for_good(const Token& token) {
 
 Participant participant_from(const cairn_participant* me) {
   const auto ours = read_sized(me, "cairn_participant");
-  return {ours.rank, std::max(ours.ranks, 1U), or_empty(ours.job), ours.attempt, ours.take_over != 0};
+  return {ours.rank, ours.ranks, or_empty(ours.job), ours.attempt, ours.take_over != 0};
 }
 
 }  // namespace cairn::c
@@ -53,3 +54,5 @@ cairn_code cairn_agree_on_job(uint32_t rank, cairn_broadcast* broadcast, void* u
     result = keep_for_good(token);
   });
 }
+
+cairn_code cairn_check_world_of_one() { return guarded(cairn::client::check_world_of_one); }

@@ -1,5 +1,7 @@
 #include "client/write/writer.hpp"
 
+#include <cstdio>
+
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
 #include "client/read/open_index.hpp"
@@ -72,6 +74,7 @@ void Writer::fail_put(std::string_view key) {
 void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow) {
   check_open();
   Intake::check(key, layout, bytes.size());
+  if (borrow) borrows_ = true;
   try {
     borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
   } catch (...) {
@@ -155,6 +158,7 @@ bool Writer::ready(Millis limit) const {
 }
 
 Status Writer::outcome() const {
+  awaited_ = true;
   ready(Millis::max());
   const std::lock_guard lock(mutex_);
   return *outcome_;
@@ -163,6 +167,22 @@ Status Writer::outcome() const {
 WriteStats Writer::stats() const {
   const std::lock_guard lock(mutex_);
   return stats_;
+}
+
+bool Writer::unawaited() const {
+  const std::lock_guard lock(mutex_);
+  return committing_ && !awaited_ && !(outcome_ && outcome_->ok());
+}
+
+void Writer::finish_unawaited() {
+  if (!unawaited()) return;
+  const InterruptScope never(nullptr);
+  // The program may have freed what it lent.
+  const Status ending =
+      borrows_ ? abort("its Store or program ended while the commit was reading borrowed memory") : outcome();
+  if (ending.ok()) return;
+  std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
+               ending.message.c_str());
 }
 
 void Writer::run() {

@@ -30,6 +30,14 @@ class Writer {
   Status outcome() const;
   WriteStats stats() const;
 
+  bool borrows() const { return borrows_; }
+  /// Whether a commit has been started whose failure, if it comes or came to that, nobody has asked for.
+  bool unawaited() const;
+  /// For when nobody can wait any more. Lets such a commit end, and tells standard error if it fails.
+  void finish_unawaited();
+
+  const OwningProcess owner;
+
  private:
   void check_open() const;
   /// Aborts and rethrows the exception being handled, or throws the outcome if the version has ended.
@@ -59,6 +67,8 @@ class Writer {
   Intake intake_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;
+  std::atomic<bool> borrows_ = false;
+  mutable std::atomic<bool> awaited_ = false;
   bool handed_in_ = false;
   std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.
 

@@ -161,6 +161,7 @@ cairn_code cairn_connect(const cairn_store_options*, cairn_store**);
 void cairn_close_store(cairn_store*);
 cairn_code cairn_open_run(const cairn_store*, const char*, cairn_run**);
 void cairn_close_run(cairn_run*);
+cairn_code cairn_check_world_of_one(void);
 cairn_code cairn_agree_on_job(uint32_t, cairn_broadcast*, void*, const char**);
 cairn_code cairn_begin_next(const cairn_run*, const cairn_participant*, const cairn_write_options*,
                             cairn_transaction**);

@@ -21,6 +21,10 @@ program ranks
   call MPI_Finalize(error)
 
   call start('fortran-ranks')
+  call cairn_begin(run, 1, tx, stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'rank 0 of 1')
+  call cairn_begin(run, 1, tx, cairn_participant(job='job'), stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'rank 0 of 1')
   call cairn_begin(run, 1, tx, me)
   call cairn_put_box(tx, 'rank', [me%rank], [me%rank])
   call commit_and_open()

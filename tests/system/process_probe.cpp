@@ -1,0 +1,118 @@
+// process_probe RUN CASE: a program that ends, forks or leaves out its participant in one way.
+#include <cairn/cairn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <cairn/cairn.hpp>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <random>
+
+namespace {
+
+using namespace std::chrono_literals;
+
+bool forked = false;
+
+std::vector<std::uint64_t> noise() {
+  std::vector<std::uint64_t> words(std::size_t{1} << 20);
+  std::generate(words.begin(), words.end(), std::mt19937_64(1));
+  return words;
+}
+
+void start_commit(const cairn::Run& run, const cairn::Participant& me = {}, cairn::Millis deadline = 60s) {
+  auto transaction = run.begin(1, me, {.deadline = deadline});
+  transaction.put("key", noise());
+  transaction.commit_async();
+}
+
+bool is_refused_after_fork(const std::function<void()>& call) try {
+  call();
+  return false;
+} catch (const cairn::Invalid& error) {
+  return std::string_view(error.what()).find("fork") != std::string_view::npos;
+}
+
+int fork_in_a_transaction(const std::string& name) {
+  static const cairn::Store store = cairn::Store::connect();
+  static const cairn::Run run = store.run(name);
+  const double one = 1;
+  auto first = run.begin(1);
+  first.put("key", noise());
+  first.put_box("line", {{0}, {1}}, {&one, cairn::Type::f64});
+  static const cairn::Commit commit = first.commit_async();
+  commit.wait();
+  static const cairn::Version version = run.open(1);
+  static const cairn::Array line = version.array("line");
+  static cairn::Transaction transaction = run.begin(2);
+  transaction.put("before", noise());
+  const pid_t child = fork();
+  if (child == 0) {
+    forked = true;
+    const std::function<void()> calls[] = {
+        [] { store.runs(); },        [] { store.status(); },       [] { store.run("other"); },
+        [] { run.begin(3); },        [] { run.restart(); },        [] { run.newest(); },
+        [] { run.open(1); },         [] { run.wait_next(1, 1s); }, [] { run.versions(); },
+        [] { version.get("key"); },  [] { version.stat("key"); },  [] { version.array("line"); },
+        [] { commit.wait(); },       [] { commit.ready(); },       [] { line.cell<double>({0}); },
+        [] { transaction.abort(); }, [] { transaction.commit(); }, [] { transaction.put("child", noise()); }};
+    std::exit(std::all_of(std::begin(calls), std::end(calls), is_refused_after_fork) ? 0 : 1);
+  }
+  int status = 1;
+  waitpid(child, &status, 0);
+  transaction.put("after", noise());
+  transaction.commit();
+  return status == 0 ? 0 : 1;
+}
+
+int begin_in_c(const std::string& name, const cairn_participant* me) {
+  // Never closed, as in most C and Fortran programs.
+  static cairn_store* store = nullptr;
+  static cairn_run* run = nullptr;
+  static cairn_transaction* transaction = nullptr;
+  const auto words = noise();
+  if (cairn_connect(nullptr, &store) == CAIRN_OK && cairn_open_run(store, name.c_str(), &run) == CAIRN_OK &&
+      cairn_begin(run, 1, me, nullptr, &transaction) == CAIRN_OK &&
+      cairn_put(transaction, "key", words.data(), words.size() * 8, nullptr) == CAIRN_OK &&
+      cairn_commit_async(transaction) == CAIRN_OK)
+    return 0;
+  std::fprintf(stderr, "%s\n", cairn_error());
+  return 2;
+}
+
+int act(const std::string& name, std::string_view what) {
+  if (what == "fork") return fork_in_a_transaction(name);
+  const cairn_participant in_c{sizeof in_c, 0, what == "c-alone" ? 1U : 0U};
+  if (what.starts_with("c")) return begin_in_c(name, what == "c" ? nullptr : &in_c);
+  const cairn::Run run = cairn::Store::connect().run(name);
+  if (what == "restart") run.restart();
+  if (what == "return" || what == "exit") start_commit(run);
+  if (what == "job-only") start_commit(run, {.job = "job"});
+  if (what == "alone") start_commit(run, {0, 1});
+  if (what.starts_with("failure")) start_commit(run, {0, 2, "job"}, 200ms);
+  if (what == "borrowed") {
+    static const auto words = noise();
+    auto transaction = run.begin(1, {0, 2, "job"}, {.deadline = 1h});
+    transaction.put_borrowed("key", words.data(), words.size() * 8);
+    transaction.commit_async();
+  }
+  if (what.ends_with("exit")) {
+    static const cairn::Run* const kept = new cairn::Run(run);  // Reachable, and never destroyed.
+    std::exit(kept->name().empty() ? 1 : 0);
+  }
+  return 0;
+}
+
+}  // namespace
+
+// A forked child keeps the parent's objects on purpose.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __lsan_is_turned_off() { return forked ? 1 : 0; }
+
+int main(int argc, char** argv) try {
+  return argc == 3 ? act(argv[1], argv[2]) : 2;
+} catch (const cairn::Invalid& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}
