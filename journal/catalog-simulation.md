@@ -134,10 +134,11 @@ All ran on 10 threads of a busy machine. The first two rows have the catalog of 
 The first row has 10.5 million writes, 568,000 old or empty disks, 115,000 changes of seats, and 93,750 restarts of all
 with a bad disk and a dead node. A calm stage took 0.54 ballots on average.
 
-No failed seed lost anything. Each aborted a version although only one node had failed, and both causes are open:
+No failed seed lost anything. Each aborted a version although only one node had failed:
 
 - Seed 2,038,887: a cut of 66 ms dropped a write to the members, and the heartbeats after it passed. The coordinator waited
   for that call's timeout of 10 s, and a lease ran out. TCP would resend the write or break the connection, which the
-  simulated network does not do. That has not been staged on real processes.
+  simulated network does not do. The leader now sends a write again once a later heartbeat is answered. The seed no longer
+  fails on later code even without that, so `leader_test.cpp` scripts the case.
 - The 37 began when an unfit version became a refused base. In the one that was traced, 3,031,827, the base is unfit for
   a moment, so one rank is refused and never comes, while the others open the version and wait for its deadline.

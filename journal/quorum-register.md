@@ -59,3 +59,24 @@ The model and a line-by-line reading found four faults in the first version of t
 - `load` could return empty records under a valid term, if a recovery emptied the node's own store between the claim and the read.
 - Poll answers counted as "heard" for skipping the archive, though those lives need not have run together, and the archive's word could be 5 s old. Now it is promises, or a word asked for after the poll.
 - A first state left a node "proven".
+
+Later, under ThreadSanitizer on a full machine, a write of 8 MiB never ended. A node answers no heartbeat while it stores, the coordinator resigned after 5 s
+without one, and its successor began the same write. Lists are now cut at 1 MiB, and a member that is storing has the whole 10 s of that call.
+
+## Against etcd
+
+Three alternating runs on an idle 32-core machine, fb764b1 against 1ce1966. The commands are `Figures.DISABLED_Print` and `bench/scale/restarts.py`.
+
+| | 0.2.0 | The register |
+|---|---|---|
+| A write, ms | 4.85, 4.73, 3.96 | 1.00, 0.85, 0.94 |
+| A confirmation, ms | 2.67, 2.60, 2.02 | 0.35, 0.29, 0.32 |
+| Killing the coordinator until `newest` answers, s | 0.535, 0.594, 0.526 | 0.525, 0.569, 0.522 |
+| Loading 200,000 records, s | 4.28, 4.44, 4.28 | 0.86, 0.85, 0.82, with the 0.5 s of the failover |
+| An empty member back, with those records, s | 1.05, 1.13, 1.06 | 1.25, 1.10, 1.09 |
+| A node's start until it serves, ms | 71, 69, 63 | 80, 74, 74 |
+
+A real cluster of 0.2.0 with 94,656 versions, at a load above 100, failed over in 2.1 s (1.5 to 2.2). `cairn up` upgraded it in 4.4 s, all 100 runs had the
+same newest version, `cairn bench` passed, and it then failed over in 1.3 s (1.1 to 1.4).
+
+The aim was half of the old 3,000 lines. It is about 2,300, of which the store and the hosts are 700, and the upgrade adds 1,200.

@@ -91,10 +91,10 @@ void Leader::receive(NodeId node, Ticket ticket, const std::optional<Reply>& rep
   if (from.outside) return from.life.reset();
   from.granted = now;
   from.stamp = std::max(from.stamp, reply->state.head.stamp);
-  if (was_check)
-    from.confirmed = ticket;
-  else
-    from.copied = reply->copied;
+  if (was_check) from.confirmed = ticket;
+  // A node answers in order, so a write that an answered check has overtaken is lost.
+  if (from.writing != 0 && from.writing < ticket) from.writing = 0;
+  if (from.writing == 0 && from.reading == 0) from.copied = reply->copied;
 }
 
 void Leader::advance(Calls& calls, Millis now) {

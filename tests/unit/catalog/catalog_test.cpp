@@ -44,6 +44,7 @@ TEST(Catalog, ListsBeyondOneMessageSurviveAndReachAnEmptyMember) {
   cluster.found();
   Records records;
   std::vector<Change> changes;
+  changes.reserve(81);
   for (int i = 0; i < 80; ++i) changes.push_back({std::to_string(i), random_token(128 * KiB)});
   changes.push_back({"largest", std::string(record_bytes - 100, 'x')});
   for (const Change& change : changes) records[change.key] = *change.value;
