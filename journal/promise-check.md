@@ -191,7 +191,7 @@ It passes; we did not undo the fix to see it fail. The write is no longer tried 
 
 ### Power cuts
 
-One cluster ran the rows at 3e83edd in [testing](../docs/testing.md#eight-machines-with-power-cuts), in that order, each once, and all passed. One generator ran `load` for 240 s with seed 7400, and
+One cluster ran the rows at 3e83edd in [the results below](#earlier-results), in that order, each once, and all passed. One generator ran `load` for 240 s with seed 7400, and
 then for 100 s with 7410. The first was checked without `--outages`.
 
 | Time | Fault |
@@ -772,6 +772,36 @@ Each ran once. The first had 263 kills, 237 pauses, 284 partitions, 165 wipes an
 coordinator. The two commits' source differs only in the fix above.
 
 ## Earlier results
+
+The manual had these after the eighth check. [The next](promise-check-register.md) was made on a new catalog.
+
+| `run` with | Commit | Faults | Versions acknowledged | Reads |
+|---|---|---|---|---|
+| `--instances 6 --faults 15 --seed 7000` | 3e83edd | 90 | 3,086 | 18,903 |
+| `--instances 2 --faults 15 --seed 7100 --kinds wipe roll-back restart-all add` | 3e83edd | 30 | 1,339 | 10,547 |
+| `--instances 3 --faults 10 --seed 6100`, with changes and faults during them | d4c707e | 30 | 1,166 | 6,201 |
+| `--instances 2 --faults 12 --seed 6200`, with the faults of racks and disks | d4c707e | 24 | 653 | 7,743 |
+| `--faults 20 --seed 6300 --version-bytes 12000000` | d4c707e | 20 | 855 | 4,237 |
+
+At d4c707e, `plant` catches all eight bugs.
+
+Eight virtual machines of 2 AMD EPYC cores ran a node each from the bundle, with 384 MiB and the default settings, so with TLS. One more
+ran the object service, and one or two ran the load with `--timeout 90`. Histories were checked with `--skew 0.05`, and with `--outages` if all
+nodes were cut. A cut kills the processes and drops unsynced writes. It keeps direct writes, so the odd-numbered nodes were refused direct I/O.
+
+| Faults | Commit | Versions acknowledged | Reads | Violations |
+|---|---|---|---|---|
+| 5 power cuts, 2 of them with the disk lost; 4 partitions, 2 of them one way; a pause. 9 hit the coordinator | 3e83edd | 3,032 | 14,410 | 0 |
+| All lose power twice while the archive rejects uploads, the first time with a disk lost; then once more, together with the archive | 3e83edd | 1,066 | 5,585 | 0 |
+| Both loads are read again, and settled | 3e83edd | The 3,502 that were kept | All, also from the archive alone | 0 |
+| With 192 MiB a node: 3 power cuts, 2 of them of the coordinator, and 2 partitions while `cairn bench` fills the buffer. Then twice, a node is isolated during a drain until that version is pruned | 9e6ba0d | 3,783 | 28,215 | 0 |
+| Once that cluster is settled, the archive loses power; all node folders are deleted; `cairn recover` | f1675fe | The 11,720 that were kept | All, again | 0 |
+| With 4 racks and two disks a node: 2 power cuts and a one-way partition of a whole rack | fce027d | 753 | 5,465 | 0 |
+
+- For most of the first row, the archive took 8 MB/s. It rejected uploads for over half of the time, which includes both lost disks. The longest wait for a commit was 4.8 s.
+- In each of the first two rows, a disk was lost under an open version of 40 MiB. `cairn wait` did not return until that had committed, and its bytes were right.
+- The census after the third row was exact, with those two versions added.
+- As a control, an earlier build whose shards were never synced lost 228 of 251 versions to a cut of all nodes.
 
 The manual had these before the eighth check. On one machine at d4c707e, `run --instances 6 --faults 25 --seed 6000` had 150 faults, 4,249 acknowledged versions and 22,212 reads, and passed. The simulator:
 
