@@ -10,7 +10,7 @@ input=$(dirname "$0")/in.melt
 
 # Only exit code 3 means that there is nothing to restart from. An unreachable store must not start us afresh.
 absent() { (($1 == 3)) || exit "$1"; }
-"${launch[@]}" cairn restore "$run" restart state || { absent $?; mkdir -p state; echo 0 >state/step; }
+"${launch[@]}" cairn restore "$run" restart state --extra move || { absent $?; mkdir -p state; echo 0 >state/step; }
 step=$(<state/step)
 
 while ((step < last)); do

@@ -19,6 +19,9 @@ class RunHandle;
 class VersionReader;
 class Writer;
 }  // namespace client
+namespace files {
+class NamedFiles;
+}  // namespace files
 
 struct StoreOptions {
   std::string config;  ///< The path of client.toml. If empty, $CAIRN_CONFIG.
@@ -89,6 +92,10 @@ class CAIRN_API Version {
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const std::function<void(const void*, std::size_t)>& sink) const;
 
+  /// A file that `cairn save` wrote is listed and read like a block whose key is its path. This gives the
+  /// same version with the blocks that hold such files in their place.
+  Version stored() const;
+
   /// Throws NotFound if the version has no such array. Arrays and blocks do not share their names.
   Array array(std::string_view name) const;
   /// Visits the arrays whose names start with `prefix`, in byte order.
@@ -96,8 +103,9 @@ class CAIRN_API Version {
 
  private:
   friend class Run;
-  explicit Version(std::shared_ptr<client::VersionReader> reader) : reader_(std::move(reader)) {}
+  explicit Version(std::shared_ptr<client::VersionReader> reader);
   std::shared_ptr<client::VersionReader> reader_;
+  std::shared_ptr<files::NamedFiles> files_;
 };
 
 /// A commit in progress. Dropping it does not cancel the commit, and the end of the Store or of the

@@ -7,7 +7,6 @@
 
 #include "cli/output.hpp"
 #include "cli/writing.hpp"
-#include "files/saved_tree.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -73,7 +72,7 @@ Words keys_of(const Version& version, const std::string& start) {
   std::set<std::string> keys;
   std::size_t seen = 0;
   (void)attempt([&] {
-    files::list_files(version, start, [&](const BlockInfo& block) {
+    version.list(start, [&](const BlockInfo& block) {
       if (++seen > most_keys) fail(Errc::invalid, "too many keys to offer");
       const std::size_t slash = block.key.find('/', start.size());
       keys.insert(block.key.substr(0, slash == std::string::npos ? slash : slash + 1));

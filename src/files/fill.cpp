@@ -36,14 +36,14 @@ class Output {
         offset_(offset),
         written_back_(offset) {}
 
-  void write(ByteView bytes) {
-    const bool last = offset_ + bytes.size() == entry_.size;
+  /// Offsets must rise. What they pass over stays a hole.
+  void write(std::uint64_t offset, ByteView bytes) {
+    offset_ = offset + bytes.size();
     try {
-      if (last || !is_zero(bytes)) write_at(file_, bytes, offset_);
+      if (offset_ == entry_.size || !is_zero(bytes)) write_at(file_, bytes, offset);
     } catch (const IoError& error) {
       fail(Errc::io, "{}: {}", tree_.show(entry_.path), error.what());
     }
-    offset_ += bytes.size();
     if (offset_ - written_back_ < write_back_bytes) return;
     // Only a hint: the sync reports any failure.
     sync_file_range(file_.get(), static_cast<off_t>(written_back_),
@@ -51,7 +51,10 @@ class Output {
     written_back_ = offset_;
   }
 
-  void finish() {
+  /// `end` is that of the range.
+  void finish(std::uint64_t end) {
+    if (end == entry_.size && offset_ < end)
+      tree_.check(ftruncate(file_.get(), static_cast<off_t>(end)), "extend", entry_.path);
     // A network file system reports a failed write when a descriptor is closed.
     tree_.check(close(dup(file_.get())), "write", entry_.path);
     if (entry_.piece_bytes == 0) set_properties(tree_, entry_, file_);
@@ -96,11 +99,11 @@ void write_batch(const Version& version, const Wanted& wanted, const std::vector
     requests.push_back({source.key_of(0), 0, memory.data() + used, source.size});
     used += source.size;
   }
-  version.get_many(requests);
+  version.stored().get_many(requests);
   for (std::size_t i = 0; i < batch.size(); ++i) {
     Output output(tree, wanted.entries[batch[i].entry], 0);
-    output.write({static_cast<const std::byte*>(requests[i].into), requests[i].size});
-    output.finish();
+    output.write(0, {static_cast<const std::byte*>(requests[i].into), requests[i].size});
+    output.finish(requests[i].size);
     on_bytes(requests[i].size);
   }
 }
@@ -108,13 +111,13 @@ void write_batch(const Version& version, const Wanted& wanted, const std::vector
 void write_large(const Version& version, const Wanted& wanted, const Task& task, Folder& tree,
                  const OnBytes& on_bytes) {
   const Entry& entry = wanted.entries[task.entry];
-  Output output(tree, entry, entry.offset_of(task.piece));
-  stream_file(version, *wanted.sources[task.entry], entry.offset_of(task.piece), entry.size_of(task.piece),
-              [&](const void* data, std::size_t size) {
-                output.write({static_cast<const std::byte*>(data), size});
-                on_bytes(size);
-              });
-  output.finish();
+  const Range range{entry.offset_of(task.piece), entry.size_of(task.piece)};
+  Output output(tree, entry, range.offset);
+  stream_data(version, *wanted.sources[task.entry], range, [&](std::uint64_t offset, ByteView bytes) {
+    output.write(offset, bytes);
+    on_bytes(bytes.size());
+  });
+  output.finish(range.end());
 }
 
 }  // namespace

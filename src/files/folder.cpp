@@ -8,7 +8,7 @@
 
 #include "base/result.hpp"
 #include "base/text.hpp"
-#include "files/tree.hpp"
+#include "client/tree/tree.hpp"
 
 namespace cairn::files {
 namespace {

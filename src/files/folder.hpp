@@ -41,6 +41,7 @@ class Folder {
   /// Waits until all that this host has written to the folder's file system would outlive a power cut.
   void sync();
 
+  const std::string& path() const { return shown_; }
   /// The whole path in quotes, for a message.
   std::string show(std::string_view path) const;
   /// Throws IoError with the text of errno if `result` is negative.

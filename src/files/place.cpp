@@ -29,11 +29,11 @@ struct Move {
 }  // namespace
 
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
-           const std::function<void()>& pulse) {
+           const std::function<void()>& before_moving, const std::function<void()>& pulse) {
   Folder originals = tree;
   // The folders that the target has already. Any other moves as a whole.
   std::set<std::string_view> merged{""};
-  make_writable(target, entries.front());
+  std::map<std::string_view, unsigned> modes_after;
   std::vector<Move> moves;
   for (const Entry& entry : entries | std::views::drop(1)) {
     pulse();
@@ -43,7 +43,12 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     const bool folder_there = there && S_ISDIR(there->st_mode);
     if (folder_there && entry.kind == Kind::folder) {
       merged.insert(entry.path);
-      make_writable(target, entry);
+      // It keeps its mode, but lets in no one whom the saved folder kept out.
+      const unsigned closed = entry.properties ? ~entry.properties->mode & (S_IRWXG | S_IRWXO) : 0;
+      const unsigned mode = there->st_mode & ~closed;
+      if (mode != there->st_mode)
+        target.check(try_set_mode(target, entry.path, mode) ? 0 : -1, "set the mode of", entry.path);
+      if (make_writable(target, entry.path)) modes_after[entry.path] = mode;
     } else if (folder_there) {
       if (!target.names_in(entry.path).empty())
         fail(Errc::invalid,
@@ -51,10 +56,14 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
              target.show(entry.path));
       moves.push_back({&entry, AT_REMOVEDIR});
     } else {
+      if (entry.was_put() && there && S_ISREG(there->st_mode))
+        tree.check(try_set_mode(tree, entry.path, there->st_mode & ACCESSPERMS) ? 0 : -1, "set the mode of",
+                   entry.path);
       moves.push_back({&entry, there && entry.kind == Kind::folder ? std::optional(0) : std::nullopt});
     }
   }
 
+  before_moving();
   for (const auto& [entry, clear] : moves) {
     pulse();
     const Place from = tree.locate(entry->path);
@@ -67,7 +76,10 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
   // Children first, as a folder's mode may shut us out.
   for (const Entry& entry : entries | std::views::drop(1) | std::views::reverse) {
     pulse();
-    if (entry.kind == Kind::folder) set_properties(target, entry);
+    if (entry.kind != Kind::folder) continue;
+    merged.contains(entry.path) ? set_times(target, entry) : set_properties(target, entry);
+    if (const auto mode = modes_after.find(entry.path); mode != modes_after.end())
+      try_set_mode(target, entry.path, mode->second);
   }
 }
 

@@ -1,8 +1,15 @@
 #include "files/properties.hpp"
 
 #include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <sys/xattr.h>
+#include <unistd.h>
 
 #include <array>
+#include <cstring>
 
 namespace cairn::files {
 namespace {
@@ -12,6 +19,11 @@ std::array<timespec, 2> times_of(const Properties& saved) {
           timespec{saved.modified.seconds, saved.modified.nanoseconds}};
 }
 
+constexpr const char* access_list = "system.posix_acl_access";
+
+/// Whether the group may do something that everyone may not.
+bool favours_group(unsigned mode) { return ((mode >> 3) & ~mode & S_IRWXO) != 0; }
+
 }  // namespace
 
 unsigned first_mode(const Entry& entry) {
@@ -19,18 +31,40 @@ unsigned first_mode(const Entry& entry) {
   return entry.properties ? all & S_IRWXU : all;
 }
 
-void make_writable(Folder& folder, const Entry& entry) {
-  const auto about = folder.status(entry.path);
-  if (!entry.properties || !about || (about->st_mode & S_IRWXU) == S_IRWXU) return;
-  const Place place = folder.locate(entry.path);
-  // This fails for another's folder, which may well be writable as it is.
-  fchmodat(place.folder, place.name.c_str(), (about->st_mode & ALLPERMS) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
+unsigned mode_to_save(Folder& folder, const std::string& path, unsigned mode) {
+  if (!favours_group(mode)) return mode & ALLPERMS;
+  const Place place = folder.locate(path);
+  const std::string name = fmt::format("/proc/self/fd/{}/{}", place.folder, place.name);
+  if (lgetxattr(name.c_str(), access_list, nullptr, 0) <= 0) return mode & ALLPERMS;
+  std::vector<char> list(XATTR_SIZE_MAX);
+  const ssize_t size = lgetxattr(name.c_str(), access_list, list.data(), list.size());
+  folder.check(size, "read the access list of", path);
+  posix_acl_xattr_entry entry{};
+  for (std::size_t at = sizeof(posix_acl_xattr_header); std::cmp_less(at, size); at += sizeof entry) {
+    std::memcpy(&entry, &list[at], sizeof entry);
+    if (entry.e_tag == ACL_GROUP_OBJ) mode &= ~S_IRWXG | (entry.e_perm << 3);
+  }
+  return mode & ALLPERMS;
+}
+
+bool try_set_mode(Folder& folder, std::string_view path, unsigned mode) {
+  const Place place = folder.locate(path);
+  return fchmodat(place.folder, place.name.c_str(), mode & ALLPERMS, AT_SYMLINK_NOFOLLOW) == 0;
+}
+
+std::optional<unsigned> make_writable(Folder& folder, std::string_view path) {
+  const auto about = folder.status(path);
+  if (!about || (about->st_mode & S_IRWXU) == S_IRWXU) return std::nullopt;
+  // Another's folder may well be writable as it is.
+  return try_set_mode(folder, path, about->st_mode | S_IRWXU) ? std::optional(about->st_mode) : std::nullopt;
 }
 
 void set_properties(const Folder& folder, const Entry& entry, const Descriptor& file) {
   if (!entry.properties) return;
   const Properties& saved = *entry.properties;
   mode_t mode = saved.mode & ALLPERMS;
+  // What one group was allowed must not pass to another.
+  if (favours_group(mode) && fchown(file.get(), -1, saved.group) != 0) mode &= ~S_IRWXG | (mode << 3);
   if (entry.kind == Kind::file && (mode & (S_ISUID | S_ISGID)) != 0) {
     // A program must not come to run as whoever restored it.
     struct stat about{};
@@ -44,8 +78,12 @@ void set_properties(const Folder& folder, const Entry& entry, const Descriptor& 
 
 void set_properties(Folder& folder, const Entry& entry) {
   if (!entry.properties) return;
-  if (entry.kind != Kind::symbolic_link)
-    return set_properties(folder, entry, folder.open(entry.path, O_RDONLY));
+  if (entry.kind == Kind::symbolic_link) return set_times(folder, entry);
+  set_properties(folder, entry, folder.open(entry.path, O_RDONLY));
+}
+
+void set_times(Folder& folder, const Entry& entry) {
+  if (!entry.properties) return;
   const Place place = folder.locate(entry.path);
   folder.check(
       utimensat(place.folder, place.name.c_str(), times_of(*entry.properties).data(), AT_SYMLINK_NOFOLLOW),

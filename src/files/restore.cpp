@@ -2,22 +2,45 @@
 
 #include <unistd.h>
 
+#include <cstring>
+
 #include "base/ids.hpp"
 #include "base/text.hpp"
 #include "base/threads.hpp"
+#include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
+#include "files/scan.hpp"
 #include "files/staging.hpp"
 
 namespace cairn::files {
 namespace {
 
-Folder make_target(const std::string& path) {
+/// A new target is never open to more users than the saved folder was. Returns its mode to be, if it is new.
+std::optional<unsigned> make_target(const std::string& path, const Entry& top) {
+  namespace fs = std::filesystem;
+  const std::string name = path.substr(0, path.find_last_not_of('/') + 1);
   std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) fail(Errc::invalid, "cannot create the folder {}: {}", quote(path), error.message());
-  return Folder(path);
+  if (fs::is_directory(path, error)) return std::nullopt;
+  fs::create_directories(fs::path(name).parent_path(), error);
+  if (mkdir(name.c_str(), first_mode(top)) != 0) {
+    if (errno == EEXIST) return std::nullopt;
+    fail(Errc::invalid, "cannot create the folder {}: {}", quote(path), std::strerror(errno));
+  }
+  if (!top.properties) return std::nullopt;
+  Folder target(path);
+  Entry writable = top;
+  writable.properties->mode |= S_IRWXU;
+  set_properties(target, writable);
+  return target.status("").value().st_mode & (top.properties->mode | ~S_IRWXU);
+}
+
+void warn_if_more_open(Folder& target, const Entry& top, const Warn& warn) {
+  const unsigned mode = target.status("").value().st_mode & ALLPERMS;
+  if (!top.properties || (mode & ~top.properties->mode & (S_IXGRP | S_IXOTH)) == 0) return;
+  warn(fmt::format("{} keeps its mode {:o}, which lets in more users than the saved folder's {:o}",
+                   target.show(""), mode, top.properties->mode));
 }
 
 /// A sync can take minutes, in which the waiting ranks must not give up.
@@ -30,17 +53,29 @@ void while_pulsing(Staging& staging, const std::function<void()>& sync) {
 
 }  // namespace
 
-Version restore(const Run& run, Version version, const std::string& folder, const Member& me, Millis deadline,
-                const OnBytes& on_bytes) {
+Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
+                const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
   SavedTree tree = load_tree(version);
   Wanted wanted = select(tree, me);
   if (me.idle()) return version;
 
   const bool alone = me.per != Per::job || me.participant.ranks == 1;
   const Participant team = alone ? Participant{0, 1, random_token(8)} : me.participant;
-  Folder target = make_target(folder);
-  Staging staging(target, team, version.id(), deadline,
-                  [&] { make_writable(target, wanted.entries.front()); });
+  std::optional<unsigned> mode_after = make_target(folder, wanted.entries.front());
+  Folder target(folder);
+  const auto extras = [&] {
+    if (options.extra == Extra::keep) return std::vector<std::string>();
+    Patterns kept(options.keep, folder, tree.excluded);
+    std::vector<std::string> found = find_extras(target, wanted.entries, kept);
+    if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version.id());
+    return found;
+  };
+  if (options.extra == Extra::refuse) extras();
+
+  const auto open_target = [&] {
+    if (const auto before = make_writable(target, "")) mode_after = before;
+  };
+  Staging staging(target, team, version.id(), options.deadline, open_target);
   if (staging.version() != version.id()) {
     version = run.open(staging.version());
     tree = load_tree(version);
@@ -59,13 +94,24 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     while_pulsing(staging, [&] { syncer.finish(); });  // Before any file replaces an old one.
   };
   const auto place_tree = [&] {
-    place(wanted.entries, staging.tree(), target, [&] { staging.pulse(); });
+    open_target();
+    const auto clear = [&] { while_pulsing(staging, [&] { move_extras(target, extras(), warn); }); };
+    place(wanted.entries, staging.tree(), target, clear, [&] { staging.pulse(); });
     while_pulsing(staging, [&] { target.sync(); });  // Before the target stops looking incomplete.
   };
-  staging.take_part({fill_share, place_tree});
-  // Every rank does this, so that none returns before it is done. A folder such as /tmp keeps its own mode.
-  const uid_t owner = target.status("").value().st_uid;
-  if (staging.gone() && owner == geteuid()) set_properties(target, wanted.entries.front());
+  auto outcome = attempt([&] { staging.take_part({fill_share, place_tree}); });
+  if (mode_after && (*mode_after & S_IRWXU) != S_IRWXU) {
+    if (outcome.ok()) staging.wait_until_gone();
+    try_set_mode(target, "", *mode_after);
+  }
+  outcome.value();
+  // Every rank does this, so that none returns before it is done.
+  const Entry& top = wanted.entries.front();
+  if (staging.gone() && target.status("").value().st_uid == geteuid()) set_times(target, top);
+  if (team.rank == 0) {
+    warn_if_more_open(target, top, warn);
+    warn_of_outside_links(target, wanted.entries, warn);
+  }
   return version;
 }
 

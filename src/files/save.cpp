@@ -5,7 +5,7 @@
 #include "base/limits.hpp"
 #include "base/serial.hpp"
 #include "base/text.hpp"
-#include "files/digest.hpp"
+#include "files/range_reader.hpp"
 
 namespace cairn::files {
 namespace {
@@ -14,8 +14,6 @@ namespace {
 constexpr std::uint64_t small_bytes = 1 * MiB;
 constexpr std::uint64_t batch_bytes = 8 * MiB;
 constexpr std::size_t batch_tasks = 4096;
-// A step of this size is still in the CPU's cache when it is digested.
-constexpr std::size_t step_bytes = 256 * KiB;
 
 struct stat status_of(const Folder& folder, const Descriptor& file, std::string_view path) {
   struct stat about{};
@@ -33,29 +31,43 @@ Descriptor open_scanned(Folder& folder, std::string_view path) {
   }
 }
 
-void read_exactly(const Folder& folder, const Descriptor& file, std::string_view path, ByteSpan into,
-                  std::uint64_t offset) {
-  auto count = attempt([&] { return read_at(file, into, offset); });
-  if (!count.ok()) fail(Errc::io, "{}: {}", folder.show(path), count.failure().message);
-  if (count.value() != into.size()) fail_changed(folder, path);
+/// Names the file in the error, if reading it fails.
+template <class Read>
+auto reading(const Folder& folder, std::string_view path, const Read& read) {
+  try {
+    return read();
+  } catch (const IoError& error) {
+    fail(Errc::io, "{}: {}", folder.show(path), error.what());
+  }
 }
 
 }  // namespace
 
 Save::Save(const std::string& folder, const std::vector<std::string>& exclude, const Member& me,
-           const std::optional<Version>& base)
+           const std::optional<Version>& base, const Warn& warn)
     : folder_(folder), me_(me), top_(me.per == Per::job ? "" : folder_of_rank(me.participant.rank)) {
   if (base) base_ = load_tree(*base);
   if (me.idle()) return;
-  std::vector<Found> all = scan(folder_, exclude, me.threads);
+  Patterns patterns(exclude, folder);
+  std::vector<Found> all = scan(folder_, patterns, me.threads);
+  excluded_ = patterns.all();
   const bool divided = me.per == Per::job && me.participant.ranks > 1;
   if (divided) fingerprint_ = fingerprint(all);
   entries_.reserve(all.size());
   for (Found& found : all) {
-    Entry& entry = entries_.emplace_back(std::move(found.entry));
+    entries_.push_back(std::move(found.entry));
+    stamps_.push_back(found.stamp);
+  }
+  if (divided) digest_mapped_files();
+  if (!divided || me.participant.rank == 0) {
+    for (const std::string& unused : patterns.unused())
+      warn(fmt::format("--exclude {} matches nothing in {}", quote(unused), folder_.show("")));
+    warn_of_outside_links(folder_, entries_, warn);
+    if (empty()) warn(fmt::format("{} holds no data", folder_.show("")));
+  }
+  for (Entry& entry : entries_) {
     if (!top_.empty()) entry.path = join(top_, entry.path);
     if (entry.kind == Kind::hard_link) entry.target = join(top_, entry.target);
-    stamps_.push_back(found.stamp);
   }
   const std::uint32_t ranks = divided ? me.participant.ranks : 1;
   cut_large_files(entries_, ranks);
@@ -71,6 +83,14 @@ void Save::cut_as_in_base() {
     if (old->size == entry.size || (old->piece_bytes > 0 && entry.size > old->piece_bytes))
       entry.piece_bytes = old->piece_bytes;
   }
+}
+
+bool Save::has_data_in(const Version& version) const {
+  if (!holds_tree(version)) return version.info().bytes > 0;
+  const SavedTree tree = load_tree(version);
+  const std::string prefix = tree.per_rank && !top_.empty() ? top_ + '/' : "";
+  return std::ranges::any_of(
+      tree.entries, [&](const Entry& entry) { return entry.size > 0 && entry.path.starts_with(prefix); });
 }
 
 Attributes Save::agreed() const {
@@ -92,13 +112,19 @@ std::string_view Save::path_on_disk(const Entry& entry) const {
   return std::string_view(entry.path).substr(top_.empty() ? 0 : std::min(top_.size() + 1, entry.path.size()));
 }
 
+// Whether a file has holes decides its key, so this comes after the reading.
 void Save::erase_vanished(Transaction& transaction) const {
   const auto& [rank, ranks] = std::tie(me_.participant.rank, me_.participant.ranks);
+  const auto is_mine = [&](const Entry& entry) {
+    const std::size_t index = &entry - entries_.data();
+    const auto task = std::ranges::lower_bound(tasks_, index, {}, &Task::entry);
+    return task != tasks_.end() && task->entry == index && task->piece == 0;
+  };
   for (const Entry& old : base_.entries) {
     // Only a rank itself knows what its own folder still has. The rest falls to rank 0.
     const std::uint32_t knower = me_.per == Per::job ? 0 : rank_of_path(old.path).value_or(0);
-    if ((knower < ranks ? knower : 0) != rank) continue;
     const Entry* now = find(entries_, old.path);
+    if (now != nullptr ? !is_mine(*now) : (knower < ranks ? knower : 0) != rank) continue;
     for (std::uint64_t piece = 0; piece < old.pieces(); ++piece) {
       const std::string key = old.key_of(piece);
       if (now == nullptr || piece >= now->pieces() || now->key_of(piece) != key) transaction.erase(key);
@@ -114,7 +140,8 @@ const std::string* Save::digest_in_base(const Task& task) const {
   const Entry* old = find(base_.entries, entry.path);
   if (old == nullptr || old->piece_bytes != entry.piece_bytes) return nullptr;
   const auto digest = old->digests.find(task.piece);
-  const bool alike = digest != old->digests.end() && old->size_of(task.piece) == entry.size_of(task.piece);
+  const bool alike = digest != old->digests.end() && old->stored_under_path() == entry.stored_under_path() &&
+                     old->data_of(task.piece) == entry.data_of(task.piece);
   return alike ? &digest->second : nullptr;
 }
 
@@ -122,12 +149,54 @@ void Save::check_unchanged(const Folder& folder, const Task& task, const struct 
   if (stamp_of(now) != stamps_[task.entry]) fail_changed(folder, path_on_disk(entries_[task.entry]));
 }
 
-void Save::read(Folder& folder, const Task& task, ByteSpan into) const {
+bool Save::read(Folder& folder, const Task& task, ByteSpan into) const {
   const Entry& entry = entries_[task.entry];
   const std::string_view path = path_on_disk(entry);
   const Descriptor file = open_scanned(folder, path);
-  read_exactly(folder, file, path, into, entry.offset_of(task.piece));
+  const bool stamp_suffices = into.empty() || stamp_shows_changes(file);
+  if (reading(folder, path, [&] { return read_at(file, into, entry.offset_of(task.piece)); }) != into.size())
+    fail_changed(folder, path);
   check_unchanged(folder, task, status_of(folder, file, path));
+  return stamp_suffices;
+}
+
+std::string Save::digest_on_disk(Folder& folder, std::size_t entry, std::vector<Range> ranges,
+                                 const std::function<void()>& pulse) const {
+  const std::string_view path = path_on_disk(entries_[entry]);
+  const Descriptor file = open_scanned(folder, path);
+  RangeReader reader(file, std::move(ranges));
+  reading(folder, path, [&] { reader.skim(pulse); });
+  check_unchanged(folder, {entry}, status_of(folder, file, path));
+  return reader.digest();
+}
+
+// Ranks may read their shares at different times, so they must agree on what a stamp does not show.
+void Save::digest_mapped_files() {
+  const MappedFiles mapped;
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    if (entries_[i].kind != Kind::file || !mapped.may_contain(stamps_[i].inode)) continue;
+    const Descriptor file = open_scanned(folder_, entries_[i].path);
+    const struct stat about = status_of(folder_, file, entries_[i].path);
+    if (!mapped.contains(about, entries_[i].path)) continue;
+    const Range all{0, entries_[i].size};
+    const auto data = data_in(all, find_holes(file, about, all));
+    rechecks_.push_back({i, data, digest_on_disk(folder_, i, data, [] {})});
+    fingerprint_ = digest_of(bytes_of(fingerprint_ + rechecks_.back().digest));
+  }
+}
+
+// Bytes that are the same at both readings were all there together, at the moment between the two.
+void Save::check_contents(Transaction& transaction, Workers& workers) {
+  std::mutex turn;
+  const auto pulse = [&] {
+    if (const std::unique_lock lock(turn, std::try_to_lock); lock) transaction.advance();
+  };
+  workers.for_each(rechecks_.size(), divide_up(rechecks_.size() + 1, 4 * me_.threads),
+                   [&](std::size_t i, Folder& folder) {
+                     const auto& [entry, ranges, digest] = rechecks_[i];
+                     if (digest_on_disk(folder, entry, ranges, pulse) != digest)
+                       fail_changed(folder, path_on_disk(entries_[entry]));
+                   });
 }
 
 void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers) {
@@ -135,6 +204,7 @@ void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Work
     ByteSpan bytes;
     std::string digest;
     bool in_base = false;
+    bool stamp_suffices = false;
   };
   std::vector<Loaded> loaded;
   const Buffer memory = Buffer::allocate(batch_bytes);
@@ -146,15 +216,16 @@ void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Work
   }
   workers.for_each(tasks.size(), divide_up(tasks.size(), 4 * me_.threads),
                    [&](std::size_t i, Folder& folder) {
-                     read(folder, tasks[i], loaded[i].bytes);
+                     loaded[i].stamp_suffices = read(folder, tasks[i], loaded[i].bytes);
                      loaded[i].digest = digest_of(loaded[i].bytes);
                      const std::string* old = digest_in_base(tasks[i]);
                      loaded[i].in_base = old != nullptr && *old == loaded[i].digest;
                    });
   for (std::size_t i = 0; i < tasks.size(); ++i) {
     Entry& entry = entries_[tasks[i].entry];
-    auto& [bytes, digest, in_base] = loaded[i];
+    auto& [bytes, digest, in_base, stamp_suffices] = loaded[i];
     if (!in_base) transaction.put(entry.key_of(tasks[i].piece), bytes.data(), bytes.size());
+    if (!stamp_suffices) rechecks_.push_back({tasks[i].entry, entry.data_of(tasks[i].piece), digest});
     entry.digests[tasks[i].piece] = std::move(digest);
   }
 }
@@ -163,39 +234,35 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
   Entry& entry = entries_[task.entry];
   const std::string_view path = path_on_disk(entry);
   const Descriptor file = open_scanned(folder_, path);
-  const std::uint64_t size = entry.size_of(task.piece);
-  std::optional<Digest> digest(std::in_place);
-  std::uint64_t done = 0;
-  const auto next = [&](void* into, std::size_t capacity) {
-    const ByteSpan step(static_cast<std::byte*>(into), std::min({capacity, step_bytes, size - done}));
-    read_exactly(folder_, file, path, step, entry.offset_of(task.piece) + done);
-    digest->add(step);
-    done += step.size();
-    return step.size();
-  };
+  const bool stamp_suffices = stamp_shows_changes(file);
+  const Range range{entry.offset_of(task.piece), entry.size_of(task.piece)};
+  entry.holes.merge(find_holes(file, status_of(folder_, file, path), range));
+  const std::vector<Range> data = entry.data_of(task.piece);
+  std::optional<RangeReader> reader(std::in_place, file, data);
 
   const std::string* old = digest_in_base(task);
-  if (old != nullptr) {
-    const Buffer scratch = Buffer::allocate(step_bytes);
-    while (next(scratch.data(), scratch.size()) > 0) transaction.advance();
-  }
-  if (old != nullptr && *old == digest->value()) {
-    on_bytes(size);
+  if (old != nullptr) reading(folder_, path, [&] { reader->skim([&] { transaction.advance(); }); });
+  if (old != nullptr && *old == reader->digest()) {
+    on_bytes(range.size);
   } else {
-    digest.emplace();
-    done = 0;
+    reader.emplace(file, data);
     transaction.put_stream(entry.key_of(task.piece), [&](void* into, std::size_t capacity) {
-      const std::size_t count = next(into, capacity);
+      const std::size_t count =
+          reading(folder_, path, [&] { return reader->read({static_cast<std::byte*>(into), capacity}); });
       on_bytes(count);
       return count;
     });
+    on_bytes(range.size - entry.stored_size_of(task.piece));
   }
+  if (!reader->complete()) fail_changed(folder_, path);
   check_unchanged(folder_, task, status_of(folder_, file, path));
-  entry.digests[task.piece] = digest->value();
+  entry.digests[task.piece] = reader->digest();
+  if (!stamp_suffices) rechecks_.push_back({task.entry, data, reader->digest()});
 }
 
 List Save::take_list(VersionId version) {
   List list{version, me_.per != Per::job};
+  if (me_.participant.rank == 0) list.excluded = excluded_;
   for (std::size_t i = 0; i < tasks_.size(); ++i) {
     if (i == 0 || tasks_[i - 1].entry != tasks_[i].entry)
       list.entries.push_back(std::move(entries_[tasks_[i].entry]));
@@ -204,7 +271,6 @@ List Save::take_list(VersionId version) {
 }
 
 void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_bytes) {
-  erase_vanished(transaction);
   Workers workers(folder_, me_.threads);
   std::vector<Task> batch;
   std::vector<Task> bare;
@@ -228,6 +294,8 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
     }
   }
   flush();
+  erase_vanished(transaction);
+  check_contents(transaction, workers);
 
   // A name that came, went or moved since the scan shows in its folder's stamp.
   workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {

@@ -1,7 +1,7 @@
 // One rank's part in saving a tree of files as a version.
 #pragma once
 
-#include "files/saved_tree.hpp"
+#include "client/tree/saved_tree.hpp"
 #include "files/scan.hpp"
 #include "files/shares.hpp"
 #include "files/sharing.hpp"
@@ -13,12 +13,17 @@ class Save {
  public:
   /// Scans the folder and picks this rank's share. Throws Invalid if the folder cannot be saved.
   Save(const std::string& folder, const std::vector<std::string>& exclude, const Member& me,
-       const std::optional<Version>& base);
+       const std::optional<Version>& base, const Warn& warn);
 
   /// For WriteOptions::agreed, so that ranks that divided different trees abort the version.
   Attributes agreed() const;
   /// The size of this rank's share, changed or not.
   std::uint64_t bytes() const { return bytes_in(entries_, tasks_); }
+
+  /// Whether this rank has a folder, and no file in it has a byte.
+  bool empty() const { return !me_.idle() && total_bytes(entries_) == 0; }
+  /// Whether that version has bytes where this save has its folder.
+  bool has_data_in(const Version& version) const;
 
   /// Puts what the base lacks, and erases what the folder lacks. Call it once. Throws Aborted if the folder
   /// has changed since the scan, and the caller must then abort, as after any failure.
@@ -31,7 +36,12 @@ class Save {
   /// The digest of the base's block for this task, if that block could stay.
   const std::string* digest_in_base(const Task& task) const;
   void check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const;
-  void read(Folder& folder, const Task& task, ByteSpan into) const;
+  /// Returns whether a later change would show in the stamp.
+  bool read(Folder& folder, const Task& task, ByteSpan into) const;
+  std::string digest_on_disk(Folder& folder, std::size_t entry, std::vector<Range> ranges,
+                             const std::function<void()>& pulse) const;
+  void digest_mapped_files();
+  void check_contents(Transaction& transaction, Workers& workers);
   void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers);
   void put_large(Transaction& transaction, const Task& task, const OnBytes& on_bytes);
   List take_list(VersionId version);
@@ -44,6 +54,15 @@ class Save {
   std::vector<Entry> entries_;
   std::vector<Stamp> stamps_;  ///< One for each entry.
   std::vector<Task> tasks_;
+  std::vector<Pattern> excluded_;
+
+  /// Bytes that could change with no change to their file's stamp.
+  struct Recheck {
+    std::size_t entry = 0;
+    std::vector<Range> ranges;
+    std::string digest;
+  };
+  std::vector<Recheck> rechecks_;
 };
 
 }  // namespace cairn::files

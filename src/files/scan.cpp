@@ -1,25 +1,19 @@
 #include "files/scan.hpp"
 
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include <climits>
 #include <deque>
+#include <ranges>
 
 #include "base/serial.hpp"
-#include "files/digest.hpp"
+#include "base/text.hpp"
+#include "client/tree/digest.hpp"
+#include "files/properties.hpp"
 #include "files/workers.hpp"
 
 namespace cairn::files {
 namespace {
-
-Time time_of(const timespec& time) { return {time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)}; }
-
-bool is_excluded(const std::vector<std::string>& patterns, const std::string& path, const std::string& name) {
-  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 || fnmatch(pattern.c_str(), path.c_str(), 0) == 0;
-  });
-}
 
 std::string read_link(Folder& folder, const std::string& path) {
   const Place place = folder.locate(path);
@@ -52,8 +46,8 @@ void examine(Folder& folder, Found& found) {
     fail(Errc::invalid, "{} is a {}, which cannot be saved; leave it out with --exclude",
          folder.show(entry.path), S_ISFIFO(mode) ? "named pipe" : other);
   }
-  entry.properties = {mode & ALLPERMS, time_of(about->st_mtim), time_of(about->st_atim), about->st_uid,
-                      about->st_gid};
+  entry.properties = {mode_to_save(folder, entry.path, mode), time_of(about->st_mtim),
+                      time_of(about->st_atim), about->st_uid, about->st_gid};
   found.stamp = stamp_of(*about);
   if (!S_ISDIR(mode) && about->st_nlink > 1) found.linked_on = about->st_dev;
 }
@@ -83,13 +77,7 @@ void find_hard_links(std::vector<Found>& all) {
 
 }  // namespace
 
-Stamp stamp_of(const struct stat& about) {
-  // Hosts may differ on the size of a folder.
-  const std::uint64_t size = S_ISDIR(about.st_mode) ? 0 : about.st_size;
-  return {about.st_ino, size, time_of(about.st_mtim), time_of(about.st_ctim)};
-}
-
-std::vector<Found> scan(Folder folder, const std::vector<std::string>& exclude, unsigned threads) {
+std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads) {
   Workers workers(folder, threads);
   std::deque<Found> all(1);
   examine(folder, all[0]);
@@ -102,7 +90,8 @@ std::vector<Found> scan(Folder folder, const std::vector<std::string>& exclude, 
     for (std::size_t i = 0; i < level.size(); ++i) {
       for (const std::string& name : names[i]) {
         std::string path = join(all[level[i]].entry.path, name);
-        if (!is_excluded(exclude, path, name)) all.push_back({{std::move(path)}});
+        if (!path.starts_with(extra_prefix) && !exclude.match(folder, path))
+          all.push_back({{std::move(path)}});
       }
     }
     workers.for_each(all.size() - first, 64,
@@ -128,6 +117,30 @@ std::string fingerprint(const std::vector<Found>& all) {
     digest.add(bytes_of(record));
   }
   return digest.value();
+}
+
+void warn_of_outside_links(const Folder& folder, const std::vector<Entry>& entries, const Warn& warn) {
+  namespace fs = std::filesystem;
+  const fs::path top = fs::canonical(folder.path());
+  std::vector<std::string> links;
+  for (const Entry& entry : entries) {
+    if (entry.kind != Kind::symbolic_link) continue;
+    std::error_code unresolved;
+    const fs::path written = top / parent_of(entry.path) / entry.target;
+    const fs::path resolved = fs::weakly_canonical(written, unresolved);
+    if (*(unresolved ? written.lexically_normal() : resolved).lexically_relative(top).begin() == "..")
+      links.push_back(fmt::format("{} -> {}", folder.show(entry.path), quote(entry.target)));
+  }
+  if (links.empty()) return;
+  warn("the version has these links, but not the data that they lead to outside the folder:" +
+       some_of(links));
+}
+
+std::string some_of(const std::vector<std::string>& lines) {
+  constexpr std::size_t most = 10;
+  std::string text;
+  for (const std::string& line : lines | std::views::take(most)) text += "\n  " + line;
+  return lines.size() > most ? fmt::format("{}\n  and {} more", text, lines.size() - most) : text;
 }
 
 void fail_changed(const Folder& folder, std::string_view path) {

@@ -1,7 +1,7 @@
 // Divides a tree among ranks that cannot talk to each other: each gets the same answer from the same entries.
 #pragma once
 
-#include "files/tree.hpp"
+#include "client/tree/tree.hpp"
 
 namespace cairn::files {
 

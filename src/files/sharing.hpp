@@ -24,4 +24,7 @@ struct Member {
 /// Told of bytes as they are dealt with, perhaps on several threads.
 using OnBytes = std::function<void(std::uint64_t bytes)>;
 
+/// Told of what the user must know, though the work goes on.
+using Warn = std::function<void(std::string_view message)>;
+
 }  // namespace cairn::files

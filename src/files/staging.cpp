@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/units.hpp"
-#include "files/digest.hpp"
-#include "files/tree.hpp"
+#include "client/tree/digest.hpp"
+#include "client/tree/tree.hpp"
 
 namespace cairn::files {
 namespace {
@@ -181,6 +181,11 @@ void Staging::wait(const Duties& duties) {
     }
     std::this_thread::sleep_for(pause);
   }
+}
+
+void Staging::wait_until_gone() {
+  for (const Instant end = after(deadline_); fresh_status(target_, name_) && until(end) > 0ms;)
+    std::this_thread::sleep_for(2ms);
 }
 
 void Staging::take_part(const Duties& duties) {

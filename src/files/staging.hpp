@@ -28,6 +28,8 @@ class Staging {
 
   /// Whether the target is free of this attempt's staging folder, which a late rank may have created anew.
   bool gone() { return !target_.status(name_); }
+  /// Waits for that, but no longer than the deadline.
+  void wait_until_gone();
 
   /// Where the tree is built.
   Folder tree() { return own_->below("tree"); }

@@ -1,7 +1,7 @@
 // Which files a restore is to write where.
 #pragma once
 
-#include "files/saved_tree.hpp"
+#include "client/tree/saved_tree.hpp"
 #include "files/sharing.hpp"
 
 namespace cairn::files {

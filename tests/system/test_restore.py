@@ -4,6 +4,7 @@ import json
 import os
 import resource
 import signal
+import struct
 import subprocess
 from pathlib import Path
 
@@ -51,7 +52,7 @@ def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> Non
                      ".cairn-incomplete-0": "."}.items():
         (target / name).symlink_to(outside / to)
     before = describe(outside)
-    together(shared, 2, "restore", run, 1, target)
+    together(shared, 2, "restore", run, 1, target, "--keep", "own")
     restored = describe(target)
     assert restored.pop("./merged/own") and restored == describe(tree)
 
@@ -165,3 +166,82 @@ def test_from_an_archive_with_no_cluster(start: Start, tmp_path: Path) -> None:
     cluster.down()
     together(cluster, 3, "restore", "run", "restart", tmp_path / "copy", "--archive", tmp_path / "archive")
     assert describe(tmp_path / "copy") == describe(tree)
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_names_that_the_version_lacks(shared: Cluster, run: str, tmp_path: Path, ranks: int) -> None:
+    tree = write(tmp_path / "tree", {"t1/U": b"1", "sub/restart.100": b"1", "run.log": b"saved"})
+    cairn(shared, "save", run, 1, tree, "--exclude", "*.log")
+    later: dict[str, bytes | int] = {"t2/U": b"2", "sub/restart.200": b"torn"}
+    target = write(tmp_path / "target", later | {"t1/U": b"old", "sub/run.log": b"log", "notes": b"mine"})
+    (target / "t2").chmod(0o555)
+    before = describe(target)
+    for rank in together(shared, ranks, "restore", run, 1, target, code=REFUSED):
+        assert all(f'{name}"' in rank.err for name in ("t2", "restart.200", "notes"))
+        assert "run.log" not in rank.err
+    assert describe(target) == before
+
+    together(shared, ranks, "restore", run, 1, target, "--extra", "keep")
+    assert describe(target).keys() == before.keys() | {"./sub/restart.100"}
+    for number in (1, 2):
+        together(shared, ranks, "restore", run, 1, target, "--extra", "move", "--keep", "notes")
+        aside = target / f".cairn-extra-{number}"
+        assert describe(aside, exactly=False) == describe(write(tmp_path / "later", later), exactly=False)
+        cairn(shared, "save", run, 1 + number, target)
+        assert [entry["key"] for entry in shared.json("ls", run, 1 + number)] == [
+            "notes", "sub/restart.100", "sub/run.log", "t1/U"]
+        write(target, later)
+
+
+def mode_of(path: Path) -> int:
+    return path.stat().st_mode & 0o7777
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o2770, 0o500])
+def test_folders_keep_their_modes(shared: Cluster, run: str, tmp_path: Path, mode: int) -> None:
+    modes = {"open": (0o755, 0o700, 0o700), "closed": (0o700, 0o755, 0o700), "fixed": (0o755, 0o500, 0o500),
+             ".": (0o755, mode, mode)}
+    tree = write(tmp_path / "tree", {f"{name}/file": 1 for name in modes})
+    target = write(tmp_path / "target", {f"{name}/file": 1 for name in modes})
+    for name, (saved, before, _) in modes.items():
+        (tree / name).chmod(saved)
+        (target / name).chmod(before)
+    cairn(shared, "save", run, 1, tree)
+    together(shared, 3, "restore", run, 1, target)
+    assert [mode_of(target / name) for name in modes] == [after for _, _, after in modes.values()]
+    assert describe(target, exactly=False) == describe(tree, exactly=False)
+
+
+def test_a_private_tree_stays_private(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"file": b"secret"})
+    tree.chmod(0o700)
+    cairn(shared, "save", run, 1, tree)
+    target = tmp_path / "target"
+    bad_disk = {"LD_PRELOAD": str(BIN.parent / "lib/libbad_disk.so"), "BAD_DISK_FOLDER": str(target),
+                "BAD_DISK_FAULTS": str(write(tmp_path / "faults", {"sync": b""}))}
+    spawn(shared, "restore", run, 1, target, env=bad_disk).finish(1)
+    assert mode_of(target) == 0o700, "while it was at work"
+    target.chmod(0o755)
+    assert "lets in more users" in cairn(shared, "restore", run, 1, target).err
+
+    (target / "file").chmod(0o600)
+    shared.run("put", run, 2, block(shared, "file", b"new secret"))
+    cairn(shared, "restore", run, 2, target)
+    assert mode_of(target / "file") == 0o600
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to any group")
+def test_no_group_gains_access(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"of a group": 1, "with a list": 1})
+    os.chown(tree / "of a group", -1, 1234)
+    (tree / "of a group").chmod(0o640)
+    owner, user, group, mask, others = (1, 6, -1), (2, 6, 1234), (4, 0, -1), (16, 6, -1), (32, 0, -1)
+    os.setxattr(tree / "with a list", "system.posix_acl_access", struct.pack("<I", 2) + b"".join(
+        struct.pack("<HHi", *entry) for entry in (owner, user, group, mask, others)))
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tmp_path / "member")
+    subprocess.run(["setpriv", "--bounding-set", "-chown", BIN / "cairn", "restore", run, "1",
+                    tmp_path / "stranger"], env=shared.env, check=True)
+    assert (tmp_path / "member/of a group").stat().st_gid == 1234
+    assert [mode_of(tmp_path / name) for name in (
+        "member/of a group", "stranger/of a group", "member/with a list")] == [0o640, 0o600, 0o600]

@@ -232,3 +232,99 @@ def test_folders_of_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
     on_hosts(shared, [0] * 3, lambda rank: ["restore", run, "restart", tmp_path / f"{rank}", "--per", "rank"])
     assert [describe(tmp_path / f"{rank}") for rank in range(3)] == list(map(describe, trees))
     together(shared, 3, "restore", run, "newest", tmp_path / "none", "--per", "rank", code=INVALID)
+
+
+def test_an_empty_folder_does_not_displace_data(shared: Cluster, run: str, tmp_path: Path) -> None:
+    empty, full = write(tmp_path / "empty", {"sub/lock": 0}), write(tmp_path / "full", {"state": 10})
+    (empty / "out").symlink_to(full)
+    assert "holds no data" in cairn(shared, "save", run, 1, empty).err
+    on_hosts(shared, [0, 1], lambda rank: ["save", run, 2, (full, empty)[rank], "--per", "host"])
+    on_hosts(shared, [0, 1], lambda rank: ["save", run, 3, (full, empty)[rank], "--per", "host"])
+    ranks = on_hosts(shared, [0, 1], lambda rank: ["save", run, 4, (empty, full)[rank], "--per", "host"],
+                     None)
+    assert [rank.code for rank in ranks] == [INVALID, ABORTED]
+    for rank in together(shared, 2, "save", run, 4, empty, code=INVALID):
+        assert "--allow-empty" in rank.err
+    cairn(shared, "save", run, 4, full, "--exclude", "*", code=INVALID)
+    assert shared.run("newest", run).text == "3\n"
+    cairn(shared, "save", run, 4, empty, "--allow-empty")
+
+
+def test_links_out_of_the_folder_are_named(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"sub/state": 1})
+    write(tmp_path / "tree-scratch", {"data": 1})
+    outside = {"out": str(tmp_path / "tree-scratch"), "sub/up": "../..", "chain": "out/data",
+               "purged": "/no/such"}
+    for name, text in (outside | {"sub/near": "../sub/state", "self": ".", "loop": "loop"}).items():
+        (tree / name).symlink_to(text)
+    (tmp_path / "alias").symlink_to(tree)
+    for command, folder in (("save", "alias"), ("restore", "copy")):
+        told = cairn(shared, command, run, 1, tmp_path / folder).err
+        assert told.count(" -> ") == len(outside) and all(f'{name}" -> ' in told for name in outside)
+
+
+def test_spellings_of_exclude(shared: Cluster, run: str, tmp_path: Path) -> None:
+    top, deep, plain = "secrets/key", "a/b/secrets/key", "a/secrets"
+    names = {top, deep, plain, "x[1]", "kept"}
+    tree = write(tmp_path / "tree", dict.fromkeys(names, 1))
+    cases: dict[str, set[str]] = {
+        "secrets": {top, deep, plain}, "secrets/": {top, deep}, "secrets//": {top, deep},
+        "./secrets": {top}, "./secrets/": {top}, "/secrets": {top}, "/sec*s/": {top}, "secrets/*": {top},
+        "secrets/**": {top}, "**/secrets": {top, deep, plain}, "**/secrets/**": {top, deep},
+        "a/**/secrets": {deep, plain}, "a//b/": {deep}, f"{tree}/secrets/": {top},
+        os.path.relpath(tree / "secrets"): {top}, "x[1]": {"x[1]"},
+        "secret": set(), "kept/": set(), "": set()}
+    for version, (pattern, left_out) in enumerate(cases.items()):
+        told = cairn(shared, "save", run, version, tree, "--exclude", pattern).err
+        assert {entry["key"] for entry in shared.json("ls", run, version)} == names - left_out, pattern
+        assert ("matches nothing" in told) == (not left_out), pattern
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_holes_are_skipped(shared: Cluster, run: str, tmp_path: Path, ranks: int) -> None:
+    """Reading these holes would take hours."""
+    tree, size = write(tmp_path / "tree", {"small": 1}), 1 << 43
+    spots = {0: b"head", size // 3: os.urandom(3 * MiB), size // 2 - 2: b"across"}
+
+    def save_and_check(version: int, *flags: object) -> int:
+        with (tree / "sparse").open("wb") as file:
+            file.truncate(size)
+            for offset, data in spots.items():
+                os.pwrite(file.fileno(), data, offset)
+        total = sum(sent(together(shared, ranks, "save", run, version, tree, "--json", *flags)))
+        together(shared, 4 - ranks, "restore", run, version, tmp_path / "copy")
+        about = (tmp_path / "copy/sparse").stat()
+        assert about.st_size == size and about.st_blocks * 512 < 4 * MiB
+        with (tmp_path / "copy/sparse").open("rb") as copy, (tree / "sparse").open("rb") as file:
+            for offset in (max(0, spot - MiB) for spot in spots):
+                expected = os.pread(file.fileno(), 5 * MiB, offset)
+                assert os.pread(copy.fileno(), 5 * MiB, offset) == expected
+                assert shared.run("get", run, version, "sparse", "--offset", offset,
+                                  "--length", 5 * MiB).out == expected
+        return total
+
+    assert save_and_check(1) < 4 * MiB
+    assert save_and_check(2, "--base", 1) < 20_000
+    spots[size // 3 + 8 * MiB] = spots.pop(size // 3)  # The same data, with other holes.
+    save_and_check(3, "--base", 2)
+
+
+def test_a_file_gains_and_loses_holes(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {name: 2 * MiB for name in "abcd"})
+    for version, holes in enumerate((False, True, True, False)):
+        for file in tree.iterdir():
+            file.write_bytes(b"1" * (MiB if holes else 2 * MiB))
+            os.truncate(file, 2 * MiB)
+        together(shared, 2, "save", run, version, tree, "--base", "newest")
+        check(shared, run, version, tree)
+        assert len(shared.json("ls", run, version, "--blocks")) == 6
+
+
+def test_erase_refuses_what_it_would_get_wrong(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": 1, "sub/kept": 1})
+    os.link(tree / "a", tree / "b")
+    cairn(shared, "save", run, 1, tree)
+    for path in ("a", "b", "sub"):
+        cairn(shared, "put", run, 2, "--base", 1, "--erase", path, code=INVALID)
+    cairn(shared, "put", run, 2, "--base", 1, "--erase", "a", "--erase", "b")
+    assert [entry["key"] for entry in shared.json("ls", run, 2)] == ["sub/kept"]

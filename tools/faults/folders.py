@@ -67,7 +67,8 @@ class Folders:
         self.recorder.note("finish", rank=0, ranks=1, **txn._asdict())
         record = self.recorder.sent("wait", txn._asdict())
         reply = self.launch(ranks, txn.job, "save", self.run, txn.version, top, "--take-over", "--json",
-                            "--step", 10 * txn.version, *(["--base", base] if base else []))
+                            "--allow-empty", "--step", 10 * txn.version,
+                            *(["--base", base] if base else []))
         self.recorder.got(*record, reply)
         return "error" not in reply
 

@@ -3,7 +3,7 @@
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
-#include "files/saved_tree.hpp"
+#include "files/by_path.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -15,11 +15,16 @@ void get(const Arguments& arguments) {
   std::optional<Progress> progress(std::in_place, "reading " + target.label(), length);
   const Version version = target.open();
   if (isatty(STDOUT_FILENO) != 0) progress.reset();
-  files::stream_file(version, *arguments.text("KEY"), offset, length,
-                     [&](const void* data, std::size_t size) {
-                       write_out({static_cast<const char*>(data), size});
-                       if (progress) progress->add(size);
-                     });
+  const std::string key = *arguments.text("KEY");
+  try {
+    version.stream(key, offset, length, [&](const void* data, std::size_t size) {
+      write_out({static_cast<const char*>(data), size});
+      if (progress) progress->add(size);
+    });
+  } catch (const NotFound&) {
+    files::check_has_bytes(version, key);
+    throw;
+  }
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include "cli/region_text.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
-#include "files/saved_tree.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -69,7 +68,7 @@ void list_contents(const Arguments& arguments) {
     return list_boxes(version.array(*array), arguments.has("--json"));
   if (arguments.has("--arrays")) return list_arrays(version, prefix, arguments.has("--json"));
   const auto list = [&](const std::function<void(const BlockInfo&)>& visit) {
-    arguments.has("--blocks") ? version.list(prefix, visit) : files::list_files(version, prefix, visit);
+    (arguments.has("--blocks") ? version.stored() : version).list(prefix, visit);
   };
   if (arguments.has("--json")) {
     JsonArray array;

@@ -37,17 +37,26 @@ Version restore_picked(const Arguments& arguments, const std::function<Version()
   fail(Errc::unavailable, "{}; it went during the restore, so run that again", gone.what());
 }
 
+files::RestoreOptions restore_options(const Arguments& arguments) {
+  const std::map<std::string, files::Extra> choices{
+      {"refuse", files::Extra::refuse}, {"move", files::Extra::move}, {"keep", files::Extra::keep}};
+  const std::string extra = arguments.text("--extra").value_or("refuse");
+  if (!choices.contains(extra)) fail(Errc::invalid, "--extra must be refuse, move or keep, not '{}'", extra);
+  return {arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline), choices.at(extra),
+          arguments.all("--keep")};
+}
+
 void restore(const Arguments& arguments) {
   const files::Member me = member_of(arguments);
-  const Millis deadline = arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline);
+  const files::RestoreOptions options = restore_options(arguments);
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
   const std::string folder = *arguments.text("DIR");
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
   const Version picked = pick(arguments, run, me);
   const Version version = restore_picked(arguments, [&] {
-    return files::restore(run, picked, folder, me, deadline,
-                          [&](std::uint64_t bytes) { progress->add(bytes); });
+    return files::restore(
+        run, picked, folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
   });
   progress.reset();
   if (me.participant.rank != 0) return;
@@ -65,14 +74,17 @@ void restore(const Arguments& arguments) {
 Command restore_command() {
   return {"restore",
           "Write a version's files into a folder, and print its ID",
-          with_rank_flags({run_parameter,
-                           version_parameter,
-                           {"DIR", "Created if need be. What it has under other names stays"},
-                           per_parameter,
-                           {"--json", "Print the version's step, time and attributes too"},
-                           archive_parameter}),
+          with_rank_flags(
+              {run_parameter,
+               version_parameter,
+               {"DIR", "Created if need be"},
+               {"--extra refuse|move|keep", "What to do if DIR has names that the version lacks [refuse]"},
+               {"--keep PATTERN...", "Such names stay if they match; may be repeated"},
+               per_parameter,
+               {"--json", "Print the version's step, time and attributes too"},
+               archive_parameter}),
           {"cairn restore supernova 7 checkpoint/",
-           "id=$(srun cairn restore supernova restart /lustre/me/checkpoint)",
+           "id=$(srun cairn restore supernova restart /lustre/me/checkpoint --extra move)",
            "srun cairn restore supernova restart /local/scratch/checkpoint --per host",
            "cairn restore supernova newest copy/ --archive s3://checkpoints/lab"},
           restore};

@@ -22,6 +22,16 @@ std::optional<Version> open_base(const Arguments& arguments, const Run& run, con
   return std::nullopt;
 }
 
+void check_not_empty(const Arguments& arguments, const Run& run, const files::Save& share) {
+  if (!share.empty() || arguments.has("--allow-empty")) return;
+  const auto before = run.newest_fit();
+  if (!before || !share.has_data_in(run.open(*before))) return;
+  fail(Errc::invalid,
+       "{} has no data, and would displace version {} as the restart point; give --allow-empty if that is "
+       "meant",
+       quote(*arguments.text("DIR")), *before);
+}
+
 void save(const Arguments& arguments) {
   const std::optional<VersionId> version = new_version_of(arguments);
   const files::Member me = member_of(arguments);
@@ -32,12 +42,16 @@ void save(const Arguments& arguments) {
   files::Save share = with_progress("scanning " + printable(folder), [&] {
     const std::optional<Version> base = open_base(arguments, run, me.participant);
     if (base) options.base = base->id();
-    return files::Save(folder, arguments.all("--exclude"), me, base);
+    return files::Save(folder, arguments.all("--exclude"), me, base, tell);
   });
+  // Ranks with folders of their own can stop the others only once the version is open.
+  const bool same_for_all = me.per == files::Per::job;
+  if (same_for_all) check_not_empty(arguments, run, share);
   options.agreed = share.agreed();
   write_version(
       arguments, run,
       {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
+         if (!same_for_all) check_not_empty(arguments, run, share);
          share.write(transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); });
        }});
 }
@@ -53,6 +67,7 @@ Command save_command() {
                         {"DIR", "The folder to save. The ranks of mpirun or srun divide it among themselves"},
                         {"--base VERSION", "Send only what differs from this ID, newest or restart"},
                         {"--exclude PATTERN...", "Leave out the names or paths that match; may be repeated"},
+                        {"--allow-empty", "Save a folder with no data even after a version that has some"},
                         per_parameter}),
       {"cairn save supernova next checkpoint/ --step 7000",
        "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",

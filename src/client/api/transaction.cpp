@@ -1,3 +1,4 @@
+#include "client/tree/tree.hpp"
 #include "client/write/writer.hpp"
 #include "commit/validate.hpp"
 #include "format/array/box_key.hpp"
@@ -71,6 +72,8 @@ void Transaction::erase(std::string_view key) {
   commit::check_key(key);
   usable(writer_).erase_entry(format::block_key(key));
   writer_->erase_entry(format::extent_key(key, 0));
+  // It may be a saved file in pieces, which is gone without its first.
+  if (!files::is_reserved(key)) erase(files::pieces_of(key) + '0');
 }
 
 void Transaction::advance() { usable(writer_).advance(); }

@@ -1,4 +1,4 @@
-#include "files/tree.hpp"
+#include "client/tree/tree.hpp"
 
 #include <fmt/core.h>
 
@@ -6,7 +6,9 @@
 #include <charconv>
 
 #include "base/limits.hpp"
-#include "files/digest.hpp"
+#include "base/result.hpp"
+#include "base/text.hpp"
+#include "client/tree/digest.hpp"
 
 namespace cairn::files {
 namespace {
@@ -24,9 +26,55 @@ std::uint64_t Entry::size_of(std::uint64_t piece) const {
   return piece_bytes == 0 ? size : std::min(piece_bytes, size - offset_of(piece));
 }
 
+std::vector<Range> data_in(Range range, const Holes& holes) {
+  std::vector<Range> data;
+  std::uint64_t at = range.offset;
+  auto hole = holes.upper_bound(at);
+  if (hole != holes.begin()) --hole;
+  for (; hole != holes.end() && hole->first < range.end(); ++hole) {
+    if (hole->first > at) data.push_back({at, hole->first - at});
+    at = std::max(at, hole->first + hole->second);
+  }
+  if (at < range.end()) data.push_back({at, range.end() - at});
+  return data;
+}
+
+std::vector<Range> Entry::data_of(std::uint64_t piece) const {
+  return data_in({offset_of(piece), size_of(piece)}, holes);
+}
+
+std::uint64_t Entry::stored_size_of(std::uint64_t piece) const {
+  if (holes.empty()) return size_of(piece);
+  std::uint64_t total = 0;
+  for (const Range& range : data_of(piece)) total += range.size;
+  return total;
+}
+
+bool Entry::stored_under_path() const {
+  return was_put() || (piece_bytes == 0 && holes.empty() && can_be_key(path));
+}
+
 std::string Entry::key_of(std::uint64_t piece) const {
-  if (was_put() || (piece_bytes == 0 && path.size() <= limits::key_bytes && !is_reserved(path))) return path;
-  return pieces_of(path) + std::to_string(piece);
+  return stored_under_path() ? path : pieces_of(path) + std::to_string(piece);
+}
+
+std::vector<StoredRange> Entry::locate(Range range) const {
+  if (range.offset > size || range.size > size - range.offset) {
+    fail(Errc::invalid, "{} bytes from offset {} pass the end of {}, which has {} bytes", range.size,
+         range.offset, quote(path), size);
+  }
+  std::vector<StoredRange> found;
+  for (std::uint64_t piece = piece_bytes == 0 ? 0 : range.offset / piece_bytes;
+       piece < pieces() && offset_of(piece) < range.end(); ++piece) {
+    std::uint64_t skip = 0;
+    for (const Range& data : data_of(piece)) {
+      const std::uint64_t from = std::max(data.offset, range.offset);
+      const std::uint64_t to = std::min(data.end(), range.end());
+      if (from < to) found.push_back({{from, to - from}, piece, skip + from - data.offset});
+      skip += data.size;
+    }
+  }
+  return found;
 }
 
 std::string pieces_of(std::string_view path) { return fmt::format("{}{}/", piece_prefix, name_for(path)); }
@@ -36,6 +84,8 @@ std::string list_key(std::uint32_t rank) { return fmt::format("{}{}", list_prefi
 bool is_reserved(std::string_view key) {
   return key.starts_with(list_prefix) || key.starts_with(piece_prefix);
 }
+
+bool can_be_key(std::string_view path) { return path.size() <= limits::key_bytes && !is_reserved(path); }
 
 std::string folder_of_rank(std::uint32_t rank) { return fmt::format("{}{}", rank_prefix, rank); }
 

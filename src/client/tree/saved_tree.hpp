@@ -3,7 +3,8 @@
 
 #include <cairn/cairn.hpp>
 
-#include "files/tree.hpp"
+#include "base/buffer.hpp"
+#include "client/tree/tree.hpp"
 
 namespace cairn::files {
 
@@ -13,6 +14,7 @@ struct SavedTree {
   std::vector<Entry> entries;
   /// Pieces of no entry, as when a block was put in place of their file.
   std::vector<std::string> strays;
+  std::vector<Pattern> excluded;  ///< What the save left out.
   bool per_rank = false;
   std::uint32_t ranks = 0;  ///< How many saved it.
 };
@@ -24,23 +26,11 @@ bool holds_tree(const Version& version);
 /// version has digests. Throws Corrupt if a list names bytes that should be there and are not.
 SavedTree load_tree(const Version& version);
 
-/// Erases the pieces that `base` has of the files at these paths. Whoever puts or erases a path on a saved
-/// tree must, or the old file would still show wherever no block hides it.
-void erase_pieces(Transaction& transaction, const Version& base, const std::vector<std::string>& paths);
-
 /// The entry that holds a file's bytes under any of its names. Null for a folder or a symbolic link.
 const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry);
 
-using Sink = std::function<void(const void* data, std::size_t size)>;
-/// As Version::stream, whichever pieces the range is in.
-void stream_file(const Version& version, const Entry& file, std::uint64_t offset,
-                 std::optional<std::uint64_t> size, const Sink& sink);
-
-/// As Version::list and Version::stream, but a saved file is one block under each of its names, and the
-/// lists and pieces are not listed.
-void list_files(const Version& version, std::string_view prefix,
-                const std::function<void(const BlockInfo&)>& visit);
-void stream_file(const Version& version, const std::string& path, std::uint64_t offset,
-                 std::optional<std::uint64_t> size, const Sink& sink);
+using DataSink = std::function<void(std::uint64_t offset, ByteView bytes)>;
+/// Passes on a range of a file in order, but for its holes. Throws Invalid if the range passes the end.
+void stream_data(const Version& version, const Entry& file, Range range, const DataSink& sink);
 
 }  // namespace cairn::files

@@ -1,4 +1,4 @@
-#include "files/digest.hpp"
+#include "client/tree/digest.hpp"
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>

@@ -1,4 +1,4 @@
-#include "files/saved_tree.hpp"
+#include "client/tree/saved_tree.hpp"
 
 #include <algorithm>
 #include <deque>
@@ -69,7 +69,8 @@ std::vector<List> read_lists(const Version& version) {
   return lists;
 }
 
-/// Sorts the entries and keeps one for each path, with the digests of all. A block that was put comes first.
+/// Sorts the entries and keeps one for each path, with the digests and holes of all. A block that was put
+/// comes first.
 void merge_by_path(std::vector<Entry>& entries) {
   const auto order = [](const Entry& entry) {
     return std::pair(std::string_view(entry.path), !entry.was_put());
@@ -79,6 +80,7 @@ void merge_by_path(std::vector<Entry>& entries) {
   for (Entry& entry : entries) {
     if (kept > 0 && entries[kept - 1].path == entry.path) {
       entries[kept - 1].digests.merge(entry.digests);
+      if (!entries[kept - 1].was_put()) entries[kept - 1].holes.merge(entry.holes);
     } else if (Entry& place = entries[kept++]; &place != &entry) {
       place = std::move(entry);
     }
@@ -89,24 +91,25 @@ void merge_by_path(std::vector<Entry>& entries) {
 /// Takes a file's blocks out of `blocks`. Returns false if one is not there as the entry describes it.
 bool claim_blocks(const Entry& entry, Blocks& blocks) {
   for (std::uint64_t piece = 0; piece < entry.pieces(); ++piece) {
-    if (!blocks.take(entry.key_of(piece), entry.size_of(piece))) return false;
+    if (!blocks.take(entry.key_of(piece), entry.stored_size_of(piece))) return false;
   }
   return true;
 }
 
 }  // namespace
 
-bool holds_tree(const Version& version) { return version.stat(list_key(0)).has_value(); }
+bool holds_tree(const Version& version) { return version.stored().stat(list_key(0)).has_value(); }
 
 SavedTree load_tree(const Version& version) {
   std::optional<Blocks> blocks;
   std::vector<List> lists;
   Crew(2).for_each(2, [&](std::size_t job, unsigned) {
-    if (job == 0) lists = read_lists(version);
-    if (job == 1) blocks.emplace(version);
+    if (job == 0) lists = read_lists(version.stored());
+    if (job == 1) blocks.emplace(version.stored());
   });
   SavedTree tree{.per_rank = !lists.empty() && lists[0].per_rank,
                  .ranks = static_cast<std::uint32_t>(lists.size())};
+  if (!lists.empty()) tree.excluded = lists[0].excluded;
   const bool own = !lists.empty() && lists[0].version == version.id();
   if (own && tree.ranks != version.info().ranks)
     fail(Errc::corrupt, "version {} lacks the list of rank {}'s files", version.id(), tree.ranks);
@@ -120,7 +123,8 @@ SavedTree load_tree(const Version& version) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
     if (!own) entry.digests.clear();
-    const bool replaced = !own && entry.pieces() > 1 && blocks->contains(entry.path);
+    const bool replaced =
+        !own && !entry.stored_under_path() && can_be_key(entry.path) && blocks->contains(entry.path);
     if (!replaced && claim_blocks(entry, *blocks)) return false;
     if (own) fail(Errc::corrupt, "version {} lacks bytes of {}", version.id(), quote(entry.path));
     return true;
@@ -137,56 +141,29 @@ SavedTree load_tree(const Version& version) {
   return tree;
 }
 
-void erase_pieces(Transaction& transaction, const Version& base, const std::vector<std::string>& paths) {
-  if (!holds_tree(base)) return;
-  for (const std::string& path : paths)
-    base.list(pieces_of(path), [&](const BlockInfo& piece) { transaction.erase(piece.key); });
-}
-
 const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry) {
   const Entry* file = entry.kind == Kind::hard_link ? find(entries, entry.target) : &entry;
   return file != nullptr && file->kind == Kind::file ? file : nullptr;
 }
 
-void stream_file(const Version& version, const Entry& file, std::uint64_t offset,
-                 std::optional<std::uint64_t> size, const Sink& sink) {
-  if (offset > file.size || size > file.size - offset) {
-    fail(Errc::invalid, "{} bytes from offset {} pass the end of {}, which has {} bytes", size.value_or(0),
-         offset, quote(file.path), file.size);
+void stream_data(const Version& version, const Entry& file, Range range, const DataSink& sink) {
+  std::vector<StoredRange> all = file.locate(range);
+  for (auto next = all.begin(); next != all.end();) {
+    const StoredRange first = *next;
+    const StoredRange last = *std::prev(std::ranges::upper_bound(all, first.piece, {}, &StoredRange::piece));
+    const auto spread = [&](const void* data, std::size_t size) {
+      for (ByteView rest(static_cast<const std::byte*>(data), size); !rest.empty();) {
+        Range& open = next->range;
+        const std::size_t part = std::min<std::uint64_t>(rest.size(), open.size);
+        sink(open.offset, rest.first(part));
+        rest = rest.subspan(part);
+        open = {open.offset + part, open.size - part};
+        if (open.size == 0) ++next;
+      }
+    };
+    version.stored().stream(file.key_of(first.piece), first.skip, last.skip + last.range.size - first.skip,
+                            spread);
   }
-  for (const std::uint64_t end = size ? offset + *size : file.size; offset < end;) {
-    const std::uint64_t piece = file.piece_bytes == 0 ? 0 : offset / file.piece_bytes;
-    const std::uint64_t skip = offset - file.offset_of(piece);
-    const std::uint64_t length = std::min(end - offset, file.size_of(piece) - skip);
-    version.stream(file.key_of(piece), skip, length, sink);
-    offset += length;
-  }
-}
-
-void list_files(const Version& version, std::string_view prefix,
-                const std::function<void(const BlockInfo&)>& visit) {
-  if (!holds_tree(version)) return version.list(prefix, visit);
-  const SavedTree tree = load_tree(version);
-  for (const Entry& entry : tree.entries) {
-    const Entry* file = entry.path.starts_with(prefix) ? file_behind(tree.entries, entry) : nullptr;
-    if (file != nullptr)
-      visit(entry.was_put() ? *version.stat(entry.path) : BlockInfo{entry.path, file->size});
-  }
-}
-
-void stream_file(const Version& version, const std::string& path, std::uint64_t offset,
-                 std::optional<std::uint64_t> size, const Sink& sink) {
-  const bool is_key = !is_reserved(path) && path.size() <= limits::key_bytes && version.stat(path);
-  if (is_key || !holds_tree(version)) return version.stream(path, offset, size, sink);
-  const SavedTree tree = load_tree(version);
-  const Entry* entry = find(tree.entries, path);
-  if (entry == nullptr) return version.stream(path, offset, size, sink);
-  const Entry* file = file_behind(tree.entries, *entry);
-  if (file == nullptr) {
-    fail(Errc::not_found, "{} is a {} in version {}, so it has no bytes; cairn restore brings it back",
-         quote(path), entry->kind == Kind::folder ? "folder" : "link", version.id());
-  }
-  stream_file(version, *file, offset, size, sink);
 }
 
 }  // namespace cairn::files

@@ -24,6 +24,25 @@ struct Properties {
   std::uint32_t group = 0;
 };
 
+struct Range {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint64_t end() const { return offset + size; }
+  bool operator==(const Range&) const = default;
+};
+
+/// The size of each hole, by its offset.
+using Holes = std::map<std::uint64_t, std::uint64_t>;
+/// What is left of `range` between the holes, in order.
+std::vector<Range> data_in(Range range, const Holes& holes);
+
+/// A range of a file, which starts `skip` bytes into the block of a piece.
+struct StoredRange {
+  Range range;
+  std::uint64_t piece = 0;
+  std::uint64_t skip = 0;
+};
+
 struct Entry {
   std::string path;  ///< From the tree's top, which is "".
   Kind kind = Kind::file;
@@ -33,14 +52,28 @@ struct Entry {
   std::string target;             ///< A symbolic link's text, or the first path of a hard link's file.
   std::uint64_t piece_bytes = 0;  ///< 0 if the file is one piece.
   std::map<std::uint64_t, std::string> digests;  ///< By piece.
+  Holes holes;  ///< The blocks leave these out. None crosses the end of a piece.
 
   bool was_put() const { return kind == Kind::file && !properties; }
   /// How many blocks hold its bytes. Only a file has any.
   std::uint64_t pieces() const;
   std::uint64_t offset_of(std::uint64_t piece) const { return piece * piece_bytes; }
   std::uint64_t size_of(std::uint64_t piece) const;
-  /// The path itself, unless the file is in pieces or the path cannot be a key.
+  /// The ranges whose bytes, end to end, are the piece's block.
+  std::vector<Range> data_of(std::uint64_t piece) const;
+  std::uint64_t stored_size_of(std::uint64_t piece) const;
+  /// Whether the file is simply the block whose key is its path.
+  bool stored_under_path() const;
   std::string key_of(std::uint64_t piece) const;
+  /// Where the bytes of a range are, in order. The rest of it is holes. Throws Invalid if it passes the end.
+  std::vector<StoredRange> locate(Range range) const;
+};
+
+/// Selects paths of a tree.
+struct Pattern {
+  std::string glob;
+  bool from_top = false;  ///< It is matched with whole paths only, and not with their last names too.
+  bool folders_only = false;
 };
 
 /// What one rank saved. A file in pieces is in the list of each rank that saved one of them.
@@ -48,18 +81,22 @@ struct List {
   VersionId version = 0;  ///< Tells a version's own lists from those that it inherited.
   bool per_rank = false;  ///< The tree's top holds a folder for each rank that had one of its own.
   std::vector<Entry> entries;
+  std::vector<Pattern> excluded;  ///< In rank 0's list only.
 };
 
 constexpr std::string_view list_prefix = ".cairn/list/";
 constexpr std::string_view piece_prefix = ".cairn/piece/";
 /// How the folder's name starts in which a restore works.
 constexpr std::string_view staging_prefix = ".cairn-incomplete-";
+/// How the name of a folder starts into which a restore has moved what the version lacks.
+constexpr std::string_view extra_prefix = ".cairn-extra-";
 
 /// How the keys of a file's pieces start.
 std::string pieces_of(std::string_view path);
 std::string list_key(std::uint32_t rank);
 /// Whether the key is a list's or a piece's, rather than a path.
 bool is_reserved(std::string_view key);
+bool can_be_key(std::string_view path);
 
 /// Where a rank's own folder is in the tree.
 std::string folder_of_rank(std::uint32_t rank);

@@ -1,0 +1,159 @@
+#include "cli/input.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <spawn.h>
+#include <sys/vfs.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "base/result.hpp"
+#include "files/range_reader.hpp"
+
+namespace cairn::cli {
+namespace {
+
+/// The kernel's own files have sizes and times that say nothing of their contents.
+bool is_made_on_reading(const Descriptor& file) {
+  struct statfs system{};
+  return fstatfs(file.get(), &system) == 0 &&
+         (system.f_type == PROC_SUPER_MAGIC || system.f_type == SYSFS_MAGIC ||
+          system.f_type == CGROUP2_SUPER_MAGIC);
+}
+
+/// With these options, a failure in any part of a list or pipeline is the command's.
+pid_t start_shell(std::string command, const Descriptor& output) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
+  std::array<std::string, 3> shell{"bash", "-ceo", "pipefail"};
+  const std::array<char*, 5> words{shell[0].data(), shell[1].data(), shell[2].data(), command.data(),
+                                   nullptr};
+  pid_t child = 0;
+  const int error = posix_spawnp(&child, words[0], &files, &attributes, words.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) fail(Errc::io, "cannot start bash: {}", std::strerror(error));
+  return child;
+}
+
+}  // namespace
+
+Input Input::from_file(std::string key, std::string file) {
+  Input input;
+  input.key_ = std::move(key);
+  input.source_ = std::move(file);
+  const char* name = input.source_.c_str();
+  const bool standard = input.source_ == "-";
+  const auto check = [&](bool readable) {
+    if (!readable) fail(Errc::invalid, "cannot read '{}': {}", name, std::strerror(errno));
+  };
+  struct stat about{};
+  check((standard ? fstat(STDIN_FILENO, &about) : stat(name, &about)) == 0);
+  if (S_ISDIR(about.st_mode))
+    fail(Errc::invalid, "'{}' is a directory; name each file as KEY=FILE, or use cairn save", name);
+  // A named pipe is not opened, as its writer would notice.
+  if (S_ISFIFO(about.st_mode)) {
+    check(standard || access(name, R_OK) == 0);
+    return input;
+  }
+  const Descriptor opened(standard ? dup(STDIN_FILENO) : ::open(name, O_RDONLY));
+  check(static_cast<bool>(opened));
+  if (!S_ISREG(about.st_mode) || is_made_on_reading(opened)) return input;
+  input.stamp_ = files::stamp_of(about);
+  const std::uint64_t start = lseek(opened.get(), 0, SEEK_CUR);
+  if (start < input.stamp_->size) input.ranges_.push_back({start, input.stamp_->size - start});
+  return input;
+}
+
+Input Input::from_command(std::string key, std::string command) {
+  Input input;
+  input.key_ = std::move(key);
+  input.source_ = std::move(command);
+  input.is_command_ = true;
+  return input;
+}
+
+std::optional<std::uint64_t> Input::size() const {
+  if (!stamp_) return std::nullopt;
+  return ranges_.empty() ? 0 : ranges_.front().size;
+}
+
+Descriptor Input::open() const {
+  if (source_ == "-") return Descriptor(dup(STDIN_FILENO));
+  if (stamp_ && access(source_.c_str(), F_OK) != 0) fail_changed();
+  return open_file(source_, O_RDONLY);
+}
+
+void Input::fail_changed() const {
+  fail(Errc::aborted, "'{}' changed while it was being read; put it when nothing writes to it", source_);
+}
+
+void Input::check_stamp(const Descriptor& file) const {
+  struct stat about{};
+  if (fstat(file.get(), &about) != 0) fail_errno("cannot examine " + source_);
+  if (files::stamp_of(about) != stamp_) fail_changed();
+}
+
+void Input::send_stream(Transaction& transaction, const Descriptor& stream,
+                        const files::OnBytes& on_bytes) const {
+  transaction.put_stream(key_, [&](void* into, std::size_t capacity) {
+    const ssize_t count = TEMP_FAILURE_RETRY(read(stream.get(), into, capacity));
+    if (count < 0) fail_errno("cannot read " + source_);
+    on_bytes(count);
+    return static_cast<std::size_t>(count);
+  });
+}
+
+// If the put fails first, the command ends by SIGPIPE, as in a pipeline.
+void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes) const {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("cannot create a pipe");
+  const Descriptor output(ends[0]);
+  const pid_t child = start_shell(source_, Descriptor(ends[1]));
+  send_stream(transaction, output, on_bytes);
+  int status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0) fail_errno("cannot wait for " + source_);
+  if (WIFSIGNALED(status)) fail(Errc::aborted, "'{}' was ended by signal {}", source_, WTERMSIG(status));
+  if (status != 0) fail(Errc::aborted, "'{}' failed with exit code {}", source_, WEXITSTATUS(status));
+}
+
+void Input::send(Transaction& transaction, const files::OnBytes& on_bytes) {
+  if (is_command_) return send_output(transaction, on_bytes);
+  const Descriptor file = open();
+  if (!stamp_) return send_stream(transaction, file, on_bytes);
+  const bool stamp_suffices = files::stamp_shows_changes(file);
+  files::RangeReader reader(file, ranges_);
+  transaction.put_stream(key_, [&](void* into, std::size_t capacity) {
+    const std::size_t count = reader.read({static_cast<std::byte*>(into), capacity});
+    on_bytes(count);
+    return count;
+  });
+  if (!reader.complete()) fail_changed();
+  check_stamp(file);
+  if (!stamp_suffices) digest_ = reader.digest();
+}
+
+void Input::check_contents(Transaction& transaction) const {
+  if (!digest_) return;
+  const Descriptor file = open();
+  files::RangeReader reader(file, ranges_);
+  reader.skim([&] { transaction.advance(); });
+  if (reader.digest() != digest_) fail_changed();
+  check_stamp(file);
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,36 @@
+// Lets a version be read by the paths of its saved files, however they are stored.
+#pragma once
+
+#include <mutex>
+
+#include <cairn/cairn.hpp>
+#include "client/tree/tree.hpp"
+
+namespace cairn::files {
+
+/// Most files are the block whose key is their path. This knows the others: files in pieces or with holes,
+/// further names of hard links, and paths that cannot be keys. It loads them at the first need.
+class NamedFiles {
+ public:
+  using Files = std::map<std::string, Entry, std::less<>>;
+
+  /// `stored` shows the blocks as they are stored.
+  explicit NamedFiles(Version stored) : stored_(std::move(stored)) {}
+
+  /// By name. Null if the version holds no tree.
+  const Files* all();
+  /// Null unless it is one of those files.
+  const Entry* find(std::string_view path);
+
+  /// Does the requests, of which any may be for such a file.
+  void read(const std::vector<ReadRequest>& requests);
+  void read(const std::vector<BlockRequest>& requests);
+
+ private:
+  const Version stored_;
+  std::mutex mutex_;
+  bool loaded_ = false;
+  std::optional<Files> files_;
+};
+
+}  // namespace cairn::files

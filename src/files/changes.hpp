@@ -1,0 +1,46 @@
+// Tells whether a file has changed while it was being read.
+//
+// A stamp shows every write but one kind: a store into a page that a process has mapped, and has already
+// written to. Where that cannot be ruled out, the bytes must be read again and compared.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+
+#include "base/file.hpp"
+#include "client/tree/tree.hpp"
+
+namespace cairn::files {
+
+struct Stamp {
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  Time modified;
+  Time changed;
+  bool operator==(const Stamp&) const = default;
+};
+
+Time time_of(const timespec& time);
+Stamp stamp_of(const struct stat& about);
+
+/// Whether the kernel vouches that any change from now on will show in the stamp. `file` is open for reading.
+bool stamp_shows_changes(const Descriptor& file);
+
+/// The files that this host's processes have mapped for writing, as far as this user may see.
+class MappedFiles {
+ public:
+  MappedFiles();
+
+  bool may_contain(std::uint64_t inode) const { return by_inode_.contains(inode); }
+  bool contains(const struct stat& about, std::string_view path) const;
+
+ private:
+  struct Mapping {
+    dev_t device = 0;
+    std::string name;
+  };
+  std::multimap<std::uint64_t, Mapping> by_inode_;
+};
+
+}  // namespace cairn::files

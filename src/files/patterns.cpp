@@ -1,0 +1,80 @@
+#include "files/patterns.hpp"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+namespace cairn::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<Pattern> readings_of(const std::string& typed, const std::string& folder) {
+  const fs::path normal = fs::path(typed).lexically_normal();
+  const bool folders_only = !normal.has_filename();
+  const fs::path path = folders_only ? normal.parent_path() : normal;
+  std::vector<Pattern> readings{
+      {path.relative_path(), typed.starts_with("./") || path.is_absolute(), folders_only}};
+  // As the shell would complete it: the path from here, or from the root, to something in the folder.
+  if (!path.has_parent_path()) return readings;
+  std::error_code unresolved;
+  const fs::path whole = fs::absolute(path).lexically_normal();
+  const fs::path real = fs::weakly_canonical(whole.parent_path(), unresolved) / whole.filename();
+  const fs::path within = real.lexically_relative(fs::canonical(folder));
+  if (!within.empty() && *within.begin() != ".." && within != ".")
+    readings.push_back({within, true, folders_only});
+  return readings;
+}
+
+/// A * also matches slashes, so **/ needs care only where it stands for no folder at all.
+bool glob_matches(const std::string& glob, const std::string& text) {
+  std::vector<std::string> forms{glob};
+  for (std::size_t at = glob.size(); at-- > 0;) {
+    if (glob.compare(at, 3, "**/") != 0 || (at > 0 && glob[at - 1] != '/')) continue;
+    for (std::size_t i = forms.size(); i-- > 0;) forms.push_back(std::string(forms[i]).erase(at, 3));
+  }
+  return glob == text || std::ranges::any_of(forms, [&](const std::string& form) {
+           return fnmatch(form.c_str(), text.c_str(), 0) == 0;
+         });
+}
+
+bool is_folder_or_link(Folder& folder, const std::string& path) {
+  const auto about = folder.status(path);
+  return about && (S_ISDIR(about->st_mode) || S_ISLNK(about->st_mode));
+}
+
+}  // namespace
+
+Patterns::Patterns(const std::vector<std::string>& typed, const std::string& folder,
+                   std::vector<Pattern> others)
+    : patterns_(std::move(others)), typed_as_(patterns_.size()) {
+  for (const std::string& text : typed) {
+    used_[text] = false;
+    if (text.empty()) continue;
+    std::ranges::move(readings_of(text, folder), std::back_inserter(patterns_));
+    typed_as_.resize(patterns_.size(), text);
+  }
+}
+
+bool Patterns::match(Folder& folder, const std::string& path) {
+  bool any = false;
+  for (std::size_t i = 0; i < patterns_.size(); ++i) {
+    const auto& [glob, from_top, folders_only] = patterns_[i];
+    const bool by_name = !from_top && glob_matches(glob, name_in_parent(path));
+    // From the top, a lone name with a * in it stays there.
+    const bool too_deep = from_top && glob.find('/') == std::string::npos && !parent_of(path).empty();
+    if (!by_name && (too_deep || !glob_matches(glob, path))) continue;
+    if (!folders_only || is_folder_or_link(folder, path)) any = used_[typed_as_[i]] = true;
+  }
+  return any;
+}
+
+std::vector<std::string> Patterns::unused() const {
+  std::vector<std::string> unused;
+  for (const auto& [text, used] : used_) {
+    if (!used) unused.push_back(text);
+  }
+  return unused;
+}
+
+}  // namespace cairn::files
