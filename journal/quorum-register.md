@@ -80,3 +80,15 @@ A real cluster of 0.2.0 with 94,656 versions, at a load above 100, failed over i
 same newest version, `cairn bench` passed, and it then failed over in 1.3 s (1.1 to 1.4).
 
 The aim was half of the old 3,000 lines. It is about 2,300, of which the store and the hosts are 700, and the upgrade adds 1,200.
+
+## A recovery beside a living catalog
+
+The model left this open, and the independent check staged it: eight nodes, the five members cut off, and `recover` on the other three. With the archive in reach the
+old side acknowledged for 38 s more, and lost one version. Without it, all 103 that it acknowledged until the cut healed vanished, and status said healthy. 0.2.0 has the same design.
+
+| Cure | Verdict |
+|---|---|
+| A coordinator that misses three nodes commits only under a lease from the archive | Rests on clocks, and stops commits when a rack and the archive are down together. Not built |
+| `recover` refuses while three nodes may be running unheard | Built. A refused connection shows that a node is not running, and one that starts later is not steady, so it asks the archive. A host that is off looks like one that is cut off, so there the administrator must name it |
+
+A firewall that rejects connections, rather than dropping them, passes for a stopped node. So does a node that is wrongly named.

@@ -140,6 +140,7 @@ struct Recovered {
 struct Recover {
   static constexpr std::uint16_t type = 20;
   using Reply = Recovered;
+  std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
 };
 
 /// Replies with the places in the list of those that the node holds. They are all of one transaction.

@@ -1,5 +1,7 @@
 #include "net/tcp.hpp"
 
+#include "net/network.hpp"
+
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
@@ -284,6 +286,10 @@ std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept
   if (!loop.post([listener, listening] { listener->start(std::move(*listening)); }))
     fail(Errc::io, "{}: the network has stopped", what);
   return endpoint.port();
+}
+
+bool nobody_listens(const Status& failure) {
+  return failure.message.ends_with("cannot connect: " + error_code(asio::error::connection_refused).message());
 }
 
 }  // namespace cairn::net

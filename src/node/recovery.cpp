@@ -39,6 +39,21 @@ bool catalog_is_lost(Resources& node, catalog::Catalog& catalog, const RelayHost
   return true;
 }
 
+/// Three nodes that are only cut off or paused could be the old catalog, and go on acknowledging versions.
+void require_old_catalog_stopped(Resources& node, const std::set<NodeId>& stopped) {
+  std::vector<NodeId> unknown;
+  const auto replies = node.links().ask_all(protocol::GetStatus{}, {10s, 2s});
+  for (NodeId other = 0; other < replies.size(); ++other) {
+    const auto& reply = replies[other];
+    if (reply.code() == Errc::unavailable && !net::nobody_listens(reply.failure())) unknown.push_back(other);
+  }
+  if (std::cmp_less(std::ranges::count_if(unknown, [&](NodeId other) { return !stopped.contains(other); }), catalog::quorum)) return;
+  fail(Errc::refused,
+       "nodes {} are silent, and may still be serving; a recovery would lose all that they acknowledge. Reconnect "
+       "them, or make sure that they are off and run `cairn recover --yes --stopped {}`",
+       fmt::join(unknown, ", "), fmt::join(unknown, " --stopped "));
+}
+
 void replace_catalog(Resources& node, catalog::Catalog& catalog) {
   const Incarnation next = reserve_next_incarnation(*node.archive, catalog.status().incarnation, node.stop());
   spdlog::warn("replacing the catalog with incarnation {}", next);
@@ -54,10 +69,13 @@ void replace_catalog(Resources& node, catalog::Catalog& catalog) {
 
 }  // namespace
 
-protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
+protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay, const std::set<NodeId>& stopped) {
   if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
   RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, catalog, relay)};
-  if (report.rebuilt_catalog) replace_catalog(node, catalog);
+  if (report.rebuilt_catalog) {
+ require_old_catalog_stopped(node, stopped);
+ replace_catalog(node, catalog);
+}
 
   const client::Patience patience{catalog_wait, node.stop()};
   auto lost = lose_unreadable(node, patience);
@@ -67,10 +85,8 @@ protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const Re
     report.log_gap = health.log.founded_over_gap;
     report.unknown =
         "the old catalog is gone, so it is not known what the archive had yet to receive. Later versions, "
-        "pins, "
-        "unfit marks and prunes may be missing without being listed; check each run with `cairn ls` before "
-        "you "
-        "restart or prune. Retention rules are gone too; set them again with `cairn retain`";
+        "pins, unfit marks and prunes may be missing without being listed; check each run with `cairn ls` "
+        "before you restart or prune. Retention rules are gone too; set them again with `cairn retain`";
   }
   return {std::move(report), std::move(lost)};
 }

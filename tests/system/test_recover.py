@@ -17,6 +17,29 @@ def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
         check(cluster, "r", 1, MiB)
 
 
+def test_recover_does_not_replace_a_catalog_that_may_be_running(start: Start) -> None:
+    cluster = start("--nodes", 8, "--capacity", "256MiB")
+    with drain_held(cluster):
+        put(cluster, "r", 1, MiB)
+        with cluster.paused(0, 1, 2, 3, 4):
+            assert "0, 1, 2, 3, 4 are silent" in cluster.run("recover", "--yes", code=REFUSED).err
+        check(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    with cluster.paused(0, 1, 2, 3, 4):
+        cluster.run("recover", "--yes", *(word for node in range(5) for word in ("--stopped", node)))
+        cluster.kill(0, 1, 2, 3, 4)
+    check(cluster, "r", 1, MiB)
+
+
+def test_nodes_whose_hosts_refuse_connections_need_not_be_named(start: Start) -> None:
+    cluster = start("--nodes", 8, "--capacity", "256MiB")
+    put(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    cluster.kill(0, 1, 2, 3, 4)
+    assert cluster.json("recover", "--yes")["rebuilt_catalog"]
+    check(cluster, "r", 1, MiB)
+
+
 def test_the_whole_buffer_is_lost_twice(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB)
     put(cluster, "other", 5, 100)

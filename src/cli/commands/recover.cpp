@@ -2,6 +2,7 @@
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
+#include "client/recover.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -14,8 +15,10 @@ void recover(const Arguments& arguments) {
          "First bring back every node that can return, then add --yes");
   }
   const TimeLimit limit(arguments.timeout(), "the recovery has not finished; it is safe to run it again");
-  const Store store = connect(arguments);
-  const RecoverReport report = with_progress("recovering", [&] { return store.recover(); });
+  std::set<NodeId> stopped;
+  for (const std::string& word : arguments.all("--stopped")) stopped.insert(*Arguments({{"--stopped", {word}}}).small_number("--stopped"));
+  client::Session session(load_client_config(arguments.config_file()), 1);
+  const RecoverReport report = with_progress("recovering", [&] { return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped); });
   if (!report.log_gap.empty()) {
     tell(
         fmt::format("{}. Versions that only those entries recorded are gone. Older ones that remain are "
@@ -47,6 +50,7 @@ Command recover_command() {
   return {"recover",
           "Accept a loss, and continue from what is left and the archive",
           {{"--yes", "Agree that versions which cannot be read are lost"},
+           {"--stopped NODE...", "A silent node that you know to be off, not just cut off"},
            json_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
           {"cairn recover --yes"},

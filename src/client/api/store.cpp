@@ -1,9 +1,8 @@
 #include <cstdlib>
 
-#include "base/interrupt.hpp"
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/protocol.hpp"
+#include "client/recover.hpp"
 #include "client/status.hpp"
 #include "commit/validate.hpp"
 
@@ -50,23 +49,7 @@ ClusterStatus Store::status(const StatusOptions& options) const {
 }
 
 RecoverReport Store::recover() const {
-  context_->session.require_cluster("recovering");
-  // Two recoveries at once would fight, so every client tries the nodes in the same order.
-  client::Links& links = context_->session.links;
-  client::Retry retry(context_->patience());
-  for (NodeId node = 0;; node = (node + 1) % links.size()) {
-    if (links.book().at(node).retired()) continue;
-    auto reply = await(links.start(node, client::Lane::small, protocol::Recover{}, {Millis::max(), 2s}));
-    if (!reply.ok()) {
-      retry.again(reply.failure());
-      continue;
-    }
-    auto [report, lost] = std::move(reply.value());
-    for (const auto& [run, versions] : lost) {
-      for (const VersionId version : versions) report.lost.emplace_back(run, version);
-    }
-    return report;
-  }
+  return client::recover(context_->session, context_->patience());
 }
 
 }  // namespace cairn
