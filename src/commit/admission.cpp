@@ -5,6 +5,17 @@
 #include "commit/validate.hpp"
 
 namespace cairn::commit {
+namespace {
+
+Status check_base_is_fit(const Ledger& ledger, const Report& report) {
+  const auto base = report.writing->options.base;
+  if (!base || !ledger.at(ledger.run(report.run).readable.at(*base)).unfit) return {};
+  return failure(Errc::refused,
+                 "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
+                 *base, quote(report.run));
+}
+
+}  // namespace
 
 void Admission::consider(Party& party) {
   const Report& report = party.report;
@@ -49,12 +60,18 @@ void Admission::consider(Party& party) {
 
   // These checks come before the claim, so that a refused begin fences no one.
   if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
+  const Status unfit = check_base_is_fit(state_.ledger, report);
+  if (!unfit.ok() && writing.ranks == 1) return refuse(party, unfit);
   if (!claim(party)) return;
   const auto& open = ledger.run(report.run).open;
   if (const auto old = open.find(writing.version); old != open.end()) {
     versions_.abort(old->second, Errc::aborted, fmt::format("attempt {} replaced it", writing.attempt));
   }
-  versions_.update(party, versions_.open(report));
+  const TxnId txn = versions_.open(report);
+  if (unfit.ok()) return versions_.update(party, txn);
+  // A mark can be taken back before the other ranks come, so the refusal is recorded for them.
+  versions_.abort(txn, unfit.code, unfit.message + ", and use a higher attempt");
+  state_.parties.tell(party, final_verdict(state_, ledger.at(txn)));
 }
 
 void Admission::reconsider() {
@@ -99,11 +116,6 @@ Status Admission::check_new_version(const Report& report) const {
   if (writing.options.base && !run.readable.contains(*writing.options.base)) {
     return failure(Errc::not_found, "run {} has no committed version {} to be the base of version {}",
                    quote(report.run), *writing.options.base, writing.version);
-  }
-  if (const auto base = writing.options.base; base && state_.ledger.at(run.readable.at(*base)).unfit) {
-    return failure(Errc::refused,
-                   "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
-                   *base, quote(report.run));
   }
   if (versions_.all().size() >= limits::open_versions) {
     return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",

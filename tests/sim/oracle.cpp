@@ -125,6 +125,10 @@ void Oracle::take_record(Book& book, const Record& record) {
     if (names_flaw(record.txn, record.ending.message)) {
       ++world_.counts["aborts for a flaw"];
       aborted_for_flaw_.insert(record.txn);
+    } else if (record.ending.code == Errc::refused) {
+      ++world_.counts["attempts refused for an unfit base"];
+      demand(record.base && once_unfit_.contains({record.run, record.base->version}),
+             "its base was never unfit, and {}", record.ending.message);
     } else {
       demand(!world_.plan.single_failure, "one node failed, and {}", record.ending.message);
     }
