@@ -29,14 +29,6 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   return *version;
 }
 
-// Exit code 3 tells a script to start afresh, which it must not do because a prune took this version.
-Version restore_picked(const Arguments& arguments, const std::function<Version()>& restore) try {
-  return restore();
-} catch (const NotFound& gone) {
-  if (arguments.text("VERSION") != "restart") throw;
-  fail(Errc::unavailable, "{}; it went during the restore, so run that again", gone.what());
-}
-
 files::RestoreOptions restore_options(const Arguments& arguments) {
   const std::map<std::string, files::Extra> choices{
       {"refuse", files::Extra::refuse}, {"move", files::Extra::move}, {"keep", files::Extra::keep}};
@@ -46,18 +38,13 @@ files::RestoreOptions restore_options(const Arguments& arguments) {
           arguments.all("--keep")};
 }
 
-void restore(const Arguments& arguments) {
-  const files::Member me = member_of(arguments);
-  const files::RestoreOptions options = restore_options(arguments);
-  const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
-  const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
+void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
+                  const files::RestoreOptions& options) {
   const std::string folder = *arguments.text("DIR");
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
-  const Version picked = pick(arguments, run, me);
-  const Version version = restore_picked(arguments, [&] {
-    return files::restore(
-        run, picked, folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
-  });
+  const Version version = files::restore(
+      run, pick(arguments, run, me), folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); },
+      tell);
   progress.reset();
   if (me.participant.rank != 0) return;
   std::size_t arrays = 0;
@@ -67,6 +54,20 @@ void restore(const Arguments& arguments) {
   Json json = json_of(version.info());
   json.erase("buffered");
   print_json(json);
+}
+
+void restore(const Arguments& arguments) {
+  const files::Member me = member_of(arguments);
+  const files::RestoreOptions options = restore_options(arguments);
+  const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
+  const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
+  try {
+    restore_from(run, arguments, me, options);
+  } catch (const NotFound& gone) {
+    // Exit code 3 tells a script to start afresh, which it must not do because a prune took one version.
+    if (arguments.text("VERSION") != "restart" || !run.newest()) throw;
+    fail(Errc::unavailable, "{}\nThe version went during the restore, so run that again", gone.what());
+  }
 }
 
 }  // namespace
