@@ -167,6 +167,19 @@ def test_skew_excuses_only_what_it_could_explain() -> None:
     assert check(calls, skew_s=0.4) and not check(calls, skew_s=0.6)
 
 
+def test_only_an_unconfirmed_mark_may_spread_to_later_heirs() -> None:
+    def rules(error: str | None) -> set[str]:
+        calls = [*(each for version in (1, 2, 3, 4) for each in saved(10 * version, version, run="m")),
+                 call(23, "mark", 2, mark="unfit", error=error, run="m"),
+                 call(29, "begin", 3, base=2, run="m"), call(39, "begin", 4, base=3, run="m"),
+                 call(60, "open", 4, info(4, base=3, unfit=True), run="m"),
+                 call(61, "restart", result=info(1), job="b", run="m")]
+        return {violation.rule for violation in check(GOOD + calls)}
+
+    assert rules("killed") == set()
+    assert rules(None) >= {"labels_are_exact", "newest_never_goes_back"}
+
+
 def test_outages_excuse_errors_but_not_wrong_answers() -> None:
     assert not check(GOOD + BAD["a failed read"][1], outages=True)
     assert check(GOOD + BAD["a committed version denied"][1], outages=True)

@@ -54,7 +54,8 @@ def prunes_take_what_they_should(facts: Facts) -> Findings:
     for run, prune in facts.first_prune.items():
         ids = sorted(txn.version for txn in kept if txn.run == run)
         picks = [call.result["version"] for call in facts.of("restart") if call.result and call.run == run]
-        fit = [version for version in ids if (run, version, "unfit") not in facts.marks]
+        fit = [version for version in ids
+               if (run, version, "unfit") not in facts.marks and not facts.late_unfit_marks[run, version]]
         last = fit[-prune.args["keep_last"]:]
         oldest = last[0] if len(last) == prune.args["keep_last"] else 0
         spared = {*(version for version in ids if version >= oldest), *picks[-1:]}

@@ -63,6 +63,7 @@ class Facts:
         self.visible: dict[str, dict[int, Call]] = defaultdict(dict)
         for call in sorted(calls, key=lambda call: call.end):
             self.learn(call)
+        self.late_unfit_marks = self.spread_late_marks()
         self.origins = self.inherit()
         self.contents = {txn: {key: put.result[key] for key, put in origins.items()}
                          for txn, origins in self.origins.items()}
@@ -113,7 +114,19 @@ class Facts:
         return origins
 
     def may_be_marked(self, run: str, version: int, mark: str, by: Call) -> bool:
-        return (call := self.marks.get((run, version, mark))) is not None and not self.before(by, call)
+        calls = [self.marks.get((run, version, mark))]
+        if mark == "unfit":
+            calls += self.late_unfit_marks[run, version]
+        return any(call and not self.before(by, call) for call in calls)
+
+    def spread_late_marks(self) -> dict[tuple[str, int], list[Call]]:
+        """A mark that was never confirmed may arrive once its version has heirs, and goes to them too."""
+        spread: dict[tuple[str, int], list[Call]] = defaultdict(list)
+        for txn in sorted(self.bases.keys() - self.aborted.keys()):
+            mark = self.marks.get((txn.run, self.bases[txn], "unfit"))
+            late = [mark] if mark and not mark.ok else []
+            spread[txn.run, txn.version] += spread[txn.run, self.bases[txn]] + late
+        return spread
 
     def may_be_pruned(self, run: str, version: int, by: Call) -> bool:
         """Whether the rule allowed that before the call ended. Only the newest version is ever pinned."""
