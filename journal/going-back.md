@@ -27,8 +27,10 @@ A command remembers nothing, so under a reused token it cannot tell an aborted a
 decides: an attempt with another step is passed over, and one with the same step, or none, aborts the asker as it would with an explicit ID.
 
 The first sketch stopped there, and it could mix two steps: a rank whose call failed would fill in the open version with its next
-checkpoint. So the step is also an agreed fact, and without a step the count of calls is. The price is that ranks with no step, which
-have made different numbers of calls, abort every version until the job is launched again. Commands with no step have no such guard, as their count is always one.
+checkpoint. So the step is also an agreed fact.
+
+Without a step, the count of calls was the agreed fact at first (76b5d13). That was wrong: a command's count is always one, and a rank of a
+program that skips a call altogether has the count of the checkpoint that it skipped. Nothing but the step names a checkpoint, so several ranks must give it.
 
 ## The fit line
 
@@ -36,6 +38,9 @@ have made different numbers of calls, abort every version until the job is launc
 - **Keep-last** counts fit versions, and keeps the unfit ones among them. Deleting those would have made a mark, which can be taken
   back, into a deletion under a standing rule, and an upgrade would have deleted what the old release kept.
 - **A mark goes to the heirs,** in the coordinator, since a library call cannot print a notice. An heir that is still open commits as unfit. Aborting it would lose data.
+- **Several ranks that are refused an unfit base leave an aborted attempt.** At first the refusal left no trace. When the mark was taken back between two ranks,
+  the later one waited for its deadline, in 37 of 37,500 simulated seeds. A list of refused ranks in memory would not outlive a failover. The price is that
+  this refusal claims the run, and a retry needs a higher attempt. A missing base and the limit on open versions still leave no trace, since released programs may simply try again.
 - **`put` refuses an unfit base, and `save` leaves it out and says so.** A save holds exactly the folder, so refusing would only cost a checkpoint.
 
 ## A new retention rule

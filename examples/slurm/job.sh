@@ -24,9 +24,14 @@ absent() { (($1 == 3)) || exit "$1"; }
 dir=$(mktemp -d "$PWD/state.XXXXXX")
 srun cairn restore "$run" restart "$dir" || absent $?
 
+# The count of legs serves as the step, and is saved with the program's files.
+leg=0
+[[ ! -e $dir/.leg ]] || leg=$(<"$dir/.leg")
+
 until [[ -e $dir/finished ]]; do
   srun "$@" "$dir"
-  srun cairn save "$run" next "$dir" --base restart
+  echo $((++leg)) >"$dir/.leg"
+  srun cairn save "$run" next "$dir" --step "$leg" --base restart
   if $warned; then break; fi
 done
 

@@ -227,6 +227,7 @@ typedef struct cairn_write_stats {
 } cairn_write_stats;
 
 /// Begins the job's next version, under an ID that the store gives to all its ranks.
+/// Several ranks must give the step.
 CAIRN_API cairn_code cairn_begin_next(const cairn_run* run, const cairn_participant* me,
                                       const cairn_write_options* options, cairn_transaction** transaction);
 CAIRN_API cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64_t* id);

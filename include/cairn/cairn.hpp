@@ -202,7 +202,7 @@ class CAIRN_API Run {
   const std::string& name() const;
 
   /// Claims the run and begins the job's next version, under an ID that the store gives to all its ranks.
-  /// Every rank makes the same calls with the same step, or the version is aborted. Throws Refused if another
+  /// Several ranks must give the step, and those that differ never share a version. Throws Refused if another
   /// job has the run.
   Transaction begin_next(const Participant& me = {}, WriteOptions options = {}) const;
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.

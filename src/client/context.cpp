@@ -80,16 +80,14 @@ void Context::count_restart(const std::string& run, const std::string& job) {
   ++restart_rounds_[{run, job}];
 }
 
-Context::Begun Context::count_next(const std::string& run, const Participant& me) {
+VersionId Context::highest_begun(const std::string& run, const Participant& me) {
   const std::lock_guard lock(mutex_);
-  Begun& begun = begun_[{run, me.job, me.rank, me.ranks}];
-  ++begun.next_calls;
-  return begun;
+  return begun_[{run, me.job, me.rank, me.ranks}];
 }
 
 void Context::note_begun(const std::string& run, const Participant& me, VersionId version) {
   const std::lock_guard lock(mutex_);
-  VersionId& highest = begun_[{run, me.job, me.rank, me.ranks}].highest;
+  VersionId& highest = begun_[{run, me.job, me.rank, me.ranks}];
   highest = std::max(highest, version);
 }
 

@@ -27,13 +27,8 @@ class Context : public std::enable_shared_from_this<Context> {
   std::uint32_t restart_round(const std::string& run, const std::string& job);
   void count_restart(const std::string& run, const std::string& job);
 
-  /// What one rank has begun in a run through this Store.
-  struct Begun {
-    VersionId highest = 0;
-    std::uint64_t next_calls = 0;  ///< Of Run::begin_next.
-  };
-  /// Notes that the rank asks for its next ID.
-  Begun count_next(const std::string& run, const Participant& me);
+  /// The highest ID that this rank has begun in the run through this Store, or 0.
+  VersionId highest_begun(const std::string& run, const Participant& me);
   void note_begun(const std::string& run, const Participant& me, VersionId version);
 
   const StoreOptions options;
@@ -54,7 +49,7 @@ class Context : public std::enable_shared_from_this<Context> {
   std::vector<std::shared_ptr<Writer>> writers_;
   std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;
   /// By run, job, rank and rank count.
-  std::map<std::tuple<std::string, std::string, std::uint32_t, std::uint32_t>, Begun> begun_;
+  std::map<std::tuple<std::string, std::string, std::uint32_t, std::uint32_t>, VersionId> begun_;
 };
 
 }  // namespace cairn::client

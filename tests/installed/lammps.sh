@@ -49,3 +49,9 @@ cairn mark melt newest unfit
 (cd wider && LAUNCH="launch 3" ../example/run.sh melt $((last + leg)) $leg)
 cairn get melt newest restart.2 | cmp - wider/state/restart.2
 grep "on 3 procs for $leg steps with 2048 atoms" wider/log.$((last + leg))
+
+# It goes back in a used folder, which has a file of a third rank that the fit version lacks.
+for version in $((saved + 2)) $((saved + 3)); do cairn mark melt "$version" unfit; done
+(cd wider && ../example/run.sh melt $last $leg)
+cairn restore melt newest again
+diff -r reference/state again

@@ -62,5 +62,6 @@ echo "== It runs a leg again after a mark, and stops if every version is unfit"
 cairn mark batch 5 unfit
 exits 0 env START=3 SLURM_JOB_ID=79 ./job.sh batch simulate
 cairn ls batch | grep -E '^ *6 +persisted'
+[[ $(cairn get batch 6 .leg) == 5 ]]
 cairn mark batch 1 unfit
 exits 7 env START=4 SLURM_JOB_ID=80 ./job.sh batch simulate

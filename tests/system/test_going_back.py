@@ -2,11 +2,14 @@
 
 import json
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import ABORTED, NOT_FOUND, REFUSED, Start, block, info, job_of, put, succeed, wait_state
+from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, content, info,
+                     job_of, put, put_cold, succeed, wait_state)
+from test_prune import archived_bytes
 
 
 def ids(cluster: Cluster, run: str) -> list[int]:
@@ -75,6 +78,24 @@ def test_a_rank_that_missed_a_version_does_not_fill_it_in(shared: Cluster, run: 
     shared.run("abort", run, 1)
     waiting.finish(ABORTED)
     assert finish_next(shared, run, 20, ahead, start_next(shared, run, 0, 20)) == 2
+
+
+def test_several_ranks_must_name_their_checkpoint(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for command in (("put", run, "next"), ("save", run, "next", folder_with_a_file(tmp_path))):
+        refused = shared.run(*command, "--ranks", 2, "--job", "job", "--deadline", "200ms", code=INVALID)
+        assert "--step" in refused.err
+    shared.run("ls", run, code=NOT_FOUND)
+
+
+def test_all_ranks_are_refused_a_base_that_was_unfit_for_one(shared: Cluster, run: str) -> None:
+    put(shared, run, 1, 100)
+    shared.run("mark", run, 1, "unfit")
+    first = start_next(shared, run, 0, 20, "--base", 1).finish(REFUSED)
+    shared.run("mark", run, 1, "fit")
+    second = start_next(shared, run, 1, 20, "--base", 1, "--deadline", "2s").finish(REFUSED)
+    assert "is unfit" in first.err and first.err == second.err
+    finish_next(shared, run, 20,
+                *(start_next(shared, run, rank, 20, "--base", 1, "--attempt", 1) for rank in (0, 1)))
 
 
 def test_a_higher_attempt_writes_the_same_step_again(shared: Cluster, run: str) -> None:
@@ -181,6 +202,43 @@ def test_looking_leaves_the_run_to_its_job_and_gives_one_version(cluster: Cluste
         succeed(live.step("restart"))
         assert look(0, "--attempt", 1) == b"second"
     save(b"third")
+
+
+def test_a_rank_is_refused_its_jobs_version_after_a_prune(shared: Cluster, run: str, tmp_path: Path) -> None:
+    job = ("--per", "rank", "--ranks", 2, "--job", "looker")
+    write(shared, run, 1)
+    shared.run("restore", run, "restart", tmp_path / "0", "--rank", 0, *job)
+    write(shared, run, 2)
+    assert shared.json("prune", run, "--keep-last", 1)["pruned"] == [1]
+    late = shared.run("restore", run, "restart", tmp_path / "1", "--rank", 1, *job, code=REFUSED)
+    assert "no longer the newest" in late.err and not (tmp_path / "1").exists()
+
+
+def test_a_prune_during_a_restore_leaves_the_folder_as_it_was(cluster: Cluster, tmp_path: Path) -> None:
+    def held() -> dict[str, bytes]:
+        return {file.name: file.read_bytes() for file in folder.glob("[!.]*")}
+
+    folder = tmp_path / "state"
+    folder.mkdir()
+    (folder / "data").write_bytes(b"before")
+    put_cold(cluster, "r", 1, 64 * MiB)
+    restore = cluster.spawn("restore", "r", "restart", folder)
+    while restore.running and not any(folder.glob(".cairn-incomplete-*")):
+        pass
+    restore.process.send_signal(signal.SIGSTOP)
+    try:
+        write(cluster, "r", 2)
+        assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]
+        wait_for("the sweep", lambda: archived_bytes(cluster) < 32 * MiB)
+    finally:
+        restore.process.send_signal(signal.SIGCONT)
+    if restore.finish(None).code == 0:  # It had read everything before it was stopped.
+        assert held() == {"data": content("r", 1, 64 * MiB)}
+    else:
+        assert restore.code == UNAVAILABLE and "pruned" in restore.err
+        assert held() == {"data": b"before"}
+    assert cluster.run("restore", "r", "restart", folder).text == "2\n"
+    assert list(folder.iterdir()) == [folder / "data"] and held() == {"data": content("r", 2, 100)}
 
 
 def test_recover_says_what_it_cannot_know(start: Start) -> None:

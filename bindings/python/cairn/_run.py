@@ -34,7 +34,7 @@ class Run:
                    room_wait: float | None = 3600) -> Transaction:
         """As begin, under an ID that the store gives to all ranks of the job. It is the transaction's `id`.
 
-        Every rank makes the same calls with the same step, or the version is aborted.
+        Several ranks must give the step, and those that differ never share a version.
         """
         native = self._native.begin(None, _participant(me), deadline, when_full, room_wait,
                                     dict(attributes or {}), step, time, base, dict(agreed or {}))

@@ -84,7 +84,7 @@ Command put_command() {
            "cairn put supernova next --command 'state.tar=tar c state'",
            "cairn put supernova next density=rho.bin --base restart --erase tracers",
            "cairn put supernova 10 part/1=p1.bin --rank 1 --ranks 4 --job launch-12",
-           "srun sh -c 'cairn put supernova next part/$SLURM_PROCID=restart.$SLURM_PROCID'"},
+           "srun sh -c 'cairn put supernova next part/$SLURM_PROCID=restart.$SLURM_PROCID --step 7000'"},
           put};
 }
 

@@ -71,8 +71,8 @@ Command save_command() {
                         per_parameter}),
       {"cairn save supernova next checkpoint/ --step 7000",
        "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",
-       "srun cairn save supernova next /lustre/me/checkpoint",
-       "srun cairn save supernova next /local/scratch/checkpoint --per host"},
+       "srun cairn save supernova next /lustre/me/checkpoint --step 7000",
+       "srun cairn save supernova next /local/scratch/checkpoint --step 7000 --per host"},
       save};
 }
 

@@ -89,15 +89,16 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
   client::Context& context = *handle_->context;
   context.session.require_cluster("writing a version");
   const Participant me = completed(context, given);
+  // Only the step tells one checkpoint from another: a rank that skipped one would fill it in with its next.
+  if (me.ranks > 1 && !options.step) {
+    fail(Errc::invalid,
+         "several ranks must give the step (--step in a command) when the store chooses the ID, so that it "
+         "cannot mix two checkpoints");
+  }
+  if (options.step) options.agreed["the step"] = std::to_string(*options.step);
   std::unique_lock lone(handle_->lone_begin, std::defer_lock);
   if (me.ranks == 1) lone.lock();
-  const auto [highest, calls] = context.count_next(name(), me);
-  // A rank that has missed a version must not fill in that one with the data of its next.
-  if (options.step) {
-    options.agreed["the step"] = std::to_string(*options.step);
-  } else {
-    options.agreed["how many versions they have begun, and give no step"] = std::to_string(calls);
-  }
+  const VersionId highest = context.highest_begun(name(), me);
   take_run(*handle_, me);
   return begin(
       context.ask(query::NextId{name(), me.job, me.attempt, me.ranks, options.step, highest}).next_id, me,
