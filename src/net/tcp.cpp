@@ -289,7 +289,8 @@ std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept
 }
 
 bool nobody_listens(const Status& failure) {
-  return failure.message.ends_with("cannot connect: " + error_code(asio::error::connection_refused).message());
+  return failure.message.ends_with("cannot connect: " +
+                                   error_code(asio::error::connection_refused).message());
 }
 
 }  // namespace cairn::net

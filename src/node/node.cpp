@@ -38,7 +38,9 @@ class Node {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
-    serve_on<Recover>(recoveries_, router_, [this](const Recover& request) { return recover(node_, catalog_, relay_, request.stopped); });
+    serve_on<Recover>(recoveries_, router_, [this](const Recover& request) {
+      return recover(node_, catalog_, relay_, request.stopped);
+    });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
   }
 

@@ -47,9 +47,12 @@ void require_old_catalog_stopped(Resources& node, const std::set<NodeId>& stoppe
     const auto& reply = replies[other];
     if (reply.code() == Errc::unavailable && !net::nobody_listens(reply.failure())) unknown.push_back(other);
   }
-  if (std::cmp_less(std::ranges::count_if(unknown, [&](NodeId other) { return !stopped.contains(other); }), catalog::quorum)) return;
+  if (std::cmp_less(std::ranges::count_if(unknown, [&](NodeId other) { return !stopped.contains(other); }),
+                    catalog::quorum))
+    return;
   fail(Errc::refused,
-       "nodes {} are silent, and may still be serving; a recovery would lose all that they acknowledge. Reconnect "
+       "nodes {} are silent, and may still be serving; a recovery would lose all that they acknowledge. "
+       "Reconnect "
        "them, or make sure that they are off and run `cairn recover --yes --stopped {}`",
        fmt::join(unknown, ", "), fmt::join(unknown, " --stopped "));
 }
@@ -69,13 +72,14 @@ void replace_catalog(Resources& node, catalog::Catalog& catalog) {
 
 }  // namespace
 
-protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay, const std::set<NodeId>& stopped) {
+protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay,
+                            const std::set<NodeId>& stopped) {
   if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
   RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, catalog, relay)};
   if (report.rebuilt_catalog) {
- require_old_catalog_stopped(node, stopped);
- replace_catalog(node, catalog);
-}
+    require_old_catalog_stopped(node, stopped);
+    replace_catalog(node, catalog);
+  }
 
   const client::Patience patience{catalog_wait, node.stop()};
   auto lost = lose_unreadable(node, patience);

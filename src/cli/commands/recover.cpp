@@ -1,8 +1,8 @@
+#include "client/recover.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
-#include "client/recover.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -16,9 +16,12 @@ void recover(const Arguments& arguments) {
   }
   const TimeLimit limit(arguments.timeout(), "the recovery has not finished; it is safe to run it again");
   std::set<NodeId> stopped;
-  for (const std::string& word : arguments.all("--stopped")) stopped.insert(*Arguments({{"--stopped", {word}}}).small_number("--stopped"));
+  for (const std::string& word : arguments.all("--stopped"))
+    stopped.insert(*Arguments({{"--stopped", {word}}}).small_number("--stopped"));
   client::Session session(load_client_config(arguments.config_file()), 1);
-  const RecoverReport report = with_progress("recovering", [&] { return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped); });
+  const RecoverReport report = with_progress("recovering", [&] {
+    return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped);
+  });
   if (!report.log_gap.empty()) {
     tell(
         fmt::format("{}. Versions that only those entries recorded are gone. Older ones that remain are "

@@ -48,8 +48,6 @@ ClusterStatus Store::status(const StatusOptions& options) const {
   return client::survey_cluster(context_->session, options);
 }
 
-RecoverReport Store::recover() const {
-  return client::recover(context_->session, context_->patience());
-}
+RecoverReport Store::recover() const { return client::recover(context_->session, context_->patience()); }
 
 }  // namespace cairn
