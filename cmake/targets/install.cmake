@@ -30,7 +30,7 @@ install(DIRECTORY include/cairn DESTINATION include)
 install(DIRECTORY docs/ DESTINATION share/doc/cairn)
 
 install(EXPORT cairn NAMESPACE cairn:: FILE cairn-config.cmake DESTINATION lib/cmake/cairn)
-write_basic_package_version_file(package/cairn-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(package/cairn-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_BINARY_DIR}/package/cairn-config-version.cmake DESTINATION lib/cmake/cairn)
 
 file(CONFIGURE OUTPUT package/cairn.pc @ONLY CONTENT [[
