@@ -52,6 +52,13 @@ class Cluster:
                             "--bytes", size or self.options.bytes, "--versions", versions, *words)
         return json.loads(output.splitlines()[-1])
 
+    def set_node_memory(self, node_memory: str) -> None:
+        self.cairn("down", self.folder)
+        config = self.folder / "cluster.toml"
+        kept = [line for line in config.read_text().splitlines() if "node_memory" not in line]
+        config.write_text("\n".join([f'node_memory = "{node_memory}"', *kept, ""]))
+        self.cairn("up", self.folder)
+
     def of_nodes(self, name: str) -> list[str]:
         """A file from /proc for each node."""
         return [Path("/proc", pid.read_text().strip(), name).read_text()
@@ -91,11 +98,7 @@ def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str 
             cluster.cairn("up", cluster.folder, "--nodes", nodes or options.nodes, "--archive-rate", "4GB/s",
                           "--capacity", 3 * (VERSIONS + 1) * options.bytes)
             if node_memory:
-                cluster.cairn("down", cluster.folder)
-                config = cluster.folder / "cluster.toml"
-                kept = [line for line in config.read_text().splitlines() if "node_memory" not in line]
-                config.write_text("\n".join([f'node_memory = "{node_memory}"', *kept, ""]))
-                cluster.cairn("up", cluster.folder)
+                cluster.set_node_memory(node_memory)
             yield cluster
         finally:
             cluster.cairn("down", cluster.folder)

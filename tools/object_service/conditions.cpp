@@ -36,6 +36,9 @@ void Conditions::change(const archive::Query& settings) {
   std::map<std::size_t, double> chances;
   std::uint64_t rate = link.rate();
   std::uint64_t latency = latency_ms;
+  std::uint64_t stream = stream_rate;
+  std::uint64_t reads = prefix_reads.per_second;
+  std::uint64_t writes = prefix_writes.per_second;
   for (const auto& [name, text] : settings) {
     if (const auto* fault = std::ranges::find(fault_names, name); fault != fault_names.end()) {
       chances[fault - fault_names.begin()] = parse_chance(name, text);
@@ -44,16 +47,24 @@ void Conditions::change(const archive::Query& settings) {
       for (std::size_t i = 0; i < fault_names.size(); ++i) chances.emplace(i, 0);
     } else if (name == "rate") {
       rate = parse_rate(text);
+    } else if (name == "stream_rate") {
+      stream = parse_rate(text);
+    } else if (name == "prefix_reads" || name == "prefix_writes") {
+      (name == "prefix_reads" ? reads : writes) = parse_unsigned(text, name);
     } else if (name == "latency_ms") {
       latency = parse_unsigned(text, name);
     } else {
-      fail(Errc::invalid, "\"{}\" is not one of clear, rate, latency_ms, {}", name,
+      fail(Errc::invalid,
+           "\"{}\" is not one of clear, rate, latency_ms, stream_rate, prefix_reads, prefix_writes, {}", name,
            fmt::join(fault_names, ", "));
     }
   }
   for (const auto& [index, chance] : chances) chances_[index] = chance;
   link.set_rate(rate);
   latency_ms = latency;
+  stream_rate = stream;
+  prefix_reads.per_second = reads;
+  prefix_writes.per_second = writes;
 }
 
 std::string Conditions::json() const {
@@ -67,7 +78,11 @@ std::string Conditions::json() const {
                                 {"deletes", counters.deletes.load()},
                                 {"connections", counters.connections.load()},
                                 {"denied", counters.denied.load()},
+                                {"throttled", counters.throttled.load()},
                                 {"rate", link.rate()},
+                                {"stream_rate", stream_rate.load()},
+                                {"prefix_reads", prefix_reads.per_second.load()},
+                                {"prefix_writes", prefix_writes.per_second.load()},
                                 {"latency_ms", latency_ms.load()}};
   for (std::size_t i = 0; i < fault_names.size(); ++i) {
     out["faults"][fault_names[i]] = chances_[i].load();

@@ -5,6 +5,7 @@
 
 #include "archive/sigv4.hpp"
 #include "link.hpp"
+#include "prefix_limit.hpp"
 
 namespace cairn::object_service {
 
@@ -39,7 +40,7 @@ struct Counters {
   using Counter = std::atomic<std::uint64_t>;
   Counter bytes_read, bytes_written;  ///< Of objects, whether or not the transfer was completed.
   Counter requests, gets, puts, heads, lists, deletes;
-  Counter connections, denied;
+  Counter connections, denied, throttled;
 };
 
 class Conditions {
@@ -55,6 +56,8 @@ class Conditions {
 
   Link link;
   std::atomic<std::uint64_t> latency_ms = 0;
+  std::atomic<std::uint64_t> stream_rate = 0;  ///< For each transfer, in bytes a second; 0 for no cap.
+  PrefixLimit prefix_reads, prefix_writes;
   Counters counters;
 
  private:

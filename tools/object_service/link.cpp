@@ -9,10 +9,16 @@ namespace {
 
 constexpr std::uint64_t small_transfer_bytes = 512 * KiB;
 constexpr std::uint64_t turns_per_second = 500;
+constexpr std::uint64_t largest_turn_bytes = 2 * MiB;
 /// How much idle time may be made up for. Without any, each late wake-up would lower the rate for good.
 constexpr Millis catch_up = 25ms;
 
 }  // namespace
+
+Instant next_due(Instant due, std::uint64_t bytes, std::uint64_t rate) {
+  return std::max<Instant>(due, Clock::now() - catch_up) +
+         std::chrono::nanoseconds(bytes * std::nano::den / rate);
+}
 
 std::size_t Link::take_turn(std::uint64_t total, std::uint64_t left) {
   const std::uint64_t rate = rate_;
@@ -25,8 +31,7 @@ std::size_t Link::take_turn(std::uint64_t total, std::uint64_t left) {
   std::unique_lock lock(mutex_);
   lane.push_back(&my_turn);
   my_turn.wait(lock, [&] { return lane.front() == &my_turn; });
-  free_at_ = std::max<Instant>(free_at_, Clock::now() - catch_up) +
-             std::chrono::nanoseconds(bytes * std::nano::den / rate);
+  free_at_ = next_due(free_at_, bytes, rate);
   const Instant done_at = free_at_;
   lock.unlock();
   std::this_thread::sleep_until(done_at);

@@ -10,6 +10,9 @@
 
 namespace cairn::object_service {
 
+/// When `bytes` have moved at `rate`, if those before them had moved at `due`.
+Instant next_due(Instant due, std::uint64_t bytes, std::uint64_t rate);
+
 /// Transfers take turns of about 2 ms. Small and bulk ones queue in separate lanes, which alternate, so a
 /// small one waits for a single bulk turn however many bulk transfers there are. Safe on many threads.
 class Link {
@@ -18,11 +21,8 @@ class Link {
   void set_rate(std::uint64_t rate) { rate_ = rate; }
   std::uint64_t rate() const { return rate_; }
 
-  /// Waits for a turn of a transfer of `total` bytes. Returns how many of the `left` ones may now move,
-  /// which is never more than largest_turn_bytes.
+  /// Waits for a turn of a transfer of `total` bytes. Returns how many of the `left` ones may now move.
   std::size_t take_turn(std::uint64_t total, std::uint64_t left);
-
-  static constexpr std::size_t largest_turn_bytes = std::size_t{256} << 10;
 
  private:
   /// Its waiters, in order of arrival. Only the first may book time on the link.

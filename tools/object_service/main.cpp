@@ -66,7 +66,8 @@ int run(int argc, char** argv) {
     command->add_option("--endpoint", endpoint)->type_name("URL")->required();
   fault
       ->add_option("settings", settings,
-                   fmt::format("clear=1, rate=N, latency_ms=N, or a chance from 0 to 1 for {}",
+                   fmt::format("clear=1, rate=N, latency_ms=N, stream_rate=N, prefix_reads=N, "
+                               "prefix_writes=N, or a chance from 0 to 1 for {}",
                                fmt::join(fault_names, ", ")))
       ->type_name("NAME=VALUE")
       ->required();

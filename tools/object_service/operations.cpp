@@ -6,10 +6,12 @@
 #include <pugixml.hpp>
 
 #include <sstream>
+#include <thread>
 
 #include "archive/digest.hpp"
 #include "archive/http.hpp"
 #include "base/crc32c.hpp"
+#include "base/limits.hpp"
 
 namespace cairn::object_service {
 namespace {
@@ -18,6 +20,7 @@ using archive::FileTree;
 using archive::parse_number;
 
 constexpr std::uint64_t keys_in_page = 1000;
+constexpr std::uint64_t piece_bytes = 256 * KiB;
 
 void add_text(pugi::xml_node parent, const char* name, const std::string& text) {
   parent.append_child(name).text().set(text.c_str());
@@ -48,11 +51,15 @@ Headers headers_of(const archive::ObjectFile& object) {
       {"last-modified", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(status.st_mtime))}};
 }
 
-/// Calls `move(done, size)` for each turn that the link gives to the first `bytes` of a transfer.
+/// Calls `move(done, size)` for each piece of the first `bytes` of a transfer, as the caps allow.
 template <class Move>
 void pace(const Call& call, std::uint64_t total, std::uint64_t bytes, const Move& move) {
-  for (std::uint64_t done = 0; done < bytes;) {
-    const std::size_t size = call.conditions.link.take_turn(total, bytes - done);
+  const std::uint64_t stream_rate = call.conditions.stream_rate;
+  Instant due = Clock::now();
+  for (std::uint64_t done = 0, allowed = 0; done < bytes;) {
+    if (done == allowed) allowed += call.conditions.link.take_turn(total, bytes - done);
+    const std::size_t size = std::min(allowed - done, piece_bytes);
+    if (stream_rate != 0) std::this_thread::sleep_until(due = next_due(due, size, stream_rate));
     if (call.conditions.in_total_outage()) throw HangUp();
     move(done, size);
     done += size;
@@ -69,7 +76,7 @@ std::string receive_object(const Call& call, FileTree::Upload& upload) {
 
   archive::Sha256 sha256;
   std::uint32_t crc = 0;
-  const Buffer buffer = Buffer::allocate(std::min<std::uint64_t>(total, Link::largest_turn_bytes));
+  const Buffer buffer = Buffer::allocate(std::min<std::uint64_t>(total, piece_bytes));
   pace(call, total, total, [&](std::uint64_t done, std::size_t size) {
     const ByteSpan piece = buffer.span().first(size);
     call.connection.read_body(piece);

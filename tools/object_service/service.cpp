@@ -99,6 +99,11 @@ void Service::control(Connection& connection, const Request& request, const std:
 bool Service::intercept(Connection& connection, const Request& request) {
   if (conditions.strikes(Fault::outage)) throw HangUp();
   if (conditions.strikes(Fault::error)) throw S3Error(503, "SlowDown", "An injected fault.");
+  const bool reads = request.method == "GET" || request.method == "HEAD";
+  if (!(reads ? conditions.prefix_reads : conditions.prefix_writes).admits(request.path)) {
+    ++conditions.counters.throttled;
+    throw S3Error(503, "SlowDown", "This prefix has had too many requests.");
+  }
   if (conditions.strikes(Fault::error_in_200)) throw S3Error(200, "InternalError", "An injected fault.");
   if (request.header("authorization").find("/eu-north-1/s3/") == std::string::npos &&
       conditions.strikes(Fault::other_region)) {

@@ -114,6 +114,21 @@ TEST_F(S3, ASlowTransferThatMovesIsNotCut) {
   EXPECT_EQ(service.stats()["puts"], 2);
 }
 
+TEST_F(S3, AStreamIsNoFasterThanItsCap) {
+  service.fault({"stream_rate=5000000"});
+  const Instant began = Clock::now();
+  archive->put("b", one_part(random_text(1'000'000)), patient);
+  EXPECT_GE(Clock::now() - began, 200ms);
+}
+
+TEST_F(S3, RequestsOverAPrefixsLimitAreMadeAgain) {
+  service.fault({"prefix_reads=2"});
+  EXPECT_TRUE(eventually([&] {
+    for (int i = 0; i < 3; ++i) EXPECT_TRUE(archive->get("a", patient));
+    return service.stats()["throttled"] > 0;
+  }));
+}
+
 TEST_F(S3, ARangeCostsOneRequestOnAKeptConnection) {
   const nlohmann::json before = service.stats();
   for (int i = 0; i < 10; ++i) archive->get_range("a", 1, 3, patient);

@@ -1,0 +1,121 @@
+#!/usr/bin/python3
+"""Times the drain and a cold restart against a distant archive, as shares of the archive's rate.
+
+Each part gets a new cluster, with TLS, whose disks and archive are in --folder. That takes up to three times
+--bytes. The object service is that of $CAIRN_BUILD, and the nodes and clients are those of --build.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
+
+from faults.cluster import BIN  # noqa: E402
+from local import Cluster, Figures  # noqa: E402
+
+S3_PREFIX_LIMITS = ("prefix_reads=5500", "prefix_writes=3500")
+
+
+class DistantCluster(Cluster):
+    endpoint = ""
+
+    def set_archive(self, *settings: str) -> Any:
+        """Returns the object service's counters."""
+        service = BIN / "cairn-object-service"
+        return json.loads(self.run(service, "fault", "--endpoint", self.endpoint, "clear=1", *settings))
+
+    def packs(self) -> list[Path]:
+        return [file for file in (self.folder.parent / "objects/bucket/data").rglob("*") if file.is_file()]
+
+    def job(self, *flags: str) -> tuple[Any, dict[str, int]]:
+        """One version's figures, and the rise in the object service's counters."""
+        before = self.set_archive(f"rate={self.options.rate_mb}MB/s", f"latency_ms={self.options.latency_ms}",
+                                  f"stream_rate={self.options.stream_mb}MB/s", *S3_PREFIX_LIMITS)
+        job = self.bench("--run", "distant", "--no-readers", "--no-read-back", "--block-size", "4MiB", *flags,
+                         *self.options.bench_flags, versions=1)
+        now = self.set_archive("rate=0", "latency_ms=0", "stream_rate=0")
+        return job, {name: now[name] - count for name, count in before.items() if isinstance(count, int)}
+
+    def speed(self, stored_bytes: int, seconds: float) -> Figures:
+        rate_mb = stored_bytes / seconds / 1e6
+        return {"seconds": seconds, "share": rate_mb / self.options.rate_mb,
+                "node_mb_s": rate_mb / self.options.nodes, "node_peak_mib": self.node_peak_mib()}
+
+
+@contextlib.contextmanager
+def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
+    with tempfile.TemporaryDirectory(prefix="cairn-distant-", dir=options.folder) as folder:
+        cluster = DistantCluster(options, Path(folder, "cluster"))
+        cluster.environment.update(AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
+        Path(folder, "objects/bucket").mkdir(parents=True)
+        serve = [f"{BIN}/cairn-object-service", "--folder", f"{folder}/objects", "--listen", "127.0.0.1:0"]
+        with subprocess.Popen(serve, env=cluster.environment, stdout=subprocess.PIPE, text=True) as service:
+            try:
+                assert service.stdout
+                cluster.endpoint = "http://" + service.stdout.readline().split()[-1]
+                cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", 8 * options.bytes,
+                              "--tls", "always", "--archive-tls", "off", "--archive", "s3://bucket",
+                              "--archive-endpoint", cluster.endpoint)
+                if options.node_memory:
+                    cluster.set_node_memory(options.node_memory)
+                yield cluster
+            finally:
+                service.terminate()
+                cluster.cairn("down", cluster.folder)
+
+
+def drain(cluster: DistantCluster) -> Figures:
+    """From the commit until the version is persisted, so the log's entry is included."""
+    job, counts = cluster.job("--no-restart")
+    figures = cluster.speed(job["stored_bytes"], job["persist_lag_s"]["median"])
+    cluster.cairn("verify", "distant", "newest", "--archive", cluster.folder.parent / "objects/bucket")
+    packs = len(cluster.packs())
+    return {**figures, "packs": packs, "pack_mb": job["stored_bytes"] / packs / 1e6,
+            **{f"{name}_per_pack": counts[name] / packs for name in ("puts", "heads", "gets", "lists")},
+            "sent_ratio": counts["bytes_written"] / job["stored_bytes"], "throttled": counts["throttled"]}
+
+
+def restart(cluster: DistantCluster) -> Figures:
+    """The requests include those of the drain before it."""
+    job, counts = cluster.job()
+    return {**cluster.speed(job["stored_bytes"], job["restart_s"]["archive"]),
+            "gets_per_pack": counts["gets"] / len(cluster.packs()),
+            "fetched_ratio": counts["bytes_read"] / job["stored_bytes"], "throttled": counts["throttled"]}
+
+
+PARTS = {"drain": drain, "restart": restart}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", choices=PARTS)
+    parser.add_argument("--build", type=lambda text: Path(text).resolve(), default=BIN.parent)
+    parser.add_argument("--folder", default="/dev/shm")
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--node-memory", help="as in cluster.toml")
+    parser.add_argument("--ranks", type=int, default=16)
+    parser.add_argument("--bytes", type=int, default=3 * 10**9)
+    parser.add_argument("--rate-mb", type=int, default=2800, help="the archive's MB/s, for all nodes")
+    parser.add_argument("--stream-mb", type=int, default=90, help="MB/s for one request")
+    parser.add_argument("--latency-ms", type=int, default=100)
+    parser.add_argument("bench_flags", nargs="*", help="after --, for `cairn bench`")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.
+    for part in [options.only] if options.only else PARTS:
+        with distant_cluster(options) as cluster:
+            figures = {**PARTS[part](cluster), "load": os.getloadavg()[0]}.items()
+        print(part, *(f"{name}={value:.{0 if value >= 100 else 2}f}" for name, value in figures), flush=True)
+
+
+if __name__ == "__main__":
+    main()
