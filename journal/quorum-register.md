@@ -92,3 +92,9 @@ old side acknowledged for 38 s more, and lost one version. Without it, all 103 t
 | `recover` refuses while three nodes may be running unheard | Built. A refused connection shows that a node is not running, and one that starts later is not steady, so it asks the archive. A host that is off looks like one that is cut off, so there the administrator must name it |
 
 A firewall that rejects connections, rather than dropping them, passes for a stopped node. So does a node that is wrongly named.
+
+## Heartbeats behind a large write
+
+Cutting lists at 1 MiB was not the whole cure for the write that never ended: the same test failed again, and this time we printed the reason. The coordinator had not resigned, but was deposed.
+Its heartbeats waited on the connection behind one record of 8 MiB, as they would on any slow link. Large messages now take a second connection, and the largest record is 2 MiB,
+three times the largest that Cairn writes. Both changed at once, and the test's record follows the limit, so their shares in the cure are not known. The test then passed under ThreadSanitizer, pinned to one core at a load of 200.

@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "catalog/messages.hpp"
+#include "catalog/history.hpp"
 #include "catalog/tuning.hpp"
 
 namespace cairn::catalog {
@@ -16,6 +16,15 @@ struct Call {
   Request request;
   Millis timeout{0};
 };
+
+/// Whether it may be large, or have a large reply. A node answers the others in the order of their sending.
+inline bool is_bulk(const Request::Body& body) {
+  const auto* append = std::get_if<Append>(&body);
+  if (append == nullptr) return std::holds_alternative<Copy>(body) || std::holds_alternative<Read>(body);
+  std::size_t bytes = 0;
+  for (const Write& write : append->writes) bytes += bytes_of(write.changes);
+  return bytes > bulk_bytes;
+}
 
 class Calls {
  public:

@@ -30,7 +30,7 @@ void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
       const auto reply = result.ok() ? std::optional(std::move(result.value())) : std::nullopt;
       feed([&] { proposer_.receive(node, ticket, reply); });
     };
-    auto link = attempt([&] { return channel(call.request.to); });
+    auto link = attempt([&] { return channel(call.request); });
     if (link.ok())
       net::call(*link.value(), call.request, call.timeout, done);
     else
@@ -38,11 +38,15 @@ void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
   }
 }
 
-std::shared_ptr<net::Channel> Catalog::channel(NodeId node) {
+std::shared_ptr<net::Channel> Catalog::channel(const Request& request) {
   const std::lock_guard lock(channels_mutex_);
-  auto& channel = channels_[node];
-  if (!channel) channel = network_.connect(book_.at(node).address);
+  auto& channel = channels_[{request.to, is_bulk(request.body)}];
+  if (!channel) channel = network_.connect(book_.at(request.to).address);
   return channel;
+}
+
+std::future<Result<Reply>> Catalog::ask(const Request& request, Millis timeout) {
+  return net::start(*channel(request), request, timeout);
 }
 
 void Catalog::start() {
@@ -118,8 +122,7 @@ Records Catalog::read_all(NodeId node, const Life& life, Incarnation incarnation
   Records records;
   for (std::optional<std::string> from = ""; from;) {
     check_stop(stop);
-    Reply reply = std::move(
-        net::start(*channel(node), Request{self_, node, life, Read{*from}}, timing::disk_call).get().value());
+    Reply reply = std::move(ask({self_, node, life, Read{*from}}, timing::disk_call).get().value());
     if (!reply.granted || reply.state.head.incarnation() != incarnation)
       fail(Errc::unavailable, "node {} has lost its copy of the catalog", node);
     for (Change& record : reply.page.records)
@@ -177,8 +180,7 @@ void Catalog::withdraw() {
 
 Records Catalog::peek(const std::stop_token& stop) {
   std::map<NodeId, std::future<Result<Reply>>> polls;
-  for (const NodeId node : present_nodes(*book_.read()))
-    polls[node] = net::start(*channel(node), Request{self_, node}, timing::call);
+  for (const NodeId node : present_nodes(*book_.read())) polls[node] = ask({self_, node}, timing::call);
   Replies answers;
   for (auto& [node, poll] : polls) {
     if (auto reply = poll.get(); reply.ok()) answers[node] = std::move(reply.value());

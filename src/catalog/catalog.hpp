@@ -43,7 +43,8 @@ class Catalog {
   template <class Event>
   void feed(const Event& event);
   void send_calls(std::unique_lock<std::mutex>& lock);
-  std::shared_ptr<net::Channel> channel(NodeId node);
+  std::shared_ptr<net::Channel> channel(const Request& request);
+  std::future<Result<Reply>> ask(const Request& request, Millis timeout);
   void tick(Millis elapsed);
   bool holds_term() const;
   void throw_unless_held() const;
@@ -57,7 +58,7 @@ class Catalog {
   ReplicaHost replica_;
 
   std::mutex channels_mutex_;
-  std::map<NodeId, std::shared_ptr<net::Channel>> channels_;
+  std::map<std::pair<NodeId, bool>, std::shared_ptr<net::Channel>> channels_;  ///< By node, and is_bulk.
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

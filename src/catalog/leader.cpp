@@ -92,8 +92,8 @@ void Leader::receive(NodeId node, Ticket ticket, const std::optional<Reply>& rep
   from.granted = now;
   from.stamp = std::max(from.stamp, reply->state.head.stamp);
   if (was_check) from.confirmed = ticket;
-  // A node answers in order, so a write that an answered check has overtaken is lost.
-  if (from.writing != 0 && from.writing < ticket) from.writing = 0;
+  // A node answers in order, so a small write that an answered check has overtaken is lost.
+  if (!from.bulk && from.writing < ticket) from.writing = 0;
   if (from.writing == 0 && from.reading == 0) from.copied = reply->copied;
 }
 
@@ -162,12 +162,17 @@ void Leader::hasten_beats() {
 void Leader::replicate(NodeId node, Follower& follower, Calls& calls) {
   if (follower.stamp == head_.stamp || follower.writing != 0 || follower.reading != 0) return;
   if (auto writes = history_.between(follower.stamp, head_.stamp)) {
-    follower.writing = calls.send(node, *follower.life, Append{ballot(), std::move(*writes)});
+    send_write(node, follower, Append{ballot(), std::move(*writes)}, calls);
   } else if (node == self_) {
     defeat_ = "its own copy of the catalog has fallen behind";
   } else if (caught_up(self_)) {
     follower.reading = calls.send(self_, own_life_, Read{follower.copied ? follower.copied->key : ""});
   }
+}
+
+void Leader::send_write(NodeId node, Follower& follower, Request::Body body, Calls& calls) {
+  follower.bulk = is_bulk(body);
+  follower.writing = calls.send(node, *follower.life, std::move(body));
 }
 
 // The page is of a later state than the pages before it, so it comes with what has changed in those.
@@ -182,7 +187,7 @@ void Leader::send_page(NodeId node, Follower& follower, const Reply& read, Calls
     }
   }
   std::ranges::copy(read.page.records, std::back_inserter(copy.page.records));
-  follower.writing = calls.send(node, *follower.life, std::move(copy));
+  send_write(node, follower, std::move(copy), calls);
 }
 
 void Leader::tick(const Membership& members, Millis replace_after, Calls& calls, Millis now) {

@@ -56,6 +56,7 @@ class Leader {
     Stamp stamp;
     std::optional<CopyPosition> copied;
     Ticket writing = 0;
+    bool bulk = false;   ///< That write may be overtaken.
     Ticket reading = 0;  ///< A call to the leader's own node, for this one's next page.
     Ticket checking = 0;
     Ticket confirmed = 0;  ///< The last check that it granted.
@@ -80,6 +81,7 @@ class Leader {
   void check(NodeId node, Follower& follower, Calls& calls, Millis now);
   void hasten_beats();
   void replicate(NodeId node, Follower& follower, Calls& calls);
+  static void send_write(NodeId node, Follower& follower, Request::Body body, Calls& calls);
   void send_page(NodeId node, Follower& follower, const Reply& read, Calls& calls);
 
   NodeId self_;

@@ -30,9 +30,12 @@ constexpr Millis patience = 5s;    ///< Without a quorum for this long, a coordi
 }  // namespace timing
 
 /// The largest record, by Change::bytes.
-constexpr std::size_t record_bytes = 8 * MiB;
+constexpr std::size_t record_bytes = 2 * MiB;
 /// A list of changes is cut into writes of this size, since a node answers nothing while it stores one.
 constexpr std::size_t write_bytes = 1 * MiB;
+
+/// A larger write goes over a second connection, so that heartbeats do not wait behind it on a slow link.
+constexpr std::size_t bulk_bytes = 64 * KiB;
 
 /// The history, one write more and a page must fit into one message.
 struct Sizes {

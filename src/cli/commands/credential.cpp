@@ -144,7 +144,7 @@ void list(const Arguments& arguments) {
   for (const Grant& grant : grants) {
     std::vector<std::string> scope = grant.runs;
     for (const std::string& prefix : grant.prefixes)
-      scope.push_back(prefix + (grant.allows(grant.access, prefix + "x") ? "*" : "[/*]"));
+      scope.push_back(fmt::format("{}{}", prefix, grant.allows(grant.access, prefix + "x") ? "*" : "[/*]"));
     print_line(row, printable(grant.name), state_of(grant), name_of(grant.access),
                grant.expires ? time_of(*grant.expires) : "never",
                printable(fmt::to_string(fmt::join(scope, ", "))));
