@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/content.hpp"
 #include "base/buffer.hpp"
 #include "base/config.hpp"
 
@@ -42,9 +43,17 @@ class Archive {
  public:
   virtual ~Archive() = default;
 
-  /// Stores `parts` end to end, all or nothing, and returns when the object is surely whole and durable.
+  /// Stores the content, all or nothing, and returns when the object is surely whole and durable.
   /// Only a head (see incarnations.hpp) is ever given other bytes than before.
-  virtual void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) = 0;
+  /// The time that the content takes to come does not count against the patience.
+  virtual void put_stream(const std::string& name, const Content& content, const Patience& patience) = 0;
+  void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) {
+    put_stream(name, content_of(parts), patience);
+  }
+  /// A hint, from one request: false does not prove that the object is absent.
+  virtual bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) {
+    return size_of(name, patience) == size;
+  }
   /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes. Once
   /// it has passed, it does nothing.
   virtual void check_server(const Patience& /*patience*/) {}

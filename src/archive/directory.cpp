@@ -16,21 +16,21 @@ class DirectoryArchive final : public Archive {
  public:
   explicit DirectoryArchive(std::filesystem::path root) : root_(std::move(root)) {}
 
-  void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) override {
+  void put_stream(const std::string& name, const Content& content, const Patience& patience) override {
     check_name(name);
     Effort effort(patience, &counters.bytes_sent);
     effort.persevere([&] {
       const FileTree tree = open_archive();
       sweep_when_due(tree);
       FileTree::Upload upload(tree);
-      for (const Buffer& part : parts) {
+      read_through(effort.untimed(content), [&](ByteView part) {
         effort.check_stop();
         upload.write(part);
         effort.moved(part.size());
-      }
+      });
       upload.publish(name);
     });
-    for (const Buffer& part : parts) counters.bytes_written += part.size();
+    counters.bytes_written += content.size;
   }
 
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {

@@ -11,6 +11,20 @@ Effort::Effort(const Patience& patience, std::atomic<std::uint64_t>* tally)
       deadline_(after(patience.without_progress)),
       try_deadline_(deadline_) {}
 
+Content Effort::untimed(const Content& content) {
+  const auto wait_for = [this](const auto& call) {
+    const Instant began = Clock::now();
+    auto result = call();
+    const auto waited = std::chrono::floor<Millis>(Clock::now() - began);
+    for (Instant* deadline : {&deadline_, &try_deadline_})
+      *deadline += std::min<Instant::duration>(waited, Instant::max() - *deadline);
+    return result;
+  };
+  return {content.size, [wait_for, open = content.open] {
+            return [wait_for, next = wait_for(open)] { return wait_for(next); };
+          }};
+}
+
 void Effort::moved(std::uint64_t bytes) {
   if (bytes == 0) return;
   try_deadline_ = after(patience_.without_progress);

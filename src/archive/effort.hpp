@@ -31,6 +31,8 @@ class Effort {
     }
   }
 
+  /// The same bytes, but waiting for them stops this clock.
+  Content untimed(const Content& content);
   void moved(std::uint64_t bytes);
   /// When the current try counts as stalled, unless it moves again.
   Instant stalls_at() const { return try_deadline_; }

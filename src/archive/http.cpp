@@ -29,7 +29,10 @@ int set_socket_options(void*, curl_socket_t socket, curlsocktype) {
 class Exchange {
  public:
   Exchange(CURLM* multi, CURL* easy, const HttpRequest& request)
-      : multi_(multi), easy_(easy), request_(request) {
+      : multi_(multi),
+        easy_(easy),
+        request_(request),
+        next_part_(request.body.size > 0 ? request.body.open() : nullptr) {
     for (const auto& [name, value] : request.headers) {
       lines_ = curl_slist_append(lines_, fmt::format("{}: {}", name, value).c_str());
     }
@@ -39,10 +42,8 @@ class Exchange {
     curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &Exchange::on_received);
     curl_easy_setopt(easy_, CURLOPT_WRITEDATA, this);
     if (request.method == "PUT") {
-      curl_off_t size = 0;
-      for (const ByteView part : request.body) size += static_cast<curl_off_t>(part.size());
       curl_easy_setopt(easy_, CURLOPT_UPLOAD, 1L);
-      curl_easy_setopt(easy_, CURLOPT_INFILESIZE_LARGE, size);
+      curl_easy_setopt(easy_, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body.size));
       curl_easy_setopt(easy_, CURLOPT_READFUNCTION, &Exchange::on_room_to_send);
       curl_easy_setopt(easy_, CURLOPT_READDATA, this);
     } else if (request.method == "HEAD") {
@@ -65,6 +66,7 @@ class Exchange {
 
   HttpReply run(Effort& effort) {
     const CURLcode code = transfer(effort);
+    if (body_failure_) std::rethrow_exception(body_failure_);
     if (code != CURLE_OK && !enough_) {
       const bool untrusted = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE;
       fail(untrusted ? Errc::refused : Errc::unavailable, "{} {}: {}{}", request_.method, request_.url,
@@ -126,16 +128,24 @@ class Exchange {
 
   static std::size_t on_room_to_send(char* into, std::size_t, std::size_t room, void* self) {
     auto& exchange = *static_cast<Exchange*>(self);
+    try {
+      return exchange.fill({reinterpret_cast<std::byte*>(into), room});
+    } catch (...) {
+      exchange.body_failure_ = std::current_exception();
+      return CURL_READFUNC_ABORT;
+    }
+  }
+
+  std::size_t fill(ByteSpan room) {
     std::size_t filled = 0;
-    while (filled < room) {
-      if (exchange.unsent_.empty()) {
-        if (exchange.next_part_ == exchange.request_.body.size()) break;
-        exchange.unsent_ = exchange.request_.body[exchange.next_part_++];
-      }
-      const std::size_t size = std::min(room - filled, exchange.unsent_.size());
-      std::copy_n(text_of(exchange.unsent_).begin(), size, into + filled);
-      exchange.unsent_ = exchange.unsent_.subspan(size);
+    while (filled < room.size() && body_offset_ < request_.body.size) {
+      if (unsent_.empty()) unsent_ = next_part_();
+      const std::size_t size = std::min(room.size() - filled, unsent_.size());
+      std::copy_n(unsent_.data(), size, room.data() + filled);
+      // A part is freed before the next is asked for, and before the wait for the reply.
+      unsent_ = size < unsent_.size() ? unsent_.slice(size, unsent_.size() - size) : Buffer();
       filled += size;
+      body_offset_ += size;
     }
     return filled;
   }
@@ -145,8 +155,10 @@ class Exchange {
   const HttpRequest& request_;
   curl_slist* lines_ = nullptr;
   char error_[CURL_ERROR_SIZE] = {};
-  std::size_t next_part_ = 0;
-  ByteView unsent_;
+  Content::Reader next_part_;
+  Buffer unsent_;
+  std::uint64_t body_offset_ = 0;
+  std::exception_ptr body_failure_;
   HttpReply reply_;
   bool enough_ = false;
 };

@@ -35,8 +35,8 @@ struct HttpRequest {
   std::string method;
   std::string url;
   Headers headers;
-  std::span<const ByteView> body;  ///< Sent end to end, for PUT.
-  Receiver receiver;               ///< Without one, the whole body is kept.
+  Content body;       ///< For PUT.
+  Receiver receiver;  ///< Without one, the whole body is kept.
 };
 
 /// The file of authorities on a Red Hat or SUSE system, where the Debian libcurl in the bundle and the wheel

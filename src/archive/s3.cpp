@@ -20,9 +20,20 @@ bool is_absent(const HttpReply& reply) { return reply.status == 404 && error_cod
 
 S3Request with_crc(S3Request request) {
   std::uint32_t crc = 0;
-  for (const ByteView part : request.body) crc = crc32c(part, crc);
+  read_through(request.body, [&](ByteView part) { crc = crc32c(part, crc); });
   request.headers[checksum_header] = crc32c_header(crc);
   request.headers[checksum_kind_header] = "CRC32C";
+  return request;
+}
+
+/// Needs only one pass over the body. `crc` is set as that is sent.
+S3Request with_trailing_crc(S3Request request, std::uint32_t& crc) {
+  request.headers = {{"content-encoding", "aws-chunked"},
+                     {payload_hash_header, unsigned_chunks},
+                     {decoded_size_header, std::to_string(request.body.size)},
+                     {"x-amz-trailer", checksum_header},
+                     {checksum_kind_header, "CRC32C"}};
+  request.body = with_crc_trailer(request.body, crc);
   return request;
 }
 
@@ -83,13 +94,11 @@ class S3Archive final : public Archive {
  public:
   explicit S3Archive(const ArchiveConfig& config) : config_(config), bucket_(config) {}
 
-  void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) override {
+  void put_stream(const std::string& name, const Content& content, const Patience& patience) override {
     check_name(name);
-    const std::vector<ByteView> body(parts.begin(), parts.end());
-    std::uint64_t size = 0;
-    for (const ByteView part : body) size += part.size();
-
+    const std::uint64_t size = content.size;
     Effort effort(patience, &counters.bytes_sent);
+    const Content body = effort.untimed(content);
     bool uploaded = false;  // A confirmation that fails is not worth another upload.
     effort.persevere([&] {
       if (!uploaded) upload(name, body, effort);
@@ -101,11 +110,26 @@ class S3Archive final : public Archive {
     counters.bytes_written += size;
   }
 
+  bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) override {
+    check_name(name);
+    Effort effort(patience);
+    return effort.persevere([&] {
+      const S3Request request{.method = "HEAD", .name = name};
+      const HttpReply reply = bucket_.send(request, effort);
+      if (reply.status >= 500 && reply.status != 501) bucket_.reject(request, reply);
+      const auto head = extent_of(reply);
+      return head && head->object_size == size;
+    });
+  }
+
   void check_server(const Patience& patience) override {
     if (server_checked_) return;
     S3Archive uncounted(config_);
     const std::string name = "probe-" + random_token(16);
-    const auto probed = attempt([&] { uncounted.probe(name, patience); });
+    const auto probed = attempt([&] {
+      uncounted.probe(name, patience);
+      checks_trailers_ = uncounted.probe_trailer(name, patience);
+    });
     // An archive that does not answer would keep the caller waiting twice.
     if (probed.code() != Errc::unavailable) (void)attempt([&] { uncounted.remove(name, patience); });
     if (!probed.ok()) raise(probed.failure());
@@ -216,9 +240,26 @@ class S3Archive final : public Archive {
     });
   }
 
+  /// Only a server that has decoded the chunks can repeat their CRC. Another might store them as they are.
+  bool probe_trailer(const std::string& name, const Patience& patience) {
+    std::uint32_t crc = 0;
+    const S3Request request = with_trailing_crc(
+        {.method = "PUT", .name = name, .body = content_of({Buffer::copy_of(bytes_of(name))})}, crc);
+    Effort effort(patience);
+    auto repeated = attempt([&] {
+      return effort.persevere([&] {
+        const HttpReply reply = bucket_.send(request, effort);
+        if (!is_object(reply) && error_code(reply) != "XAmzContentSHA256Mismatch")
+          bucket_.reject(request, reply);
+        return reply.header(checksum_header) == crc32c_header(crc);
+      });
+    });
+    return repeated.ok() && repeated.value();
+  }
+
   /// Returns false if the server said that the name exists.
   bool try_create(const std::string& name, const std::string& bytes, Effort& effort) {
-    const ByteView body[] = {bytes_of(bytes)};
+    const Content body = content_of({Buffer::copy_of(bytes_of(bytes))});
     const S3Request request{.method = "PUT", .name = name, .headers = {{"if-none-match", "*"}}, .body = body};
     const HttpReply reply = send_signed(request, effort);
     if (!is_object(reply) && reply.status != 412) bucket_.reject(request, reply);
@@ -227,12 +268,14 @@ class S3Archive final : public Archive {
 
   /// Returns when the server has said that it checked these bytes and stored them. A CRC32C costs far
   /// less than a signed SHA-256, but only a server that repeats it in its reply has checked it.
-  void upload(const std::string& name, std::span<const ByteView> body, Effort& effort) {
+  void upload(const std::string& name, const Content& body, Effort& effort) {
     const S3Request request{.method = "PUT", .name = name, .body = body};
     if (checks_crc_) {
-      S3Request cheap = with_crc(request);
-      cheap.headers[payload_hash_header] = unsigned_payload;
+      std::uint32_t crc = 0;
+      S3Request cheap = checks_trailers_ ? with_trailing_crc(request, crc) : with_crc(request);
+      cheap.headers.emplace(payload_hash_header, unsigned_payload);
       const HttpReply reply = bucket_.send(cheap, effort);
+      cheap.headers.emplace(checksum_header, crc32c_header(crc));
       if (is_object(reply) && reply.header(checksum_header) == cheap.headers[checksum_header]) return;
       if (!is_object(reply) && !may_reject_crc(reply)) bucket_.reject(request, reply);
     }
@@ -344,6 +387,7 @@ class S3Archive final : public Archive {
   S3Bucket bucket_;
   std::atomic<bool> server_checked_ = false;
   std::atomic<bool> checks_crc_ = true;
+  std::atomic<bool> checks_trailers_ = false;
 };
 
 }  // namespace

@@ -76,7 +76,7 @@ HttpReply S3Bucket::send_with(const S3Settings& settings, const S3Request& reque
   RequestHead head{request.method, path_of(settings, request), request.query, request.headers};
   if (!head.headers.contains(payload_hash_header)) {
     Sha256 hash;
-    for (const ByteView part : request.body) hash.add(part);
+    if (request.body.size > 0) read_through(request.body, [&](ByteView part) { hash.add(part); });
     head.headers[payload_hash_header] = hash.hex();
   }
   const Credentials& keys = settings.credentials;

@@ -11,7 +11,7 @@ struct S3Request {
   std::string name;  ///< Without the archive's prefix. Empty for the bucket itself.
   Query query;
   Headers headers;  ///< The body's SHA-256 is signed, unless these give payload_hash_header.
-  std::span<const ByteView> body;
+  Content body;
   Receiver receiver;
 };
 

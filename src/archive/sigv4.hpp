@@ -18,6 +18,8 @@ constexpr const char* payload_hash_header = "x-amz-content-sha256";
 constexpr const char* checksum_header = "x-amz-checksum-crc32c";
 constexpr const char* checksum_kind_header = "x-amz-sdk-checksum-algorithm";
 constexpr const char* unsigned_payload = "UNSIGNED-PAYLOAD";
+constexpr const char* unsigned_chunks = "STREAMING-UNSIGNED-PAYLOAD-TRAILER";
+constexpr const char* decoded_size_header = "x-amz-decoded-content-length";
 
 struct Credentials {
   std::string access_key;

@@ -5,12 +5,20 @@
 
 namespace cairn::node {
 
+/// Uploads that share a window of bytes. Each holds only the segments that it is about to send.
+struct Uploads {
+  Uploads(std::size_t window_bytes, unsigned most) : window(window_bytes), streams(1, most) {}
+
+  Budget window;
+  Background streams;
+};
+
 /// What all of a node's drains share.
 struct Drains {
-  Background large;
-  Background small{4 * commit::small_drain_bytes, 4};
-  /// Large packs are gathered one at a time, so that the first is uploading while the next is read.
-  std::mutex gathering;
+  explicit Drains(std::size_t memory_bytes) : large(memory_bytes, 48) {}
+
+  Uploads large;
+  Uploads small{4 * commit::small_drain_bytes, 4};
 };
 
 /// Uploads the share's packs, without parity. Those that are already there are left alone. A held task

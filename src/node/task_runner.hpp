@@ -34,7 +34,7 @@ class TaskRunner {
   std::mutex mutex_;
   std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.
-  Drains drains_{{node_.memory.background / 4 * 3, 8}};
+  Drains drains_{node_.memory.background / 4 * 3};
   Background repairs_{node_.memory.background / 4, 4};
   Background sweeps_{MiB, 8};
   Pool tasks_{256};

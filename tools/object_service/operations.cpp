@@ -5,6 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <pugixml.hpp>
 
+#include <charconv>
 #include <sstream>
 #include <thread>
 
@@ -66,12 +67,81 @@ void pace(const Call& call, std::uint64_t total, std::uint64_t bytes, const Move
   }
 }
 
+/// A request's body, without the framing if it is in the aws-chunked encoding.
+class Body {
+ public:
+  explicit Body(const Call& call)
+      : call_(call),
+        chunked_(call.request.header(archive::payload_hash_header) == archive::unsigned_chunks) {}
+
+  std::uint64_t size() const {
+    if (!chunked_) return call_.request.body_bytes;
+    const auto size = parse_number(call_.request.header(archive::decoded_size_header));
+    if (!size) throw S3Error(411, "MissingContentLength", "Give the decoded length.");
+    return *size;
+  }
+
+  void read(ByteSpan into) {
+    if (!chunked_) return take(into);
+    while (!into.empty()) {
+      if (in_chunk_ == 0 && (in_chunk_ = chunk_size()) == 0) malformed();
+      const std::size_t size = std::min<std::uint64_t>(into.size(), in_chunk_);
+      take(into.first(size));
+      into = into.subspan(size);
+      if ((in_chunk_ -= size) == 0 && !line().empty()) malformed();
+    }
+  }
+
+  /// After the last byte. Empty if none was given.
+  std::string checksum() {
+    if (!chunked_) return call_.request.header(archive::checksum_header);
+    if (in_chunk_ != 0 || chunk_size() != 0) malformed();
+    const std::string trailer = line();
+    const std::string name = archive::checksum_header + std::string(":");
+    if (!trailer.starts_with(name)) throw S3Error(501, "NotImplemented", "The trailer must be a CRC32C.");
+    if (!line().empty()) malformed();
+    return trailer.substr(name.size());
+  }
+
+ private:
+  [[noreturn]] static void malformed() { throw S3Error(400, "IncompleteBody", "The chunks are malformed."); }
+
+  void take(ByteSpan into) {
+    if ((taken_ += into.size()) > call_.request.body_bytes) malformed();
+    call_.connection.read_body(into);
+  }
+
+  std::string line() {
+    std::string text;
+    for (std::byte next{}; !text.ends_with("\r\n"); text += static_cast<char>(next)) {
+      if (text.size() == KiB) malformed();
+      take({&next, 1});
+    }
+    return text.substr(0, text.size() - 2);
+  }
+
+  std::uint64_t chunk_size() {
+    const std::string text = line();
+    std::uint64_t size = 0;
+    if (std::from_chars(text.data(), text.data() + text.size(), size, 16).ec != std::errc()) malformed();
+    return size;
+  }
+
+  const Call& call_;
+  const bool chunked_;
+  std::uint64_t taken_ = 0;
+  std::uint64_t in_chunk_ = 0;
+};
+
 /// Receives the body and checks it. Returns its CRC32C header if that was checked, else nothing.
 std::string receive_object(const Call& call, FileTree::Upload& upload) {
   const std::string hash = call.request.header(archive::payload_hash_header);
-  if (hash.starts_with("STREAMING-")) throw S3Error(501, "NotImplemented", "Send the body without chunks.");
-  const bool hashed = hash != archive::unsigned_payload;
-  const std::uint64_t total = call.request.body_bytes;
+  const bool chunked = hash == archive::unsigned_chunks && !call.conditions.strikes(Fault::reject_chunks);
+  if (hash.starts_with("STREAMING-") && !chunked)
+    throw S3Error(501, "NotImplemented", "Send the body without chunks.");
+  const bool hashed = hash != archive::unsigned_payload && !chunked;
+  Body body(call);
+  const std::uint64_t total = body.size();
   const bool damage = call.conditions.strikes(Fault::damage_upload);
 
   archive::Sha256 sha256;
@@ -79,7 +149,7 @@ std::string receive_object(const Call& call, FileTree::Upload& upload) {
   const Buffer buffer = Buffer::allocate(std::min<std::uint64_t>(total, piece_bytes));
   pace(call, total, total, [&](std::uint64_t done, std::size_t size) {
     const ByteSpan piece = buffer.span().first(size);
-    call.connection.read_body(piece);
+    body.read(piece);
     call.conditions.counters.bytes_written += size;
     if (damage && done == 0) piece[0] ^= std::byte{1};
     if (hashed) sha256.add(piece);
@@ -89,7 +159,7 @@ std::string receive_object(const Call& call, FileTree::Upload& upload) {
 
   if (hashed && sha256.hex() != hash)
     throw S3Error(400, "XAmzContentSHA256Mismatch", "The SHA-256 is wrong.");
-  std::string checksum = call.request.header(archive::checksum_header);
+  std::string checksum = body.checksum();
   if (checksum.empty() || call.conditions.strikes(Fault::ignore_checksum)) return "";
   if (checksum != archive::crc32c_header(crc)) throw S3Error(400, "BadDigest", "The CRC32C is wrong.");
   return checksum;
@@ -142,7 +212,8 @@ void Call::answer(const Reply& reply) const {
 void put_object(const Call& call) {
   ++call.conditions.counters.puts;
   const Headers& given = call.request.headers;
-  if (given.contains(archive::checksum_header) && call.conditions.strikes(Fault::reject_checksum))
+  if ((given.contains(archive::checksum_header) || given.contains("x-amz-trailer")) &&
+      call.conditions.strikes(Fault::reject_checksum))
     throw S3Error(400, "InvalidArgument", "The checksum's header is unknown here.");
   if (!given.contains(archive::checksum_kind_header) && !given.contains("content-md5") &&
       call.conditions.strikes(Fault::demand_checksum))

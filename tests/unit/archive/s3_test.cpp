@@ -114,6 +114,69 @@ TEST_F(S3, ASlowTransferThatMovesIsNotCut) {
   EXPECT_EQ(service.stats()["puts"], 2);
 }
 
+/// Parts of 700 kB, so that they and the chunks end at different places.
+struct CountedContent {
+  Content content() {
+    return {bytes.size(), [this] {
+              ++passes;
+              return [this, offset = std::size_t{0}]() mutable {
+                if (offset > 0) before_later_parts();
+                offset += 700'000;
+                return Buffer::copy_of(bytes_of(bytes).subspan(offset - 700'000, 700'000));
+              };
+            }};
+  }
+
+  std::string bytes = random_text(2'100'000);
+  int passes = 0;
+  std::function<void()> before_later_parts = [] {};
+};
+
+TEST_F(S3, AStreamIsReadOnceOnlyIfTheServerChecksTrailers) {
+  for (const auto& [fault, passes] : {std::pair{"clear=1", 1},
+                                      {"reject_chunks=1", 2},
+                                      {"ignore_checksum=1", 4},
+                                      {"reject_checksum=1", 4}}) {
+    SCOPED_TRACE(fault);
+    service.fault({"clear=1", fault});
+    archive = open(service.config);
+    archive->check_server(patient);
+    CountedContent source;
+    archive->put_stream("b", source.content(), patient);
+    EXPECT_EQ(source.passes, passes);
+    EXPECT_TRUE(archive->get("b", patient) == source.bytes);
+  }
+}
+
+TEST_F(S3, AStreamThatIsDamagedOrBreaksOffReplacesNothing) {
+  archive->check_server(patient);
+  CountedContent source;
+  service.fault({"damage_upload=1"});
+  EXPECT_THROW(archive->put_stream("a", source.content(), hasty), Unavailable);
+  service.fault({"clear=1"});
+  source.before_later_parts = [] { fail(Errc::lost, "a segment is lost"); };
+  EXPECT_THROW(archive->put_stream("a", source.content(), patient), Lost);
+  EXPECT_EQ(archive->get("a", patient), "stored");
+}
+
+TEST_F(S3, WaitingForTheContentTakesNoPatience) {
+  archive->check_server(patient);
+  const Content late{5, [] {
+                       std::this_thread::sleep_for(3500ms);
+                       return content_of(one_part("bytes")).open();
+                     }};
+  archive->put_stream("b", late, {3s});
+  EXPECT_EQ(archive->get("b", patient), "bytes");
+}
+
+TEST_F(S3, ALookForAnObjectCostsOneRequest) {
+  const int requests = service.stats()["requests"];
+  EXPECT_TRUE(archive->surely_holds("a", 6, patient));
+  EXPECT_FALSE(archive->surely_holds("a", 7, patient));
+  EXPECT_FALSE(archive->surely_holds("b", 6, patient));
+  EXPECT_EQ(service.stats()["requests"], requests + 3);
+}
+
 TEST_F(S3, AStreamIsNoFasterThanItsCap) {
   service.fault({"stream_rate=5000000"});
   const Instant began = Clock::now();
@@ -211,7 +274,7 @@ TEST(RealS3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(Minio(false).
 TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
   const Minio minio(false);
   S3Bucket bucket(minio.config);
-  const ByteView body[] = {bytes_of("123456789")};
+  const Content body = content_of(one_part("123456789"));
   const auto put_with = [&](std::uint32_t crc) {
     Effort effort(patient);
     return bucket.send(

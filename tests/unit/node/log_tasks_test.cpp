@@ -15,9 +15,9 @@ using archive::Patience;
 /// Objects in memory. Safe on many threads.
 class MemoryArchive final : public archive::Archive {
  public:
-  void put(const std::string& name, const std::vector<Buffer>& parts, const Patience&) override {
+  void put_stream(const std::string& name, const archive::Content& content, const Patience&) override {
     const std::lock_guard lock(mutex_);
-    objects_[name].assign(reinterpret_cast<const char*>(parts.at(0).data()), parts.at(0).size());
+    objects_[name].assign(text_of(content.open()()));
   }
   std::string create(const std::string& name, const std::string& bytes, const Patience&) override {
     if (const auto pause = std::exchange(before_create, {})) pause();
