@@ -271,6 +271,16 @@ TEST_F(S3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(service.config)
 
 TEST(RealS3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(Minio(false).config); }
 
+TEST(RealS3, TakesAStreamInOnePass) {
+  const Minio minio(false);
+  const auto archive = open(minio.config);
+  archive->check_server(patient);
+  CountedContent source;
+  archive->put_stream("a", source.content(), patient);
+  EXPECT_EQ(source.passes, 1);
+  EXPECT_TRUE(archive->get("a", patient) == source.bytes);
+}
+
 TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
   const Minio minio(false);
   S3Bucket bucket(minio.config);
