@@ -47,3 +47,11 @@ and such a wait can still give up the core.
 | And no wait of no length | 1.3, 1.9, 1.8 | 4.1, 5.4, 5.7 |
 
 The price of fewer beats: if the notice of an outcome is dropped, a process's further waiting ranks ask again after a fifth of the lease, not after 200 ms.
+
+## Two more, at a load of 200 under AddressSanitizer
+
+- **Stand-ins never got a dead node's shards.** The last of 17 nodes started 3.4 s after the first coordinator, with `replace_after` at 2 s. Its slots went to each group's one spare,
+  and came back. A slot remembers its past holders, and a past holder may take no other slot of the group, so no spare was left. Before the first version no node now counts as long dead,
+  and the test stages the late node. **Still open:** after a real outage longer than `replace_after`, a cluster of 17 likewise has no spare for another node, and keeps one parity shard, as a smaller one does.
+- **A version that had lost three of six disks was persisted.** That was right: surviving nodes had gathered its packs, and their uploads passed once the archive took them again. Staged ten times,
+  five ended so, and all five read back whole from the archive alone. The test now keeps the packs out.

@@ -163,6 +163,8 @@ bool Turnover::may_need(TxnId open, NodeId leaving) const {
 }
 
 bool Turnover::long_dead(NodeId node) const {
+  // Before the first version there is nothing to move, and a new cluster's nodes may still be starting.
+  if (state_.ledger.records().empty()) return false;
   const Roster& roster = state_.roster;
   return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
 }

@@ -154,7 +154,7 @@ INSTANTIATE_TEST_SUITE_P(CellsFacesAndNodes, Adapter,
 int main(int argc, char** argv) {
   testing::InitGoogleTest(&argc, argv);
   amrex::Initialize(argc, argv);
-  if (cairn::amr::participant().ranks != 1) amrex::Abort("run this test as one process");
+  if (cairn::amr::participant().ranks > 1) amrex::Abort("run this test as one process");
   const int result = RUN_ALL_TESTS();
   amrex::Finalize();
   return result;

@@ -1,6 +1,7 @@
 """Timeouts while parts of the store are frozen, disks in the wrong place, and what recover must keep."""
 
 import shutil
+import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
@@ -42,6 +43,10 @@ def test_two_nodes_whose_folders_were_swapped_lose_nothing(cluster: Cluster) -> 
 
 def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
     cluster = start("--nodes", 17, "--capacity", "1GiB", "--replace-after", "2s")
+    # A node that is late for a new cluster must not use up its one spare.
+    cluster.kill(13)
+    time.sleep(4)
+    cluster.up()
     cluster.wait_healthy()
     dead, *wiped = [node for node in range(17) if node not in members(cluster)][-3:]
     runs = [f"r{run}" for run in range(4)]

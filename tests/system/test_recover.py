@@ -100,9 +100,12 @@ def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Sta
 def test_a_loss_beyond_parity_gives_errors_until_recover_marks_it(cluster: Cluster) -> None:
     put(cluster, "r", 1, LARGE)
     cluster.run("persist", "r", 1)
+    wait_for("version 1's notes to go", lambda: not list(cluster.dir.glob("node-*/committed/*")))
     with job_of(cluster, "r", 1, timeout_s=5) as reader:
         with drain_held(cluster):
             put(cluster, "r", 2, LARGE)
+            # A node that has already gathered a pack could otherwise save the version after the loss.
+            keep_unpersisted(cluster)
             succeed(reader.step("open", version=2))
             cluster.wipe(0, 1, 2)
         cluster.up()
