@@ -1,0 +1,127 @@
+// Sends ready-made shards to node 0 of a running cluster, then reads them back and compares them.
+// Prints each direction's rate and the node's CPU time as JSON.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <ctime>
+#include <latch>
+#include <random>
+
+#include "client/protocol.hpp"
+#include "format/shard.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn {
+namespace {
+
+constexpr std::uint32_t shard_bytes = 512 * KiB;
+constexpr Millis timeout = 60s;
+
+struct Options {
+  std::string config;
+  pid_t pid = 0;
+  std::size_t connections = 2000;
+  std::size_t bytes = 8 * GiB;
+  unsigned threads = 16;
+};
+
+class Replay {
+ public:
+  explicit Replay(const Options& options)
+      : config_(load_cluster_config(options.config)), network_(config_.secret, options.threads, config_.tls) {
+    require(clock_getcpuclockid(options.pid, &node_clock_) == 0, "the node's process exists");
+    std::mt19937_64 random(random_u64());
+    std::ranges::generate(std::span(reinterpret_cast<std::uint64_t*>(data_.data()), data_.size() / 8),
+                          random);
+    channels_.resize(options.connections);
+    for (auto& channel : channels_) channel = network_.connect(config_.nodes.at(0).address);
+  }
+
+  using Step = void (Replay::*)(net::Channel&, std::uint32_t shard, std::function<void()> next);
+
+  /// Takes the step for each shard from `first` to before `end`, with one under way on every connection.
+  std::string time(Step step, std::uint32_t first, std::uint32_t end) {
+    const double cpu_s = node_cpu_s();
+    const Instant began = Clock::now();
+    std::vector<std::promise<void>> done(channels_.size());
+    std::vector<std::future<void>> ends;
+    for (std::uint32_t i = 0; i < channels_.size(); ++i) {
+      ends.push_back(done[i].get_future());
+      go_on(step, *channels_[i], first + i, end, std::make_shared<std::promise<void>>(std::move(done[i])));
+    }
+    for (const auto& one : ends) one.wait();
+    const double gb = (end - first) * (shard_bytes / 1e9);
+    return fmt::format(R"({{"gb_s": {}, "node_cpu": {}}})",
+                       gb / std::chrono::duration<double>(Clock::now() - began).count(),
+                       (node_cpu_s() - cpu_s) / gb);
+  }
+
+  void put(net::Channel& channel, std::uint32_t shard, std::function<void()> next) {
+    const Buffer header = Buffer::allocate(format::shard_header_bytes);
+    format::write_shard_header(id_of(shard), bytes_of(shard), header.span());
+    net::call(channel, protocol::PutShard{}, timeout,
+              [next = std::move(next)](Result<protocol::Stored> stored) {
+                require(stored.value().boot != 0, "the node has room");
+                next();
+              },
+              {header, bytes_of(shard)});
+  }
+
+  void get(net::Channel& channel, std::uint32_t shard, std::function<void()> next) {
+    net::call(channel, protocol::ReadShard{.id = id_of(shard), .length = shard_bytes}, timeout,
+              [sent = bytes_of(shard), next = std::move(next)](Result<Buffer> got) {
+                require(text_of(got.value()) == text_of(sent), "a shard comes back as it was sent");
+                next();
+              });
+  }
+
+ private:
+  void go_on(Step step, net::Channel& channel, std::uint32_t shard, std::uint32_t end,
+             const std::shared_ptr<std::promise<void>>& done) {
+    if (shard >= end) return done->set_value();
+    (this->*step)(channel, shard,
+                  [=, this, &channel] { go_on(step, channel, shard + channels_.size(), end, done); });
+  }
+
+  format::ShardId id_of(std::uint32_t shard) const { return {{{.txn = txn_, .number = shard}}}; }
+  Buffer bytes_of(std::uint32_t shard) const { return data_.slice(shard % shard_bytes, shard_bytes); }
+
+  double node_cpu_s() const {
+    timespec used{};
+    clock_gettime(node_clock_, &used);
+    return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+  }
+
+  const ClusterConfig config_;
+  const TxnId txn_{~std::uint64_t{0} >> 1};  ///< Later than any that the catalog could call ended.
+  const Buffer data_ = Buffer::allocate(std::size_t{2} * shard_bytes);
+  clockid_t node_clock_{};
+  net::Network network_;
+  std::vector<std::shared_ptr<net::Channel>> channels_;
+};
+
+}  // namespace
+}  // namespace cairn
+
+int main(int argc, char** argv) try {
+  using cairn::Replay;
+  cairn::Options options;
+  CLI::App app("Time one node's shards, in and out");
+  app.add_option("config", options.config, "The cluster's file")->required();
+  app.add_option("pid", options.pid, "The process of node 0")->required();
+  app.add_option("--connections", options.connections)->check(CLI::PositiveNumber);
+  app.add_option("--bytes", options.bytes);
+  app.add_option("--threads", options.threads, "Of the sender");
+  CLI11_PARSE(app, argc, argv);
+
+  Replay replay(options);
+  const std::uint32_t first = options.connections;
+  const std::uint32_t end = first + cairn::divide_up(options.bytes, cairn::shard_bytes);
+  replay.time(&Replay::put, 0, first);  // The handshakes, and the node's first use of its memory.
+  const std::string in = replay.time(&Replay::put, first, end);
+  fmt::print("{{\"in\": {}, \"out\": {}}}\n", in, replay.time(&Replay::get, first, end));
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}
