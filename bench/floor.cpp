@@ -39,6 +39,7 @@ double thread_cpu_s() {
 struct Transfer {
   Transfer(std::size_t bytes, std::filesystem::path to) : data(Buffer::allocate(bytes)), path(std::move(to)) {
     const Descriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
+    if (listener.get() < 0 || sender.get() < 0) fail_errno("cannot open a socket");
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     auto* name = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof address;

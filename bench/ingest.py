@@ -72,9 +72,15 @@ def one_node(options: argparse.Namespace, tls: str) -> Figures:
     own, rest = set(cores[:options.cores]), set(cores[options.cores:])
     if not rest:
         raise SystemExit("--cores leaves none for the sender")
-    with on_cores(own), started(options, 4, tls) as cluster, on_cores(rest):
+    with started(options, 4, tls) as cluster, on_cores(rest):
+        # With an address of its own, it does not leave a part of its cores to the others.
+        cluster.cairn("down", cluster.folder)
+        config = cluster.folder / "cluster.toml"
+        config.write_text(config.read_text().replace('address = "127.0.0.1:', 'address = "127.0.0.2:', 1))
+        with on_cores(own):
+            cluster.cairn("up", cluster.folder)
         pid = (cluster.folder / "node-0.pid").read_text().strip()
-        job = json.loads(cluster.run(options.build / "bin/replay_bench", cluster.folder / "cluster.toml", pid,
+        job = json.loads(cluster.run(options.build / "bin/replay_bench", config, pid,
                                      "--bytes", options.bytes, "--threads", len(rest)))
     return {f"{way}_{name}": value for way, figures in job.items() for name, value in figures.items()}
 

@@ -11,6 +11,7 @@
 #include "monitor/site.hpp"
 #include "node/archive_check.hpp"
 #include "node/gate.hpp"
+#include "node/network_threads.hpp"
 #include "node/office.hpp"
 #include "node/recovery.hpp"
 #include "node/repair.hpp"
@@ -177,8 +178,7 @@ class Node {
   Resources node_;
   ArchiveCheck archive_check_{*node_.archive};
   net::Router router_;
-  net::Network server_{node_.config.secret, std::clamp(std::thread::hardware_concurrency(), 2U, 4U),
-                       node_.config.tls};
+  net::Network server_{node_.config.secret, network_threads(node_.config, node_.self), node_.config.tls};
   Gate gate_{node_, router_};
   Registry registry_{node_, router_};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
