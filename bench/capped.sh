@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by a benchmark whose first argument is a new folder. Starts NODES nodes on this machine, with links that are
 # capped like separate hosts', in namespaces that end with the benchmark. It needs root, and `cairn` on the PATH.
-# LINK and ARCHIVE are in bytes a second, and CAPACITY is each node's.
+# LINK and ARCHIVE are in bytes a second, CAPACITY is each node's, and TLS is on or off.
 (($$ == 1)) || exec unshare --net --pid --fork --kill-child --mount-proc "$0" "$@"
 
 folder=$(realpath "$1")
@@ -15,7 +15,7 @@ pids=()
 mkdir "$folder"
 trap 'kill $(jobs -p); wait; rm -r "$folder"' EXIT
 od -An -N16 -tx1 /dev/urandom | tr -d ' ' >"$folder/secret"
-options=(--buffers "$(IFS=, && echo "${hosts[*]}")" --archive "$hub" --secret "$folder/secret" --tls off
+options=(--buffers "$(IFS=, && echo "${hosts[*]}")" --archive "$hub" --secret "$folder/secret" --tls "${TLS:-off}"
   --capacity "$CAPACITY" --archive-rate "$ARCHIVE")
 
 start_node() {

@@ -5,7 +5,7 @@
 #   bench/repair.sh NEW_FOLDER damage_upload=1
 #   bench/repair.sh NEW_FOLDER rate=100000
 set -euo pipefail
-: "${NODES:=8}" "${CAPACITY:=384MiB}" "${ARCHIVE:=0}" "${BYTES:=1280MiB}"
+: "${NODES:=8}" "${CAPACITY:=384MiB}" "${ARCHIVE:=0}" "${BYTES:=1280MiB}" "${LINK:=25000000}"
 # shellcheck source=bench/capped.sh
 source "$(dirname "$0")/capped.sh"
 
@@ -18,10 +18,13 @@ set_archive "$@"
 cairn bench --run r --ranks 8 --bytes "$BYTES" --versions 1 --no-readers --no-restart --no-read-back --no-archive \
   >/dev/null
 sleep "${DELAY:-1}"
-SECONDS=0
+began=$EPOCHREALTIME
 wipe_node $((NODES - 1))
 cairn wait --timeout 10m
-echo "repair: $SECONDS s"
+# Repair must read the whole version once. Whatever else the links carry does not count.
+awk -v began="$began" -v now="$EPOCHREALTIME" -v bytes="$(numfmt --from=auto "${BYTES%B}")" \
+  -v links=$(((NODES - 1) * LINK)) \
+  'BEGIN { s = now - began; printf "repair: %.1f s, at %d%% of the surviving links\n", s, 100 * bytes / s / links }'
 SECONDS=0
 set_archive clear=1 "rate=$ARCHIVE"
 cairn persist r newest

@@ -112,13 +112,14 @@ struct BuildTask {
   std::uint32_t nonces = 0;              ///< The first of a block that no other build has.
 };
 
-/// One node's share of a version's packs.
+/// One node's share of a version's packs, or for a repair, of its segments.
 struct Portion {
   format::FrameRef root;
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
 
   bool covers(const format::PackId& pack) const { return format::hash_of(pack) % parts == part; }
+  bool covers(const format::SegmentId& segment) const { return format::hash_of(segment) % parts == part; }
 };
 
 struct RepairTask {

@@ -12,6 +12,17 @@ namespace {
 constexpr std::size_t most_running = 4;
 constexpr std::size_t most_with_bases = 16;
 
+// An empty node's link is needed for its own shards. Gathering a portion too would double what it receives.
+std::vector<NodeId> gatherers(const Roster& roster) {
+  std::vector<NodeId> nodes = roster.up_nodes();
+  if (nodes.empty()) return nodes;
+  const auto held = [&](NodeId node) { return roster.facts(node).pinned_bytes; };
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(held(node), node); });
+  const std::uint64_t median = held(nodes[nodes.size() / 2]);
+  std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
+  return nodes;
+}
+
 }  // namespace
 
 void RepairPlan::observe() {
@@ -47,7 +58,7 @@ std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
 bool RepairPlan::start(TxnId txn, std::size_t places) {
   if (running_.size() >= places) return false;
   if (due_.at(txn).at <= state_.now)
-    running_.try_emplace(txn, state_.ledger.at(txn), state_.roster.up_nodes().size(), make_task<RepairTask>);
+    running_.try_emplace(txn, state_.ledger.at(txn), gatherers(state_.roster), make_task<RepairTask>);
   return true;
 }
 

@@ -45,6 +45,14 @@ Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
   parts_.resize(std::clamp<std::uint64_t>(nodes, 1, worthwhile));
 }
 
+Spread::Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make)
+    : Spread(record, nodes.size(), std::move(make)) {
+  if (nodes.empty()) return;
+  // Small versions must not all start at one node.
+  std::size_t next = mix(number_of(record.txn)) % nodes.size();
+  for (Part& part : parts_) part.first_node = nodes[next++ % nodes.size()];
+}
+
 bool Spread::advance(TaskBoard& board, Millis now, Millis rest) {
   for (std::uint32_t number = 0; number < parts_.size(); ++number) {
     Part& part = parts_[number];
@@ -60,7 +68,8 @@ bool Spread::advance(TaskBoard& board, Millis now, Millis rest) {
       part.task.reset();
     }
     if (!part.done && !part.task && (part.trouble.ok() || now >= part.retry_at + rest)) {
-      part.task = board.start(make_({root_, number, static_cast<std::uint32_t>(parts_.size())}));
+      part.task = board.start(make_({root_, number, static_cast<std::uint32_t>(parts_.size())}),
+                              std::exchange(part.first_node, {}));
     }
   }
   return done_ == parts_.size();

@@ -55,6 +55,8 @@ class Spread {
   using MakeTask = std::function<Task(const Portion&)>;
 
   Spread(const Record& record, std::size_t nodes, MakeTask make);
+  /// Tries each portion on one of `nodes` first.
+  Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make);
 
   /// Starts and collects portions. One that has failed waits for `rest` longer than usual. Returns whether
   /// all have succeeded.
@@ -68,6 +70,7 @@ class Spread {
  private:
   struct Part {
     TaskBoard::Handle task;
+    std::optional<NodeId> first_node;
     bool done = false;
     Status trouble;
     Millis retry_at{0};

@@ -4,6 +4,7 @@
 #include "client/write/shard_sender.hpp"
 #include "commit/holding_set.hpp"
 #include "format/parity.hpp"
+#include "format/shard.hpp"
 #include "node/peer_protocol.hpp"
 
 namespace cairn::node {
@@ -33,17 +34,31 @@ struct Gap {
   NodeId node;
 };
 
-void fill(client::Links& links, client::SegmentReader& reader, const format::SegmentRef& segment,
-          const std::vector<Gap>& gaps, commit::Holding& holding) {
-  const Buffer read = reader.read({segment, 0, segment.length}, background_read);
+std::vector<Buffer> rebuild(client::SegmentReader& reader, const format::SegmentRef& segment) {
+  Buffer read = reader.read({segment, 0, segment.length}, background_read);
   const Buffer padded = Buffer::allocate(segment.length + format::cut_padding_bytes);
   std::copy_n(read.data(), read.size(), padded.data());
-  const std::vector<Buffer> shards = format::cut(segment, padded);
+  read = {};
+  return format::cut(segment, padded);
+}
+
+/// The most that `fill` holds at once: all the shards, and the segment that is made of them.
+std::size_t memory_to_fill(const format::SegmentRef& segment) {
+  return format::footprint_of(segment) + segment.length;
+}
+
+void fill(client::Links& links, client::SegmentReader& reader, const format::SegmentRef& segment,
+          const std::vector<Gap>& gaps, commit::Holding& holding) {
+  const std::vector<Buffer> shards = rebuild(reader, segment);
+  std::vector<std::future<Result<Stored>>> replies;
+  replies.reserve(gaps.size());
   for (const Gap& gap : gaps) {
-    auto stored = links
-                      .start(gap.node, Lane::bulk_write, PutShard{Priority::background}, wait,
-                             client::shard_record({segment.id, gap.index}, shards[gap.index]))
-                      .get();
+    replies.push_back(links.start(gap.node, Lane::bulk_write, PutShard{Priority::background}, wait,
+                                  client::shard_record({segment.id, gap.index}, shards[gap.index])));
+  }
+  auto reply = replies.begin();
+  for (const Gap& gap : gaps) {
+    auto stored = (reply++)->get();
     if (!stored.ok()) continue;
     holding.holders.push_back(
         {static_cast<std::uint8_t>(segment.slot_of(gap.index)), gap.node, stored.value().boot});
@@ -86,7 +101,7 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
         note(holding);
         continue;
       }
-      jobs.push_back({std::size_t{3} * segment.length, [&, gaps, holding]() mutable {
+      jobs.push_back({memory_to_fill(segment), [&, gaps, holding]() mutable {
                         fill(node.links(), reader, segment, gaps, holding);
                         note(holding);
                       }});
@@ -94,7 +109,10 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
     background.run_all(jobs, stop);
   };
   Survey survey(node.links(), map, [&](NodeId other) { return boots.contains(other); }, wait, mend);
-  visit_portion(portion, reader, [&](const format::SegmentRef& segment) { survey.add(segment); });
+  // Only the drain needs whole packs. Segments are many more, so they divide more evenly.
+  visit_portion({portion.root}, reader, [&](const format::SegmentRef& segment) {
+    if (portion.covers(segment.id)) survey.add(segment);
+  });
   survey.settle();
   return holdings.joined();
 }

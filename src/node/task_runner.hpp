@@ -35,7 +35,7 @@ class TaskRunner {
   std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.
   Drains drains_{node_.memory.background / 4 * 3};
-  Background repairs_{node_.memory.background / 4, 4};
+  Background repairs_{node_.memory.background / 4, 64};
   Background sweeps_{MiB, 8};
   Pool tasks_{256};
 };

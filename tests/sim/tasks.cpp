@@ -93,7 +93,7 @@ class Work : public std::enable_shared_from_this<Work> {
     result_.emplace();
     for (const SegmentNumber number : index.segments) {
       const Segment& segment = tiers.segment(number);
-      if (!task.portion.covers(segment.ref.id.pack)) continue;
+      if (!task.portion.covers(segment.ref.id)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
       for (const std::uint8_t slot : segment.slots()) {
         const auto holders = segment.holders(map().groups, slot);

@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+
+#include "commit/timing.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+/// A version of many portions is unpersisted, and each node holds 100 MiB of it.
+struct Gatherers : testing::Test, Rig {
+  Gatherers() {
+    for (NodeFacts& node : facts) node.pinned_bytes = 100 * MiB;
+    Report writer = writer_of(1, 1);
+    report(0, writer);
+    settle();
+    writer = finished(writer);
+    writer.writing->receipt->totals.stored_bytes = 200 * MiB;
+    report(0, writer);
+    settle();
+    repairs_end = false;
+    watch = [this](NodeId node, const Relay::Effects& effects) {
+      for (const auto& [id, task] : effects.started) {
+        if (const auto* repair = std::get_if<RepairTask>(&task)) given[node] = {id, repair->portion};
+      }
+    };
+  }
+
+  void lose_shards(NodeId node, std::uint64_t left_bytes) {
+    facts[node].pinned_bytes = left_bytes;
+    ++facts[node].damage;
+    pass(500ms);
+  }
+
+  std::map<NodeId, std::pair<TaskId, Portion>> given;
+};
+
+TEST_F(Gatherers, AnEmptyNodeOnlyReceives) {
+  lose_shards(2, 0);
+  EXPECT_FALSE(given.contains(2));
+  std::set<std::uint32_t> parts;
+  for (const auto& [node, task] : given) {
+    EXPECT_EQ(task.second.parts, 3);
+    parts.insert(task.second.part);
+  }
+  EXPECT_EQ(parts, (std::set<std::uint32_t>{0, 1, 2}));
+}
+
+TEST_F(Gatherers, ANodeThatLostLittleTakesItsPortion) {
+  lose_shards(2, 90 * MiB);
+  EXPECT_EQ(given.size(), nodes);
+}
+
+TEST_F(Gatherers, APortionThatKeepsFailingReachesEveryNode) {
+  lose_shards(2, 0);
+  auto failing = given.extract(0);
+  std::set<NodeId> tried;
+  for (NodeId round = 0; round < nodes; ++round) {
+    given.clear();
+    relays[failing.key()].finished(failing.mapped().first, {failure(Errc::unavailable, "silent")});
+    pass(timing::task_retry + 500ms);
+    ASSERT_EQ(given.size(), 1);
+    failing = given.extract(given.begin());
+    tried.insert(failing.key());
+  }
+  EXPECT_EQ(tried.size(), nodes);
+}
+
+}  // namespace
+}  // namespace cairn::commit
