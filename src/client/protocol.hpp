@@ -75,6 +75,7 @@ struct StageSegment {
   using Reply = Done;
   format::SegmentRef segment;
   Millis patience = 20s;
+  bool read_ahead = false;  ///< Only a hint, which the node ignores unless it is sure of the room.
 };
 
 /// Drops a version from the node, which first makes sure that it is persisted.

@@ -2,31 +2,45 @@
 
 namespace cairn::node {
 
-void FetchCache::get(const format::FrameRef& range, Pool& pool, Owner client, std::function<Buffer()> load,
-                     Callback<Buffer> done) {
+std::optional<FetchCache::Job> FetchCache::get(const format::FrameRef& range, Load load,
+                                               Callback<Buffer> done) {
   std::unique_lock lock(mutex_);
-  if (const auto bytes = loaded_.find(range)) {
+  const auto loading = loading_.find(range);
+  if (const auto bytes = loading == loading_.end() ? loaded_.find(range) : loading->second.published) {
     lock.unlock();
-    return done(*bytes);
+    done(*bytes);
+    return std::nullopt;
   }
-  auto& waiters = waiting_[range];
+  auto& waiters = loading_[range].waiters;
   waiters.push_back(std::move(done));
-  if (waiters.size() > 1) return;
-  pool.run(
-      [this, range, load = std::move(load)] {
-        Result<Buffer> bytes = attempt(load);
-        std::unique_lock loaded(mutex_);
-        if (bytes.ok()) loaded_.insert(range, bytes.value(), round_up(range.length, page_bytes));
-        const auto served = std::move(waiting_.extract(range).mapped());
-        loaded.unlock();
-        for (const Callback<Buffer>& waiter : served) waiter(bytes);
-      },
-      client);
+  if (waiters.size() > 1) return std::nullopt;
+  return [this, range, load = std::move(load)] { run(range, load); };
+}
+
+void FetchCache::run(const format::FrameRef& range, const Load& load) {
+  const Publish publish = [&](const Buffer& bytes) {
+    std::unique_lock lock(mutex_);
+    loaded_.insert(range, bytes, round_up(range.length, page_bytes));
+    const Loading served = std::exchange(loading_.at(range), {{}, bytes});
+    lock.unlock();
+    for (const Callback<Buffer>& waiter : served.waiters) waiter(bytes);
+  };
+  const Result<Done> result = attempt([&] { load(publish); });
+  std::unique_lock lock(mutex_);
+  const Loading unserved = std::move(loading_.extract(range).mapped());
+  lock.unlock();
+  load_ended_.notify_all();
+  for (const Callback<Buffer>& waiter : unserved.waiters) waiter(result.failure());
+}
+
+void FetchCache::await_load(const format::FrameRef& range, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  load_ended_.wait(lock, stop, [&] { return !loading_.contains(range); });
 }
 
 bool FetchCache::knows(const format::FrameRef& range) {
   const std::lock_guard lock(mutex_);
-  return waiting_.contains(range) || loaded_.find(range);
+  return loading_.contains(range) || loaded_.find(range);
 }
 
 void FetchCache::forget(TxnId txn) {

@@ -10,19 +10,34 @@ namespace cairn::node {
 /// Loads a range once however many wait for it, and remembers recent ones. Safe on many threads.
 class FetchCache {
  public:
+  using Publish = std::function<void(const Buffer&)>;
+  /// Publishes the bytes or throws. It may go on after publishing, and the bytes stay known until it returns.
+  using Load = std::function<void(const Publish&)>;
+  using Job = std::function<void()>;
+
   explicit FetchCache(std::size_t bytes) : loaded_(bytes) {}
 
-  /// Runs `load` on the pool, unless the range is remembered or already being loaded.
-  void get(const format::FrameRef& range, Pool& pool, Owner client, std::function<Buffer()> load,
-           Callback<Buffer> done);
+  /// Returns the job that runs `load`, which the caller must queue, unless the range is remembered or already
+  /// being loaded.
+  [[nodiscard]] std::optional<Job> get(const format::FrameRef& range, Load load, Callback<Buffer> done);
+  /// Waits until no load of the range is under way, or a stop is requested.
+  void await_load(const format::FrameRef& range, const std::stop_token& stop);
   /// Whether get would start no load.
   bool knows(const format::FrameRef& range);
   void forget(TxnId txn);
 
  private:
+  struct Loading {
+    std::vector<Callback<Buffer>> waiters;
+    std::optional<Buffer> published;
+  };
+
+  void run(const format::FrameRef& range, const Load& load);
+
   std::mutex mutex_;
+  std::condition_variable_any load_ended_;
   Lru<format::FrameRef, Buffer> loaded_;
-  std::map<format::FrameRef, std::vector<Callback<Buffer>>> waiting_;
+  std::map<format::FrameRef, Loading> loading_;
 };
 
 }  // namespace cairn::node

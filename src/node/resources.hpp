@@ -17,7 +17,8 @@ struct MemoryPlan {
   std::size_t incoming_shards = total / 4;
   std::size_t bulk_reads = total / 8;
   std::size_t small_reads = total / 32;
-  std::size_t background = total / 4;  ///< Packs being drained and segments being repaired.
+  std::size_t background = total / 4;       ///< Packs being drained and segments being repaired.
+  std::size_t archive_fetches = total / 4;  ///< Segments on their way from the archive to the disk.
   std::size_t archive_cache = total / 8;
   std::size_t shared_cache = total / 8;
   std::size_t index_pages = total / 32;

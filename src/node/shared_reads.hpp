@@ -13,11 +13,12 @@ class SharedReads {
     using protocol::ReadShared;
     router.on_call<ReadShared>([this, &node](const ReadShared& request, net::Call<ReadShared> call) {
       if (!request.range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
-      const auto load = [&node, request] {
-        return client::SegmentReader(node.session, {request.patience, node.stop()})
-            .read(request.range, {request.priority, false, client::ReadMode::Sharing::never});
+      const auto load = [&node, request](const FetchCache::Publish& publish) {
+        publish(client::SegmentReader(node.session, {request.patience, node.stop()})
+                    .read(request.range, {request.priority, false, client::ReadMode::Sharing::never}));
       };
-      cache_.get(request.range, loads_, call.client, load, std::move(call.reply));
+      if (auto job = cache_.get(request.range, load, std::move(call.reply)))
+        loads_.run(std::move(*job), call.client);
     });
   }
 

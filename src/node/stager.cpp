@@ -19,22 +19,27 @@ void check(const format::FrameRef& range) {
   if (!range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
 }
 
+Buffer staged_record(const format::SegmentRef& segment, const Buffer& bytes) {
+  Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
+  format::write_shard_header({segment.id, format::staged_copy}, bytes, record.span());
+  std::copy_n(bytes.data(), bytes.size(), record.data() + format::shard_header_bytes);
+  return record;
+}
+
 }  // namespace
 
 template <class Order, class Work>
-void Stager::take_orders(net::Router& router, Work work) {
-  router.on_call<Order>([this, work](const Order& order, net::Call<Order> call) {
-    const Millis patience = std::max(order.patience, shortest_patience);
-    orders_.run(
-        [this, work, segment = order.segment, patience, due = after(patience),
-         reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
-          reply(attempt([&] {
-            check_due(due);
-            work(segment, patience);
-          }));
-        },
-        call.client);
-  });
+void Stager::take_order(const Order& order, net::Call<Order> call, Pool& pool, Work work) {
+  const Millis patience = std::max(order.patience, shortest_patience);
+  pool.run(
+      [this, work, segment = order.segment, patience, due = after(patience),
+       reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
+        reply(attempt([&] {
+          check_due(due);
+          work(segment, patience);
+        }));
+      },
+      call.client);
 }
 
 Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : node_(node), shards_(shards) {
@@ -44,23 +49,34 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
         request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
     hot ? call.reply(Buffer()) : read(request, call.client, call.reply);
   });
-  take_orders<StageSegment>(
-      router, [this](const format::SegmentRef& segment, Millis patience) { stage(segment, patience); });
-  take_orders<VerifyArchived>(router, [this](const format::SegmentRef& segment, Millis patience) {
-    download(whole(segment), patience);
+  router.on_call<StageSegment>([this](const StageSegment& order, net::Call<StageSegment> call) {
+    check(whole(order.segment));
+    if (order.read_ahead) {
+      read_ahead(order, call.client);
+      return call.reply(Done{});
+    }
+    take_order(order, std::move(call), stage_orders_, std::bind_front(&Stager::stage, this));
   });
-  take_orders<VerifyLog>(router, [this](const format::SegmentRef&, Millis patience) {
-    const commit::LogHealth log =
-        node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
-    if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
-      fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
+  router.on_call<VerifyArchived>([this](const VerifyArchived& order, net::Call<VerifyArchived> call) {
+    take_order(
+        order, std::move(call), verify_orders_,
+        [this](const format::SegmentRef& segment, Millis patience) { download(whole(segment), patience); });
+  });
+  router.on_call<VerifyLog>([this](const VerifyLog& order, net::Call<VerifyLog> call) {
+    take_order(order, std::move(call), verify_orders_, [this](const format::SegmentRef&, Millis patience) {
+      const commit::LogHealth log =
+          node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
+      if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
+        fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
+    });
   });
 }
 
 void Stager::stop() {
   small_fetches_.stop();
   bulk_fetches_.stop();
-  orders_.stop();
+  stage_orders_.stop();
+  verify_orders_.stop();
 }
 
 void Stager::read(const ReadArchived& request, Owner client, const Callback<Buffer>& done) {
@@ -87,22 +103,37 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
       cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience) done = impatience_.bound(patience, std::move(done));
-  const auto load = [this, fetched, all, due = after(patience), patience] {
+  const bool small = request.priority == Priority::small_read && fetched == range;
+  const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish) {
     check_due(due);
     Buffer bytes = download(fetched, patience);
-    // The reader has its bytes whether or not the copy can be kept.
-    if (fetched == all && has_room(all.segment)) (void)keep(all.segment, bytes);
-    return bytes;
+    if (!small) bulk_fetches_.arrived(fetched.length);
+    if (fetched != all || !has_room(all.segment)) return publish(bytes);
+    const Buffer record = staged_record(all.segment, std::exchange(bytes, {}));
+    // The readers have their bytes whether or not the copy can be kept.
+    publish(record.slice(format::shard_header_bytes, all.length));
+    (void)keep(record);
   };
-  cache_.get(
-      fetched, request.priority == Priority::small_read && fetched == range ? small_fetches_ : bulk_fetches_,
-      client, load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+  auto job = cache_.get(
+      fetched, load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
         bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
       });
+  if (!job) return;
+  small ? small_fetches_.run(std::move(*job), client)
+        : bulk_fetches_.run(fetched.length, client, std::move(*job));
+}
+
+// What is fetched ahead and then finds no room would be fetched twice. With a long queue, the readers' own
+// requests fill the window already.
+void Stager::read_ahead(const StageSegment& order, Owner client) {
+  const std::uint64_t backlog = bulk_fetches_.backlog();
+  if (backlog >= 4 * node_.memory.archive_fetches || !has_room(order.segment, backlog) ||
+      cache_.knows(whole(order.segment)) || node_.store.holds({order.segment.id, format::staged_copy}))
+    return;
+  read_archive({whole(order.segment), true, order.patience}, client, [](const Result<Buffer>&) {});
 }
 
 void Stager::stage(const format::SegmentRef& segment, Millis patience) {
-  check(whole(segment));
   const format::ShardId copy{segment.id, format::staged_copy};
   if (node_.store.holds(copy)) return;
   if (!has_room(segment))
@@ -113,7 +144,9 @@ void Stager::stage(const format::SegmentRef& segment, Millis patience) {
                [fetched](Result<Buffer> bytes) { fetched->set_value(std::move(bytes)); });
   while (future.wait_for(100ms) != std::future_status::ready) check_stop(node_.stop());
   const Buffer bytes = future.get().value();
-  if (!node_.store.holds(copy)) keep(segment, bytes).value();
+  cache_.await_load(whole(segment), node_.stop());
+  check_stop(node_.stop());
+  if (!node_.store.holds(copy)) keep(staged_record(segment, bytes)).value();
 }
 
 archive::Patience Stager::fetch_patience(Millis patience) {
@@ -137,17 +170,14 @@ void Stager::check_due(Instant due) const {
     fail(Errc::unavailable, "the archive does not answer node {}", node_.self);
 }
 
-bool Stager::has_room(const format::SegmentRef& segment) const {
+bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
   const store::Usage usage = node_.store.usage();
   const auto own = std::ranges::find(usage.txns, segment.id.pack.txn, &store::TxnUsage::txn);
   const std::uint64_t taken = usage.pinned_bytes + (own == usage.txns.end() ? 0 : own->staged_bytes);
-  return taken + format::disk_bytes(segment.length) <= usage.capacity_bytes;
+  return taken + coming_bytes + format::disk_bytes(segment.length) <= usage.capacity_bytes;
 }
 
-Result<Done> Stager::keep(const format::SegmentRef& segment, const Buffer& bytes) {
-  const Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
-  format::write_shard_header({segment.id, format::staged_copy}, bytes, record.span());
-  std::copy_n(bytes.data(), bytes.size(), record.data() + format::shard_header_bytes);
+Result<Done> Stager::keep(const Buffer& record) {
   const auto stored = std::make_shared<std::promise<Result<Done>>>();
   node_.store.put(record, Priority::checkpoint,
                   [stored](Result<Done> result) { stored->set_value(std::move(result)); });

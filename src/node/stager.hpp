@@ -3,6 +3,7 @@
 
 #include "client/protocol.hpp"
 #include "node/fetch_cache.hpp"
+#include "node/fetch_window.hpp"
 #include "node/impatience.hpp"
 #include "node/shard_service.hpp"
 
@@ -19,14 +20,15 @@ class Stager {
   void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
   void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   template <class Order, class Work>
-  void take_orders(net::Router& router, Work work);
+  void take_order(const Order& order, net::Call<Order> call, Pool& pool, Work work);
+  void read_ahead(const protocol::StageSegment& order, Owner client);
   void stage(const format::SegmentRef& segment, Millis patience);
   /// Throws NotFound or Corrupt if the archive lacks these frames.
   archive::Patience fetch_patience(Millis patience);
   Buffer download(const format::FrameRef& range, Millis patience);
   void check_due(Instant due) const;
-  bool has_room(const format::SegmentRef& segment) const;
-  Result<Done> keep(const format::SegmentRef& segment, const Buffer& bytes);
+  bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
+  Result<Done> keep(const Buffer& record);
 
   Resources& node_;
   ShardService& shards_;
@@ -37,8 +39,9 @@ class Stager {
   // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
   // disk, never for another node, so nodes that stage from each other cannot deadlock.
   Pool small_fetches_{16};
-  Pool bulk_fetches_{8};
-  Pool orders_{8};
+  FetchWindow bulk_fetches_{node_.memory.archive_fetches};
+  Pool stage_orders_{128};
+  Pool verify_orders_{8};
 };
 
 }  // namespace cairn::node

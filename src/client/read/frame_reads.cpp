@@ -1,7 +1,9 @@
 #include "client/read/frame_reads.hpp"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/recent_bytes.hpp"
 #include "format/frame.hpp"
 
 namespace cairn::client {
@@ -10,6 +12,7 @@ namespace {
 // A cell that straddles two frames is still a small read.
 constexpr std::size_t small_read_bytes = 2 * (limits::frame_bytes + format::frame_overhead_bytes);
 constexpr std::size_t most_outstanding = 64;
+constexpr std::size_t most_ahead = 128;
 
 }  // namespace
 
@@ -88,20 +91,44 @@ bool FrameReads::stages(const format::FrameRef& frames) const {
   return setup_.staging == Staging::always || frames.length > small_read_bytes;
 }
 
+// The reader's memory cannot cover the delay of a distant archive, so the nodes stage the ranges that follow
+// those in its window: twice as many as it has lately consumed.
 void FrameReads::run() {
   const bool small = is_small();
+  std::span<const Want> rest = wants_;
+  std::deque<Range> ahead;
   std::deque<std::pair<Range, SegmentReader::Pending>> pending;
+  std::size_t ahead_bytes = 0;
   std::size_t outstanding = 0;
-  for (std::span<const Want> rest = wants_; !rest.empty() || !pending.empty();) {
-    while (!rest.empty() && outstanding < setup_.window_bytes && pending.size() < most_outstanding) {
-      const Range next = coalesce(rest);
+  RecentBytes consumed(1s);
+  const auto take = [&] {
+    const Range next = coalesce(rest);
+    rest = rest.subspan(next.wants.size());
+    ahead_bytes += next.frames.segment.length;
+    return ahead.emplace_back(next).frames;
+  };
+  while (!rest.empty() || !ahead.empty() || !pending.empty()) {
+    while ((!rest.empty() || !ahead.empty()) && outstanding < setup_.window_bytes &&
+           pending.size() < most_outstanding) {
+      if (ahead.empty()) take();
+      const Range& next = ahead.front();
       const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, stages(next.frames)};
       pending.emplace_back(next, setup_.reader.start(next.frames, mode));
       outstanding += next.frames.length;
-      rest = rest.subspan(next.wants.size());
+      ahead_bytes -= next.frames.segment.length;
+      ahead.pop_front();
+    }
+    while (!rest.empty() && ahead.size() < most_ahead && ahead_bytes < 2 * consumed.sum(Clock::now())) {
+      if (const format::FrameRef frames = take(); stages(frames)) setup_.reader.read_ahead(frames.segment);
     }
     auto& [range, read] = pending.front();
-    deliver(range, setup_.reader.finish(std::move(read)), small);
+    const bool asked_buffer = read.from_buffer.has_value();
+    const Buffer stored = setup_.reader.finish(std::move(read));
+    if (asked_buffer) {
+      for (auto& later : pending | std::views::drop(1)) setup_.reader.redirect(later.second);
+    }
+    deliver(range, stored, small);
+    consumed.add(range.frames.length, Clock::now());
     outstanding -= range.frames.length;
     pending.pop_front();
   }

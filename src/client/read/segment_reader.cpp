@@ -52,13 +52,32 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
   } else if (mode.sharing == Sharing::always) {
     start_shared(pending);
   } else if (evicted(range.segment.id.pack.txn)) {
-    pending.from_node = session_.links.start(
-        owner_of(session_.links, range.segment.id), lane_for(mode.priority),
-        protocol::ReadArchived{range, mode.stage, patience_.timeout, may_redirect, mode.priority});
+    start_archived(pending);
   } else {
     pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
   }
   return pending;
+}
+
+void SegmentReader::start_archived(Pending& pending) {
+  const ReadMode& mode = pending.mode;
+  pending.from_node =
+      session_.links.start(owner_of(session_.links, pending.range.segment.id), lane_for(mode.priority),
+                           protocol::ReadArchived{pending.range, mode.stage, patience_.timeout,
+                                                  mode.sharing == Sharing::if_hot, mode.priority});
+}
+
+void SegmentReader::redirect(Pending& pending) {
+  if (!pending.from_buffer || !evicted(pending.range.segment.id.pack.txn)) return;
+  pending.from_buffer.reset();
+  start_archived(pending);
+}
+
+void SegmentReader::read_ahead(const format::SegmentRef& segment) {
+  if (!evicted(segment.id.pack.txn)) return;
+  session_.links.call(owner_of(session_.links, segment.id), Lane::bulk_read,
+                      protocol::StageSegment{segment, patience_.timeout, true}, {},
+                      [](const Result<Done>&) {});
 }
 
 bool SegmentReader::evicted(TxnId txn) {

@@ -43,11 +43,16 @@ class SegmentReader {
   /// Throws Unavailable, Lost or Corrupt.
   Buffer finish(Pending pending);
   Buffer read(const format::FrameRef& range, const ReadMode& mode) { return finish(start(range, mode)); }
+  /// Starts the read anew if it asked the buffer for a version that has since proved to be evicted.
+  void redirect(Pending& pending);
+  /// Has the owner of an evicted segment stage it, if there is room. Waits for nothing.
+  void read_ahead(const format::SegmentRef& segment);
 
  private:
   Result<Buffer> first_try(Pending& pending);
   Result<Buffer> try_buffer(const Pending& read, Millis silence);
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
+  void start_archived(Pending& pending);
   void start_shared(Pending& pending);
   TxnId version_or(TxnId owner) const { return version_ == TxnId::none ? owner : version_; }
   bool evicted(TxnId txn);

@@ -29,7 +29,7 @@ void stage(Context& context, const commit::Record& record) {
   Census census(context);
   if (!record.base && census.holds_all_of(record.txn)) return;
   Owners owners(context);
-  for_segments(context, record, [&](const format::SegmentRef& segment) -> Finish {
+  const auto start = [&](const format::SegmentRef& segment) -> Finish {
     const TxnId owner = segment.id.pack.txn;
     if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
       return [] {};
@@ -40,7 +40,10 @@ void stage(Context& context, const commit::Record& record) {
       fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
            commit::name_of(record), status.message);
     };
-  });
+  };
+  // Each node's own window sets the pace, so it only needs enough orders never to run out.
+  constexpr std::uint32_t orders_per_node = 128;
+  for_segments(context, record, start, orders_per_node);
 }
 
 }  // namespace cairn::client

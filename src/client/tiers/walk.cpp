@@ -6,12 +6,12 @@
 namespace cairn::client {
 
 void for_segments(Context& context, const commit::Record& record,
-                  const std::function<Finish(const format::SegmentRef&)>& start) {
+                  const std::function<Finish(const format::SegmentRef&)>& start, std::uint32_t per_node) {
   SegmentReader reader(context.session, context.patience());
   std::deque<Finish> started;
   const auto visit = [&](const format::SegmentRef& segment) {
     started.push_back(start(segment));
-    if (started.size() <= std::max(8U, 4 * context.session.links.size())) return;
+    if (started.size() <= std::max(8U, per_node * context.session.links.size())) return;
     started.front()();
     started.pop_front();
   };

@@ -9,10 +9,10 @@ namespace cairn::client {
 
 using Finish = std::function<void()>;
 
-/// Calls `start` for each segment that the version needs, and later the function that it returned, with a
-/// bounded number of segments in between.
+/// Calls `start` for each segment that the version needs, and later the function that it returned, with
+/// about `per_node` segments for each node in between.
 void for_segments(Context& context, const commit::Record& record,
-                  const std::function<Finish(const format::SegmentRef&)>& start);
+                  const std::function<Finish(const format::SegmentRef&)>& start, std::uint32_t per_node = 4);
 
 /// Throws NotFound if the version has been pruned meanwhile. What is missing is then no damage.
 void check_not_pruned(Context& context, const commit::Record& record);
