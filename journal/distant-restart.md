@@ -35,11 +35,12 @@ Four nodes with TLS and the default memory, disks in memory, 12 readers, 3 GB. O
 |---|---|---|
 | The archive capped at 2.8 GB/s | 15.4 | 5.0 |
 | The same with no latency and no cap on streams | | 4.7 |
-| Only the streams capped | 15.3, 15.5 | 2.9, 3.4, 3.3 |
+| Capped at 2.8 GB/s, at a load of 40 | | 2.3 (47% of the rate, with the start-up) |
+| Only the streams capped | 15.3, 15.5 | 2.9, 3.4, 3.3; at a load of 40, 2.1 |
 | The same, one reader and 1 GB | 9.7 | 2.4 |
 | 400 MB at 60 MB/s, no latency | 99% of the rate | 99% |
 
-A node's peak memory rose from about 140 MiB to between 244 and 283. The goal, 90% of 1.4 GB/s a node, is not shown.
+A node's peak memory rose from about 140 MiB to between 244 and 302. The goal, 90% of 1.4 GB/s a node, is not shown.
 
 ## Wrong guesses
 
