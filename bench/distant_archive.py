@@ -14,7 +14,9 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -75,9 +77,21 @@ def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
 
 
 def drain(cluster: DistantCluster) -> Figures:
-    """From the commit until the version is persisted, so the log's entry is included."""
-    job, counts = cluster.job("--no-restart")
+    """From the commit until the version is persisted, so the log's entry is included.
+
+    `middle_share` leaves out the first and last tenth of the bytes, and with them the fixed round trips.
+    """
+    samples = []
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(cluster.job, "--no-restart")
+        while not running.done():
+            samples.append((cluster.set_archive()["bytes_written"], time.monotonic()))
+            time.sleep(0.05)
+    job, counts = running.result()
     figures = cluster.speed(job["stored_bytes"], job["persist_lag_s"]["median"])
+    first = max(sample for sample in samples if sample[0] <= 0.1 * job["stored_bytes"])
+    last = min(sample for sample in samples if sample[0] >= 0.9 * job["stored_bytes"])
+    figures["middle_share"] = cluster.speed(last[0] - first[0], last[1] - first[1])["share"]
     cluster.cairn("verify", "distant", "newest", "--archive", cluster.folder.parent / "objects/bucket")
     packs = len(cluster.packs())
     return {**figures, "packs": packs, "pack_mb": job["stored_bytes"] / packs / 1e6,
