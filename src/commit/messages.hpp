@@ -119,7 +119,10 @@ struct Portion {
   std::uint32_t parts = 1;
 
   bool covers(const format::PackId& pack) const { return format::hash_of(pack) % parts == part; }
-  bool covers(const format::SegmentId& segment) const { return format::hash_of(segment) % parts == part; }
+  /// By its place in the table. Each round starts at another part, so as not to keep step with placement.
+  bool covers_segment(std::uint64_t place) const {
+    return (place % parts + mix(place / parts) % parts) % parts == part;
+  }
 };
 
 struct RepairTask {

@@ -110,8 +110,9 @@ std::vector<commit::Holding> repair(Resources& node, Background& background, con
   };
   Survey survey(node.links(), map, [&](NodeId other) { return boots.contains(other); }, wait, mend);
   // Only the drain needs whole packs. Segments are many more, so they divide more evenly.
+  std::uint64_t place = 0;
   visit_portion({portion.root}, reader, [&](const format::SegmentRef& segment) {
-    if (portion.covers(segment.id)) survey.add(segment);
+    if (portion.covers_segment(place++)) survey.add(segment);
   });
   survey.settle();
   return holdings.joined();

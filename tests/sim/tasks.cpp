@@ -91,9 +91,9 @@ class Work : public std::enable_shared_from_this<Work> {
     }
     if (map().groups.empty()) return failed(Errc::unavailable, "no map");
     result_.emplace();
-    for (const SegmentNumber number : index.segments) {
+    for (std::uint64_t place = 0; const SegmentNumber number : index.segments) {
       const Segment& segment = tiers.segment(number);
-      if (!task.portion.covers(segment.ref.id)) continue;
+      if (!task.portion.covers_segment(place++)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
       for (const std::uint8_t slot : segment.slots()) {
         const auto holders = segment.holders(map().groups, slot);

@@ -65,5 +65,21 @@ TEST_F(Gatherers, APortionThatKeepsFailingReachesEveryNode) {
   EXPECT_EQ(tried.size(), nodes);
 }
 
+TEST(Portions, TakeEverySegmentOnceAndEqualNumbersOfThem) {
+  for (const std::uint32_t parts : {1, 7, 64}) {
+    std::vector<int> takers(std::size_t{parts} * 30);
+    for (std::uint32_t part = 0; part < parts; ++part) {
+      int taken = 0;
+      for (std::size_t place = 0; place < takers.size(); ++place) {
+        if (!Portion{{}, part, parts}.covers_segment(place)) continue;
+        ++takers[place];
+        ++taken;
+      }
+      EXPECT_EQ(taken, 30);
+    }
+    EXPECT_EQ(takers, std::vector(takers.size(), 1));
+  }
+}
+
 }  // namespace
 }  // namespace cairn::commit
