@@ -84,11 +84,13 @@ class Body {
   void read(ByteSpan into) {
     if (!chunked_) return take(into);
     while (!into.empty()) {
-      if (in_chunk_ == 0 && (in_chunk_ = chunk_size()) == 0) malformed();
+      if (in_chunk_ == 0) in_chunk_ = chunk_size();
+      if (in_chunk_ == 0) malformed();
       const std::size_t size = std::min<std::uint64_t>(into.size(), in_chunk_);
       take(into.first(size));
       into = into.subspan(size);
-      if ((in_chunk_ -= size) == 0 && !line().empty()) malformed();
+      in_chunk_ -= size;
+      if (in_chunk_ == 0 && !line().empty()) malformed();
     }
   }
 
@@ -107,7 +109,8 @@ class Body {
   [[noreturn]] static void malformed() { throw S3Error(400, "IncompleteBody", "The chunks are malformed."); }
 
   void take(ByteSpan into) {
-    if ((taken_ += into.size()) > call_.request.body_bytes) malformed();
+    taken_ += into.size();
+    if (taken_ > call_.request.body_bytes) malformed();
     call_.connection.read_body(into);
   }
 
