@@ -97,6 +97,13 @@ the other three, and `cairn recover --yes` ran on those. It took 42 s. A writer 
 Both times the status was then healthy and named no loss. The manual allows this, since nodes that are down count as gone. But every disk was whole,
 and `recover` did not say that the silent nodes might be serving.
 
+Since 96c60d9, `recover` refuses. We staged both rows again at 6bd9576: it exited with 7 after 32 s and named the five nodes, and all 308
+versions that the members acknowledged were there after the cut healed. With only the coordinator and one more member cut off from the three,
+it found nothing to recover.
+
+**A firewall that rejects packets still defeats that refusal.** `recover` takes a refused connection for a stopped node. With `reject` in place of `drop`
+on the members' hosts, it made a new catalog beside the living one, as in the first row. The last acknowledged version was gone, and the status was healthy.
+
 **After a purge of packs,** the status showed "the search for stray packs failed", for a purged version of a run with bases. It did so again after the recovery.
 
 ## Changes to existing tests
@@ -121,3 +128,48 @@ The oracle's `recovering` and the count of ports are stricter.
 
 This check added two excuses to the checker. A history with an outage is checked as with `--outages`. Until a purged log is mended,
 opens and listings of the archive alone are not judged, unless they say "not found"; the bytes that they read still are.
+
+## The check repeated at c56dbfa
+
+The drain, cold reads, the node's network threads and repair changed after the runs above, and so did `recover`, `next` and the catalog.
+Versions of the default size reach little of that code, so most of these runs used larger ones. No history had a violation.
+
+| Seed, on one machine | Nodes | Kinds | `--version-bytes` | Faults | Acknowledged | Reads |
+|---|---|---|---|---|---|---|
+| 9000 | By seed | Usual | 4 MB | 25 | 1,337 | 16,068 |
+| 9010 | 6 | `kill wipe roll-back storm crash-all outvote purge-log` | 12 MB | 14 | 905 | 10,830 |
+| 9021 | 8 | Racks and disks | 8 MB | 10 | 390 | 3,519 |
+| 9030 | 4 | `storm crash-all outvote` | Default | 14 | 804 | 11,946 |
+| All | | | | 63 | 3,436 | 42,363 |
+
+Seed 9020 mixed racks with `replace-dead`, and the harness failed at its first fault. A successor gets the paths of the old node's disks,
+which on one machine are the same folders, and the harness deleted them under it. So nothing checks a replacement among racks under random faults.
+
+The eight machines ran the bundle, with TLS: six nodes of 2 cores and 640 MiB, the object service, and the load on 4 cores. The archive took
+120 MB/s until about the load's end, and added 10 ms to each request. The buffer filled in each row. Odd nodes were refused direct I/O.
+Each row had a new cluster and ran once. It ended with a read of every kept version from the archive alone, and a census.
+
+| Faults | Median and largest version | Acknowledged | Reads |
+|---|---|---|---|
+| One at a time, but for two pauses that overlapped: 5 power cuts, 3 partitions (1 one way) and 3 pauses. 6 hit the coordinator, once with its disk lost. Checked without `--outages` | 26 MB, 327 MB | 479 | 7,566 |
+| 4 power cuts of all: one with a disk lost and another node dead, and one as the archive was killed. A partition into halves, and a pause of all. Then all lose power and disks, and `recover` keeps all 122 unpruned versions, which are read again | 45 MB, 619 MB | 171 | 4,347 |
+| With a `node_memory` of 32 MiB: 3 power cuts of all, one with an old disk; one of one node; two nodes cut off; a pause | 19 MB, 240 MB | 455 | 5,016 |
+
+- In the second row, the archive also damaged 31 uploads, dropped 11 that it had acknowledged, lost 187 replies, cut 81 downloads short and failed 148 requests.
+- 28 stores that were read before a start had the stamp of an earlier one, and the same records.
+- In the third row, no node's resident memory passed 65 MiB after its last start.
+- In the first 10 s of the first and third rows, before any fault, the status gave the drain 6 and 9 MiB/s with about 90 versions waiting.
+  At the rows' ends it gave 54 to 81 MiB/s. We did not look for the cause.
+- The archive's files were not on the disk that a power cut acts on, so its syncs were not tested. The planted bugs and the control were not run again.
+
+We read the changes to existing tests from c1f3029 to c56dbfa, and some earlier ones:
+
+| Test | Change | Judgement |
+|---|---|---|
+| `test_a_loss_beyond_parity_gives_errors_until_recover_marks_it` | Blocks the version's folder in the archive | As strict. Every demand stays, and the loss is now certain |
+| `test_a_new_catalog_finds_the_shards_on_stand_ins` | One node is away for 4 s at the start | Stricter: it only adds a fault |
+| The guard in `amrex_test.cpp` | Accepts 0 ranks | As strict. The default participant now has 0 where it had 1, and several ranks still abort |
+| `ListsBeyondOneMessageSurviveAndReachAnEmptyMember` | Its largest record follows the limit, from 8 to 2 MiB | As strict at the new limit, and its list is still 12 MiB. By reading, a bundle of 64 records with the longest attributes and reasons is under 1 MiB |
+| `s3_test.cpp`, `log_tasks_test.cpp`, the simulator's repair | Follow new interfaces | No demand changed |
+| The checker's excuse for outages | | It hides errors and aborts, and no wrong answer among the checker's 58 bad histories. But one outage excuses them for the whole history, so single faults need runs of their own |
+| The checker's excuse for a purged log | | Wider than it needs to be. Until the mend it also hides an aborted version that the archive shows |
