@@ -101,7 +101,7 @@ Since 96c60d9, `recover` refuses. We staged both rows again at 6bd9576: it exite
 versions that the members acknowledged were there after the cut healed. With only the coordinator and one more member cut off from the three,
 it found nothing to recover.
 
-**A firewall that rejects packets still defeats that refusal.** `recover` takes a refused connection for a stopped node. With `reject` in place of `drop`
+**A firewall that rejects packets defeated that refusal,** until [only the own host's refusals counted](quorum-register.md#a-recovery-beside-a-living-catalog). `recover` took a refused connection for a stopped node. With `reject` in place of `drop`
 on the members' hosts, it made a new catalog beside the living one, as in the first row. The last acknowledged version was gone, and the status was healthy.
 
 **After a purge of packs,** the status showed "the search for stray packs failed", for a purged version of a run with bases. It did so again after the recovery.

@@ -91,7 +91,8 @@ old side acknowledged for 38 s more, and lost one version. Without it, all 103 t
 | A coordinator that misses three nodes commits only under a lease from the archive | Rests on clocks, and stops commits when a rack and the archive are down together. Not built |
 | `recover` refuses while three nodes may be running unheard | Built. A refused connection shows that a node is not running, and one that starts later is not steady, so it asks the archive. A host that is off looks like one that is cut off, so there the administrator must name it |
 
-A firewall that rejects connections, rather than dropping them, passes for a stopped node. So does a node that is wrongly named.
+At first a refusal from any host counted. The next check staged a firewall that rejects packets, and lost a version. So now only a refusal on the recovering node's own host counts,
+which keeps `recover --yes` working on local clusters. A node that is wrongly named still passes for stopped.
 
 ## Heartbeats behind a large write
 

@@ -45,7 +45,10 @@ void require_old_catalog_stopped(Resources& node, const std::set<NodeId>& stoppe
   const auto replies = node.links().ask_all(protocol::GetStatus{}, {10s, 2s});
   for (NodeId other = 0; other < replies.size(); ++other) {
     const auto& reply = replies[other];
-    if (reply.code() == Errc::unavailable && !net::nobody_listens(reply.failure())) unknown.push_back(other);
+    if (reply.code() != Errc::unavailable) continue;
+    // From another host, a refused connection may be a firewall's doing.
+    const bool here = node.links().address(other).host == node.links().address(node.self).host;
+    if (!here || !net::nobody_listens(reply.failure())) unknown.push_back(other);
   }
   if (std::cmp_less(std::ranges::count_if(unknown, [&](NodeId other) { return !stopped.contains(other); }),
                     catalog::quorum))

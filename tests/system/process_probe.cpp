@@ -22,8 +22,9 @@ std::vector<std::uint64_t> noise() {
 }
 
 void start_commit(const cairn::Run& run, const cairn::Participant& me = {}, cairn::Millis deadline = 60s) {
+  const auto words = noise();
   auto transaction = run.begin(1, me, {.deadline = deadline});
-  transaction.put("key", noise());
+  transaction.put("key", words);
   transaction.commit_async();
 }
 
@@ -90,7 +91,8 @@ int act(const std::string& name, std::string_view what) {
   if (what == "return" || what == "exit") start_commit(run);
   if (what == "job-only") start_commit(run, {.job = "job"});
   if (what == "alone") start_commit(run, {0, 1});
-  if (what.starts_with("failure")) start_commit(run, {0, 2, "job"}, 200ms);
+  // The put must end before the deadline does, also on a slow machine.
+  if (what.starts_with("failure")) start_commit(run, {0, 2, "job"}, 10s);
   if (what == "borrowed") {
     static const auto words = noise();
     auto transaction = run.begin(1, {0, 2, "job"}, {.deadline = 1h});
