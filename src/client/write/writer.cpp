@@ -175,16 +175,20 @@ bool Writer::unawaited() const {
 }
 
 void Writer::finish_unawaited() {
-  if (!unawaited()) return;
-  const InterruptScope never(nullptr);
-  // The program may have freed what it lent.
-  const Status ending =
-      borrows_ ? abort("its Store or program ended while the commit was reading borrowed memory") : outcome();
+  if (unawaited()) {
+    const InterruptScope never(nullptr);
+    // The program may have freed what it lent.
+    const Status ending =
+        borrows_ ? abort("its Store or program ended while the commit was reading borrowed memory")
+                 : outcome();
+    if (!ending.ok()) {
+      std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
+                   ending.message.c_str());
+    }
+  }
   // At the program's exit, no destructor may come to do this.
-  if (const std::lock_guard lock(mutex_); outcome_ && thread_.joinable()) thread_.join();
-  if (ending.ok()) return;
-  std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
-               ending.message.c_str());
+  const std::lock_guard lock(mutex_);
+  if (outcome_ && thread_.joinable()) thread_.join();
 }
 
 void Writer::run() {
