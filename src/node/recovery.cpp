@@ -17,8 +17,9 @@ namespace query = commit::query;
 constexpr Millis catalog_wait = 20s;
 constexpr Millis founding_wait = 10min;
 
-/// Throws Refused if only a later release can read the catalog, which is then not lost.
-void check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
+/// Throws Refused if only a later release can read the catalog, which is then not lost. Returns whether it
+/// answered.
+bool check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
   const auto read = attempt([&] {
     catalog::Records records = catalog.peek(stop);
     records.erase(std::string(upgrade::pending_key));
@@ -26,13 +27,14 @@ void check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
   });
   if (read.code() == Errc::refused)
     fail(Errc::refused, "the catalog is left as it is: {}", read.failure().message);
+  return read.code() != Errc::unavailable;
 }
 
 bool catalog_is_lost(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
   bool checked = false;
   for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
     if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
-    if (!std::exchange(checked, true)) check_format(catalog, node.stop());
+    checked = checked || check_format(catalog, node.stop());
     if (catalog.status().needs_recovery || !relay.contact().halted.empty()) break;
   }
   check_stop(node.stop());
