@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(cairn VERSION 0.3.0 LANGUAGES C CXX)
+project(cairn VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -28,8 +28,8 @@ include(cmake/parts.cmake)
 # Each part uses only those above it.
 cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal PkgConfig::tomlplusplus Threads::Threads)
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
-cairn_part(net cairn_base OpenSSL::SSL)
-cairn_part(archive cairn_base CURL::libcurl pugixml::pugixml)
+cairn_part(net cairn_base OpenSSL::SSL ${ipsec_mb})
+cairn_part(archive cairn_base CURL::libcurl OpenSSL::SSL pugixml::pugixml)
 cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net SQLite::SQLite3 PkgConfig::xxhash spdlog::spdlog)
 cairn_part(commit cairn_format)

@@ -18,7 +18,7 @@ def told_after(cairn: list[str], event: str, ranks: int, deadline_s: int) -> flo
     job = uuid.uuid4().hex
     limit = deadline_s if event == "stalled" else 600
     put = [*cairn, "put", job, "1", "--ranks", str(ranks), "--job", job, "--deadline", f"{limit}s"]
-    victim = subprocess.Popen([*put, "--rank", "0", "slow=-"],
+    victim = subprocess.Popen([*put, "--rank", "0", "slow=-", "--allow-pipe"],
                               stdin=subprocess.PIPE, stderr=subprocess.DEVNULL)
     others = [
         subprocess.Popen([*put, "--rank", str(rank), f"block-{rank}={__file__}"], stderr=subprocess.DEVNULL)

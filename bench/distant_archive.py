@@ -3,6 +3,8 @@
 
 Each part gets a new cluster, with TLS, whose disks and archive are in --folder. That takes up to three times
 --bytes. The object service is that of $CAIRN_BUILD, and the nodes and clients are those of --build.
+`middle_share` and the nodes' CPU time are for 20 to 80% of the bytes, and so leave out the fixed round trips.
+`over_s` is the time beyond what the bytes need at the archive's rate.
 """
 
 import argparse
@@ -39,6 +41,21 @@ class DistantCluster(Cluster):
     def packs(self) -> list[Path]:
         return [file for file in (self.folder.parent / "objects/bucket/data").rglob("*") if file.is_file()]
 
+    def watch_job(self, counter: str, *flags: str) -> tuple[Any, dict[str, int], Figures]:
+        """As `job`, and the figures while that counter goes from 20 to 80% of the version's bytes."""
+        samples = []
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(self.job, *flags)
+            while not running.done():
+                samples.append((self.set_archive()[counter], time.monotonic(), self.node_cpu_s()))
+                time.sleep(0.05)
+        job, counts = running.result()
+        first = max(sample for sample in samples if sample[0] <= 0.2 * job["stored_bytes"])
+        last = min(sample for sample in samples if sample[0] >= 0.8 * job["stored_bytes"])
+        moved, seconds, cpu_s = (end - begin for begin, end in zip(first, last))
+        return job, counts, {"middle_share": moved / seconds / 1e6 / self.options.rate_mb,
+                             "node_cpu_s_per_gb": cpu_s / moved * 1e9}
+
     def job(self, *flags: str) -> tuple[Any, dict[str, int]]:
         """One version's figures, and the rise in the object service's counters."""
         before = self.set_archive(f"rate={self.options.rate_mb}MB/s", f"latency_ms={self.options.latency_ms}",
@@ -51,7 +68,19 @@ class DistantCluster(Cluster):
     def speed(self, stored_bytes: int, seconds: float) -> Figures:
         rate_mb = stored_bytes / seconds / 1e6
         return {"seconds": seconds, "share": rate_mb / self.options.rate_mb,
+                "over_s": seconds - stored_bytes / 1e6 / self.options.rate_mb,
                 "node_mb_s": rate_mb / self.options.nodes, "node_peak_mib": self.node_peak_mib()}
+
+
+def make_certificate(cluster: Cluster, folder: Path) -> str:
+    """The cluster trusts it beside the system's authorities, so that it has as many to parse as with AWS."""
+    file, bundle = folder / "server.pem", folder / "authorities.pem"
+    certificate = cluster.run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", file,
+                              "-subj", "/CN=bench", "-addext", "subjectAltName=IP:127.0.0.1")
+    file.write_text(file.read_text() + certificate)
+    bundle.write_text(Path("/etc/ssl/certs/ca-certificates.crt").read_text() + certificate)
+    cluster.environment["AWS_CA_BUNDLE"] = str(bundle)
+    return str(file)
 
 
 @contextlib.contextmanager
@@ -61,13 +90,16 @@ def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
         cluster.environment.update(AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
         Path(folder, "objects/bucket").mkdir(parents=True)
         serve = [f"{BIN}/cairn-object-service", "--folder", f"{folder}/objects", "--listen", "127.0.0.1:0"]
+        if options.https:
+            serve += ["--certificate", make_certificate(cluster, Path(folder))]
         with subprocess.Popen(serve, env=cluster.environment, stdout=subprocess.PIPE, text=True) as service:
             try:
                 assert service.stdout
-                cluster.endpoint = "http://" + service.stdout.readline().split()[-1]
+                scheme = "https" if options.https else "http"
+                cluster.endpoint = f"{scheme}://{service.stdout.readline().split()[-1]}"
                 cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", 8 * options.bytes,
-                              "--tls", "always", "--archive-tls", "off", "--archive", "s3://bucket",
-                              "--archive-endpoint", cluster.endpoint)
+                              "--tls", "always", "--archive", "s3://bucket", "--archive-endpoint",
+                              cluster.endpoint, *(() if options.https else ("--archive-tls", "off")))
                 if options.node_memory:
                     cluster.set_node_memory(options.node_memory)
                 yield cluster
@@ -77,21 +109,9 @@ def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
 
 
 def drain(cluster: DistantCluster) -> Figures:
-    """From the commit until the version is persisted, so the log's entry is included.
-
-    `middle_share` leaves out the first and last tenth of the bytes, and with them the fixed round trips.
-    """
-    samples = []
-    with ThreadPoolExecutor() as pool:
-        running = pool.submit(cluster.job, "--no-restart")
-        while not running.done():
-            samples.append((cluster.set_archive()["bytes_written"], time.monotonic()))
-            time.sleep(0.05)
-    job, counts = running.result()
-    figures = cluster.speed(job["stored_bytes"], job["persist_lag_s"]["median"])
-    first = max(sample for sample in samples if sample[0] <= 0.1 * job["stored_bytes"])
-    last = min(sample for sample in samples if sample[0] >= 0.9 * job["stored_bytes"])
-    figures["middle_share"] = cluster.speed(last[0] - first[0], last[1] - first[1])["share"]
+    """From the commit until the version is persisted, so the log's entry is included."""
+    job, counts, middle = cluster.watch_job("bytes_written", "--no-restart")
+    figures = {**cluster.speed(job["stored_bytes"], job["persist_lag_s"]["median"]), **middle}
     cluster.cairn("verify", "distant", "newest", "--archive", cluster.folder.parent / "objects/bucket")
     packs = len(cluster.packs())
     return {**figures, "packs": packs, "pack_mb": job["stored_bytes"] / packs / 1e6,
@@ -101,8 +121,8 @@ def drain(cluster: DistantCluster) -> Figures:
 
 def restart(cluster: DistantCluster) -> Figures:
     """The requests include those of the drain before it."""
-    job, counts = cluster.job()
-    return {**cluster.speed(job["stored_bytes"], job["restart_s"]["archive"]),
+    job, counts, middle = cluster.watch_job("bytes_read")
+    return {**cluster.speed(job["stored_bytes"], job["restart_s"]["archive"]), **middle,
             "gets_per_pack": counts["gets"] / len(cluster.packs()),
             "fetched_ratio": counts["bytes_read"] / job["stored_bytes"], "throttled": counts["throttled"]}
 
@@ -122,6 +142,7 @@ def main() -> None:
     parser.add_argument("--rate-mb", type=int, default=2800, help="the archive's MB/s, for all nodes")
     parser.add_argument("--stream-mb", type=int, default=90, help="MB/s for one request")
     parser.add_argument("--latency-ms", type=int, default=100)
+    parser.add_argument("--https", action="store_true", help="TLS to the archive too")
     parser.add_argument("bench_flags", nargs="*", help="after --, for `cairn bench`")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -66,7 +67,7 @@ def checkpoint(options: argparse.Namespace, tls: str) -> Figures:
     return {"stall_s": job["stall_s"]["median"], "node_cpu": cpu_s / received * 1e9}
 
 
-def one_node(options: argparse.Namespace, tls: str) -> Figures:
+def one_node(options: argparse.Namespace, tls: str, stand_in: bool = False) -> Figures:
     """The node has cores of its own, and the sender the rest. The three other nodes are idle."""
     cores = sorted(os.sched_getaffinity(0))
     own, rest = set(cores[:options.cores]), set(cores[options.cores:])
@@ -77,11 +78,16 @@ def one_node(options: argparse.Namespace, tls: str) -> Figures:
         cluster.cairn("down", cluster.folder)
         config = cluster.folder / "cluster.toml"
         config.write_text(config.read_text().replace('address = "127.0.0.1:', 'address = "127.0.0.2:', 1))
+        if stand_in:
+            # The scrub would find that the stand-in keeps little of each shard.
+            config.write_text(re.sub(r"scrub_rate = .*", 'scrub_rate = "1KiB/s"', config.read_text()))
+        preload = [f"LD_PRELOAD={options.build / 'lib/libfast_disk.so'}"] if stand_in else []
         with on_cores(own):
-            cluster.cairn("up", cluster.folder)
+            cluster.run("env", *preload, options.build / "bin/cairn", "up", cluster.folder)
         pid = (cluster.folder / "node-0.pid").read_text().strip()
         job = json.loads(cluster.run(options.build / "bin/replay_bench", config, pid,
-                                     "--bytes", options.bytes, "--threads", len(rest)))
+                                     "--bytes", options.bytes, "--threads", len(rest),
+                                     *(["--ends-only"] if stand_in else [])))
     return {f"{way}_{name}": value for way, figures in job.items() for name, value in figures.items()}
 
 
@@ -91,6 +97,8 @@ PARTS: dict[str, Callable[[argparse.Namespace], Figures]] = {
     "tls": lambda options: checkpoint(options, "always"),
     "one-plain": lambda options: one_node(options, "off"),
     "one-tls": lambda options: one_node(options, "always"),
+    "fast-plain": lambda options: one_node(options, "off", stand_in=True),
+    "fast-tls": lambda options: one_node(options, "always", stand_in=True),
 }
 
 

@@ -1,5 +1,6 @@
-// Sends ready-made shards to node 0 of a running cluster, then reads them back and compares them.
-// Prints each direction's rate and the node's CPU time as JSON.
+// Sends ready-made shards to node 0 of a running cluster as ranks do, while it reads a tenth of them as a
+// drain does. Then it reads them all as a restart does. It compares what it reads, and prints each
+// direction's rate and CPU time as JSON.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -15,7 +16,9 @@
 namespace cairn {
 namespace {
 
-constexpr std::uint32_t shard_bytes = 512 * KiB;
+constexpr std::uint32_t shard_bytes = 494 * KiB;  // As writers make them of random bytes.
+constexpr std::uint32_t puts_per_drained = 10;
+constexpr std::size_t drain_connections = 16;
 constexpr Millis timeout = 60s;
 
 struct Options {
@@ -24,25 +27,37 @@ struct Options {
   std::size_t connections = 2000;
   std::size_t bytes = 8 * GiB;
   unsigned threads = 16;
+  bool ends_only = false;
 };
+
+double seconds_on(clockid_t clock) {
+  timespec used{};
+  clock_gettime(clock, &used);
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
 
 class Replay {
  public:
   explicit Replay(const Options& options)
-      : config_(load_cluster_config(options.config)), network_(config_.secret, options.threads, config_.tls) {
+      : config_(load_cluster_config(options.config)),
+        compared_bytes_(options.ends_only ? KiB : shard_bytes / 2),
+        ranks_(config_.for_clients().secret, options.threads, config_.tls),
+        nodes_(config_.secret, 2, config_.tls) {
     require(clock_getcpuclockid(options.pid, &node_clock_) == 0, "the node's process exists");
     std::mt19937_64 random(random_u64());
     std::ranges::generate(std::span(reinterpret_cast<std::uint64_t*>(data_.data()), data_.size() / 8),
                           random);
     channels_.resize(options.connections);
-    for (auto& channel : channels_) channel = network_.connect(config_.nodes.at(0).address);
+    for (auto& channel : channels_) channel = ranks_.connect(config_.nodes.at(0).address);
+    for (auto& channel : drains_) channel = nodes_.connect(config_.nodes.at(0).address);
   }
 
   using Step = void (Replay::*)(net::Channel&, std::uint32_t shard, std::function<void()> next);
 
   /// Takes the step for each shard from `first` to before `end`, with one under way on every connection.
   std::string time(Step step, std::uint32_t first, std::uint32_t end) {
-    const double cpu_s = node_cpu_s();
+    const double node_s = seconds_on(node_clock_);
+    const double own_s = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
     const Instant began = Clock::now();
     std::vector<std::promise<void>> done(channels_.size());
     std::vector<std::future<void>> ends;
@@ -51,32 +66,51 @@ class Replay {
       go_on(step, *channels_[i], first + i, end, std::make_shared<std::promise<void>>(std::move(done[i])));
     }
     for (const auto& one : ends) one.wait();
+    while (draining_ > 0) std::this_thread::sleep_for(1ms);
     const double gb = (end - first) * (shard_bytes / 1e9);
-    return fmt::format(R"({{"gb_s": {}, "node_cpu": {}}})",
+    return fmt::format(R"({{"gb_s": {}, "node_cpu": {}, "sender_cpu": {}}})",
                        gb / std::chrono::duration<double>(Clock::now() - began).count(),
-                       (node_cpu_s() - cpu_s) / gb);
+                       (seconds_on(node_clock_) - node_s) / gb,
+                       (seconds_on(CLOCK_PROCESS_CPUTIME_ID) - own_s) / gb);
   }
 
   void put(net::Channel& channel, std::uint32_t shard, std::function<void()> next) {
     const Buffer header = Buffer::allocate(format::shard_header_bytes);
     format::write_shard_header(id_of(shard), bytes_of(shard), header.span());
     net::call(channel, protocol::PutShard{}, timeout,
-              [next = std::move(next)](Result<protocol::Stored> stored) {
+              [this, shard, next = std::move(next)](Result<protocol::Stored> stored) {
                 require(stored.value().boot != 0, "the node has room");
+                if (shard % puts_per_drained == 0) drain(shard);
                 next();
               },
               {header, bytes_of(shard)});
   }
 
   void get(net::Channel& channel, std::uint32_t shard, std::function<void()> next) {
-    net::call(channel, protocol::ReadShard{.id = id_of(shard), .length = shard_bytes}, timeout,
-              [sent = bytes_of(shard), next = std::move(next)](Result<Buffer> got) {
-                require(text_of(got.value()) == text_of(sent), "a shard comes back as it was sent");
+    read(channel, shard, Priority::checkpoint, std::move(next));
+  }
+
+ private:
+  void drain(std::uint32_t shard) {
+    ++draining_;
+    read(*drains_[shard / puts_per_drained % drains_.size()], shard, Priority::background,
+         [this] { --draining_; });
+  }
+
+  void read(net::Channel& channel, std::uint32_t shard, Priority priority, std::function<void()> next) {
+    net::call(channel, protocol::ReadShard{.id = id_of(shard), .length = shard_bytes, .priority = priority},
+              timeout, [this, shard, next = std::move(next)](Result<Buffer> got) {
+                require(ends_of(got.value()) == ends_of(bytes_of(shard)),
+                        "a shard comes back as it was sent");
                 next();
               });
   }
 
- private:
+  std::pair<std::string_view, std::string_view> ends_of(ByteView shard) const {
+    require(shard.size() == shard_bytes, "a shard comes back whole");
+    return {text_of(shard.first(compared_bytes_)), text_of(shard.last(compared_bytes_))};
+  }
+
   void go_on(Step step, net::Channel& channel, std::uint32_t shard, std::uint32_t end,
              const std::shared_ptr<std::promise<void>>& done) {
     if (shard >= end) return done->set_value();
@@ -87,17 +121,15 @@ class Replay {
   format::ShardId id_of(std::uint32_t shard) const { return {{{.txn = txn_, .number = shard}}}; }
   Buffer bytes_of(std::uint32_t shard) const { return data_.slice(shard % shard_bytes, shard_bytes); }
 
-  double node_cpu_s() const {
-    timespec used{};
-    clock_gettime(node_clock_, &used);
-    return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
-  }
-
   const ClusterConfig config_;
+  const std::size_t compared_bytes_;         ///< At each end of a shard.
   const TxnId txn_{~std::uint64_t{0} >> 1};  ///< Later than any that the catalog could call ended.
   const Buffer data_ = Buffer::allocate(std::size_t{2} * shard_bytes);
   clockid_t node_clock_{};
-  net::Network network_;
+  std::atomic<std::size_t> draining_ = 0;
+  net::Network ranks_;
+  net::Network nodes_;
+  std::array<std::shared_ptr<net::Channel>, drain_connections> drains_;
   std::vector<std::shared_ptr<net::Channel>> channels_;
 };
 
@@ -113,6 +145,7 @@ int main(int argc, char** argv) try {
   app.add_option("--connections", options.connections)->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.bytes);
   app.add_option("--threads", options.threads, "Of the sender");
+  app.add_flag("--ends-only", options.ends_only, "Compare only what bench/fast_disk.cpp keeps of a shard");
   CLI11_PARSE(app, argc, argv);
 
   Replay replay(options);

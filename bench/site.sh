@@ -14,13 +14,14 @@ Usage: site.sh ROLE --buffers H1,H2,... --archive HOST --folder PATH --secret FI
   --secret FILE        32 or more random letters and digits, the same on every host
   --capacity SIZE      of each node [4GiB]
   --archive-rate N     bytes a second [no cap]
+  --archive-latency MS before each reply [0]
   --archive-folder DIR where the objects go [PATH/archive]
   --tls WHEN           on or off. The object service has no TLS either way [on]
 TEXT
   exit 2
 }
 
-role=${1:-} number='' capacity=4GiB rate=0 buffers='' archive='' folder='' secret_file='' objects='' tls=on
+role=${1:-} number='' capacity=4GiB rate=0 latency=0 buffers='' archive='' folder='' secret_file='' objects='' tls=on
 shift || usage
 if [[ $role == node ]]; then
   number=${1:-}
@@ -34,6 +35,7 @@ while (($# >= 2)); do
     --secret) secret_file=$2 ;;
     --capacity) capacity=$2 ;;
     --archive-rate) rate=$2 ;;
+    --archive-latency) latency=$2 ;;
     --archive-folder) objects=$2 ;;
     --tls) tls=$2 ;;
     *) usage ;;
@@ -67,7 +69,7 @@ case $role in
       cairn init "$scratch" --hosts "$buffers" --folder "$folder" --capacity 1TB --archive s3://cairn \
         --archive-endpoint "$endpoint" --archive-tls off >/dev/null
     ) &
-    exec cairn-object-service --folder "$objects" --listen "$archive:7430" --rate "$rate"
+    exec cairn-object-service --folder "$objects" --listen "$archive:7430" --rate "$rate" --latency-ms "$latency"
     ;;
   node) exec cairn node --config "$folder/cluster.toml" --node "$number" ;;
   client) ;;

@@ -49,7 +49,8 @@ A version remembers its `--exclude` patterns, so a log that the save left out do
 
 ## Links and empty folders
 
-A link that leads outside is reported and not refused, as many cases link a mesh or an input deck on purpose. An empty folder is
+Release 0.3.0 only reported a link that leads outside, as many cases link a mesh on purpose. That lost checkpoints: see
+[all-or-nothing.md](all-or-nothing.md#links). An empty folder is
 refused only where it would displace data: the first version of a run may well be empty.
 
 ## Files in pieces

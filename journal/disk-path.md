@@ -49,7 +49,7 @@ A small read waits for the writes that the device already has. 1 GiB, three runs
 | 2 × 1 MiB | 1.24 (1.20 to 1.61) | 0.62 | 1.0 | 3.0 |
 | 1 × 2 MiB | 1.23 (1.02 to 1.27) | 0.51 | 0.8 | 2.0 |
 
-The stall matters most, so the store keeps four writes. Below 1 MiB each, the CPU time climbs. One sync at a
+The stall matters most, so the store keeps four writes, and gives more only to [a fast disk](node-ingest.md). Below 1 MiB each, the CPU time climbs. One sync at a
 time instead of four gave the same rate (1.57), but a put's p99 rose from 63 to 85 ms.
 
 ## Fresh or recycled files

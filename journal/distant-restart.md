@@ -1,11 +1,40 @@
 # Restarting from a distant archive
 
-## The problem
+## The roofline
+
+The archive gives a node 1.4 GB/s, with 100 ms for a request and 90 MB/s for a stream. A segment of 7 MiB waits 100 ms and then comes in 80, so 35 must be asked for at once, of which 16 are arriving.
+That is 245 MiB if a request holds its memory from the start, and 112 MiB and the disk's queue if it takes it at the first byte. The fixed time is the index's pages, the first request and the last segment: about 0.5 s.
+
+## Each change by itself
+
+`bench/distant_archive.py --nodes 16 --rate-mb 1400 --only restart`: 3 GB, 12 readers, TLS between nodes, everything in memory, on an idle machine of 32 cores. The build made one node the owner of every
+segment (`owner_of`). The last three rows each change one thing in c321faa with libcurl's buffers at 256 KiB. The ranges are of three runs in turn. "Middle" is from 20 to 80% of the bytes, and "over" is the time
+beyond the 2.14 s that they need. Every run fetched 1.00 times the stored bytes.
+
+| | Middle | Over, s | Nodes' CPU, s a GB |
+|---|---|---|---|
+| 128 MiB for fetches, as in 0.3.0; one run on a busy machine | 46% | 3.35 | 2.9 |
+| 288 MiB, from a default `node_memory` of 1 GiB (4a19808) | 101 to 102% | 1.21 to 1.28 | 1.8 to 2.0 |
+| **All changes** | **100 to 101%** | **0.53 to 0.59** | 1.9 to 2.1 |
+| A node drops hints beyond 73 queued, as it did with 128 MiB, not 4,096 | 87 to 90% | 0.92 to 0.95 | 1.8 to 2.1 |
+| A reader hints only what its consumption has earned, not 64 MiB more | 100 to 101% | 0.57 to 0.82 | 1.8 to 2.0 |
+| HTTPS | 95 to 97% | 0.67 to 0.71 | 2.8 |
+
+So the memory gave the rate, and the rest gave the fixed time. The CPU is 2.7 cores, or 3.9 with HTTPS, against a goal of 2.5.
+
+- **The last ranks trailed** because a node dropped hints once its queue was long. The first readers got theirs in, and the others were left with their own 21 MiB. A queued hint costs no memory, so the limit is now a count.
+  The queue serves the readers in turn.
+- Three changes were not timed alone. The first read no longer goes to the archive by itself before the others follow (0.18 s by count). The window grows as bytes arrive, not as fetches end, by the rule of
+  [the drain's](distant-drain.md#a-slow-archive). And a fetch takes its memory at its first byte, with room for the staged copy's header, which should let half the memory do.
+- We expected the copy that this saves to show in the CPU time. It does not.
+- Each HTTPS connection parsed all 144 authorities, since libcurl keeps them in the multi handle. One handle for all would need a thread that drives every request. So libcurl is given one parsed store (`authorities`).
+
+## The first steps, in 0.3.0
 
 With 100 ms a request and 90 MB/s a stream, `bench/distant_archive.py --only restart` gave 49 MB/s a node.
 That is what eight streams carry. The bottlenecks, in the order met:
 
-1. **Eight fetches a node.** They are now limited by bytes (`node/fetch_window`): a quarter of `node_memory`, and
+1. **Eight fetches a node.** They are now limited by bytes (now `node/transfer_window`): a quarter of `node_memory`, and
    what arrived in the last half second, but at least eight streams if memory allows.
 2. **The write before the reply.** The readers now get the bytes first. The fetch stays known until its copy is on
    disk, or a reader who came in between would fetch it again.
@@ -16,7 +45,7 @@ That is what eight streams carry. The bottlenecks, in the order met:
    came. When the first finds the version evicted, the others are now sent to the owners at once.
 5. **`cairn stage` kept four orders a node under way.** It keeps 128, and the nodes set the pace.
 
-## Options
+### Options
 
 Only the chosen design was built. The others were ruled out by arithmetic.
 
@@ -26,7 +55,7 @@ Only the chosen design was built. The others were ruled out by arithmetic.
 | A larger window in the reader | 1.4 GB/s needs 150 to 270 MB, and a client has 64 MiB |
 | The node reads the rest of the pack | It does not know what the reader wants, and a pack's segments have different owners |
 
-## Figures
+### Figures
 
 Four nodes with TLS and the default memory, disks in memory, 12 readers, 3 GB. Other work kept the load at 120 to 280 on
 32 cores, so the new figures are bound by the processor. "Before" is e9cc77b. Every run fetched 1.00 times the stored bytes.
@@ -42,7 +71,7 @@ Four nodes with TLS and the default memory, disks in memory, 12 readers, 3 GB. O
 
 A node's peak memory rose from about 140 MiB to between 244 and 302. The goal, 90% of 1.4 GB/s a node, is not shown.
 
-## Wrong guesses
+### Wrong guesses
 
 - That segments have 8 MiB. On four nodes they have about 1 MiB, hence 41 requests a pack. The first window began
   at 64 MiB, which would have been 64 streams on a slow archive.
@@ -51,9 +80,5 @@ A node's peak memory rose from about 140 MiB to between 244 and 302. The goal, 9
 
 ## Left
 
-- With segments of 7 MiB, the default window of 128 MiB carries about 0.73 GB/s by arithmetic, and 1.4 GB/s needs a
-  `node_memory` of 1 GiB. Taking the memory only when the first byte comes would halve that.
-- The parts of `MemoryPlan` now add up to more than the whole. The earlier eight fetches could take the
-  same 128 MiB, but outside the plan and whatever the budget.
 - Read-ahead sees one call. A program that reads a small block at a time gains nothing.
 - Reading with no cluster is unchanged, and bound by the reader's window.

@@ -71,4 +71,4 @@ simulator draws bundles of 1 and 3 too, so that its short runs meet them. Loadin
 - Three scans were found by reading, not by measuring: all parties for each node's new session, all ranks on each tick once the
   deadline's length had passed, and all waiting ranks on each step.
 
-What is left is the coordinator's one thread, which spends 15 to 27 µs on each of 100,000 ranks at a begin, a failover or a finish.
+That left the coordinator's one thread, which spent 15 to 27 µs on each of 100,000 ranks at a begin, a failover or a finish; see [real counts](real-counts.md).

@@ -70,3 +70,16 @@ On a 32-core VM with two to four times its cores in load, so the times are rough
 
 The mend took 11.5 s, and 58 entries of 15.1 MB in all. A reader then decodes most records twice, until the purge has taken the entries before
 the copy. That explains a factor of two at most, and I did not separate the rest from the load. Starting at the copy would avoid it, for two more requests in every open.
+
+## Heads in a bucket with versioning
+
+Release 0.3.0 wrote `N.head` again for every entry. A bucket with versioning keeps each, and MinIO with a limit of 30 versions stopped persisting at the 30th.
+
+| Option | Verdict |
+|---|---|
+| Write the head only now and then | It would no longer cover the loss of the last entry, nor be the youngest object |
+| A new name for every entry | One more request for each append, and a delete marker for each, which every listing of `incarnations/` must pass |
+| Delete old versions by their IDs | Object Lock forbids it, and it needs another permission |
+| **A new name every 8 entries** | Built. An append makes the same requests as before, and every eighth a listing and a delete more |
+
+The name before the latest stays, since a listing that runs during the change could otherwise miss both. The sign of a reservation (`.seen`) had the same fault, and has the same cure.

@@ -83,6 +83,8 @@ The aim was half of the old 3,000 lines. It is about 2,300, of which the store a
 
 ## A recovery beside a living catalog
 
+This is how 0.3.0 did it. [Recovery is now an election](recovery.md).
+
 The model left this open, and the independent check staged it: eight nodes, the five members cut off, and `recover` on the other three. With the archive in reach the
 old side acknowledged for 38 s more, and lost one version. Without it, all 103 that it acknowledged until the cut healed vanished, and status said healthy. 0.2.0 has the same design.
 

@@ -1,10 +1,52 @@
 # The rate of repair
 
-## The problem
+## The limit
 
-Repair should use half of the surviving links. It must read the whole version once, so that is the count of bytes here.
+Repair must read the whole version once, so that is the count of bytes here, over the surviving links' rate. The goal is 75%.
 
-## Bottlenecks, in order
+But with 16 nodes or fewer, one empty node must take in every rebuilt shard. On 8 nodes that is a sixth of the version over one link, while the count allows
+a seventh. Packets' headers take 4.5%. So the limit is 82% on 8 nodes and 89% on 16, before the 0.4 s or so in which the node starts.
+
+## From half of the links to 70%
+
+`TLS=on NODES=n BYTES=... bench/repair.sh DIR outage=1`, with 160 MiB a node and links of 25 MB/s. On a machine of 32 cores that ran only these two
+clusters and one busy thread, in three alternating runs:
+
+| | b39549f | c29812c |
+|---|---|---|
+| 8 nodes | 56, 53, 54% | 72, 73, 71% |
+| 16 nodes | 54, 53, 54% | 69, 67, 70% |
+
+**The goal is missed.** Between those commits the cipher, the store and the default memory changed too. The runs below differ only in what is named. Each is one run on 8 nodes,
+with files in memory, beside four or five others at a load of 30 to 50. Equal settings gave 55% and 63%, so only the larger steps mean much.
+
+| Change | Added to those above | Left out of the whole |
+|---|---|---|
+| None | 55, 63% | 71% with all |
+| Read only shards that the survey found, and check frames where they lie | 63% | 65% |
+| Gather the next segment while rebuilt shards wait for the link | 62% | 74%; on 16 nodes 61%, against 60 to 67% |
+| Use the node's own shard, even if it is parity | 63% | 73%; on 16 nodes 64%, against 66% |
+| Deal by bytes, and not in turn | 72% | 68% |
+| Deal in eight rounds, two at a time for each node | 71% | 72%, and 63 and 65% in the runs that sorted |
+
+The bytes that reached the empty node each second told more than these totals. The first change raised them from about 21 MB to 24 of the 25, and the total
+did not move: a tail of 2.5 s took the gain, as nodes ended at different times. A gatherer's own link lets it work only a sixth faster than its fair share,
+so one that has more bytes, or falls behind, never catches up. The last two changes remove that tail. The second and third show no gain above the noise.
+
+The wrong guesses:
+
+- **Memory.** 12 MiB for gathering gave 74%, and on 16 nodes 96 MiB gave 57% beside 60 and 61%.
+- **Largest segments first,** so that small ones end the work: 63% in one round and 72% in eight. Dropped.
+- **More rounds.** 24 gave 73%.
+- **The window for background reads.** Without it, 16 nodes gave 66% beside 67%.
+
+On 8 nodes the empty node's link is now full from the first second to the last. On 16 it carries about 22 MB/s, and the cause is not known.
+
+## The first half of the links
+
+These changes were timed only together.
+
+### Bottlenecks, in order
 
 1. **Four threads, and three times a segment's length from the budget.** A segment of 7 MiB ran alone, and small ones ran four at a time,
    each waiting for round trips and a sync. Now the bytes alone set the limit, up to 64 segments. A segment is charged its shards and
@@ -13,14 +55,14 @@ Repair should use half of the surviving links. It must read the whole version on
 3. **The empty node gathered a portion too,** which about doubled what its link had to carry. Now a node with under half of the median's
    unpersisted bytes gets no portion at first. A portion that fails still goes to any node.
 4. **A hash deals 430 segments unevenly too** (8c0b46c). The survivors' links ran at about 80% for ten seconds, and the rest was a tail: one node gathered
-   249 MB and the others 145 to 202. Segments are now dealt in turn, by their place in the table.
+   249 MB and the others 145 to 202. Segments were then dealt in turn, by their place in the table.
 
-## Figures
+### Figures
 
 `TLS=on NODES=n BYTES=... bench/repair.sh DIR outage=1`, with 160 MiB a node and links of 25 MB/s. The outage keeps the drain off the links.
 The four clusters of a round ran at once, at a load of 33 to 45. Faster links were not measured on a quiet machine.
 
-| | Commit 7a9a846 | Now |
+| | Commit 7a9a846 | With these four |
 |---|---|---|
 | 8 nodes: seconds | 19.3, 20.0, 21.7 | 14.6, 12.2, 13.8 |
 | Percent of the surviving links | 39, 38, 35 | 52, 62, 55 |
@@ -45,11 +87,6 @@ TLS is on, and other work kept the 32 cores at a load of 120 to 260. Before is c
 
 In the crowded runs even the write took up to three times as long as its links allow, so they say little. They show no gain on 16 nodes, and two
 of them were worse. Those with a competing drain were not repeated.
-
-## What is left
-
-Rebuilding from the shards in place would halve a segment's memory, but the frames'
-checksums would then have to be checked across the shards' borders. It was not built.
 
 ## A pruned version's shards
 

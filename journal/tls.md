@@ -23,7 +23,7 @@ opens up to three to each node, so that showed in a job's first version: 1.90 an
 A flat profile showed big-number arithmetic, and the guess was the compressed point in the certificate. Changing that left 6.6 to
 7.8 ms. A call graph showed the key exchange: the machine's `openssl.cnf` prefers P-384, which OpenSSL 3.0 does 20 to 26 times
 slower than P-256 or X25519. Naming the groups gave 1.5 to 1.9 ms. Session resumption could save the certificate's share, and
-was not tried.
+[came later](tls-speed.md#handshakes).
 
 ## Handshakes on a crowded host
 
@@ -80,12 +80,21 @@ OpenSSL seals one 16 KiB record at a time. CPU seconds for 1 GB, both ends toget
 
 Batching adds a copy inside the core's cache, and is still cheaper. The two differ only in the batch sizes at the top of
 `tls_stream.cpp`. The cipher alone takes 0.8 of the 1.05 s that TLS adds, at 2.5 GB/s twice, and all copies in user space are 7% of
-a profile. Sealing records ourselves would save at most those, so OpenSSL keeps the record layer. Kernel TLS was not tried.
+a profile. Sealing records ourselves would save at most those, so OpenSSL kept the record layer. That changed
+with [a faster cipher](tls-speed.md), beside which the copies count.
 
 ## Measuring the stall
 
 The first runs started a version every 5 and 7 s, before the last had drained, and stalls ran from 3.0 to 5.9 s in every build.
 With versions of half the size, they were mostly within 15% of their median. With uncapped links they never settled: 36 versions each
 put `"off"` 7% above the old build and TLS 4% below it. Two of the stalls with `"off"` took 1.5 s, which no later run repeated and
-nothing explains. [Security](../docs/security.md#what-it-costs) has the figures. In its three rows, the build with neither TLS nor
+nothing explains. These are of 8 nodes of 4 cores and 16 ranks on two hosts of 8, with random bytes and OpenSSL's cipher:
+
+| Stall in seconds: median (worst) | Versions each | `"off"` | With TLS |
+|---|---|---|---|
+| Links capped at 25 MB/s; 200 MB every 6 s | 18 | 1.52 (1.79) | 1.60 (1.78) |
+| Links uncapped; 300 MB every 3 s | 36 | 0.69 (1.54) | 0.62 (1.04) |
+| 6 nodes and 8 ranks on one host's 8 cores, `"always"`; 256 MiB in a row | 35 | 0.240 (0.32) | 0.330 (0.48) |
+
+In those three rows, the build with neither TLS nor
 credentials took 1.66 (worst 1.86), 0.65 (1.02) and 0.257 (0.45) s. So `"off"` is no slower in two, and 7% slower in the noisiest.

@@ -16,7 +16,7 @@ library call with no participant, the first process to finish made its part the 
 | Open MPI 4.1 with no launcher | `MPI_Init` itself sets `PMIX_RANK=0`, beside `OMPI_MCA_ess=singleton` |
 
 Those were run. The variables of Flux, PALS and `blaunch` are from their manuals and from published job scripts. The
-rest of the table in `src/client/launcher.cpp` is from memory of their manuals. None of those was run: the tests set
+rest of the table in `src/client/launch/signs.cpp` is from memory of their manuals. None of those was run: the tests set
 their variables. A wrong name there costs a refusal if the real one ends in `RANK`, and is a hole if it does not.
 
 ## Options
@@ -33,8 +33,8 @@ Taking an empty job token as the sign would have refused `{0, 1}`, the obvious w
 
 ## Rules
 
-- The innermost known launcher counts. One that says "1 of 1" does not end the search: `srun -n 4` inside
-  `mpirun -n 1` inherits the outer variables. If another then shows several, the process must state its place.
+- The innermost known launcher counts. An ordered list first decided which that is; see
+  [several launchers](several-launchers.md) for what replaced it.
 - Under no known launcher, any numeric variable whose name ends in a word such as `RANK` or `PROCID` is a sign. A false
   sign costs `--ranks 1`; a missed one costs a checkpoint. Counts alone are no sign, since batch scripts export them, and
   neither are the indices of job arrays.

@@ -5,50 +5,102 @@
 
 The loader has one namespace for files and one for symbols, and the host program comes first in both. So
 the copies, which go into FOLDER, get names that nothing else has, and so does each of their symbols.
-LIBRARY is changed in place, and finds FOLDER by a relative path. Prints the files that were copied.
+LIBRARY is changed in place, and must have been linked with FOLDER in its search path.
 """
 
 import hashlib
 import os
 import re
-import shutil
 import struct
 import subprocess
 import sys
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NamedTuple
 
-RUNTIMES = re.compile(r"lib(c|m|dl|rt|pthread|resolv|stdc\+\+|gcc_s)\.so|ld-linux")
-SHT_DYNSYM = 11
-SYMBOL_BYTES = 24
-
-
-class Symbol(NamedTuple):
-    name: bytes
-    defined: bool
-    position: int  # Of its entry in the file, which starts with the offset of its name.
+RUNTIMES = re.compile(r"lib(c|m|dl|rt|pthread|resolv|stdc\+\+|gcc_s|[a-z]+san)\.so|ld-linux")
+PT_LOAD, PT_NOTE, PF_R = 1, 4, 4
+SHT_DYNAMIC, SHT_DYNSYM, SHT_GNU_VERNEED = 6, 11, 0x6FFFFFFE
+DT_NEEDED, DT_STRTAB, DT_STRSZ, DT_SONAME, DT_RUNPATH = 1, 5, 10, 14, 29
+HEADER = struct.Struct("<32xQQ8xH2xH")  # Where the segments and the sections are listed, and how many.
+SEGMENT = struct.Struct("<IIQQQQQQ")  # Type, flags, offset, two addresses, two sizes, alignment.
+SECTION = struct.Struct("<4xI16xQQII16x")  # Type, offset, size, link, info.
+SYMBOL = struct.Struct("<I2xH16x")  # Name, section.
+DYNAMIC = struct.Struct("<QQ")  # Tag, value.
 
 
 class Elf:
-    """The dynamic symbols of a 64-bit, little-endian file."""
+    """A 64-bit, little-endian shared library, whose names can be changed."""
 
     def __init__(self, path: Path):
         self.data = bytearray(path.read_bytes())
-        table, entry_bytes, count = struct.unpack_from("<Q10xHH", self.data, 40)
-        sections = [struct.unpack_from("<4xI16xQQI", self.data, table + n * entry_bytes)
-                    for n in range(count)]
-        _, start, size, link = next(section for section in sections if section[0] == SHT_DYNSYM)
-        _, strings_start, strings_size, _ = sections[link]
-        self.strings = bytes(self.data[strings_start:strings_start + strings_size])
-        self.symbols = []
-        for position in range(start, start + size, SYMBOL_BYTES):
-            name, section = struct.unpack_from("<I2xH", self.data, position)
-            if name != 0:
-                self.symbols.append(
-                    Symbol(self.strings[name:self.strings.index(0, name)], section != 0, position))
+        self.segments_at, sections_at, self.segment_count, count = HEADER.unpack_from(self.data)
+        headers = [sections_at + n * SECTION.size for n in range(count)]
+        self.sections = {kind: rest for kind, *rest in (SECTION.unpack_from(self.data, at) for at in headers)}
+        self.strings_header = headers[self.sections[SHT_DYNSYM][2]]
+        _, start, size, _, _ = SECTION.unpack_from(self.data, self.strings_header)
+        self.strings = self.data[start:start + size]
 
-    def defined(self) -> set[bytes]:
-        return {symbol.name for symbol in self.symbols if symbol.defined}
+    def entries(self, section: int, layout: struct.Struct) -> Iterator[tuple[int, ...]]:
+        """Each one's position in the file, and then its fields."""
+        start, size, _, _ = self.sections[section]
+        return ((at, *layout.unpack_from(self.data, at)) for at in range(start, start + size, layout.size))
+
+    def string(self, offset: int) -> bytes:
+        return bytes(self.strings[offset:self.strings.index(0, offset)])
+
+    def add_string(self, text: bytes) -> int:
+        self.strings += text + b"\0"
+        return len(self.strings) - len(text) - 1
+
+    def symbols(self, defined: bool) -> set[bytes]:
+        return {self.string(name) for _, name, section in self.entries(SHT_DYNSYM, SYMBOL)
+                if name != 0 and (section != 0) == defined}
+
+    def rename(self, position: int, names: Mapping[bytes, bytes]) -> None:
+        """`position` holds the offset of a string."""
+        if (old := self.string(*struct.unpack_from("<I", self.data, position))) in names:
+            struct.pack_into("<I", self.data, position, self.add_string(names[old]))
+
+    def rename_symbols(self, names: Mapping[bytes, bytes]) -> None:
+        for at, _, _ in self.entries(SHT_DYNSYM, SYMBOL):
+            self.rename(at, names)
+
+    def rename_needed(self, files: Mapping[bytes, bytes]) -> None:
+        for at, tag, _ in self.entries(SHT_DYNAMIC, DYNAMIC):
+            if tag == DT_NEEDED:
+                self.rename(at + 8, files)
+        # The list of the symbol versions that it needs names the files again.
+        at, _, _, count = self.sections.get(SHT_GNU_VERNEED, (0, 0, 0, 0))
+        for _ in range(count):
+            self.rename(at + 4, files)
+            at += struct.unpack_from("<I", self.data, at + 12)[0]
+
+    def replace_entries(self, old_tag: int, tag: int, value: int) -> None:
+        for at, found, _ in self.entries(SHT_DYNAMIC, DYNAMIC):
+            if found == old_tag:
+                DYNAMIC.pack_into(self.data, at, tag, value)
+
+    def write(self, path: Path) -> None:
+        """The longer string table gets a last segment, in the place of a note's. Nothing else moves, and the
+        table's section says where it is, so `strip` keeps the file loadable."""
+        segments = [SEGMENT.unpack_from(self.data, self.segments_at + n * SEGMENT.size)
+                    for n in range(self.segment_count)]
+        segments.remove([segment for segment in segments if segment[0] == PT_NOTE][-1])
+        last = max(n for n, segment in enumerate(segments) if segment[0] == PT_LOAD)
+        _, _, _, start, _, _, length, page = segments[last]
+        offset, size = len(self.data), len(self.strings)
+        address = -(-(start + length) // page) * page + offset % page
+        segments.insert(last + 1, (PT_LOAD, PF_R, offset, address, address, size, size, page))
+        for n, segment in enumerate(segments):
+            SEGMENT.pack_into(self.data, self.segments_at + n * SEGMENT.size, *segment)
+        struct.pack_into("<QQQ", self.data, self.strings_header + 16, address, offset, size)
+        self.replace_entries(DT_STRTAB, DT_STRTAB, address)
+        self.replace_entries(DT_STRSZ, DT_STRSZ, size)
+        path.write_bytes(self.data + self.strings)
+
+
+def symbols_of(files: Iterable[Elf], defined: bool) -> set[bytes]:
+    return set[bytes]().union(*(elf.symbols(defined) for elf in files))
 
 
 def gnu_hash(name: bytes) -> int:
@@ -65,54 +117,39 @@ def private_symbol(name: bytes, tag: str) -> bytes:
     return stem + bytes(ord("A") + missing // 33**place % 33 for place in reversed(range(7)))
 
 
-def patchelf(file: Path, *words: str) -> None:
-    subprocess.run(["patchelf", *words, file], check=True)
-
-
-def rename_symbols(file: Path, names: set[bytes], tag: str) -> None:
-    renamed = {name: private_symbol(name, tag) for name in sorted(names)}
-    # patchelf has no command to add strings, but leaves those of a needed library that it removes.
-    for option in "--add-needed", "--remove-needed":
-        patchelf(file, *(word for name in renamed.values() for word in (option, name.decode())))
-    elf = Elf(file)
-    offsets = {string[0]: string.start() for string in re.finditer(rb"[^\0]+", elf.strings)}
-    for symbol in elf.symbols:
-        if symbol.name in renamed:
-            struct.pack_into("<I", elf.data, symbol.position, offsets[renamed[symbol.name]])
-    file.write_bytes(elf.data)
-
-
-def isolate(library: Path, folder: Path) -> list[Path]:
-    listing = subprocess.check_output(["ldd", library], text=True, env={"PATH": os.defpath})
+def isolate(path: Path, folder: Path) -> None:
+    listing = subprocess.check_output(["ldd", path], text=True, env={"PATH": os.defpath})
+    library = Elf(path)
+    path.unlink()  # A failure from here on leaves no library that is not isolated.
     if "not found" in listing:
-        sys.exit(f"{library} lacks a library:\n{listing}")
-    needed = {Path(file).name: Path(file).resolve() for file in re.findall(r"(/\S+) \(0x", listing)}
-    originals = {name: file for name, file in sorted(needed.items()) if not RUNTIMES.match(name)}
-    shared = set[bytes]().union(*(Elf(needed[name]).defined() for name in needed.keys() - originals.keys()))
+        sys.exit(f"{path} lacks a library:\n{listing}")
+    needed = {Path(file).name: Elf(Path(file)) for file in re.findall(r"(/\S+) \(0x", listing)}
+    copies = {name: elf for name, elf in sorted(needed.items()) if not RUNTIMES.match(name)}
+    shared = symbols_of((elf for name, elf in needed.items() if name not in copies), defined=True)
     # Two builds of Cairn in one process share their copies only if those are the same.
-    tag = hashlib.sha256(b"".join(file.read_bytes() for file in originals.values())).hexdigest()[:16]
-    copies = {name: folder / f"cairn-{tag}-{name}" for name in originals}
-    links = [word for name, copy in copies.items() for word in ("--replace-needed", name, copy.name)]
+    tag = hashlib.sha256(b"".join(elf.data for elf in copies.values())).hexdigest()[:16]
+    files = {name.encode(): f"cairn-{tag}-{name}".encode() for name in copies}
+    provided = symbols_of(copies.values(), defined=True)
+    # Also those that nothing defines: zstd, for one, calls a tracing hook if the program has it.
+    wanted = symbols_of(copies.values(), defined=False)
+    symbols = {name: private_symbol(name, tag) for name in (provided | wanted) - shared}
 
     folder.mkdir(parents=True, exist_ok=True)
     for old in folder.glob("cairn-*.so*"):
         old.unlink()
-    provided: set[bytes] = set()
     for name, copy in copies.items():
-        elf = Elf(shutil.copyfile(originals[name], copy))
-        provided |= elf.defined() - shared
-        patchelf(copy, "--set-soname", copy.name)
-        patchelf(copy, *links)
-        patchelf(copy, "--set-rpath", "$ORIGIN")
-        # Also those that nothing defines: zstd, for one, calls a tracing hook if the program has it.
-        rename_symbols(copy, {symbol.name for symbol in elf.symbols} - shared, tag)
+        copy.rename_symbols(symbols)
+        copy.rename_needed(files)
+        # With no soname, it is known only by its file's name.
+        for tag_to_replace in DT_SONAME, DT_RUNPATH:
+            copy.replace_entries(tag_to_replace, DT_RUNPATH, copy.add_string(b"$ORIGIN"))
+        copy.write(folder / files[name.encode()].decode())
 
-    patchelf(library, *links)
-    patchelf(library, "--set-rpath", f"$ORIGIN/{os.path.relpath(folder, library.parent)}")
-    rename_symbols(library, {symbol.name for symbol in Elf(library).symbols if not symbol.defined} & provided,
-                   tag)
-    return list(originals.values())
+    called = (library.symbols(defined=False) & provided) - shared
+    library.rename_symbols({name: symbols[name] for name in called})
+    library.rename_needed(files)
+    library.write(path)
 
 
 if __name__ == "__main__":
-    print(*isolate(Path(sys.argv[1]), Path(sys.argv[2])), sep="\n")
+    isolate(Path(sys.argv[1]), Path(sys.argv[2]))

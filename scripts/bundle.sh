@@ -26,9 +26,5 @@ LD_LIBRARY_PATH=$root/lib ldd "${ours[@]}" |
     add_license "$(realpath "$library")"
   done
 
-for file in "${ours[@]}" "$root"/lib/cairn/*.so*; do
-  patchelf --add-rpath "\$ORIGIN/$(realpath --relative-to "$(dirname "$file")" "$root/lib/cairn")" "$file"
-done
-
 tar -czf "$build/cairn-bundle.tar.gz" --owner=0 --group=0 -C "$stage" cairn
 echo "Wrote $build/cairn-bundle.tar.gz"

@@ -84,7 +84,7 @@ scene "2. A writer is killed in the middle of version 4."
 mkfifo stream
 cairn put star 4 box/0=1.0 --rank 0 --ranks 2 --job job-4 2>survivor &
 survivor=$!
-cairn put star 4 box/1=/dev/stdin --rank 1 --ranks 2 --job job-4 <stream &
+cairn put star 4 box/1=- --allow-pipe --rank 1 --ranks 2 --job job-4 <stream &
 victim=$!
 exec 3>stream
 head -c 24M /dev/urandom >&3 # The stream stays open, so this rank cannot finish.

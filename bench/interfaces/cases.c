@@ -83,7 +83,7 @@ static void blocks(void) {
   start_reading(3);
   for (size_t i = 0; i < small_blocks; ++i)
     requests[i] = (cairn_read_request){keys[i], 0, &back[i * small_values], small_values * 8};
-  ok(cairn_get_many(version, requests, small_blocks));
+  ok(cairn_get_many_as(version, CAIRN_F64, requests, small_blocks));
   finish("small_read_many");
   check(0, small_blocks * small_values);
   get_each("small_read_each", 3, small_blocks, small_values);

@@ -42,11 +42,12 @@ void run_bases(const std::filesystem::path& cluster, const BasesOptions& options
 struct ShardsOptions {
   std::uint64_t segments = 1'900'000;
   std::uint32_t ranks = 8000;
+  bool all = false;  ///< A check reads every block.
 };
 
 /// Writes version 1 of the run "shards", with one tiny block in each segment and four segments in a pack.
 void write_shards(const std::filesystem::path& cluster, const ShardsOptions& options);
-/// Reads a block of each of its ranks.
+/// Reads blocks of each of its ranks.
 void check_shards(const std::filesystem::path& cluster, const ShardsOptions& options);
 /// Writes tiny versions of the run "records" with the largest attributes, and does not wait for the drain.
 void write_records(const std::filesystem::path& cluster, std::uint64_t versions);

@@ -18,6 +18,7 @@ using client::Standing;
 constexpr Millis patience = std::chrono::minutes(30);
 constexpr std::uint32_t segments_per_pack = 4;
 constexpr unsigned ranks_at_once = 8;
+constexpr unsigned readers_at_once = 32;
 constexpr std::uint64_t segments_in_flight = 64;
 
 // A block's bytes are its key.
@@ -46,7 +47,10 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
     const std::uint32_t length =
         encoder.encode(bytes_of(key), {}, format::Effort::none, format::frame_seed(id, 0), bytes.span());
     const format::SegmentRef segment{id, length, placer.place(id, length).value()};
-    sender->send(segment, bytes, nullptr);
+    std::vector<format::ShardRecord> records;
+    for (const Buffer& shard : format::cut(segment, bytes))
+      records.push_back(client::shard_record({id, static_cast<std::uint8_t>(records.size())}, shard));
+    sender->send(segment, std::move(records), nullptr);
     list.extend(list.add_block(key, {}), list.add_frame(0, length), 0, key.size());
     list.add_segment(segment);
     receipt.totals += {key.size(),
@@ -92,10 +96,13 @@ void write_shards(const std::filesystem::path& cluster, const ShardsOptions& opt
 
 void check_shards(const std::filesystem::path& cluster, const ShardsOptions& options) {
   const Version version = connect_to(cluster).run("shards").open(1);
-  for (std::uint32_t rank = 0; rank < options.ranks; ++rank) {
-    const std::string key = key_of(rank, mix(rank) % segments_per_rank(options));
-    if (text_of(version.get(key)) != key) fail(Errc::corrupt, "the block {} has wrong bytes", key);
-  }
+  const std::uint64_t segments = segments_per_rank(options);
+  Crew(readers_at_once).for_each(options.ranks, [&](std::size_t rank, unsigned) {
+    for (std::uint64_t read = 0; read < (options.all ? segments : 1); ++read) {
+      const std::string key = key_of(rank, (mix(rank) % segments + read) % segments);
+      if (text_of(version.get(key)) != key) fail(Errc::corrupt, "the block {} has wrong bytes", key);
+    }
+  });
 }
 
 void write_records(const std::filesystem::path& cluster, std::uint64_t versions) {

@@ -62,7 +62,8 @@ int main(int argc, char** argv) try {
   CLI::App* tiny = command("shards", "Write one version of many tiny segments", cluster);
   tiny->add_option("--segments", shards.segments)->check(CLI::PositiveNumber);
   tiny->add_option("--ranks", shards.ranks)->check(CLI::Range(1, 1'000'000));
-  tiny->add_flag("--check", check, "Read it instead");
+  tiny->add_flag("--check", check, "Read a block of each rank instead");
+  tiny->add_flag("--all", shards.all, "With --check, read every block");
   tiny->callback([&] { (check ? check_shards : write_shards)(folder, shards); });
 
   CLI::App* records = command("records", "Write many versions with the largest attributes", cluster);

@@ -13,19 +13,19 @@ set_target_properties(cairn_shared PROPERTIES
   LINKER_LANGUAGE CXX LINK_DEPENDS ${exports} OUTPUT_NAME cairn EXPORT_NAME cairn
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 target_link_libraries(cairn_shared PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,cairn_client>")
-target_link_options(cairn_shared PRIVATE
-  LINKER:--version-script=${exports} LINKER:--as-needed LINKER:-Bsymbolic-functions)
+target_link_options(cairn_shared PRIVATE LINKER:--version-script=${exports} LINKER:-Bsymbolic-functions)
 target_compile_features(cairn_shared INTERFACE cxx_std_17)
+target_include_directories(cairn_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+cairn_isolate(cairn_shared cairn/${PROJECT_VERSION})
+
+# The bundle keeps the C++ runtime in lib/cairn.
+set_property(TARGET cairn_shared APPEND PROPERTY INSTALL_RPATH $ORIGIN/cairn)
 
 install(TARGETS cairn RUNTIME DESTINATION bin)
 install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/cairn-object-service DESTINATION bin)
-# The installed library gets private copies of those that it uses, so nothing in a program can replace them.
-set(lib [[$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/lib]])
-install(CODE "file(REMOVE \"${lib}/$<TARGET_FILE_NAME:cairn_shared>\")")
 install(TARGETS cairn_shared EXPORT cairn LIBRARY DESTINATION lib INCLUDES DESTINATION include)
-install(CODE "execute_process(COMMAND \"${PROJECT_SOURCE_DIR}/packaging/isolate.py\"
-  \"${lib}/$<TARGET_FILE_NAME:cairn_shared>\" \"${lib}/cairn/${PROJECT_VERSION}\"
-  OUTPUT_QUIET COMMAND_ERROR_IS_FATAL ANY)")
+install(CODE "file(REMOVE_RECURSE \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/lib/cairn/${PROJECT_VERSION}\")")
+install(DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/cairn/${PROJECT_VERSION} DESTINATION lib/cairn)
 install(DIRECTORY include/cairn DESTINATION include)
 install(DIRECTORY docs/ DESTINATION share/doc/cairn)
 

@@ -1,5 +1,7 @@
-# For tests/system/test_processes.py.
+# For tests/system/test_borrowed.py and test_processes.py.
 if(CAIRN_TESTS)
-  add_executable(process_probe tests/system/process_probe.cpp)
-  target_link_libraries(process_probe PRIVATE cairn_client)
+  foreach(probe borrow_probe process_probe)
+    add_executable(${probe} tests/system/${probe}.cpp)
+    target_link_libraries(${probe} PRIVATE cairn_client)
+  endforeach()
 endif()

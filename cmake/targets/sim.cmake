@@ -13,7 +13,7 @@ if(CAIRN_TESTS)
   add_test(NAME sim_catalog COMMAND cairn-catalog-sim --seeds 400 --threads 4)
   add_test(NAME sim_catalog_replay COMMAND cairn-catalog-sim --first 400 --seeds 12 --threads 4 --twice)
 
-  add_executable(catalog_races_test tests/sim/catalog/races_test.cpp)
+  add_executable(catalog_races_test tests/sim/catalog/races_test.cpp tests/sim/catalog/recovery_test.cpp)
   target_link_libraries(catalog_races_test PRIVATE cairn_sim GTest::gtest_main)
   add_test(NAME catalog_races COMMAND catalog_races_test)
 

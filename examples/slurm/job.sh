@@ -17,12 +17,17 @@ shift
 warned=false
 trap 'warned=true' USR1
 
-# Only exit code 3 means that there is nothing to restart from. An unreachable store must not start us afresh.
-absent() { (($1 == 3)) || exit "$1"; }
-
 # Each start has a new folder, so that nothing is left in it from a leg that was cut short.
 dir=$(mktemp -d "$PWD/state.XXXXXX")
-srun cairn restore "$run" restart "$dir" || absent $?
+
+# Only exit code 3 means that there is nothing to restart from. An unreachable store must not start us afresh.
+# The script asks by itself, since srun may kill the other tasks when one fails, and then loses that code.
+if cairn newest "$run" --fit >/dev/null; then
+  srun cairn restore "$run" restart "$dir"
+else
+  code=$?
+  ((code == 3)) || exit $code
+fi
 
 # The count of legs serves as the step, and is saved with the program's files.
 leg=0

@@ -141,13 +141,7 @@ inline bool speaks_for_all(const amrex::FabArrayBase& field) {
 /// Reads them, unless there are none, and throws NotFound if some cell is missing.
 inline void read_all(const Version& version, const std::string& array,
                      const std::vector<RegionRequest>& requests) {
-  if (requests.empty()) return;
-  for (const std::vector<Box>& gaps : version.array(array).read_many(requests)) {
-    if (gaps.empty()) continue;
-    std::string cell;
-    for (const std::int64_t at : gaps.front().start) cell += (cell.empty() ? "" : ",") + std::to_string(at);
-    throw NotFound("no saved box of " + array + " has the cell " + cell);
-  }
+  if (!requests.empty()) version.array(array).read_many(requests);
 }
 
 template <class Field>
@@ -158,6 +152,20 @@ const auto& field_of(const Field& field) {
     if (!field) throw Invalid("a level's MultiFab is a null pointer");
     return *field;
   }
+}
+
+/// Erases whatever the base has of a MultiFab.
+inline void erase_field(Transaction& transaction, const std::string& name) {
+  const auto if_there = [&](void (Transaction::*erase)(std::string_view), const std::string& what) {
+    try {
+      (transaction.*erase)(what);
+    } catch (const NotFound&) {
+      return;
+    }
+  };
+  if_there(&Transaction::erase, name + "/layout");
+  if_there(&Transaction::erase_array, name);
+  if_there(&Transaction::erase_array, name + "/rims");
 }
 
 }  // namespace detail
@@ -182,8 +190,7 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
   const SavedLayout layout{field.boxArray(), field.nComp(), field.nGrowVect(), ghost_cells};
   const std::string rims = name + "/rims";
   if (speaks_for_all(field)) {
-    transaction.erase_array(name);
-    transaction.erase_array(rims);
+    erase_field(transaction, name);
     transaction.put(name + "/layout", encode(layout));
   }
   std::vector<Value> rim;
@@ -212,9 +219,7 @@ void save(Transaction& transaction, const std::string& name, const std::vector<F
     save(transaction, level_name(name, level++), field_of(field), ghost_cells);
   // A base may have had finer levels.
   for (; level < most_levels && speaks_for_all(field_of(levels.front())); ++level) {
-    transaction.erase(level_name(name, level) + "/layout");
-    transaction.erase_array(level_name(name, level));
-    transaction.erase_array(level_name(name, level) + "/rims");
+    erase_field(transaction, level_name(name, level));
   }
 }
 

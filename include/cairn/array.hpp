@@ -23,20 +23,15 @@ struct Box {
   Point count;
 };
 
-constexpr const char* name_of(Type type) {
-  constexpr const char* names[] = {"bytes", "i8",  "u8",  "i16", "u16", "i32",
-                                   "u32",   "i64", "u64", "f32", "f64"};
-  return type <= Type::f64 ? names[static_cast<std::size_t>(type)] : "unknown";
-}
-
 /// Which dimension varies fastest in memory: the last, or the first.
 enum class Order : std::uint8_t { c, fortran };
 
 /// Where the cells of a box are in memory. `data` points to the cell at the box's start. `strides` are the
 /// bytes from a cell to its neighbour in each dimension, and may be negative. None means dense, in C order.
-template <class Pointer>
+/// If `data` points to numbers, a call throws Invalid unless `type` is theirs.
+template <class Address>
 struct Cells {
-  Pointer data = nullptr;
+  Pointer<std::remove_pointer_t<Address>> data;
   Type type = Type::bytes;
   Point strides;
 };
@@ -50,6 +45,13 @@ CAIRN_API Point strides_of(const Point& count, Type type, Order order);
 /// Throws Invalid unless `held` contains `box`.
 CAIRN_API Source cells_within(const Box& box, const Box& held, const void* data, Type type, Order order);
 CAIRN_API Target cells_within(const Box& box, const Box& held, void* data, Type type, Order order);
+template <class T>
+auto cells_within(const Box& box, const Box& held, T* data, Type type, Order order) {
+  const Pointer<std::conditional_t<std::is_const_v<T>, const void, void>> typed = data;
+  auto cells = cells_within(box, held, typed.get(), type, order);
+  cells.data = {cells.data.get(), typed.type()};
+  return cells;
+}
 
 struct ArrayInfo {
   std::string name;
@@ -72,16 +74,21 @@ class CAIRN_API Array {
   void boxes(const std::function<void(const Box&)>& visit) const;
   void boxes(const Box& region, const std::function<void(const Box&)>& visit) const;
 
-  /// Fills the region's cells and returns the parts that no box covers, whose memory is left alone.
-  /// Throws Invalid if the type or the number of dimensions is not the array's.
-  std::vector<Box> read(const Box& region, const Target& into) const;
-  /// Does all reads at once, fetching each frame one time. Returns each one's uncovered parts.
-  std::vector<std::vector<Box>> read_many(const std::vector<RegionRequest>& requests) const;
+  /// Fills the region's cells. Throws NotFound if no box covers one of them, and Invalid if the number of
+  /// dimensions or the type is not the array's. Integers go with those of their width if the values fit.
+  void read(const Box& region, const Target& into) const;
+  /// Does all reads at once, fetching each frame one time.
+  void read_many(const std::vector<RegionRequest>& requests) const;
+  /// The same two for regions that may have gaps. They return the parts that no box covers, and leave their
+  /// memory alone.
+  std::vector<Box> read_with_gaps(const Box& region, const Target& into) const;
+  std::vector<std::vector<Box>> read_many_with_gaps(const std::vector<RegionRequest>& requests) const;
   /// Empty if no box covers the cell.
   template <class T>
   std::optional<T> cell(const Point& at) const {
+    static_assert(sizeof(T) == size_of(type_of<T>()), "no array has cells of this type");
     T value{};
-    if (!read({at, Point(at.size(), 1)}, {&value, type_of<T>(), {}}).empty()) return std::nullopt;
+    if (!read_with_gaps({at, Point(at.size(), 1)}, {&value, type_of<T>(), {}}).empty()) return std::nullopt;
     return value;
   }
 

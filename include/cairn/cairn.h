@@ -66,7 +66,9 @@ enum {
   CAIRN_I64 = 7,
   CAIRN_U64 = 8,
   CAIRN_F32 = 9,
-  CAIRN_F64 = 10
+  CAIRN_F64 = 10,
+  /// Only of memory: numbers of none of these types, such as long double. They go only with blocks of bytes.
+  CAIRN_OTHER = -1
 };
 
 typedef int32_t cairn_state;
@@ -203,9 +205,17 @@ CAIRN_API cairn_code cairn_check_world_of_one(void);
 
 // ---- Writing ----
 
+/// How a save with a step, under an ID from the store, follows the run's restart point.
+typedef int64_t cairn_history_mode;
+enum {
+  CAIRN_HISTORY_CHECK = 0,  ///< Its job has saved or read that version, and its step is no lower.
+  CAIRN_HISTORY_TRUST = 1,  ///< The job has that state by other means. The step must be higher.
+  CAIRN_HISTORY_BRANCH = 2  ///< It goes back or starts afresh on purpose.
+};
+
 typedef struct cairn_write_options {
   size_t struct_size;
-  const int64_t* step;  ///< Rank 0's is kept, as are its time and attributes.
+  const int64_t* step;  ///< Ranks that give one must agree. Rank 0's step, time and attributes are kept.
   const double* time;
   const uint64_t* base;  ///< The version whose blocks and boxes this one has unless it puts or erases them.
   size_t attribute_count;
@@ -216,6 +226,9 @@ typedef struct cairn_write_options {
   size_t agreed_count;
   /// Two ranks that give one name different values abort the version. These are not stored.
   const cairn_attribute* agreed;
+  cairn_history_mode history;
+  /// Without it, a version with no bytes on any rank is aborted if the newest fit one has some.
+  uint64_t allow_empty;
 } cairn_write_options;
 
 typedef struct cairn_write_stats {
@@ -227,7 +240,7 @@ typedef struct cairn_write_stats {
 } cairn_write_stats;
 
 /// Begins the job's next version, under an ID that the store gives to all its ranks.
-/// Several ranks must give the step.
+/// Several ranks must give the step. Gives CAIRN_REFUSED if a step does not continue the restart point.
 CAIRN_API cairn_code cairn_begin_next(const cairn_run* run, const cairn_participant* me,
                                       const cairn_write_options* options, cairn_transaction** transaction);
 CAIRN_API cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64_t* id);
@@ -238,12 +251,16 @@ CAIRN_API cairn_code cairn_begin(const cairn_run* run, uint64_t version, const c
 /// the store is open.
 CAIRN_API void cairn_close_transaction(cairn_transaction* transaction);
 
-/// The memory is reusable on return. Without a layout, the block is plain bytes.
+/// The memory is reusable on return. A block of numbers gets their type, and the put fails if the layout,
+/// which may be NULL, states another. This, the next and cairn_get are also macros, which see that type.
 CAIRN_API cairn_code cairn_put(cairn_transaction* transaction, const char* key, const void* data, size_t size,
                                const cairn_layout* layout);
 /// Copies nothing. The memory must stay unchanged until the commit has ended or cairn_abort has returned.
 CAIRN_API cairn_code cairn_put_borrowed(cairn_transaction* transaction, const char* key, const void* data,
                                         size_t size, const cairn_layout* layout);
+/// The same two, from memory of this type.
+CAIRN_API cairn_code cairn_put_as(cairn_transaction* transaction, const char* key, cairn_type type,
+                                  const void* data, size_t size, const cairn_layout* layout, bool borrow);
 /// Gathers the elements straight into the library's buffers. With `borrow`, a dense section is not copied.
 CAIRN_API cairn_code cairn_put_section(cairn_transaction* transaction, const char* key,
                                        const cairn_section* section, bool borrow);
@@ -293,8 +310,13 @@ typedef int cairn_block_visitor(const char* key, uint64_t size, const cairn_layo
 CAIRN_API cairn_code cairn_list_blocks(const cairn_version* version, const char* prefix,
                                        cairn_block_visitor* visit, void* user);
 
+/// Into numbers, it fails if the block has another type. Bytes go with any type, and integers with those of
+/// their width if the values fit.
 CAIRN_API cairn_code cairn_get(const cairn_version* version, const char* key, uint64_t offset, void* into,
                                size_t size);
+/// The same into memory of this type.
+CAIRN_API cairn_code cairn_get_as(const cairn_version* version, const char* key, uint64_t offset,
+                                  cairn_type type, void* into, size_t size);
 
 typedef struct cairn_read_request {
   const char* key;
@@ -302,7 +324,11 @@ typedef struct cairn_read_request {
   void* into;
   size_t size;
 } cairn_read_request;
-/// Does all reads at once, fetching each frame one time. Much faster than a loop over cairn_get.
+/// Does all reads at once, into memory of this type, fetching each frame one time. Much faster than a loop
+/// over cairn_get.
+CAIRN_API cairn_code cairn_get_many_as(const cairn_version* version, cairn_type type,
+                                       const cairn_read_request* requests, size_t count);
+/// The same with CAIRN_OTHER: as it cannot see the memory's type, it fails for a block of numbers.
 CAIRN_API cairn_code cairn_get_many(const cairn_version* version, const cairn_read_request* requests,
                                     size_t count);
 
@@ -312,8 +338,7 @@ typedef struct cairn_section_request {
   cairn_section into;
   bool whole;  ///< Fails unless the read ends where the block ends.
 } cairn_section_request;
-/// Like cairn_get_many, and fails if a block has another type than its section. Bytes go with any type, and
-/// integers with those of their width if the values fit.
+/// Like cairn_get_many_as, with a type and strides for each read.
 CAIRN_API cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,
                                         size_t count);
 
@@ -421,7 +446,7 @@ CAIRN_API cairn_code cairn_verify(const cairn_run* run, uint64_t id, cairn_verif
 typedef struct cairn_retention {
   size_t struct_size;
   uint64_t keep_last;   ///< The newest this many fit ones, and the unfit among or after them.
-  uint64_t keep_every;  ///< Those whose ID is a multiple of this.
+  uint64_t keep_every;  ///< Those whose step, or ID if they have no step, is a multiple of this.
 } cairn_retention;
 
 typedef struct cairn_prune_report {
@@ -509,5 +534,7 @@ CAIRN_API cairn_code cairn_recover(const cairn_store* store, const cairn_recover
 #ifdef __cplusplus
 }
 #endif
+
+#include <cairn/typed.h>
 
 #endif

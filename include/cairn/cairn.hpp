@@ -29,10 +29,15 @@ struct StoreOptions {
   /// ranks does not count: WriteOptions bounds those.
   Millis timeout = std::chrono::seconds(60);
   /// For data on its way in or out, keys apart. What has been used is kept for the next version.
+  /// More does not shorten a commit, but lets `put` return sooner: with 256 MiB, a rank's 150 MB blocked it
+  /// for 0.1 s in place of 0.45. It is small because every rank takes it from the application. Raise it to
+  /// the rank's data plus 64 MiB if you use commit_async. See journal/writer-cpu.md.
   std::size_t memory_bytes = std::size_t{64} << 20;
   bool compress = true;
   /// Threads that share the compression and decompression of a large block: at most one for each 8 MiB of
-  /// memory is used. Raise it for a process that has cores to itself.
+  /// memory is used. On a busy host, four wrote text 1.4 times as fast as one, and numbers no faster. It is 1
+  /// because a job's ranks already fill the cores. Raise it for a process that has cores to itself and data
+  /// that compresses slowly. See journal/writer-cpu.md.
   unsigned threads = 1;
   /// Reads straight from an archive, with no cluster: s3://BUCKET/PREFIX, a directory, or a configuration
   /// file that has an [archive]. It shows only persisted versions, and whatever would write throws Refused.
@@ -63,25 +68,15 @@ class CAIRN_API Version {
   /// The first `most` of those whose keys are above `after`, for a caller that lists in steps.
   std::vector<BlockInfo> list_page(std::string_view prefix, std::string_view after, std::size_t most) const;
 
-  /// Throws NotFound for a missing key, and Invalid for a range past the block's end.
-  void get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const;
-  /// Into numbers, it also throws Invalid if the block has another type, as for a ReadRequest.
-  template <class T, class = detail::IfNumbers<T>>
-  void get(std::string_view key, std::uint64_t offset, T* into, std::size_t size) const {
-    get_many({{std::string(key), offset, into, size, detail::buffer_type<T>}});
-  }
+  /// Throws NotFound for a missing key, and Invalid for a range past the block's end. Into numbers, it also
+  /// throws Invalid if the block has another type, as for a ReadRequest.
+  void get(std::string_view key, std::uint64_t offset, Pointer<void> into, std::size_t size) const;
   std::vector<std::byte> get(std::string_view key) const;
   /// Fills `cell`, a number or plain struct, from the byte `offset`. Throws Invalid if its numbers are of
   /// another type than the block's.
   template <class T, class = std::enable_if_t<std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>>>
   void get(std::string_view key, std::uint64_t offset, T& cell) const {
-    constexpr Type type = detail::Element<T>::type;
-    if constexpr (std::is_floating_point_v<T> && type == Type::bytes) {
-      if (const auto block = stat(key); block && block->layout.type != type)
-        throw Invalid(std::string("a long double cannot be read from a block of ") +
-                      name_of(block->layout.type));
-    }
-    get_many({{std::string(key), offset, &cell, sizeof cell, type}});
+    get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
   void get_many(const std::vector<ReadRequest>& requests) const;
@@ -134,13 +129,9 @@ class CAIRN_API Transaction {
 
   VersionId id() const;
 
-  /// The memory is reusable on return. Blocks while the memory budget is used up.
-  void put(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
-  /// From numbers, it throws Invalid if the layout states another type.
-  template <class T, class = detail::IfNumbers<T>>
-  void put(std::string_view key, const T* data, std::size_t size, const Layout& layout = {}) {
-    put(key, as_stated(data, layout), size, layout);
-  }
+  /// The memory is reusable on return. Blocks while the memory budget is used up. A block of numbers gets
+  /// their type, and the put throws Invalid if the layout states another.
+  void put(std::string_view key, Pointer<const void> data, std::size_t size, const Layout& layout = {});
   /// Puts a contiguous container, such as a vector or string, with its element type.
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
@@ -148,12 +139,12 @@ class CAIRN_API Transaction {
     put(key, values.data(), values.size() * sizeof(T), Layout{type_of<T>(), std::move(shape)});
   }
   /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If
-  /// the Store or the program ends first, the version is aborted.
-  void put_borrowed(std::string_view key, const void* data, std::size_t size, const Layout& layout = {});
-  template <class T, class = detail::IfNumbers<T>>
-  void put_borrowed(std::string_view key, const T* data, std::size_t size, const Layout& layout = {}) {
-    put_borrowed(key, as_stated(data, layout), size, layout);
-  }
+  /// the Store or the program ends first, the version is aborted. For data that does not compress, it saves
+  /// a seventh of the CPU, 45 MiB, and the first version's page faults. `put` copies because a program may
+  /// reuse its memory at once. Borrow what lies still anyway, as before a blocking commit. See
+  /// journal/writer-cpu.md.
+  void put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
+                    const Layout& layout = {});
   /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it.
   void put_stream(std::string_view key,
                   const std::function<std::size_t(void* into, std::size_t capacity)>& source,
@@ -162,7 +153,9 @@ class CAIRN_API Transaction {
   /// so do boxes of one array that differ in type or dimensions. An empty box is ignored.
   void put_box(std::string_view array, const Box& box, const Source& cells);
 
-  /// Leaves out a block of the base, if it has one. Several ranks may erase a key, and one may put it too.
+  /// Leaves out a block of the base. Several ranks may erase a key, and one may put it too. This and the next
+  /// two throw NotFound if the base lacks what they name, and the version stays open. With no base they do
+  /// nothing.
   void erase(std::string_view key);
   /// Leaves out the base's box that is exactly this one. To replace such a box, just put it.
   void erase_box(std::string_view array, const Box& box);
@@ -175,6 +168,10 @@ class CAIRN_API Transaction {
 
   /// Returns when every rank has finished and the version is saved.
   WriteStats commit() { return commit_async().wait(); }
+  /// Returns at once, so the program is blocked only by its puts: for 0.1 s of a 0.5 s commit, if
+  /// memory_bytes holds its data. `commit` waits because nothing is saved until then, and because sending
+  /// competes with the computation for cores. Use this when memory and some CPU are to spare. See
+  /// journal/writer-cpu.md.
   Commit commit_async();
   /// Aborts the version for all ranks. Throws Refused if it has already committed.
   void abort(std::string_view reason = "aborted by the application");
@@ -183,14 +180,6 @@ class CAIRN_API Transaction {
  private:
   friend class Run;
   explicit Transaction(std::shared_ptr<client::Writer> writer) : writer_(std::move(writer)) {}
-
-  template <class T>
-  static const void* as_stated(const T* data, const Layout& layout) {
-    constexpr Type type = detail::buffer_type<T>;
-    if (layout.type == Type::bytes || layout.type == type) return data;
-    throw Invalid(std::string("the data is ") + name_of(type) + ", but its layout says " +
-                  name_of(layout.type));
-  }
 
   std::shared_ptr<client::Writer> writer_;
 };
@@ -203,14 +192,15 @@ class CAIRN_API Run {
 
   /// Claims the run and begins the job's next version, under an ID that the store gives to all its ranks.
   /// Several ranks must give the step, and those that differ never share a version. Throws Refused if another
-  /// job has the run.
+  /// job has the run, or if a step does not continue its restart point: see History.
   Transaction begin_next(const Participant& me = {}, WriteOptions options = {}) const;
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
   /// Claims the run and opens its newest fit version, the same for all ranks of the job. Empty only if
   /// there surely is no version. Throws Refused if every version is unfit.
   std::optional<Version> restart(const Participant& me = {}) const;
-  /// The same without claiming the run. Ranks that ask a second time give a higher attempt.
+  /// The same without claiming the run. Throws Refused if the job was given a version that is no longer the
+  /// newest fit one. Its ranks then ask again with a higher attempt.
   std::optional<Version> peek(const Participant& me = {}) const;
 
   /// Empty only if there surely is none.
@@ -250,9 +240,11 @@ class CAIRN_API Run {
   void set_retention(const std::optional<Retention>& rule) const;
   std::optional<Retention> retention() const;
 
-  /// Whether the version is persisted, after waiting up to `limit` for that.
+  /// Whether the version is persisted, after waiting up to `limit` for that. If it already was, the archive
+  /// is checked, for up to 2 s even if `limit` is less, and what it has lost is drained again. Throws Corrupt
+  /// if that cannot be done.
   bool persist(VersionId version, Millis limit = Millis::max()) const;
-  /// Throws Refused unless the version is persisted.
+  /// Throws Refused unless the version is persisted, and the archive still has all of it.
   void evict(VersionId version) const;
   /// Brings an evicted version back. Throws BufferFull if unpersisted data leaves it no room.
   void stage(VersionId version) const;
@@ -261,6 +253,7 @@ class CAIRN_API Run {
 
  private:
   friend class Store;
+  friend class client::RunHandle;
   explicit Run(std::shared_ptr<client::RunHandle> handle) : handle_(std::move(handle)) {}
   std::shared_ptr<client::RunHandle> handle_;
 };

@@ -130,7 +130,8 @@ struct NodeStatus {
 };
 
 struct ClusterStatus {
-  bool healthy = false;  ///< Every node serves, the catalog is at full strength, nothing awaits repair.
+  /// Every node serves, the catalog is at full strength, nothing awaits repair, no restart point has a loss.
+  bool healthy = false;
   std::optional<std::uint32_t> coordinator;
   std::vector<NodeStatus> nodes;
   std::vector<std::string> problems;  ///< Why it is not healthy, and trouble with the archive.

@@ -1,6 +1,8 @@
 // The plain values that the API takes and returns.
 #pragma once
 
+#include <cairn/element.hpp>
+
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -16,52 +18,6 @@ namespace cairn {
 using VersionId = std::uint64_t;
 using Millis = std::chrono::milliseconds;
 using Attributes = std::map<std::string, std::string>;
-
-enum class Type : std::uint8_t { bytes, i8, u8, i16, u16, i32, u32, i64, u64, f32, f64 };
-
-constexpr std::size_t size_of(Type type) {
-  constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8};
-  return sizes[static_cast<std::size_t>(type)];
-}
-
-/// The element type for T; bytes for anything but a plain number.
-template <class T>
-constexpr Type type_of() {
-  if constexpr (std::is_same_v<T, float>) return Type::f32;
-  if constexpr (std::is_same_v<T, double>) return Type::f64;
-  if constexpr (std::is_integral_v<T> && !std::is_same_v<T, char>) {
-    constexpr int width = sizeof(T) == 8 ? 3 : sizeof(T) / 2;
-    if (sizeof(T) <= 8) return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
-  }
-  return Type::bytes;
-}
-
-namespace detail {
-
-/// The type of the numbers in T, which may also be an enum, an array or a complex number.
-template <class T, class = void>
-struct Element {
-  static constexpr Type type = type_of<T>();
-};
-/// Memory of single bytes is a buffer, which may hold anything.
-template <class T>
-constexpr Type buffer_type = size_of(Element<T>::type) > 1 ? Element<T>::type : Type::bytes;
-template <class T>
-struct Element<T, std::enable_if_t<std::is_enum_v<T>>> {
-  static constexpr Type type = buffer_type<std::underlying_type_t<T>>;
-};
-template <class T>
-struct Element<T, std::enable_if_t<std::is_array_v<T>>> {
-  static constexpr Type type = buffer_type<std::remove_extent_t<T>>;
-};
-template <class T>
-struct Element<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0>> {
-  static constexpr Type type = buffer_type<typename T::value_type>;
-};
-template <class T>
-using IfNumbers = std::enable_if_t<buffer_type<T> != Type::bytes>;
-
-}  // namespace detail
 
 /// How a block's bytes are to be read. The last dimension varies fastest. An empty shape is a flat list.
 struct Layout {
@@ -81,19 +37,31 @@ struct Participant {
   /// Left at 0, it is 1 for a process that is alone. In one of several that a launcher started, the call
   /// throws Invalid. So a rank that saves for all says `{0, 1}`.
   std::uint32_t ranks = 0;
-  std::string job;            ///< Required with several ranks. If empty, the Store's own random token.
+  /// Required with several ranks. If empty, the Store's own random token; or for `{0, 1}`, the token by
+  /// which this Run is held, if it is.
+  std::string job;
   std::uint32_t attempt = 0;  ///< Raise it to write an aborted ID again.
-  bool take_over = false;     ///< Claim the run even while another job has a live writer.
+  /// Claims the run even while another job has a live writer, so a requeued job need not wait for the old
+  /// one's end. It is off because a job that was started by mistake would end the real one's saves. Turn it
+  /// on when the old job is known to be dying. See journal/commit-protocol.md.
+  bool take_over = false;
 };
 
 enum class WhenFull : std::uint8_t { wait, refuse };
+
+/// How a save with a step, under an ID from the store, follows the run's restart point.
+enum class History : std::uint8_t {
+  check,   ///< Its job has saved or read that version, and its step is no lower. Otherwise it is refused.
+  trust,   ///< The job has that state by other means, such as its own files. The step must be higher.
+  branch,  ///< It goes back or starts afresh on purpose, and becomes the restart point whatever its step.
+};
 
 struct WriteOptions {
   Millis deadline = std::chrono::seconds(60);  ///< How long any rank may go without progress.
   WhenFull when_full = WhenFull::wait;
   Millis room_wait = std::chrono::hours(1);  ///< How long the version may wait for room, in all.
   Attributes attributes;                     ///< Rank 0's are kept, as are its step and time.
-  std::optional<std::int64_t> step;
+  std::optional<std::int64_t> step;          ///< Two ranks that give different ones abort the version.
   std::optional<double> time;
   /// A fit committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
   /// All ranks give the same.
@@ -101,6 +69,11 @@ struct WriteOptions {
   /// Facts that ranks which cannot talk to each other must share, each under a name. Two ranks that give one
   /// name different values abort the version, and the reason has that name. They are not stored.
   Attributes agreed;
+  History history = History::check;
+  /// Without it, a version in which no rank has put or inherited a byte is aborted if the newest fit one has
+  /// some, as it would displace that restart point. Turn it on for a version that means only its attributes.
+  /// Rank 0's counts. See journal/all-or-nothing.md.
+  bool allow_empty = false;
 };
 
 struct WriteStats {
@@ -162,10 +135,10 @@ struct VersionInfo {
 struct ReadRequest {
   std::string key;
   std::uint64_t offset = 0;
-  void* into = nullptr;
+  Pointer<void> into;
   std::size_t size = 0;
-  /// The read throws Invalid if the block has another type. Bytes go with any, and integers with those of
-  /// their width if the values fit.
+  /// By default, that of the numbers that `into` points to. The read throws Invalid if the block has another
+  /// type. Bytes go with any, and integers with those of their width if the values fit.
   Type type = Type::bytes;
   bool whole = false;  ///< The read throws Invalid unless it ends where the block ends.
 };
@@ -178,7 +151,7 @@ struct Marks {
 /// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
 struct Retention {
   std::uint64_t keep_last = 0;   ///< The newest this many fit ones, and the unfit among or after them.
-  std::uint64_t keep_every = 0;  ///< Those whose ID is a multiple of this.
+  std::uint64_t keep_every = 0;  ///< Those whose step, or ID if they have no step, is a multiple of this.
 
   bool operator==(const Retention& other) const {
     return keep_last == other.keep_last && keep_every == other.keep_every;

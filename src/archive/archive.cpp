@@ -8,6 +8,22 @@
 
 namespace cairn::archive {
 
+bool Archive::surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) {
+  if (size_of(name, patience) != size) return false;
+  sync(folder_of(name), patience);
+  return true;
+}
+
+std::optional<Buffer> Archive::get_range(const std::string& name, std::uint64_t offset, std::size_t length,
+                                         const Patience& patience) {
+  Buffer bytes;
+  const auto memory = [&] {
+    if (bytes.empty()) bytes = Buffer::allocate(length);
+    return bytes.span();
+  };
+  return read_range(name, {offset, length, memory}, patience) ? std::optional(bytes) : std::nullopt;
+}
+
 std::vector<std::string> Archive::list_after(const std::string& prefix, const std::string& after,
                                              const Patience& patience) {
   std::vector<std::string> names = list(prefix, patience);

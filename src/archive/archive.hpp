@@ -14,8 +14,12 @@
 #include "archive/content.hpp"
 #include "base/buffer.hpp"
 #include "base/config.hpp"
+#include "base/limits.hpp"
 
 namespace cairn::archive {
+
+/// So many bytes of an upload may lie in the sockets' buffers, where their progress cannot be seen.
+constexpr std::uint64_t unseen_bytes = 256 * KiB;
 
 /// Bounds one operation, its retries included.
 struct Patience {
@@ -23,6 +27,15 @@ struct Patience {
   std::stop_token stop;
   std::function<void(std::uint64_t bytes)>
       on_progress;  ///< Is told whenever a try gets further than any before.
+};
+
+/// Some bytes of an object, and where they are to go.
+struct Range {
+  std::uint64_t offset = 0;
+  std::size_t length = 0;
+  /// Gives `length` bytes, the same at every call. It is not called before the archive has begun to answer,
+  /// so a request needs no memory while it waits. It may block.
+  std::function<ByteSpan()> memory;
 };
 
 struct Counters {
@@ -50,21 +63,29 @@ class Archive {
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) {
     put_stream(name, content_of(parts), patience);
   }
-  /// A hint, from one request: false does not prove that the object is absent.
-  virtual bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) {
-    return size_of(name, patience) == size;
-  }
+  /// Whether the object is there and durable. False does not prove that it is absent.
+  virtual bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience);
+  /// Makes the objects durable that have been seen in the folder, whatever became of their writers.
+  virtual void sync(const std::string& /*folder*/, const Patience& /*patience*/) {}
+  /// If it is known that every user can read the archive, says so, and how to end that.
+  virtual std::string exposure(const Patience& /*patience*/) { return {}; }
   /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes. Once
   /// it has passed, it does nothing.
   virtual void check_server(const Patience& /*patience*/) {}
   /// Stores a small object unless the name exists. Returns what the name then holds, read back. It calls
   /// check_server first.
   virtual std::string create(const std::string& name, const std::string& bytes, const Patience& patience) = 0;
+  /// The same for a name that `get` has just found absent, which may save a request.
+  virtual std::string create_absent(const std::string& name, const std::string& bytes,
+                                    const Patience& patience) {
+    return create(name, bytes, patience);
+  }
 
   virtual std::optional<std::string> get(const std::string& name, const Patience& patience) = 0;
-  /// Exactly that range. Throws Corrupt if the object is too short for it.
-  virtual std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
-                                          const Patience& patience) = 0;
+  /// Exactly that range. Returns false if the object is absent, and throws Corrupt if it is too short.
+  virtual bool read_range(const std::string& name, const Range& range, const Patience& patience) = 0;
+  std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
+                                  const Patience& patience);
   virtual std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) = 0;
   /// Names in order. A listing may omit objects, so it never proves absence.
   virtual std::vector<std::string> list(const std::string& prefix, const Patience& patience) = 0;
@@ -74,8 +95,9 @@ class Archive {
   /// The folders just below `folder`, in order, at a cost that does not grow with what they hold. All end in
   /// a slash. This too may omit some.
   virtual std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) = 0;
-  /// Removing what is not there succeeds.
-  virtual void remove(const std::string& name, const Patience& patience) = 0;
+  /// Takes up to 1,000 names. Removing what is not there succeeds.
+  virtual void remove_all(const std::vector<std::string>& names, const Patience& patience) = 0;
+  void remove(const std::string& name, const Patience& patience) { remove_all({name}, patience); }
 
   Counters counters;
 };

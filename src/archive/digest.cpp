@@ -4,6 +4,7 @@
 #include <openssl/sha.h>
 #include <boost/endian/conversion.hpp>
 
+#include "base/openssl_use.hpp"
 #include "base/result.hpp"
 
 namespace cairn::archive {
@@ -17,6 +18,7 @@ std::string crc32c_header(std::uint32_t crc) {
 }
 
 Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  const OpenSslUse use;
   require(context_ && EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1, "OpenSSL has SHA-256");
 }
 

@@ -1,10 +1,12 @@
 // The archive as a directory.
 #include <functional>
+#include <mutex>
 
 #include "archive/back_ends.hpp"
 #include "archive/effort.hpp"
 #include "archive/file_tree.hpp"
 #include "archive/names.hpp"
+#include "base/lru.hpp"
 
 namespace cairn::archive {
 namespace {
@@ -22,7 +24,7 @@ class DirectoryArchive final : public Archive {
     effort.persevere([&] {
       const FileTree tree = open_archive();
       sweep_when_due(tree);
-      FileTree::Upload upload(tree);
+      FileTree::Upload upload(tree, folder_of(name), last_put_in(folder_of(name)));
       read_through(effort.untimed(content), [&](ByteView part) {
         effort.check_stop();
         upload.write(part);
@@ -31,6 +33,22 @@ class DirectoryArchive final : public Archive {
       upload.publish(name);
     });
     counters.bytes_written += content.size;
+    const std::lock_guard lock(mutex_);
+    last_put_.insert(folder_of(name), name, 1);
+  }
+
+  void sync(const std::string& folder, const Patience& patience) override {
+    check_prefix(folder);
+    Effort(patience).persevere([&] { open_archive().sync_folder(folder); });
+  }
+
+  std::string exposure(const Patience& patience) override {
+    const bool exposed = Effort(patience).persevere([&] {
+      const FileTree tree = open_archive();
+      return tree.open_to_all("") && (tree.open_to_all(packs_prefix) || tree.open_to_all(log_prefix));
+    });
+    if (!exposed) return {};
+    return fmt::format("every user can read the archive; close it with `chmod -R go-rwx {}`", root_.string());
   }
 
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
@@ -50,14 +68,14 @@ class DirectoryArchive final : public Archive {
     return with_object(name, patience, [&](const ObjectFile& object) { return read_whole(object); });
   }
 
-  std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
-                                  const Patience& patience) override {
-    return with_object(name, patience, [&](const ObjectFile& object) {
-      check_range(name, object.size, offset, length);
-      Buffer bytes = Buffer::allocate(length);
-      read(object, offset, bytes.span());
-      return bytes;
-    });
+  bool read_range(const std::string& name, const Range& range, const Patience& patience) override {
+    const auto read_it = [&](const ObjectFile& object) {
+      check_range(name, object.size, range.offset, range.length);
+      read(object, range.offset, range.memory());
+      if (patience.on_progress) patience.on_progress(range.length);
+      return true;
+    };
+    return with_object(name, patience, read_it).has_value();
   }
 
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
@@ -77,12 +95,17 @@ class DirectoryArchive final : public Archive {
                          Effort(patience).persevere([&] { return open_archive().list(folder, false); }));
   }
 
-  void remove(const std::string& name, const Patience& patience) override {
-    check_name(name);
-    Effort(patience).persevere([&] { open_archive().remove(name); });
+  void remove_all(const std::vector<std::string>& names, const Patience& patience) override {
+    std::ranges::for_each(names, check_name);
+    Effort(patience).persevere([&] { open_archive().remove(names); });
   }
 
  private:
+  std::string last_put_in(const std::string& folder) {
+    const std::lock_guard lock(mutex_);
+    return last_put_.find(folder).value_or("");
+  }
+
   /// The root is opened for each try, so a file system that is mounted again is found again.
   FileTree open_root() const {
     auto tree = FileTree::open(root_);
@@ -139,6 +162,8 @@ class DirectoryArchive final : public Archive {
 
   const std::filesystem::path root_;
   std::atomic<Instant> next_sweep_ = Clock::now();
+  std::mutex mutex_;
+  Lru<std::string, std::string> last_put_{1024};  ///< By folder.
 };
 
 }  // namespace

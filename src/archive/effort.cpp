@@ -36,6 +36,12 @@ void Effort::moved(std::uint64_t bytes) {
   if (patience_.on_progress) patience_.on_progress(best_bytes_);
 }
 
+Instant Effort::stalls_at(std::uint64_t buffered_bytes) const {
+  constexpr std::uint64_t slowest_bytes_per_ms = 8;
+  const Millis allowance(buffered_bytes / slowest_bytes_per_ms);
+  return try_deadline_ + std::min<Instant::duration>(allowance, Instant::max() - try_deadline_);
+}
+
 void Effort::take_back() {
   if (tally_ != nullptr) *tally_ -= try_bytes_;
 }

@@ -34,8 +34,11 @@ class Effort {
   /// The same bytes, but waiting for them stops this clock.
   Content untimed(const Content& content);
   void moved(std::uint64_t bytes);
-  /// When the current try counts as stalled, unless it moves again.
-  Instant stalls_at() const { return try_deadline_; }
+  /// The try goes on to its next request, which gets the whole patience.
+  void renew() { try_deadline_ = after(patience_.without_progress); }
+  /// When the current try counts as stalled, unless it moves again. Bytes that have left but may not have
+  /// arrived get the time that they need on a very slow link.
+  Instant stalls_at(std::uint64_t buffered_bytes) const;
   const std::stop_token& stop() const { return patience_.stop; }
   /// Throws Unavailable if the caller has asked to stop.
   void check_stop() const;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "archive/names.hpp"
 #include "base/ids.hpp"
@@ -14,8 +15,9 @@
 namespace cairn::archive {
 namespace {
 
-/// The capital keeps it apart from every name in an archive.
+/// The capital keeps these apart from every name in an archive.
 constexpr std::string_view uploads_folder = ".Uploads/";
+constexpr std::string_view upload_prefix = ".Upload-";
 
 [[noreturn]] void fail_on(std::string_view action, const std::filesystem::path& path, int number) {
   const bool lasting = number == EACCES || number == EPERM || number == EROFS || number == ENOTDIR ||
@@ -33,8 +35,22 @@ void check(bool succeeded, std::string_view action, const std::filesystem::path&
 
 bool nothing_there() { return errno == ENOENT || errno == ENOTDIR; }
 
-/// Up to and including the last slash.
-std::string folder_of(const std::string& name) { return name.substr(0, name.rfind('/') + 1); }
+/// The names in a folder, and their types.
+std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
+                                                    const std::filesystem::path& root,
+                                                    std::string_view folder) {
+  dirent** found = nullptr;
+  const int count = ::scandirat(opened.get(), ".", &found, nullptr, nullptr);
+  check(count >= 0 || nothing_there(), "list", root, folder);
+  std::vector<std::pair<std::string, int>> entries;
+  for (int i = 0; i < count; ++i) {
+    const std::string leaf = found[i]->d_name;
+    if (leaf != "." && leaf != "..") entries.emplace_back(leaf, found[i]->d_type);
+    std::free(found[i]);
+  }
+  std::free(static_cast<void*>(found));
+  return entries;
+}
 
 }  // namespace
 
@@ -48,17 +64,44 @@ void ObjectFile::read(std::uint64_t offset, ByteSpan into) const {
   }
 }
 
-FileTree::Upload::Upload(const FileTree& tree)
-    : tree_(tree), temporary_name_(std::string(uploads_folder) + random_token(16)) {
+FileTree::Upload::Upload(const FileTree& tree, std::optional<std::string> folder, const std::string& sibling)
+    : tree_(tree), folder_(std::move(folder)) {
   const int root = tree_.root_.get();
-  check(::mkdirat(root, folder_of(temporary_name_).c_str(), 0700) == 0 || errno == EEXIST, "create",
-        tree_.path_, uploads_folder);
-  file_ = Descriptor(::openat(root, temporary_name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                              tree_.shared_mode() & 0666));
-  check(bool(file_), "create", tree_.path_, temporary_name_);
+  const std::string token = random_token(16);
+  entry_name_ = fmt::format("{}{}", uploads_folder, token);
+  temporary_name_ = folder_ ? fmt::format("{}{}{}", *folder_, upload_prefix, token) : entry_name_;
+  check(::mkdirat(root, folder_of(entry_name_).c_str(), 0700) == 0 || errno == EEXIST, "create", tree_.path_,
+        uploads_folder);
+  const auto create = [&] {
+    file_ = Descriptor(::openat(root, temporary_name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                tree_.shared_mode() & 0666));
+    return bool(file_);
+  };
+  try {
+    if (folder_) {
+      check(::symlinkat(("../" + temporary_name_).c_str(), root, entry_name_.c_str()) == 0, "create",
+            tree_.path_, entry_name_);
+    }
+    if (!create() && folder_ && nothing_there()) {
+      tree_.make_folder(*folder_);
+      create();
+    }
+    check(bool(file_), "create", tree_.path_, temporary_name_);
+    // Nobody can remove the folder now. A sibling shows that it is still the one that was made durable.
+    if (folder_ && (sibling.empty() || !tree_.find(sibling))) tree_.make_folder(*folder_);
+  } catch (...) {
+    discard();
+    throw;
+  }
 }
 
-FileTree::Upload::~Upload() { ::unlinkat(tree_.root_.get(), temporary_name_.c_str(), 0); }
+FileTree::Upload::~Upload() { discard(); }
+
+void FileTree::Upload::discard() {
+  const int root = tree_.root_.get();
+  if (folder_ && ::unlinkat(root, temporary_name_.c_str(), 0) == 0) tree_.remove_if_empty(*folder_);
+  ::unlinkat(root, entry_name_.c_str(), 0);
+}
 
 void FileTree::Upload::write(ByteView bytes) {
   while (!bytes.empty()) {
@@ -71,7 +114,10 @@ void FileTree::Upload::write(ByteView bytes) {
 Descriptor FileTree::Upload::prepare(const std::string& name) {
   tree_.sync(file_, temporary_name_);
   file_ = Descriptor();  // NFS keeps a file that is unlinked while open under another name.
-  return tree_.make_folder(folder_of(name));
+  if (folder_ != folder_of(name)) return tree_.make_folder(folder_of(name));
+  Descriptor folder = tree_.open_folder(folder_of(name));
+  if (!folder) fail_on("open", tree_.path_ / folder_of(name), ENOENT);
+  return folder;
 }
 
 void FileTree::Upload::publish(const std::string& name) {
@@ -101,7 +147,8 @@ std::optional<FileTree> FileTree::open(const std::filesystem::path& root) {
 }
 
 bool FileTree::can_hold(std::string_view name) {
-  return is_plain_path(name) && !fmt::format("{}/", name).starts_with(uploads_folder);
+  return is_plain_path(name) && !fmt::format("{}/", name).starts_with(uploads_folder) &&
+         !name.substr(name.rfind('/') + 1).starts_with(upload_prefix);
 }
 
 std::optional<ObjectFile> FileTree::find(const std::string& name) const {
@@ -120,29 +167,60 @@ std::vector<std::string> FileTree::list(const std::string& prefix, bool deep) co
   return names;
 }
 
-void FileTree::remove(const std::string& name) const {
-  std::string folder = folder_of(name);
-  const Descriptor holder = open_folder(folder);
-  if (!holder) return;
-  refresh_folder(holder.get());
-  check(::unlinkat(holder.get(), name.c_str() + folder.size(), 0) == 0 || errno == ENOENT || errno == EISDIR,
-        "remove", path_, name);
-  sync(holder, folder);
-  // An upload that loses its folder to this fails, and is tried again.
-  while (!folder.empty() && ::unlinkat(root_.get(), folder.c_str(), AT_REMOVEDIR) == 0) {
-    folder = folder_of(folder.substr(0, folder.size() - 1));
+void FileTree::sync_folder(const std::string& folder) const {
+  if (const Descriptor opened = open_folder(folder)) sync(opened, folder);
+}
+
+bool FileTree::open_to_all(const std::string& folder) const {
+  const Descriptor opened = open_folder(folder);
+  struct stat status{};
+  check(!opened || ::fstat(opened.get(), &status) == 0, "examine", path_, folder);
+  return (status.st_mode & S_IXOTH) != 0;
+}
+
+void FileTree::remove(const std::vector<std::string>& names) const {
+  std::map<std::string, std::vector<std::string>> by_folder;
+  for (const std::string& name : names) by_folder[folder_of(name)].push_back(name);
+  for (const auto& [folder, held] : by_folder) {
+    const Descriptor holder = open_folder(folder);
+    if (!holder) continue;
+    refresh_folder(holder.get());
+    for (const std::string& name : held) {
+      check(::unlinkat(holder.get(), name.c_str() + folder.size(), 0) == 0 || errno == ENOENT ||
+                errno == EISDIR,
+            "remove", path_, name);
+    }
+    sync(holder, folder);
+    remove_if_empty(folder);
   }
 }
 
+// An upload that loses its folder to this fails, and is tried again.
+void FileTree::remove_if_empty(std::string folder) const {
+  while (!folder.empty() && ::unlinkat(root_.get(), folder.c_str(), AT_REMOVEDIR) == 0)
+    folder = folder_of(folder.substr(0, folder.size() - 1));
+}
+
 void FileTree::sweep_uploads(std::chrono::seconds older_than) const {
-  std::vector<std::string> names;
-  walk(std::string(uploads_folder), "", true, names);
-  for (const std::string& name : names) {
+  const Descriptor uploads = open_folder(std::string(uploads_folder));
+  if (!uploads) return;
+  for (const auto& [leaf, type] : entries_of(uploads, path_, uploads_folder)) {
     struct stat status{};
-    if (::fstatat(root_.get(), name.c_str(), &status, 0) != 0) continue;
-    const auto age =
-        std::chrono::system_clock::now() - std::chrono::system_clock::from_time_t(status.st_mtime);
-    if (age >= older_than) ::unlinkat(root_.get(), name.c_str(), 0);
+    // A link whose file is gone has an age of its own.
+    if (::fstatat(uploads.get(), leaf.c_str(), &status, 0) != 0 &&
+        ::fstatat(uploads.get(), leaf.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0)
+      continue;
+    const auto changed = std::chrono::system_clock::from_time_t(status.st_mtime);
+    if (std::chrono::system_clock::now() - changed < older_than) continue;
+    std::string target(PATH_MAX, '\0');
+    target.resize(
+        std::max<ssize_t>(0, ::readlinkat(uploads.get(), leaf.c_str(), target.data(), target.size())));
+    const std::string name = target.starts_with("../") ? target.substr(3) : "";
+    if (is_plain_path(name) && name == fmt::format("{}{}{}", folder_of(name), upload_prefix, leaf)) {
+      ::unlinkat(root_.get(), name.c_str(), 0);
+      remove_if_empty(folder_of(name));
+    }
+    ::unlinkat(uploads.get(), leaf.c_str(), 0);
   }
 }
 
@@ -168,7 +246,8 @@ unsigned FileTree::shared_mode() const {
   struct stat status{};
   check(::fstatat(root_.get(), std::string(uploads_folder).c_str(), &status, 0) == 0, "examine", path_,
         uploads_folder);
-  return status.st_mode & 0777;
+  // Release 0.2.0 left the mode to the umask, so one that lets everybody in shows no wish to share.
+  return status.st_mode & ((status.st_mode & S_IRWXO) != 0 ? S_IRWXU : S_IRWXU | S_IRWXG);
 }
 
 Descriptor FileTree::make_folder(const std::string& folder) const {
@@ -197,19 +276,10 @@ void FileTree::walk(const std::string& folder, const std::string& prefix, bool d
                     std::vector<std::string>& names) const {
   const Descriptor opened = open_folder(folder);
   if (!opened) return;
-  dirent** found = nullptr;
-  const int count = ::scandirat(opened.get(), ".", &found, nullptr, nullptr);
-  check(count >= 0 || nothing_there(), "list", path_, folder);
-  std::vector<std::pair<std::string, int>> entries;
-  for (int i = 0; i < count; ++i) {
-    entries.emplace_back(found[i]->d_name, found[i]->d_type);
-    std::free(found[i]);
-  }
-  std::free(static_cast<void*>(found));
-
-  for (auto [leaf, type] : entries) {
+  for (auto [leaf, type] : entries_of(opened, path_, folder)) {
     const std::string name = folder + leaf;
-    if (leaf == "." || leaf == ".." || name + "/" == uploads_folder || !name.starts_with(prefix)) continue;
+    if (name + "/" == uploads_folder || leaf.starts_with(upload_prefix) || !name.starts_with(prefix))
+      continue;
     struct stat status{};
     if ((type == DT_UNKNOWN || type == DT_LNK) && ::fstatat(opened.get(), leaf.c_str(), &status, 0) == 0) {
       type = IFTODT(status.st_mode);

@@ -26,7 +26,12 @@ class FileTree {
   /// An object on its way in. It has no name until it is published, and is deleted if it never is.
   class Upload {
    public:
-    explicit Upload(const FileTree& tree);
+    /// It is written in the folder for uploads.
+    explicit Upload(const FileTree& tree) : Upload(tree, std::nullopt, "") {}
+    /// It is written in `folder`, where it is to be published. It then has that folder's striping, and needs
+    /// no rename across folders, for which Lustre locks the whole file system. `sibling`, unless it is empty,
+    /// was published there before.
+    Upload(const FileTree& tree, std::optional<std::string> folder, const std::string& sibling);
     ~Upload();
     Upload(const Upload&) = delete;
     Upload& operator=(const Upload&) = delete;
@@ -39,8 +44,12 @@ class FileTree {
    private:
     /// Syncs the bytes, and returns the folder that is to hold the name.
     Descriptor prepare(const std::string& name);
+    void discard();
 
     const FileTree& tree_;
+    const std::optional<std::string> folder_;
+    std::string
+        entry_name_;  ///< In the folder for uploads: the file, or a symbolic link by which a sweep finds it.
     std::string temporary_name_;
     Descriptor file_;
   };
@@ -53,8 +62,12 @@ class FileTree {
   std::optional<ObjectFile> find(const std::string& name) const;
   /// In order. Unless it is `deep`, a folder's name and a slash stand for all that it holds.
   std::vector<std::string> list(const std::string& prefix, bool deep = true) const;
+  /// A name may be seen before it is durable, but its bytes and the folders above it are synced by then.
+  void sync_folder(const std::string& folder) const;
+  /// Whether its mode lets every user in.
+  bool open_to_all(const std::string& folder) const;
   /// Also removes the folders that this leaves empty.
-  void remove(const std::string& name) const;
+  void remove(const std::vector<std::string>& names) const;
   /// Deletes what crashed writers left. A live upload that it hits fails, and can be tried again.
   void sweep_uploads(std::chrono::seconds older_than) const;
 
@@ -65,9 +78,10 @@ class FileTree {
   Descriptor open_if_there(const std::string& name, int flags) const;
   /// `folder` is empty or ends in a slash, here and below. The result is empty if it does not exist.
   Descriptor open_folder(const std::string& folder) const;
-  /// That of the folder for uploads, which is private until the administrator opens it to others.
+  /// That of the folder for uploads, which is private until the administrator opens it to a group.
   unsigned shared_mode() const;
   Descriptor make_folder(const std::string& folder) const;
+  void remove_if_empty(std::string folder) const;
   void sync(const Descriptor& file, const std::string& name) const;
   void walk(const std::string& folder, const std::string& prefix, bool deep,
             std::vector<std::string>& names) const;

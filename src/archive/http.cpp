@@ -7,12 +7,17 @@
 
 #include <charconv>
 
+#include "archive/authorities.hpp"
+#include "base/openssl_use.hpp"
+
 namespace cairn::archive {
 namespace {
 
-constexpr std::size_t idle_connections = 64;
+constexpr std::size_t idle_connections = 256;
 constexpr std::size_t kept_body_bytes = 1 * GiB;
-constexpr long copy_buffer_bytes = 64 * KiB;
+constexpr long copy_buffer_bytes = 256 * KiB;
+// A larger body waits a round trip for the server's consent, so that a refusal does not cost it all.
+constexpr std::uint64_t unasked_body_bytes = 1 * MiB;
 constexpr long connect_limit_ms = 10'000;
 constexpr long probe_period_s = 10;
 
@@ -29,10 +34,8 @@ int set_socket_options(void*, curl_socket_t socket, curlsocktype) {
 class Exchange {
  public:
   Exchange(CURLM* multi, CURL* easy, const HttpRequest& request)
-      : multi_(multi),
-        easy_(easy),
-        request_(request),
-        next_part_(request.body.size > 0 ? request.body.open() : nullptr) {
+      : multi_(multi), easy_(easy), request_(request) {
+    if (request.body_bytes <= unasked_body_bytes) lines_ = curl_slist_append(lines_, "Expect:");
     for (const auto& [name, value] : request.headers) {
       lines_ = curl_slist_append(lines_, fmt::format("{}: {}", name, value).c_str());
     }
@@ -41,20 +44,20 @@ class Exchange {
     curl_easy_setopt(easy_, CURLOPT_ERRORBUFFER, error_);
     curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &Exchange::on_received);
     curl_easy_setopt(easy_, CURLOPT_WRITEDATA, this);
-    if (request.method == "PUT") {
+    curl_easy_setopt(easy_, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    if (sends()) {
       curl_easy_setopt(easy_, CURLOPT_UPLOAD, 1L);
-      curl_easy_setopt(easy_, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body.size));
+      curl_easy_setopt(easy_, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body_bytes));
       curl_easy_setopt(easy_, CURLOPT_READFUNCTION, &Exchange::on_room_to_send);
       curl_easy_setopt(easy_, CURLOPT_READDATA, this);
     } else if (request.method == "HEAD") {
       curl_easy_setopt(easy_, CURLOPT_NOBODY, 1L);
-    } else {
-      curl_easy_setopt(easy_, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     }
     curl_multi_add_handle(multi_, easy_);
   }
 
   ~Exchange() {
+    const OpenSslUse use;
     curl_multi_remove_handle(multi_, easy_);
     curl_easy_reset(easy_);
     // Or libcurl would change the process's action for SIGPIPE while it frees the handle.
@@ -66,7 +69,7 @@ class Exchange {
 
   HttpReply run(Effort& effort) {
     const CURLcode code = transfer(effort);
-    if (body_failure_) std::rethrow_exception(body_failure_);
+    if (failure_) std::rethrow_exception(failure_);
     if (code != CURLE_OK && !enough_) {
       const bool untrusted = code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE;
       fail(untrusted ? Errc::refused : Errc::unavailable, "{} {}: {}{}", request_.method, request_.url,
@@ -84,12 +87,14 @@ class Exchange {
   }
 
  private:
+  bool sends() const { return request_.method == "PUT" || request_.method == "POST"; }
+
   /// The multi interface lets a stall or a stop end the wait at once.
   CURLcode transfer(Effort& effort) {
     const std::stop_callback wake(effort.stop(), [this] { curl_multi_wakeup(multi_); });
     for (curl_off_t counted = 0;;) {
       int count = 0;
-      const CURLMcode code = curl_multi_perform(multi_, &count);
+      const CURLMcode code = perform(count);
       if (code != CURLM_OK) fail(Errc::unavailable, "libcurl: {}", curl_multi_strerror(code));
       curl_off_t sent = 0;
       curl_off_t received = 0;
@@ -100,10 +105,15 @@ class Exchange {
       if (const CURLMsg* done = curl_multi_info_read(multi_, &count)) return done->data.result;
 
       effort.check_stop();
-      const Millis left = until(effort.stalls_at());
+      const Millis left = until(effort.stalls_at(std::min<std::uint64_t>(sent, unseen_bytes)));
       if (left == 0ms) fail(Errc::unavailable, "{} {}: no answer in time", request_.method, request_.url);
       curl_multi_poll(multi_, nullptr, 0, static_cast<int>(std::min<Millis>(left, 1s).count()), nullptr);
     }
+  }
+
+  CURLMcode perform(int& running) {
+    const OpenSslUse use;
+    return curl_multi_perform(multi_, &running);
   }
 
   void read_head() {
@@ -118,10 +128,16 @@ class Exchange {
 
   static std::size_t on_received(char* data, std::size_t, std::size_t size, void* self) {
     auto& exchange = *static_cast<Exchange*>(self);
-    exchange.read_head();
-    const Receiver& receiver = exchange.request_.receiver;
-    const Piece piece = receiver ? receiver(exchange.reply_, bytes_of({data, size})) : Piece::keep;
-    if (piece == Piece::keep) exchange.reply_.body.append(data, size);
+    Piece piece = Piece::keep;
+    try {
+      exchange.read_head();
+      if (exchange.request_.receiver)
+        piece = exchange.request_.receiver(exchange.reply_, bytes_of({data, size}));
+      if (piece == Piece::keep) exchange.reply_.body.append(data, size);
+    } catch (...) {
+      exchange.failure_ = std::current_exception();
+      return CURL_WRITEFUNC_ERROR;
+    }
     exchange.enough_ = piece == Piece::enough;
     return exchange.enough_ || exchange.reply_.body.size() > kept_body_bytes ? CURL_WRITEFUNC_ERROR : size;
   }
@@ -131,15 +147,15 @@ class Exchange {
     try {
       return exchange.fill({reinterpret_cast<std::byte*>(into), room});
     } catch (...) {
-      exchange.body_failure_ = std::current_exception();
+      exchange.failure_ = std::current_exception();
       return CURL_READFUNC_ABORT;
     }
   }
 
   std::size_t fill(ByteSpan room) {
     std::size_t filled = 0;
-    while (filled < room.size() && body_offset_ < request_.body.size) {
-      if (unsent_.empty()) unsent_ = next_part_();
+    while (filled < room.size() && body_offset_ < request_.body_bytes) {
+      if (unsent_.empty()) unsent_ = request_.body();
       const std::size_t size = std::min(room.size() - filled, unsent_.size());
       std::copy_n(unsent_.data(), size, room.data() + filled);
       // A part is freed before the next is asked for, and before the wait for the reply.
@@ -155,10 +171,9 @@ class Exchange {
   const HttpRequest& request_;
   curl_slist* lines_ = nullptr;
   char error_[CURL_ERROR_SIZE] = {};
-  Content::Reader next_part_;
   Buffer unsent_;
   std::uint64_t body_offset_ = 0;
-  std::exception_ptr body_failure_;
+  std::exception_ptr failure_;
   HttpReply reply_;
   bool enough_ = false;
 };
@@ -176,23 +191,15 @@ std::string HttpReply::header(const std::string& name) const {
   return found == headers.end() ? "" : found->second;
 }
 
-std::string foreign_authorities(const std::filesystem::path& root) {
-  std::error_code ignored;
-  if (exists(root / "etc/ssl/certs/ca-certificates.crt", ignored)) return "";
-  for (const char* file : {"etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "etc/ssl/ca-bundle.pem"}) {
-    if (exists(root / file, ignored)) return root / file;
-  }
-  return "";
-}
-
 /// The multi handle keeps the socket open between requests.
 struct HttpClient::Connection {
-  std::unique_ptr<CURLM, CURLMcode (*)(CURLM*)> multi{curl_multi_init(), curl_multi_cleanup};
-  std::unique_ptr<CURL, void (*)(CURL*)> easy{curl_easy_init(), curl_easy_cleanup};
+  std::unique_ptr<CURLM, OpenSslFree<curl_multi_cleanup>> multi{curl_multi_init()};
+  std::unique_ptr<CURL, OpenSslFree<curl_easy_cleanup>> easy{curl_easy_init()};
 };
 
 HttpClient::HttpClient(std::string ca_file, bool direct)
     : ca_file_(ca_file.empty() ? foreign_authorities() : std::move(ca_file)), direct_(direct) {
+  const OpenSslUse use;
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   require(started == CURLE_OK, "libcurl starts");
 }
@@ -200,6 +207,7 @@ HttpClient::HttpClient(std::string ca_file, bool direct)
 HttpClient::~HttpClient() = default;
 
 std::unique_ptr<HttpClient::Connection> HttpClient::take_connection() {
+  const OpenSslUse use;
   const std::scoped_lock lock(mutex_);
   if (idle_.empty()) return std::make_unique<Connection>();
   auto connection = std::move(idle_.back());
@@ -225,12 +233,18 @@ HttpReply HttpClient::send(const HttpRequest& request, Effort& effort) {
   curl_easy_setopt(easy, CURLOPT_UPLOAD_BUFFERSIZE, copy_buffer_bytes);
   curl_easy_setopt(easy, CURLOPT_SOCKOPTFUNCTION, &set_socket_options);
   if (direct_) curl_easy_setopt(easy, CURLOPT_NOPROXY, "*");
-  if (!ca_file_.empty()) {
-    curl_easy_setopt(easy, CURLOPT_CAINFO, ca_file_.c_str());
-    curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
-  }
+  trust_authorities(easy, ca_file_);
 
-  HttpReply reply = Exchange(connection->multi.get(), easy, request).run(effort);
+  HttpReply reply;
+  try {
+    reply = Exchange(connection->multi.get(), easy, request).run(effort);
+  } catch (const Unavailable&) {
+    // The server may have forgotten all kept connections, and each would take a try to find that out.
+    const OpenSslUse use;
+    const std::scoped_lock lock(mutex_);
+    idle_.clear();
+    throw;
+  }
   const std::scoped_lock lock(mutex_);
   if (idle_.size() < idle_connections) idle_.push_back(std::move(connection));
   return reply;

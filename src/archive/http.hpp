@@ -1,7 +1,6 @@
 // Blocking HTTP requests over a pool of kept connections.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <mutex>
 
@@ -28,20 +27,17 @@ enum class Piece : std::uint8_t {
   taken,   ///< The receiver has used it.
   enough,  ///< The same, and the rest of the body is not wanted.
 };
-/// Is given the reply's status and headers with each piece. It must not throw.
+/// Is given the reply's status and headers with each piece.
 using Receiver = std::function<Piece(const HttpReply&, ByteView)>;
 
 struct HttpRequest {
   std::string method;
   std::string url;
   Headers headers;
-  Content body;       ///< For PUT.
+  std::uint64_t body_bytes = 0;  ///< For PUT and POST.
+  Content::Reader body;
   Receiver receiver;  ///< Without one, the whole body is kept.
 };
-
-/// The file of authorities on a Red Hat or SUSE system, where the Debian libcurl in the bundle and the wheel
-/// would find none. Otherwise empty, which leaves the choice to libcurl.
-std::string foreign_authorities(const std::filesystem::path& root = "/");
 
 /// Safe on many threads. It follows no redirect and raises no signal.
 class HttpClient {

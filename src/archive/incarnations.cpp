@@ -5,26 +5,68 @@
 #include "base/result.hpp"
 
 namespace cairn::archive {
+namespace {
+
+constexpr std::uint64_t entries_per_name = 8;
+constexpr std::string_view head_suffix = ".head";
+constexpr std::string_view seen_suffix = ".seen";
+
+// The first name has no position. Release 0.3.0 used it for every entry.
+std::string renewed_name(Incarnation incarnation, std::uint64_t position, std::string_view suffix) {
+  const std::uint64_t first = position - position % entries_per_name;
+  return fmt::format("{}{}{}", reservation_name(incarnation), first == 0 ? "" : fmt::format(".{:020}", first),
+                     suffix);
+}
+
+/// Empty unless renewed_name gives that name.
+std::optional<std::uint64_t> position_in(const std::string& name, Incarnation incarnation,
+                                         std::string_view suffix) {
+  const std::uint64_t position = number_after(reservation_name(incarnation) + ".", name);
+  return name == renewed_name(incarnation, position, suffix) ? std::optional(position) : std::nullopt;
+}
+
+// The name before the latest stays, for a listing that is under way. What is not removed now goes next time.
+void renew(Archive& archive, Incarnation incarnation, std::uint64_t position, std::string_view suffix,
+           const std::string& bytes, const Patience& patience) {
+  archive.put(renewed_name(incarnation, position, suffix), {Buffer::copy_of(bytes_of(bytes))}, patience);
+  if (position % entries_per_name != 0) return;
+  (void)attempt([&] {
+    for (const std::string& name : archive.list(reservation_name(incarnation), patience)) {
+      if (position_in(name, incarnation, suffix).value_or(position) + entries_per_name < position)
+        archive.remove(name, patience);
+    }
+  });
+}
+
+}  // namespace
 
 std::string reservation_name(Incarnation incarnation) {
   return fmt::format("{}{:010}", incarnations_prefix, incarnation);
 }
 
-std::string head_name(Incarnation incarnation) { return reservation_name(incarnation) + ".head"; }
+std::string head_name(Incarnation incarnation, std::uint64_t position) {
+  return renewed_name(incarnation, position, head_suffix);
+}
 
 Incarnations list_incarnations(Archive& archive, const Patience& patience) {
-  Incarnations highest;
+  Incarnations listed;
   for (const std::string& name : archive.list(incarnations_prefix, patience)) {
     const auto number = static_cast<Incarnation>(number_after(incarnations_prefix, name));
     if (!name.starts_with(reservation_name(number))) continue;
-    highest.reserved = std::max(highest.reserved, number);
-    if (name == head_name(number)) highest.with_head = std::max(highest.with_head, number);
+    listed.reserved = std::max(listed.reserved, number);
+    if (const auto position = position_in(name, number, head_suffix))
+      listed.heads[number] = std::max(listed.heads[number], *position);
   }
-  return highest;
+  return listed;
 }
 
-std::optional<NumberedEntry> read_head(Archive& archive, Incarnation incarnation, const Patience& patience) {
-  const auto bytes = incarnation == 0 ? std::nullopt : archive.get(head_name(incarnation), patience);
+std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& listed, Incarnation incarnation,
+                                       std::uint64_t end, const Patience& patience) {
+  if (incarnation == 0) return std::nullopt;
+  const auto known = listed.heads.find(incarnation);
+  const std::uint64_t last =
+      known != listed.heads.end() ? known->second : std::max<std::uint64_t>(end, 1) - 1;
+  const auto bytes = archive.get(head_name(incarnation, last), patience);
   if (!bytes) return std::nullopt;
   try {
     const std::uint64_t position = stated_position(*bytes);
@@ -35,12 +77,13 @@ std::optional<NumberedEntry> read_head(Archive& archive, Incarnation incarnation
 }
 
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience) {
-  archive.put(head_name(latest.entry.incarnation),
-              {Buffer::copy_of(bytes_of(encode_log_entry(latest.position, latest.entry)))}, patience);
+  renew(archive, latest.entry.incarnation, latest.position, head_suffix,
+        encode_log_entry(latest.position, latest.entry), patience);
 }
 
-void renew_reservation(Archive& archive, Incarnation incarnation, const Patience& patience) {
-  archive.put(reservation_name(incarnation) + ".seen", {Buffer::copy_of(bytes_of("\n"))}, patience);
+void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,
+                       const Patience& patience) {
+  renew(archive, incarnation, position, seen_suffix, "\n", patience);
 }
 
 }  // namespace cairn::archive

@@ -83,7 +83,8 @@ Traces list_log(Archive& archive, std::uint64_t after, const Patience& patience)
 Traces find_traces(Archive& archive, std::uint64_t after, const Patience& patience) {
   Batch next = fetch(archive, after + 1, first_batch, patience);
   Traces traces = list_log(archive, after, patience);
-  traces.head = read_head(archive, list_incarnations(archive, patience).with_head, patience);
+  const Incarnations listed = list_incarnations(archive, patience);
+  traces.head = read_head(archive, listed, listed.with_head(), 0, patience);
   for (auto& later : next.objects) {
     ++after;
     if (await(later)) traces.entries.insert(after);
@@ -167,12 +168,23 @@ std::optional<LogEntry> read_log(Archive& archive, std::uint64_t position, const
 
 LogEntry append_log(Archive& archive, std::uint64_t position, const LogEntry& entry,
                     const Patience& patience) {
-  LogEntry there = decode_log_entry(
-      position, archive.create(log_name(position), encode_log_entry(position, entry), patience));
-  if (there == entry && entry.incarnation > 0) write_head(archive, {position, entry}, patience);
-  if ((position + 1) % volume_entries == 0)
-    (void)attempt([&] { return write_volume(archive, position + 1 - volume_entries, patience); });
+  LogEntry there = create_entry(archive, position, entry, false, patience);
+  copy_entry(archive, {position, there}, there == entry, patience);
   return there;
+}
+
+LogEntry create_entry(Archive& archive, std::uint64_t position, const LogEntry& entry, bool absent,
+                      const Patience& patience) {
+  const std::string name = log_name(position);
+  const std::string bytes = encode_log_entry(position, entry);
+  return decode_log_entry(position, absent ? archive.create_absent(name, bytes, patience)
+                                           : archive.create(name, bytes, patience));
+}
+
+void copy_entry(Archive& archive, const NumberedEntry& there, bool own, const Patience& patience) {
+  if (own && there.entry.incarnation > 0) write_head(archive, there, patience);
+  if (const std::uint64_t end = there.position + 1; end % volume_entries == 0)
+    (void)attempt([&] { return write_volume(archive, end - volume_entries, patience); });
 }
 
 std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience& patience,
@@ -202,9 +214,9 @@ std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience&
   }
 }
 
-std::optional<NumberedEntry> latest_entry(Archive& archive, Incarnation own, std::uint64_t end,
-                                          const Patience& patience) {
-  if (auto head = read_head(archive, own, patience)) return head;
+std::optional<NumberedEntry> latest_entry(Archive& archive, const Incarnations& listed, Incarnation own,
+                                          std::uint64_t end, const Patience& patience) {
+  if (auto head = read_head(archive, listed, own, end, patience)) return head;
   Traces traces = find_traces(archive, 0, patience);
   traces.entries.insert({0, std::max<std::uint64_t>(end, 1) - 1});
   for (const std::uint64_t position : std::views::reverse(traces.entries)) {
@@ -223,6 +235,11 @@ std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std
     if (!listed.entries.contains(position) && !archive.size_of(log_name(position), patience)) return position;
   }
   return std::nullopt;
+}
+
+bool has_log(Archive& archive, const Patience& patience) {
+  const Incarnations listed = list_incarnations(archive, patience);
+  return latest_entry(archive, listed, listed.with_head(), 0, patience).has_value();
 }
 
 bool initialise_log(Archive& archive, const Patience& patience) {
@@ -249,7 +266,8 @@ Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patien
 }
 
 Incarnation highest_incarnation(Archive& archive, const Patience& patience) {
-  const auto latest = latest_entry(archive, list_incarnations(archive, patience).with_head, 0, patience);
+  const Incarnations listed = list_incarnations(archive, patience);
+  const auto latest = latest_entry(archive, listed, listed.with_head(), 0, patience);
   Incarnation highest = latest ? latest->entry.incarnation : 0;
   // A writer may have died before it wrote its head.
   scan_log(

@@ -27,21 +27,23 @@ std::optional<LogEntry> read_log(Archive& archive, std::uint64_t position, const
 /// at 0. One that is free may have been purged, so the caller first learns where the log ends.
 LogEntry append_log(Archive& archive, std::uint64_t position, const LogEntry& entry,
                     const Patience& patience);
+/// The two halves of append_log, for a caller who has other requests to make beside the second. `absent` says
+/// that it has just found the position free.
+LogEntry create_entry(Archive& archive, std::uint64_t position, const LogEntry& entry, bool absent,
+                      const Patience& patience);
+void copy_entry(Archive& archive, const NumberedEntry& there, bool own, const Patience& patience);
 /// Visits the entries from `position` on, in order, fetching many at a time. Returns the position after the
 /// last. Where some are gone and have no copy, it tells `skip` the position that it goes on from, or
 /// without `skip` throws Corrupt.
 std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience& patience,
                        const std::function<void(const LogEntry&)>& visit,
                        const std::function<void(std::uint64_t next)>& skip = {});
-/// The latest entry of `own`, or one nearly as late, if its head is there. Otherwise the latest of all, which
-/// takes a listing of the log. `end` is where the caller expects the log to end. Empty if the archive has no
-/// log.
-std::optional<NumberedEntry> latest_entry(Archive& archive, Incarnation own, std::uint64_t end,
-                                          const Patience& patience);
 /// The first position from `start` to before `end` that has no entry. It lists them, and reads none.
 std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std::uint64_t end,
                                       const Patience& patience);
 
+/// Whether any of a log is left.
+bool has_log(Archive& archive, const Patience& patience);
 /// Writes the first entry, unless the log has one. Returns whether no cluster has yet served from this
 /// archive.
 bool initialise_log(Archive& archive, const Patience& patience);

@@ -59,7 +59,7 @@ LogEntry decode_log_entry(std::uint64_t position, std::string_view bytes) {
          log_name(position), version, log_format_version);
   }
 
-  expect(version == log_format_version, "its format does not exist");
+  expect(version > 0, "its format does not exist");
   expect(bytes.size() >= sizeof(little_uint32_t) + sizeof(little_uint64_t), "it is cut short");
   const Incarnation incarnation = take<little_uint32_t>(bytes);
   expect(take<little_uint64_t>(bytes) == position, "it was written for another position");

@@ -17,6 +17,9 @@ std::string log_name(std::uint64_t position);
 /// The number that follows the prefix in a name, or 0.
 std::uint64_t number_after(std::string_view prefix, std::string_view name);
 
+/// Up to and including the last slash.
+inline std::string folder_of(const std::string& name) { return name.substr(0, name.rfind('/') + 1); }
+
 /// Whether the path is relative, and has no empty, "." or ".." part and no control character.
 bool is_plain_path(std::string_view path);
 /// Whether it is a plain path made of [a-z0-9._-] and slashes.

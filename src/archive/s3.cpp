@@ -1,6 +1,9 @@
 // The archive in an S3 bucket. No status is believed alone: see docs/archive.md.
 #include <pugixml.hpp>
 
+#include <set>
+#include <sstream>
+
 #include "archive/back_ends.hpp"
 #include "archive/digest.hpp"
 #include "archive/names.hpp"
@@ -18,13 +21,21 @@ bool is_object(const HttpReply& reply) {
 
 bool is_absent(const HttpReply& reply) { return reply.status == 404 && error_code(reply) == "NoSuchKey"; }
 
-S3Request with_crc(S3Request request) {
+/// Takes a pass over the body, for its SHA-256 and perhaps its CRC32C.
+S3Request with_digests(S3Request request, bool with_crc) {
+  Sha256 hash;
   std::uint32_t crc = 0;
-  read_through(request.body, [&](ByteView part) { crc = crc32c(part, crc); });
-  request.headers[checksum_header] = crc32c_header(crc);
-  request.headers[checksum_kind_header] = "CRC32C";
+  read_through(request.body, [&](ByteView part) {
+    hash.add(part);
+    crc = crc32c(part, crc);
+  });
+  request.headers[payload_hash_header] = hash.hex();
+  if (with_crc)
+    request.headers.insert({{checksum_header, crc32c_header(crc)}, {checksum_kind_header, "CRC32C"}});
   return request;
 }
+
+Content content_of_text(const std::string& text) { return content_of({Buffer::copy_of(bytes_of(text))}); }
 
 /// Needs only one pass over the body. `crc` is set as that is sent.
 S3Request with_trailing_crc(S3Request request, std::uint32_t& crc) {
@@ -64,28 +75,29 @@ std::optional<Extent> extent_of(const HttpReply& reply) {
 /// Picks a range out of a body, which is the whole object if the server ignored the Range header.
 class RangeReceiver {
  public:
-  RangeReceiver(std::uint64_t offset, ByteSpan into) : wanted_offset_(offset), unfilled_(into) {}
+  explicit RangeReceiver(Range range) : range_(std::move(range)) {}
+  RangeReceiver(std::uint64_t offset, ByteSpan into) : range_{offset, into.size(), [into] { return into; }} {}
 
   Piece operator()(const HttpReply& reply, ByteView piece) {
     if (received_ == 0) extent_ = extent_of(reply);
     if (!extent_) return Piece::keep;
     const std::uint64_t offset = extent_->offset + received_;
     received_ += piece.size();
-    if (unfilled_.empty() || offset > wanted_offset_) return Piece::enough;
-    piece = piece.subspan(std::min<std::uint64_t>(wanted_offset_ - offset, piece.size()));
-    const std::size_t size = std::min(piece.size(), unfilled_.size());
-    std::copy_n(piece.begin(), size, unfilled_.begin());
-    unfilled_ = unfilled_.subspan(size);
-    wanted_offset_ += size;
+    const std::uint64_t wanted = range_.offset + filled_;
+    if (filled() || offset > wanted) return Piece::enough;
+    piece = piece.subspan(std::min<std::uint64_t>(wanted - offset, piece.size()));
+    const std::size_t size = std::min(piece.size(), range_.length - filled_);
+    std::copy_n(piece.begin(), size, range_.memory().subspan(filled_).begin());
+    filled_ += size;
     return Piece::taken;
   }
 
-  bool filled() const { return unfilled_.empty(); }
+  bool filled() const { return filled_ == range_.length; }
   std::uint64_t received() const { return received_; }
 
  private:
-  std::uint64_t wanted_offset_;
-  ByteSpan unfilled_;
+  Range range_;
+  std::size_t filled_ = 0;
   std::optional<Extent> extent_;
   std::uint64_t received_ = 0;
 };
@@ -101,7 +113,10 @@ class S3Archive final : public Archive {
     const Content body = effort.untimed(content);
     bool uploaded = false;  // A confirmation that fails is not worth another upload.
     effort.persevere([&] {
-      if (!uploaded) upload(name, body, effort);
+      if (!uploaded) {
+        upload(name, body, effort);
+        effort.renew();
+      }
       uploaded = true;
       if (try_size_of(name, effort) == size) return;
       uploaded = false;
@@ -137,16 +152,12 @@ class S3Archive final : public Archive {
   }
 
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
-    check_name(name);
-    check_server(patience);
-    Effort effort(patience);
-    return effort.persevere([&] {
-      // Every try looks first, which also guards against a server that has changed since its check.
-      if (auto held = try_get(name, effort)) return std::move(*held);
-      if (try_create(name, bytes, effort)) counters.bytes_written += bytes.size();
-      if (auto held = try_get(name, effort)) return std::move(*held);
-      fail(Errc::unavailable, "the archive acknowledged {}, but does not hold it", name);
-    });
+    return create(name, bytes, patience, true);
+  }
+
+  std::string create_absent(const std::string& name, const std::string& bytes,
+                            const Patience& patience) override {
+    return create(name, bytes, patience, false);
   }
 
   std::optional<std::string> get(const std::string& name, const Patience& patience) override {
@@ -155,20 +166,16 @@ class S3Archive final : public Archive {
     return effort.persevere([&] { return try_get(name, effort); });
   }
 
-  std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
-                                  const Patience& patience) override {
+  bool read_range(const std::string& name, const Range& range, const Patience& patience) override {
     check_name(name);
     // HTTP cannot ask for an empty range, or one whose end overflows.
-    if (offset + length <= offset) {
+    if (range.offset + range.length <= range.offset) {
       const auto size = size_of(name, patience);
-      if (!size) return std::nullopt;
-      check_range(name, *size, offset, length);
-      return Buffer();
+      if (size) check_range(name, *size, range.offset, range.length);
+      return size.has_value();
     }
-    const Buffer bytes = Buffer::allocate(length);
     Effort effort(patience);
-    const bool found = effort.persevere([&] { return try_get_range(name, offset, bytes.span(), effort); });
-    return found ? std::optional(bytes) : std::nullopt;
+    return effort.persevere([&] { return try_get_range(name, range, effort); });
   }
 
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
@@ -196,8 +203,35 @@ class S3Archive final : public Archive {
     return folders_below(folder, list_pages(folder, "", false, patience));
   }
 
-  void remove(const std::string& name, const Patience& patience) override {
-    check_name(name);
+  void remove_all(const std::vector<std::string>& names, const Patience& patience) override {
+    std::ranges::for_each(names, check_name);
+    std::set<std::string> left(names.begin(), names.end());
+    Effort effort(patience);
+    if (left.size() > 1) effort.persevere([&] { try_remove_batch(left, effort); });
+    for (const std::string& name : left) remove_one(name, patience);
+  }
+
+ private:
+  /// Takes those out of `names` that the server says it has deleted. Not every server takes a batch, and a
+  /// single request shows why a name was left.
+  void try_remove_batch(std::set<std::string>& names, Effort& effort) {
+    pugi::xml_document document;
+    pugi::xml_node list = document.append_child("Delete");
+    for (const std::string& name : names)
+      list.append_child("Object").append_child("Key").text().set((bucket_.prefix() + name).c_str());
+    std::ostringstream text;
+    document.save(text, "", pugi::format_raw);
+    const S3Request request{.method = "POST", .query = {{"delete", ""}}, .body = content_of_text(text.str())};
+    const HttpReply reply = bucket_.send(with_digests(request, true), effort);
+    if (reply.status >= 500 && reply.status != 501) bucket_.reject(request, reply);
+    document.load_buffer(reply.body.data(), reply.body.size());
+    for (const pugi::xml_node deleted : document.child("DeleteResult").children("Deleted")) {
+      const std::string key = deleted.child_value("Key");
+      if (key.starts_with(bucket_.prefix())) names.erase(key.substr(bucket_.prefix().size()));
+    }
+  }
+
+  void remove_one(const std::string& name, const Patience& patience) {
     const S3Request request{.method = "DELETE", .name = name};
     Effort effort(patience);
     effort.persevere([&] {
@@ -207,7 +241,21 @@ class S3Archive final : public Archive {
     });
   }
 
- private:
+  std::string create(const std::string& name, const std::string& bytes, const Patience& patience,
+                     bool looks) {
+    check_name(name);
+    check_server(patience);
+    Effort effort(patience);
+    return effort.persevere([&] {
+      // Every write follows a look, which also guards against a server that has changed since its check.
+      if (auto held = std::exchange(looks, true) ? try_get(name, effort) : std::nullopt)
+        return std::move(*held);
+      if (try_create(name, bytes, effort)) counters.bytes_written += bytes.size();
+      if (auto held = try_get(name, effort)) return std::move(*held);
+      fail(Errc::unavailable, "the archive acknowledged {}, but does not hold it", name);
+    });
+  }
+
   void probe(const std::string& name, const Patience& patience) {
     const std::string first = "abcdefghijklmnopqrstuvwxyz";
     put(name, {Buffer::copy_of(bytes_of(first))}, patience);
@@ -243,8 +291,8 @@ class S3Archive final : public Archive {
   /// Only a server that has decoded the chunks can repeat their CRC. Another might store them as they are.
   bool probe_trailer(const std::string& name, const Patience& patience) {
     std::uint32_t crc = 0;
-    const S3Request request = with_trailing_crc(
-        {.method = "PUT", .name = name, .body = content_of({Buffer::copy_of(bytes_of(name))})}, crc);
+    const S3Request request =
+        with_trailing_crc({.method = "PUT", .name = name, .body = content_of_text(name)}, crc);
     Effort effort(patience);
     auto repeated = attempt([&] {
       return effort.persevere([&] {
@@ -259,38 +307,39 @@ class S3Archive final : public Archive {
 
   /// Returns false if the server said that the name exists.
   bool try_create(const std::string& name, const std::string& bytes, Effort& effort) {
-    const Content body = content_of({Buffer::copy_of(bytes_of(bytes))});
+    const Content body = content_of_text(bytes);
     const S3Request request{.method = "PUT", .name = name, .headers = {{"if-none-match", "*"}}, .body = body};
     const HttpReply reply = send_signed(request, effort);
     if (!is_object(reply) && reply.status != 412) bucket_.reject(request, reply);
     return is_object(reply);
   }
 
-  /// Returns when the server has said that it checked these bytes and stored them. A CRC32C costs far
-  /// less than a signed SHA-256, but only a server that repeats it in its reply has checked it.
+  /// Returns when the server has checked these bytes and stored them. Only a server that repeats a trailer's
+  /// CRC32C has checked it.
   void upload(const std::string& name, const Content& body, Effort& effort) {
     const S3Request request{.method = "PUT", .name = name, .body = body};
-    if (checks_crc_) {
+    const bool trailer = checks_trailers_;
+    if (trailer) {
       std::uint32_t crc = 0;
-      S3Request cheap = checks_trailers_ ? with_trailing_crc(request, crc) : with_crc(request);
-      cheap.headers.emplace(payload_hash_header, unsigned_payload);
-      const HttpReply reply = bucket_.send(cheap, effort);
-      cheap.headers.emplace(checksum_header, crc32c_header(crc));
-      if (is_object(reply) && reply.header(checksum_header) == cheap.headers[checksum_header]) return;
+      const HttpReply reply = bucket_.send(with_trailing_crc(request, crc), effort);
+      if (is_object(reply) && reply.header(checksum_header) == crc32c_header(crc)) return;
       if (!is_object(reply) && !may_reject_crc(reply)) bucket_.reject(request, reply);
     }
-    const HttpReply reply = bucket_.send(request, effort);
+    const HttpReply reply = send_signed(request, effort);
     if (!is_object(reply)) bucket_.reject(request, reply);
-    checks_crc_ = false;
+    if (trailer) checks_trailers_ = false;
   }
 
-  /// For bytes that cannot be replaced, and so are always signed. Object Lock demands a checksum besides.
+  /// Every server checks a signed SHA-256. Object Lock demands a checksum besides, and an old server may
+  /// reject one.
   HttpReply send_signed(const S3Request& request, Effort& effort) {
-    if (checks_crc_) {
-      HttpReply reply = bucket_.send(with_crc(request), effort);
+    if (takes_crc_) {
+      HttpReply reply = bucket_.send(with_digests(request, true), effort);
       if (!may_reject_crc(reply)) return reply;
     }
-    return bucket_.send(request, effort);
+    HttpReply reply = bucket_.send(with_digests(request, false), effort);
+    takes_crc_ = !is_object(reply);
+    return reply;
   }
 
   std::optional<std::string> try_get(const std::string& name, Effort& effort) {
@@ -303,12 +352,12 @@ class S3Archive final : public Archive {
   }
 
   /// Returns false if the object is absent.
-  bool try_get_range(const std::string& name, std::uint64_t offset, ByteSpan into, Effort& effort) {
-    RangeReceiver receiver(offset, into);
+  bool try_get_range(const std::string& name, const Range& range, Effort& effort) {
+    RangeReceiver receiver(range);
     const S3Request request{
         .method = "GET",
         .name = name,
-        .headers = {{"range", fmt::format("bytes={}-{}", offset, offset + into.size() - 1)}},
+        .headers = {{"range", fmt::format("bytes={}-{}", range.offset, range.offset + range.length - 1)}},
         .receiver = std::ref(receiver)};
     const HttpReply reply = bucket_.send(request, effort);
     if (is_object(reply)) count_read(receiver.received());
@@ -319,7 +368,7 @@ class S3Archive final : public Archive {
     // Either the object is short or only this reply is.
     const auto size = try_size_of(name, effort);
     if (!size) return false;
-    check_range(name, *size, offset, into.size());
+    check_range(name, *size, range.offset, range.length);
     fail(Errc::unavailable, "the archive did not send the range of {} that was asked for", name);
   }
 
@@ -386,7 +435,7 @@ class S3Archive final : public Archive {
   const ArchiveConfig config_;
   S3Bucket bucket_;
   std::atomic<bool> server_checked_ = false;
-  std::atomic<bool> checks_crc_ = true;
+  std::atomic<bool> takes_crc_ = true;
   std::atomic<bool> checks_trailers_ = false;
 };
 

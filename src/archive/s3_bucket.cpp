@@ -74,18 +74,17 @@ HttpReply S3Bucket::send(const S3Request& request, Effort& effort) {
 
 HttpReply S3Bucket::send_with(const S3Settings& settings, const S3Request& request, Effort& effort) {
   RequestHead head{request.method, path_of(settings, request), request.query, request.headers};
-  if (!head.headers.contains(payload_hash_header)) {
-    Sha256 hash;
-    if (request.body.size > 0) read_through(request.body, [&](ByteView part) { hash.add(part); });
-    head.headers[payload_hash_header] = hash.hex();
-  }
+  if (!head.headers.contains(payload_hash_header)) head.headers[payload_hash_header] = Sha256().hex();
+  // The body may be long in coming, and a signature lasts 15 minutes.
+  Content::Reader body = request.body.size > 0 ? request.body.open() : nullptr;
   const Credentials& keys = settings.credentials;
   head.headers["host"] = settings.host;
   head.headers[date_header] = timestamp(std::chrono::system_clock::now());
   if (!keys.session_token.empty()) head.headers["x-amz-security-token"] = keys.session_token;
   head.headers.emplace("authorization", authorization(head, keys, settings.region));
   const std::string url = fmt::format("{}://{}{}", settings.scheme, settings.host, target_of(head));
-  return http_.send({request.method, url, head.headers, request.body, request.receiver}, effort);
+  return http_.send({request.method, url, head.headers, request.body.size, std::move(body), request.receiver},
+                    effort);
 }
 
 bool S3Bucket::correct(const S3Settings& used, const HttpReply& reply) {

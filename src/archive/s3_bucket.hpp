@@ -10,7 +10,7 @@ struct S3Request {
   std::string method;
   std::string name;  ///< Without the archive's prefix. Empty for the bucket itself.
   Query query;
-  Headers headers;  ///< The body's SHA-256 is signed, unless these give payload_hash_header.
+  Headers headers;  ///< With a body, they give payload_hash_header.
   Content body;
   Receiver receiver;
 };

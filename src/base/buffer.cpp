@@ -1,15 +1,17 @@
 #include "base/buffer.hpp"
 
-#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstdlib>
 #include <map>
 #include <mutex>
 #include <new>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/limits.hpp"
 #include "base/result.hpp"
 
@@ -19,20 +21,22 @@ namespace {
 /// Where large buffers live. Faulting a page in costs more than filling it, so freed pages stay mapped.
 /// A buffer takes the lowest gap that fits, whatever lay there before, so the pages ever touched are
 /// little more than the most that were in use at once, and the users' budgets bound that.
+///
+/// Nobody sleeps for an arena. On a crowded core its holder may not run for seconds, and hundreds of threads
+/// would then pass the lock from one to the next at that pace. A forked child may never see it released.
 class Arena {
  public:
+  explicit Arena(bool huge_pages) : huge_pages_(huge_pages) {}
+
   static bool suits(std::size_t bytes) {
     // AddressSanitizer must see every buffer freed.
     return !__has_feature(address_sanitizer) && bytes >= 32 * KiB && bytes <= chunk_bytes / 2;
   }
 
-  static Arena& instance() {
-    static auto& arena = *new Arena;  // Never destroyed: a buffer may outlive any static.
-    return arena;
-  }
-
-  std::shared_ptr<void> allocate(std::size_t bytes) {
-    std::unique_lock lock(mutex_);
+  /// Null if another thread keeps the arena for longer than it takes to use it.
+  std::shared_ptr<void> try_allocate(std::size_t bytes) {
+    std::unique_lock lock = try_enter();
+    if (!lock) return nullptr;
     auto gap = std::ranges::find_if(gaps_, [bytes](const auto& one) { return one.second >= bytes; });
     if (gap == gaps_.end()) gap = add_chunk();
     auto rest = gaps_.extract(gap);
@@ -42,11 +46,12 @@ class Arena {
     if (rest.mapped() > 0) gaps_.insert(std::move(rest));
     std::byte* memory = chunks_[place.chunk] + place.offset;
     lock.unlock();
-    return {memory, [this, place, bytes](void*) { free(place, bytes); }};
+    return {memory, [this, place, bytes](void* freed) { push(new (freed) Freed{place, bytes}); }};
   }
 
   void release_gaps() {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = try_enter();
+    if (!lock) return;
     for (const auto& [place, bytes] : gaps_) {
       const std::size_t begin = round_up(place.offset, huge_page_bytes);
       const std::size_t end = (place.offset + bytes) / huge_page_bytes * huge_page_bytes;
@@ -65,10 +70,31 @@ class Arena {
   };
   using Gaps = std::map<Place, std::size_t>;
 
-  // A forked child may connect anew, so it must not inherit the lock from a thread that it does not have.
-  Arena() {
-    const auto unlock = [] { instance().mutex_.unlock(); };
-    pthread_atfork([] { instance().mutex_.lock(); }, unlock, unlock);
+  /// Written into a buffer as it is freed. The arena's next user turns it into a gap.
+  struct Freed {
+    Place place;
+    std::size_t bytes;
+    Freed* next = nullptr;
+  };
+
+  void push(Freed* freed) {
+    while (!freed_.compare_exchange_weak(freed->next, freed)) {
+    }
+  }
+
+  std::unique_lock<std::mutex> try_enter() {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) {
+      for (const Instant end = Clock::now() + 20us; !lock.try_lock();) {
+        if (Clock::now() >= end) return lock;
+      }
+    }
+    for (const Freed* freed = freed_.exchange(nullptr); freed != nullptr; freed = freed->next) {
+      const auto gap = gaps_.emplace(freed->place, freed->bytes).first;
+      join_next(gap);
+      if (gap != gaps_.begin()) join_next(std::prev(gap));
+    }
+    return lock;
   }
 
   Gaps::iterator add_chunk() {
@@ -76,16 +102,9 @@ class Arena {
     void* memory = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw std::bad_alloc();
     std::align(huge_page_bytes, chunk_bytes, memory, mapped);
-    madvise(memory, chunk_bytes, MADV_HUGEPAGE);
+    madvise(memory, chunk_bytes, huge_pages_ ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     chunks_.push_back(static_cast<std::byte*>(memory));
     return gaps_.emplace(Place{chunks_.size() - 1, 0}, chunk_bytes).first;
-  }
-
-  void free(Place place, std::size_t bytes) {
-    const std::lock_guard lock(mutex_);
-    const auto gap = gaps_.emplace(place, bytes).first;
-    join_next(gap);
-    if (gap != gaps_.begin()) join_next(std::prev(gap));
   }
 
   void join_next(Gaps::iterator gap) {
@@ -96,13 +115,27 @@ class Arena {
     gaps_.erase(next);
   }
 
+  const bool huge_pages_;
   std::mutex mutex_;
   std::vector<std::byte*> chunks_;
   Gaps gaps_;
+  std::atomic<Freed*> freed_ = nullptr;
 };
 
+/// All but the first are for when those before them are busy. They hold a buffer or two, for which a huge
+/// page would be a waste.
+std::array<Arena, 4>& arenas() {
+  // Never destroyed: a buffer may outlive any static.
+  static auto& all = *new std::array{Arena(true), Arena(false), Arena(false), Arena(false)};
+  return all;
+}
+
 std::shared_ptr<void> allocate_pages(std::size_t bytes) {
-  if (Arena::suits(bytes)) return Arena::instance().allocate(bytes);
+  if (Arena::suits(bytes)) {
+    for (Arena& arena : arenas()) {
+      if (auto memory = arena.try_allocate(bytes)) return memory;
+    }
+  }
   void* memory = std::aligned_alloc(page_bytes, bytes);
   if (memory == nullptr) throw std::bad_alloc();
   return {memory, std::free};
@@ -119,11 +152,18 @@ Buffer Buffer::allocate(std::size_t size) {
   return buffer;
 }
 
-void Buffer::release_spare_memory() { Arena::instance().release_gaps(); }
+void Buffer::release_spare_memory() { std::ranges::for_each(arenas(), &Arena::release_gaps); }
 
 Buffer Buffer::copy_of(ByteView bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());
+  return buffer;
+}
+
+Buffer Buffer::borrow(ByteView bytes) {
+  Buffer buffer;
+  buffer.data_ = const_cast<std::byte*>(bytes.data());
+  buffer.size_ = bytes.size();
   return buffer;
 }
 

@@ -33,6 +33,8 @@ class Buffer {
   /// Uninitialised. It starts on a page and owns whole pages, so direct I/O can use it.
   static Buffer allocate(std::size_t size);
   static Buffer copy_of(ByteView bytes);
+  /// Someone else's memory, only to be read. By `holding` a token, they can tell when it is free again.
+  static Buffer borrow(ByteView bytes);
   /// The memory of freed buffers is kept for the next ones. This gives it back to the system.
   static void release_spare_memory();
 

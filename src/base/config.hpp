@@ -59,7 +59,12 @@ struct ClusterConfig {
   std::string secret;
   std::vector<NodeConfig> nodes;  ///< By node number.
   ArchiveConfig archive;
-  std::uint64_t node_memory_bytes = 512 * MiB;
+  /// node::MemoryPlan divides it. More lets more bytes be under way, which gains only where a rate times a
+  /// delay exceeds a share: the default covers 1.4 GB/s a node from an archive 100 ms away, and a disk that
+  /// takes 7 GB/s and syncs in 20 ms. It is no larger because a host may run many nodes, and a slow disk
+  /// would only get a longer queue. Raise it in proportion for a faster or more distant archive. See
+  /// journal/node-ingest.md.
+  std::uint64_t node_memory_bytes = 1 * GiB;
   Millis lease = 10s;          ///< How long a writer may be silent.
   Millis replace_after = 30s;  ///< How long a node may be dead before others take its places.
   std::uint64_t scrub_bytes_per_s = 32 * MiB;

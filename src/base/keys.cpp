@@ -10,6 +10,7 @@
 
 #include <array>
 
+#include "base/openssl_use.hpp"
 #include "base/result.hpp"
 
 namespace cairn {
@@ -35,6 +36,7 @@ unsigned char* room(std::string& text) { return reinterpret_cast<unsigned char*>
 }  // namespace
 
 std::string hmac_sha256(std::string_view key, std::string_view text) {
+  const OpenSslUse use;
   std::string mac(SHA256_DIGEST_LENGTH, '\0');
   check_openssl(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), bytes(text), text.size(),
                      room(mac), nullptr) != nullptr,
@@ -60,6 +62,7 @@ void check_openssl(bool ok, std::string_view what) {
 
 SigningKey::SigningKey(std::string public_half, const BIGNUM* private_half)
     : public_half_(std::move(public_half)) {
+  const OpenSslUse use;
   const auto draft = owned(OSSL_PARAM_BLD_new(), OSSL_PARAM_BLD_free);
   OSSL_PARAM_BLD_push_utf8_string(draft.get(), OSSL_PKEY_PARAM_GROUP_NAME, SN_X9_62_prime256v1, 0);
   OSSL_PARAM_BLD_push_octet_string(draft.get(), OSSL_PKEY_PARAM_PUB_KEY, public_half_.data(),
@@ -75,10 +78,11 @@ SigningKey::SigningKey(std::string public_half, const BIGNUM* private_half)
     ERR_clear_error();
     fail(Errc::invalid, "the bytes are not a public key");
   }
-  key_.reset(made, EVP_PKEY_free);
+  key_.reset(made, OpenSslFree<EVP_PKEY_free>());
 }
 
 SigningKey SigningKey::derive(std::string_view secret, std::string_view purpose) {
+  const OpenSslUse use;
   // With its top bit clear, the number is below the order of the curve.
   std::string seed = hmac_sha256(secret, purpose);
   room(seed)[0] &= 0x7f;
@@ -96,6 +100,7 @@ SigningKey SigningKey::derive(std::string_view secret, std::string_view purpose)
 SigningKey SigningKey::from_public_half(std::string_view text) { return {std::string(text), nullptr}; }
 
 std::string SigningKey::sign(std::string_view text) const {
+  const OpenSslUse use;
   const auto signer = owned(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   std::size_t size = EVP_PKEY_get_size(get());
   std::string signature(size, '\0');
@@ -107,6 +112,7 @@ std::string SigningKey::sign(std::string_view text) const {
 }
 
 bool SigningKey::verify(std::string_view text, std::string_view signature) const {
+  const OpenSslUse use;
   const auto checker = owned(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   const bool right =
       EVP_DigestVerifyInit(checker.get(), nullptr, EVP_sha256(), nullptr, get()) == 1 &&

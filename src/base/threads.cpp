@@ -1,5 +1,9 @@
 #include "base/threads.hpp"
 
+#include <sched.h>
+
+#include <array>
+
 #include <csignal>
 #include <memory>
 
@@ -63,6 +67,12 @@ void Pool::work() {
     job = nullptr;
     lock.lock();
   }
+}
+
+unsigned usable_cores() {
+  std::array<cpu_set_t, 8> cores{};  // As many as Linux can have.
+  sched_getaffinity(0, sizeof cores, cores.data());
+  return CPU_COUNT_S(sizeof cores, cores.data());
 }
 
 }  // namespace cairn

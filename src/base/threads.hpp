@@ -13,6 +13,9 @@
 
 namespace cairn {
 
+/// How many cores this thread may run on.
+unsigned usable_cores();
+
 /// Starts a thread with every signal blocked, so that signals go to the application's own threads.
 std::jthread start_thread(std::function<void(std::stop_token)> work);
 

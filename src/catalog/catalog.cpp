@@ -3,7 +3,7 @@
 namespace cairn::catalog {
 
 Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
-                 net::Router& router, std::function<ArchiveState()> ask_archive)
+                 net::Router& router, AskArchive ask_archive)
     : book_(book),
       self_(self),
       network_(network),
@@ -14,7 +14,11 @@ Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId se
 template <class Event>
 void Catalog::feed(const Event& event) {
   std::unique_lock lock(mutex_);
-  const auto awaited = [this] { return std::tuple(proposer_.busy(), proposer_.claim().has_value()); };
+  const auto awaited = [this] {
+    const auto& recovery = proposer_.recovery();
+    return std::tuple(proposer_.busy(), proposer_.claim().has_value(),
+                      recovery ? std::optional(recovery->stage()) : std::nullopt);
+  };
   const auto before = awaited();
   event();
   if (awaited() != before) changed_.notify_all();
@@ -68,11 +72,11 @@ void Catalog::tick(Millis elapsed) {
     if (!question) return;
     asking_archive_ = true;
     archive_thread_.run([this, question] {
-      auto state = attempt(ask_archive_);
+      auto state = attempt([&] { return ask_archive_(question->second); });
       feed([&] {
         asking_archive_ = false;
         archive_trouble_ = state.ok() ? "" : state.failure().message;
-        proposer_.hear_archive(*question, state.ok() ? std::optional(state.value()) : std::nullopt);
+        proposer_.hear_archive(question->first, state.ok() ? std::optional(state.value()) : std::nullopt);
       });
     });
   });
@@ -191,19 +195,38 @@ Records Catalog::peek(const std::stop_token& stop) {
   return read_all(*source, answer.life, answer.state.head.incarnation(), stop);
 }
 
-void Catalog::refound(Incarnation incarnation, const std::stop_token& stop) {
-  feed([&] { proposer_.found(incarnation); });
+void Catalog::await_stage(Recovery::Stage stage, Instant end, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const Recovery& recovery = proposer_.recovery().value();
+  const bool reached = changed_.wait_until(lock, stop, end, [&] { return recovery.stage() >= stage; });
+  check_stop(stop);
+  if (!reached) fail(Errc::unavailable, "a catalog needs {} nodes, and fewer answer", quorum);
+  if (recovery.stage() == Recovery::Stage::failed) raise(recovery.failure());
+}
+
+Incarnation Catalog::begin_recovery(const Nodes& stopped, const std::stop_token& stop) {
+  feed([this] { proposer_.begin_recovery(); });
   // Nodes that have only just started get a moment to answer.
-  const Instant end = after(2 * timing::call);
-  bool waiting = true;
-  for (bool last = false; waiting && !last;) {
-    last = !sleep_for(timing::tick, stop) || Clock::now() > end;
-    feed([&] {
-      waiting = proposer_.awaits_founders();
-      if (last) proposer_.cancel_founding();
-    });
-  }
-  if (waiting) fail(Errc::unavailable, "a catalog needs {} nodes, and fewer answer", quorum);
+  await_stage(Recovery::Stage::polled, after(4 * timing::call), stop);
+  const std::lock_guard lock(mutex_);
+  if (const Status refusal = proposer_.recovery()->check_poll(stopped); !refusal.ok()) raise(refusal);
+  return proposer_.recovery()->highest_incarnation();
+}
+
+Adopted Catalog::adopt(Incarnation incarnation, Nodes stopped, const std::stop_token& stop) {
+  feed([&] { proposer_.recovery()->ask_promises(incarnation, std::move(stopped), proposer_.calls()); });
+  await_stage(Recovery::Stage::adopted, Instant::max(), stop);
+  const std::lock_guard lock(mutex_);
+  return proposer_.recovery()->take_adopted();
+}
+
+void Catalog::install(Records records, const std::stop_token& stop) {
+  feed([&] { proposer_.recovery()->install(std::move(records), proposer_.calls()); });
+  await_stage(Recovery::Stage::installed, Instant::max(), stop);
+}
+
+void Catalog::end_recovery() {
+  feed([this] { proposer_.end_recovery(); });
 }
 
 }  // namespace cairn::catalog

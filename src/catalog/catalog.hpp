@@ -6,12 +6,14 @@
 
 namespace cairn::catalog {
 
+using AskArchive = std::function<ArchiveState(const ArchiveQuestion&)>;
+
 /// Safe on many threads, but only one at a time may write or confirm.
 class Catalog {
  public:
   /// `ask_archive` may block and throw. Throws Refused if the node's store has a newer format.
   Catalog(const ClusterConfig& config, const AddressBook& book, NodeId self, net::Network& network,
-          net::Router& router, std::function<ArchiveState()> ask_archive);
+          net::Router& router, AskArchive ask_archive);
 
   /// Call it once the node listens. The network must have stopped before the catalog is destroyed.
   void start();
@@ -35,9 +37,13 @@ class Catalog {
 
   /// The latest records that any node will give, with no promise that they are current or of one moment.
   Records peek(const std::stop_token& stop);
-  /// Makes a new, empty catalog of this incarnation on the nodes that answer, which must be at least three.
-  /// No other call, on any node, may be given the same incarnation, even after this one has thrown.
-  void refound(Incarnation incarnation, const std::stop_token& stop);
+
+  /// The steps of one recovery at a time; see Recovery. They throw Unavailable or Refused. Whatever happens,
+  /// call end_recovery. The first returns the highest incarnation that a node has heard of.
+  Incarnation begin_recovery(const Nodes& stopped, const std::stop_token& stop);
+  Adopted adopt(Incarnation incarnation, Nodes stopped, const std::stop_token& stop);
+  void install(Records records, const std::stop_token& stop);
+  void end_recovery();
 
  private:
   template <class Event>
@@ -46,6 +52,7 @@ class Catalog {
   std::shared_ptr<net::Channel> channel(const Request& request);
   std::future<Result<Reply>> ask(const Request& request, Millis timeout);
   void tick(Millis elapsed);
+  void await_stage(Recovery::Stage stage, Instant end, const std::stop_token& stop);
   bool holds_term() const;
   void throw_unless_held() const;
   void submit(std::vector<Change> changes, const std::stop_token& stop);
@@ -54,7 +61,7 @@ class Catalog {
   const AddressBook& book_;
   const NodeId self_;
   net::Network& network_;
-  const std::function<ArchiveState()> ask_archive_;
+  const AskArchive ask_archive_;
   ReplicaHost replica_;
 
   std::mutex channels_mutex_;

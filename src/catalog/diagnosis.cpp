@@ -46,6 +46,8 @@ Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& arch
     return {
         fmt::format("{} nodes are silent, so the catalog waits for them or for the archive", poll.unheard())};
   }
+  if (latest.is_first() && latest.incarnation() > 1 && heard_enough)
+    return lost("a recovery has not finished");
   // Suppose the best of every member that is silent.
   Nodes silent;
   for (const Nodes& set : {latest.seats.current, latest.seats.next}) {
@@ -55,7 +57,7 @@ Diagnosis diagnose(const Election& poll, const std::optional<ArchiveState>& arch
     }
   }
   if (!held && silent.empty()) return lost("its members are behind a write that was acknowledged");
-  if (!latest.is_first() && count_votes(latest, answers) == Votes::too_few)
+  if (latest.stamp != Stamp{{1}} && count_votes(latest, answers) == Votes::too_few)
     return lost("too few of its members have their disks");
   if (silent.empty()) return {"the catalog is being founded"};
   return {

@@ -5,10 +5,16 @@
 
 namespace cairn::catalog {
 
+struct ArchiveQuestion {
+  Incarnation own = 0;
+  Incarnation promised = 0;  ///< The highest recovery that a node is known to have promised.
+  bool overrule = false;     ///< Every undecided recovery is to be made void, unless one above `own` has won.
+};
+
 /// What the archive says about the cluster.
 struct ArchiveState {
   bool unused = false;          ///< It awaits its first cluster.
-  Incarnation incarnation = 0;  ///< The highest that has entered its log.
+  Incarnation incarnation = 0;  ///< The highest that has entered its log, or won its verdict.
 };
 
 struct Diagnosis {

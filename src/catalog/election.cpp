@@ -56,6 +56,19 @@ std::size_t Election::unheard() const {
                                          [](const auto& reply) { return reply.second.granted; });
 }
 
+Incarnation Election::promised_recovery() const {
+  Incarnation highest = 0;
+  for (const auto& [node, answer] : answers_) {
+    if (answer.granted) highest = std::max(highest, answer.state.promised.recovery);
+  }
+  return highest;
+}
+
+void Election::ignore_promised(Incarnation incarnation) {
+  std::erase_if(answers_,
+                [&](const auto& answer) { return answer.second.state.promised.recovery > incarnation; });
+}
+
 void Election::ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls) {
   Ballot highest{incarnation};
   for (const auto& [node, answer] : answers_) highest = std::max(highest, answer.state.promised);

@@ -29,6 +29,13 @@ class Election {
   /// Ends the poll, and asks those that granted it to promise a ballot above all that they know.
   void ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls);
 
+  /// Takes no more answers to the poll.
+  void close_poll() { awaited_.clear(); }
+  /// The highest recovery that a node has promised, of those that granted the poll.
+  Incarnation promised_recovery() const;
+  /// The nodes that have promised a recovery above that incarnation now count as silent.
+  void ignore_promised(Incarnation incarnation);
+
   /// Empty during the poll.
   const std::optional<Ballot>& ballot() const { return ballot_; }
   const Replies& answers() const { return answers_; }

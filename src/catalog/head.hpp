@@ -1,6 +1,7 @@
 // What names a state of the catalog, and who must hold it. All of this is stored: see base/serial.hpp.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -19,7 +20,10 @@ constexpr std::size_t quorum = 3;
 struct Ballot {
   Incarnation incarnation = 0;
   std::uint64_t number = 0;
+  /// Only in a node's promise: the incarnation of a recovery that it has promised since that election.
+  Incarnation recovery = 0;
 
+  Incarnation highest() const { return std::max(incarnation, recovery); }
   auto operator<=>(const Ballot&) const = default;
 };
 
@@ -50,6 +54,7 @@ struct Head {
   Seats seats;
   Term term = 0;
   std::optional<NodeId> coordinator;  ///< Who claimed that term.
+  Stamp adopted;                      ///< The state that a recovery made this incarnation's first from.
 
   Incarnation incarnation() const { return stamp.ballot.incarnation; }
   bool exists() const { return incarnation() != 0; }
@@ -57,7 +62,7 @@ struct Head {
   bool operator==(const Head&) const = default;
 };
 
-/// The state that an incarnation begins with. It has no records.
+/// The state that an incarnation begins with.
 inline Head first_head(Incarnation incarnation, Nodes seats) {
   return {.stamp = {{incarnation}}, .seats = {std::move(seats)}, .term = Term{incarnation} << 32};
 }

@@ -16,6 +16,7 @@ void Proposer::tick(Millis elapsed, std::shared_ptr<const Membership> members) {
   now_ += std::min(elapsed, timing::longest_tick);
   members_ = std::move(members);
   if (watching_ == 0) watching_ = calls_.send(self(), {}, Poll{});
+  if (recovery_) recovery_->tick(members_, calls_, now_);
   if (leader_) {
     leader_->tick(*members_, replace_after_, calls_, now_);
     if (!election_ && leader_->has_outsider() && now_ >= idle_since_ + timing::retry)
@@ -30,6 +31,7 @@ void Proposer::receive(NodeId node, Ticket ticket, const std::optional<Reply>& r
     own_ = reply;
     watch();
   }
+  if (recovery_) recovery_->receive(node, ticket, reply, calls_);
   if (leader_) leader_->receive(node, ticket, reply, calls_, now_);
   if (election_ && election_->receive(node, ticket, reply) && leader_ &&
       leader_->ballot() == election_->ballot())
@@ -56,15 +58,15 @@ Millis Proposer::own_turn() const {
 }
 
 void Proposer::watch() {
-  if (!own_ || leader_ || election_) return;
+  if (!own_ || leader_ || election_ || recovering()) return;
   if (first_.incarnation() > own_->state.head.incarnation()) {
     calls_.send(self(), own_->life, Found{first_});
-  } else if (heard() && to_found_ == 0) {
+  } else if (heard()) {
     idle_since_ = now_;
     tried_ = false;
     diagnosis_ = {"the catalog is electing a coordinator"};
   } else if (!withdrawn_ && !members_->at(self()).retired() && now_ >= rests_until_ &&
-             now_ >= idle_since_ + (to_found_ == 0 ? own_turn() : 0ms) + (tried_ ? timing::retry : 0ms)) {
+             now_ >= idle_since_ + own_turn() + (tried_ ? timing::retry : 0ms)) {
     begin_election(own_->state.head);
   }
 }
@@ -86,6 +88,13 @@ void Proposer::end_election() {
 }
 
 void Proposer::advance() {
+  if (recovering()) {
+    // The nodes are not released, or they would stand.
+    if (leader_) why_resigned_ = "a recovery is replacing the catalog";
+    leader_.reset();
+    diagnosis_ = {"a recovery is replacing the catalog"};
+    return end_election();
+  }
   if (leader_ && !leader_->defeat().empty()) resign(leader_->defeat());
   if (election_ && !election_->ballot()) leader_ ? conclude_rejoin_poll() : conclude_poll();
   if (election_ && election_->ballot()) count_promises();
@@ -102,17 +111,18 @@ void Proposer::conclude_poll() {
   }
   if (!over && now_ < polled_ + timing::linger + timing::tick) return;
   const Head head = own->second.state.head;
-  const Votes votes = own->second.granted && to_found_ == 0 ? count_votes(head, answers) : Votes::too_few;
-  if (votes == Votes::steady) {
+  const Votes votes = own->second.granted ? count_votes(head, answers) : Votes::too_few;
+  if (votes == Votes::steady && !needs_archive(head, votes)) {
     enough_ = Votes::steady;
     return election_->ask_promises(head.incarnation(), true, calls_);
   }
   // A member that is merely behind must not sit out a timeout while another is elected.
-  if (heard() && to_found_ == 0) return end_election();
+  if (heard()) return end_election();
   if (!over) return;
 
-  const bool in_doubt = votes == Votes::cold && election_->unheard() > 1;
-  if ((in_doubt || (to_found_ == 0 && !most_recent(answers))) && await_archive()) return;
+  const bool in_doubt = needs_archive(head, votes);
+  if ((in_doubt || !most_recent(answers)) && await_archive(head, votes)) return;
+  if (ignore_promised(head)) return conclude_poll();
   const bool current = archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt;
   diagnosis_ = diagnose(*election_, archive_, diagnosis_);
   rumoured_.reset();
@@ -120,14 +130,31 @@ void Proposer::conclude_poll() {
     if (!answer.granted) rumoured_ = answer.heard->node;
   }
   choose_first_state();
-  if (spread_first_state() || votes != Votes::cold || !current) return end_election();
+  if (spread_first_state() || votes < Votes::cold || !current) return end_election();
   enough_ = Votes::cold;
   election_->ask_promises(head.incarnation(), true, calls_);
 }
 
-bool Proposer::await_archive() {
-  if (asking_archive_ == Asking::no) asking_archive_ = Asking::due;
+bool Proposer::needs_archive(const Head& head, Votes votes) const {
+  return election_->promised_recovery() > head.incarnation() ||
+         (votes == Votes::cold && election_->unheard() > 1);
+}
+
+// The archive's word covers only the lives that answered before it was asked.
+bool Proposer::await_archive(const Head& head, Votes votes) {
+  if (asking_archive_ == Asking::no) {
+    election_->close_poll();
+    asked_ = {head.incarnation(), election_->promised_recovery(), votes >= Votes::cold};
+    asking_archive_ = Asking::due;
+  }
   return asking_archive_ != Asking::done;
+}
+
+bool Proposer::ignore_promised(const Head& head) {
+  if (archive_ || election_->promised_recovery() <= head.incarnation()) return false;
+  diagnosis_ = {"a recovery was begun, so the catalog waits for the archive"};
+  election_->ignore_promised(head.incarnation());
+  return true;
 }
 
 void Proposer::conclude_rejoin_poll() {
@@ -143,6 +170,13 @@ void Proposer::conclude_rejoin_poll() {
     if (election_->awaited().empty()) end_election();
     return;
   }
+  if (needs_archive(leader_->head(), votes)) {
+    if (await_archive(leader_->head(), votes)) return;
+    if (ignore_promised(leader_->head())) return conclude_rejoin_poll();
+    if (!archive_) return end_election();
+    if (archive_->incarnation > leader_->head().incarnation())
+      return resign("a recovery has replaced the catalog");
+  }
   enough_ = Votes::cold;
   election_->ask_promises(leader_->head().incarnation(), false, calls_);
 }
@@ -152,20 +186,18 @@ void Proposer::choose_first_state() {
   bool blank = true;
   for (const auto& [node, answer] : election_->answers()) {
     answering.insert(node);
-    blank = blank && answer.state == Durable{};
+    blank = blank && !answer.state.latest().exists() && answer.state.promised.incarnation == 0;
   }
-  if (to_found_ != 0 && answering.size() >= quorum) {
-    first_ = first_head(std::exchange(to_found_, 0), founding_seats(*members_, answering));
-  } else if (const Nodes seats = first_nodes(); blank && self() == *seats.begin() && archive_ &&
-                                                archive_->unused && std::ranges::includes(answering, seats)) {
+  const Nodes seats = first_nodes();
+  if (blank && self() == *seats.begin() && archive_ && archive_->unused &&
+      std::ranges::includes(answering, seats))
     first_ = first_head(1, seats);
-  }
 }
 
-// A first state is the oldest that a disk can have, so any node may pass it on at any time.
+// The first catalog's first state is the oldest that a disk can have, so any node may pass it on at any time.
 bool Proposer::spread_first_state() {
   const Head& first = election_->answers().at(self()).state.head;
-  if (!first.is_first() || count_votes(first, election_->answers()) == Votes::outdated) return false;
+  if (first.stamp != Stamp{{1}} || count_votes(first, election_->answers()) == Votes::outdated) return false;
   bool offered = false;
   for (const auto& [node, answer] : election_->answers()) {
     if (!first.seats.contains(node) || answer.state.head.incarnation() >= first.incarnation()) continue;
@@ -179,8 +211,8 @@ void Proposer::count_promises() {
   const Ballot ballot = *election_->ballot();
   const Replies& promises = election_->promises();
   const auto own = promises.find(self());
-  // A later incarnation that has served is on three nodes. With only one unheard, a sound one has promised.
-  const bool may_be_cold = enough_ == Votes::cold && (leader_ || archive_ || election_->unheard() <= 1);
+  // A recovery that can win has three nodes' promises. With only one unheard, a sound one has answered.
+  const bool may_be_cold = enough_ == Votes::cold && (archive_ || election_->unheard() <= 1);
   if (own != promises.end() && !(leader_ && leader_->ballot() == ballot) &&
       count_votes(leader_ ? leader_->head() : own->second.state.head, promises) >=
           (may_be_cold ? Votes::cold : Votes::steady)) {
@@ -201,10 +233,10 @@ void Proposer::count_promises() {
   }
 }
 
-std::optional<Ticket> Proposer::take_archive_question() {
+std::optional<std::pair<Ticket, ArchiveQuestion>> Proposer::take_archive_question() {
   if (!election_ || asking_archive_ != Asking::due) return std::nullopt;
   asking_archive_ = Asking::sent;
-  return ++question_;
+  return std::pair(++question_, asked_);
 }
 
 void Proposer::hear_archive(Ticket question, std::optional<ArchiveState> state) {
@@ -239,10 +271,9 @@ bool Proposer::hand_over() {
   return successor.has_value();
 }
 
-void Proposer::found(Incarnation incarnation) {
-  resign("a recovery is replacing the catalog");
-  end_election();
-  to_found_ = incarnation;
+void Proposer::end_recovery() {
+  if (recovery_) recovery_->release(calls_);
+  recovery_.reset();
 }
 
 CatalogStatus Proposer::status() const {

@@ -4,6 +4,7 @@
 
 #include "catalog/diagnosis.hpp"
 #include "catalog/leader.hpp"
+#include "catalog/recovery.hpp"
 
 namespace cairn::catalog {
 
@@ -39,7 +40,7 @@ class Proposer {
 
   /// A question for the archive, if there is a new one. Each must end in hear_archive, with no state if it
   /// failed.
-  std::optional<Ticket> take_archive_question();
+  std::optional<std::pair<Ticket, ArchiveQuestion>> take_archive_question();
   void hear_archive(Ticket question, std::optional<ArchiveState> state);
 
   /// Empty unless this node leads.
@@ -55,11 +56,13 @@ class Proposer {
   void withdraw() { withdrawn_ = true; }
   const std::string& why_resigned() const { return why_resigned_; }
 
-  /// Founds that incarnation, once three nodes answer. The number must be given to no other call, anywhere.
-  void found(Incarnation incarnation);
-  /// Whether it is still waiting for those nodes. Once it has them, the founding cannot be called off.
-  bool awaits_founders() const { return to_found_ != 0; }
-  void cancel_founding() { to_found_ = 0; }
+  /// One at a time. Once it has asked for promises, this node neither leads nor stands until it ends.
+  void begin_recovery() { recovery_.emplace(sizes_); }
+  std::optional<Recovery>& recovery() { return recovery_; }
+  const std::optional<Recovery>& recovery() const { return recovery_; }
+  /// For the recovery's steps.
+  Calls& calls() { return calls_; }
+  void end_recovery();
 
   CatalogStatus status() const;
 
@@ -67,7 +70,10 @@ class Proposer {
   NodeId self() const { return calls_.self(); }
   std::optional<Heard> heard() const;
   Millis own_turn() const;
-  bool await_archive();
+  bool await_archive(const Head& head, Votes votes);
+  bool needs_archive(const Head& head, Votes votes) const;
+  bool ignore_promised(const Head& head);
+  bool recovering() const { return recovery_ && recovery_->holds_nodes(); }
   Nodes first_nodes() const;
 
   void watch();
@@ -95,7 +101,7 @@ class Proposer {
   Diagnosis diagnosis_{"the node is starting"};
   std::optional<NodeId> rumoured_;  ///< The leader that other nodes hear.
 
-  Incarnation to_found_ = 0;
+  std::optional<Recovery> recovery_;
   Head first_;  ///< A first state that this node's replica has yet to take.
 
   std::optional<Election> election_;
@@ -103,6 +109,7 @@ class Proposer {
   Votes enough_ = Votes::steady;  ///< What the promises must come to.
   enum class Asking : std::uint8_t { no, due, sent, done } asking_archive_ = Asking::no;
   Ticket question_ = 0;
+  ArchiveQuestion asked_;
   std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
   std::optional<Leader> leader_;
   std::string why_resigned_;

@@ -70,19 +70,30 @@ bool Replica::grant(const Append& append) {
 
 bool Replica::grant(const Copy& copy) {
   if (!holds(copy.ballot)) return false;
-  Durable state = store_.state();
+  const Durable& state = store_.state();
   if (copy.head.stamp <= state.head.stamp || (copy.from && copy.from != copied_)) return true;
   store_.stage(!copy.from, copy.page.records);
   if (copy.page.next) {
     copied_ = {copy.head.stamp, *copy.page.next};
     return true;
   }
-  state.head = copy.head;
+  install(copy.head);
+  return true;
+}
+
+void Replica::install(const Head& head) {
+  Durable state = store_.state();
+  state.head = head;
+  if (head.is_first()) {
+    const Incarnation recovery = state.promised.recovery;
+    state.promised = std::max(state.promised, head.stamp.ballot);
+    if (recovery > head.incarnation()) state.promised.recovery = recovery;
+    heard_.reset();
+  }
   store_.install(state);
   copied_.reset();
   history_.clear();
-  steady_ = proven_ = true;
-  return true;
+  steady_ = proven_ = !head.is_first();
 }
 
 bool Replica::is_news(const Check& check) const {
@@ -107,16 +118,9 @@ bool Replica::grant(const Check& check) {
 }
 
 bool Replica::grant(const Found& found) {
-  Durable state = store_.state();
-  if (state.head.incarnation() >= found.first.incarnation()) return false;
-  state.promised = std::max(state.promised, found.first.stamp.ballot);
-  state.head = found.first;
+  if (store_.state().head.incarnation() >= found.first.incarnation()) return false;
   store_.stage(true, {});
-  store_.install(state);
-  copied_.reset();
-  history_.clear();
-  heard_.reset();
-  steady_ = proven_ = false;
+  install(found.first);
   return true;
 }
 

@@ -27,6 +27,7 @@ class Replica {
   /// Polls, reads and releases change nothing on disk.
   bool grant(const auto&) { return true; }
 
+  void install(const Head& head);
   bool is_news(const Check& check) const;
   void listen(const Request& request, Millis now);
   bool holds(const Ballot& ballot) const { return store_.state().promised == ballot; }

@@ -12,6 +12,17 @@ std::string_view column(sqlite3_stmt* statement, int index) {
   return {bytes, static_cast<std::size_t>(sqlite3_column_bytes(statement, index))};
 }
 
+/// The errno of the last call that has failed on the database or its log, or 0.
+int system_error_of(sqlite3* database) {
+  int error = 0;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_LAST_ERRNO, &error);
+  sqlite3_file* log = nullptr;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log));
+  if (error == 0 && log != nullptr && log->pMethods != nullptr)
+    log->pMethods->xFileControl(log, SQLITE_FCNTL_LAST_ERRNO, &error);
+  return error;
+}
+
 }  // namespace
 
 Sqlite::Sqlite(const std::filesystem::path& file) : file_(file), database_(nullptr, sqlite3_close) {
@@ -25,11 +36,15 @@ Sqlite::Sqlite(const std::filesystem::path& file) : file_(file), database_(nullp
 
 void Sqlite::check(int code) const {
   if (code == SQLITE_OK || code == SQLITE_DONE || code == SQLITE_ROW) return;
+  const std::string message = sqlite3_errmsg(database_.get());
+  // SQLite reports a read that has failed as damage, though the file may be whole.
+  if (const int error = database_ ? system_error_of(database_.get()) : 0; error != 0)
+    fail(Errc::io, "{}: {}", file_.string(), std::system_category().message(error));
   // The statements never change, so one that does not fit the file means that its header or schema is
   // damaged.
   const bool damaged =
       code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_READONLY;
-  fail(damaged ? Errc::corrupt : Errc::io, "{}: {}", file_.string(), sqlite3_errmsg(database_.get()));
+  fail(damaged ? Errc::corrupt : Errc::io, "{}: {}", file_.string(), message);
 }
 
 void Sqlite::run(const std::string& sql, std::initializer_list<std::string_view> arguments,

@@ -154,7 +154,10 @@ fs::path store_file(const fs::path& node_folder) { return node_folder / "catalog
 std::unique_ptr<Store> open_store(const fs::path& node_folder) {
   const fs::path file = store_file(node_folder);
   create_private_folder(file.parent_path());
-  auto store = attempt([&] { return std::make_unique<SqliteStore>(file); });
+  const auto open = [&] { return attempt([&] { return std::make_unique<SqliteStore>(file); }); };
+  auto store = open();
+  // One read may come back short or wrong.
+  if (store.code() == Errc::corrupt) store = open();
   if (store.code() != Errc::corrupt) return std::move(store.value());
   spdlog::warn("catalog: {}; this node starts with an empty copy", store.failure().message);
   set_store_aside(node_folder);

@@ -13,6 +13,7 @@
 
 #include "base/result.hpp"
 #include "files/range_reader.hpp"
+#include "files/scan.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -52,7 +53,7 @@ pid_t start_shell(std::string command, const Descriptor& output) {
 
 }  // namespace
 
-Input Input::from_file(std::string key, std::string file) {
+Input Input::from_file(std::string key, std::string file, bool allow_pipe) {
   Input input;
   input.key_ = std::move(key);
   input.source_ = std::move(file);
@@ -65,6 +66,12 @@ Input Input::from_file(std::string key, std::string file) {
   check((standard ? fstat(STDIN_FILENO, &about) : stat(name, &about)) == 0);
   if (S_ISDIR(about.st_mode))
     fail(Errc::invalid, "'{}' is a directory; name each file as KEY=FILE, or use cairn save", name);
+  if (!S_ISREG(about.st_mode) && !allow_pipe && input.source_ != "/dev/null") {
+    fail(Errc::invalid,
+         "'{}' is a {}, so put cannot tell whether all its data came. Let put start the producer, with "
+         "--command KEY=COMMAND, or give --allow-pipe to commit whatever comes",
+         name, files::special_kind(about.st_mode));
+  }
   // A named pipe is not opened, as its writer would notice.
   if (S_ISFIFO(about.st_mode)) {
     check(standard || access(name, R_OK) == 0);
@@ -74,6 +81,7 @@ Input Input::from_file(std::string key, std::string file) {
   check(static_cast<bool>(opened));
   if (!S_ISREG(about.st_mode) || is_made_on_reading(opened)) return input;
   input.stamp_ = files::stamp_of(about);
+  input.tick_.add(*input.stamp_);
   const std::uint64_t start = lseek(opened.get(), 0, SEEK_CUR);
   if (start < input.stamp_->size) input.ranges_.push_back({start, input.stamp_->size - start});
   return input;
@@ -135,6 +143,7 @@ void Input::send(Transaction& transaction, const files::OnBytes& on_bytes) {
   if (is_command_) return send_output(transaction, on_bytes);
   const Descriptor file = open();
   if (!stamp_) return send_stream(transaction, file, on_bytes);
+  tick_.wait_out([&] { transaction.advance(); });
   const bool stamp_suffices = files::stamp_shows_changes(file);
   files::RangeReader reader(file, ranges_);
   transaction.put_stream(key_, [&](void* into, std::size_t capacity) {

@@ -10,8 +10,9 @@ namespace cairn::cli {
 
 class Input {
  public:
-  /// "-" is standard input. Throws Invalid unless it can be read.
-  static Input from_file(std::string key, std::string file);
+  /// "-" is standard input. Throws Invalid unless it can be read. A pipe, socket or device ends the same way
+  /// whether or not all its data came, so it needs `allow_pipe`.
+  static Input from_file(std::string key, std::string file, bool allow_pipe);
   /// What the shell command prints. It starts in `send`.
   static Input from_command(std::string key, std::string command);
 
@@ -35,6 +36,7 @@ class Input {
   std::string source_;
   bool is_command_ = false;
   std::optional<files::Stamp> stamp_;  ///< Of a regular file.
+  files::StampTick tick_;
   std::vector<files::Range> ranges_;   ///< What is to be read of it.
   std::optional<std::string> digest_;  ///< If it must be read again.
 };

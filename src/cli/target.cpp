@@ -5,6 +5,8 @@
 #include "base/units.hpp"
 #include "cli/output.hpp"
 #include "cli/waiting.hpp"
+#include "client/api/run_handle.hpp"
+#include "client/launcher.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -34,15 +36,28 @@ std::string Target::label() const { return fmt::format("version {} of {}", versi
 
 Version Target::open() const {
   Version opened = run.open(version);
+  if (opened.info().unfit && !named) {
+    fail(Errc::refused, "the newest, {}, is unfit; use restart for the newest fit one, or name its ID",
+         label());
+  }
   if (opened.info().unfit) tell(label() + " is marked unfit");
   return opened;
 }
 
+void note_start(const Run& run, VersionId version, bool restores, const std::string& token) {
+  client::Context& context = *client::RunHandle::of(run).context;
+  const std::string batch = client::batch_job();
+  if (context.session.archive || (batch.empty() && token.empty())) return;
+  // All the commands of a batch job share one entry.
+  context.ask(
+      commit::query::Started{run.name(), {batch.empty() ? token : "batch", batch, version}, restores});
+}
+
 Target find_target(const Arguments& arguments) {
   const std::string word = *arguments.text("VERSION");
-  id_in(word, "VERSION");
+  const bool named = id_in(word, "VERSION").has_value();
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  return {run, existing_version(run, word, "VERSION")};
+  return {run, existing_version(run, word, "VERSION"), named};
 }
 
 std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what) {

@@ -20,12 +20,17 @@ Store connect(const Arguments& arguments, bool alone = true);
 struct Target {
   Run run;
   VersionId version;
+  bool named = true;  ///< By its ID.
 
   /// "version 7 of supernova", safe for a terminal.
   std::string label() const;
-  /// Tells the user if it is unfit.
+  /// For its bytes. If it is unfit, this tells the user who named it, and throws Refused otherwise.
   Version open() const;
 };
+
+/// Tells the store that this command's job has read the version, so that its later saves may continue it.
+/// Outside a batch job only a token can show that, if the user or a launcher gave one.
+void note_start(const Run& run, VersionId version, bool restores = false, const std::string& token = "");
 
 /// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
 Target find_target(const Arguments& arguments);

@@ -2,13 +2,16 @@
 
 #include <charconv>
 #include <cmath>
+#include <cstring>
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
 #include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
+#include "client/api/run_handle.hpp"
 #include "client/launcher.hpp"
+#include "commit/validate.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -30,9 +33,36 @@ std::string launch_advice(const Arguments& arguments) {
   const auto launch = arguments.has("--ranks") ? std::nullopt : client::find_launch();
   if (!launch) return "";
   return fmt::format(
-      "\nThis command counts as one rank of several, as its environment has {}. If one rank of a running "
+      "\nThis command counts as one rank of {}, as its environment has {}. If one rank of a running "
       "job starts it for all, give --ranks 1",
-      launch->sign);
+      launch->ranks ? std::to_string(*launch->ranks) : "several", launch->sign);
+}
+
+/// Adds that line to an error which a wrong count of ranks can cause.
+[[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error) {
+  const auto says = [&](const char* words) { return std::strstr(error.what(), words) != nullptr; };
+  const bool of_ranks = says("several ranks") || says("(never arrived)") || says("claimed rank");
+  fail(error.code(), "{}{}", error.what(), of_ranks ? launch_advice(arguments) : "");
+}
+
+History history_of(const Arguments& arguments) {
+  // Outside a batch job, nothing ties a command to the one before it.
+  const std::string word =
+      arguments.text("--history").value_or(client::batch_job().empty() ? "trust" : "check");
+  const std::map<std::string, History> choices{
+      {"check", History::check}, {"trust", History::trust}, {"branch", History::branch}};
+  if (!choices.contains(word))
+    fail(Errc::invalid, "--history must be check, trust or branch, not '{}'", word);
+  return choices.at(word);
+}
+
+Transaction begin_version(const Arguments& arguments, const Run& run, const Part& part) try {
+  const TimeLimit limit(arguments.timeout(), "the version was not begun");
+  const Progress progress("beginning a version of " + printable(run.name()));
+  return part.version ? run.begin(*part.version, part.me, part.options)
+                      : run.begin_next(part.me, part.options);
+} catch (const Error& error) {
+  fail_with_launch_advice(arguments, error);
 }
 
 void fill_or_abort(Transaction& transaction, const Part& part, Progress& progress) {
@@ -61,6 +91,9 @@ std::vector<Parameter> with_write_flags(std::vector<Parameter> own) {
   own = with_rank_flags(std::move(own));
   own.insert(own.end(), {{"--when-full wait|refuse", "What to do when the buffer has no room [wait]"},
                          {"--step N", "The simulation's step"},
+                         {"--history check|trust|branch",
+                          "With next and a step: the job restored or saved the restart point, has its state "
+                          "by other means, or leaves it on purpose [check in a batch job, else trust]"},
                          {"--time T", "The simulation's time"},
                          {"--attr NAME=VALUE...", "An attribute of the version; may be repeated"},
                          {"--json", "Print this rank's bytes and its wait for room"},
@@ -103,6 +136,7 @@ Participant participant_of(const Arguments& arguments) {
   if (me.job.empty())
     fail(Errc::invalid, "give --job TOKEN: the same for all ranks, and new for each launch{}",
          launch_advice(arguments));
+  commit::check_job_token(me.job);
   return me;
 }
 
@@ -142,18 +176,17 @@ WriteOptions options_of(const Arguments& arguments) {
     if (!added) fail(Errc::invalid, "attribute '{}' is given twice", place->first);
   }
   options.step = signed_number<std::int64_t>(arguments, "--step", "a whole number");
+  options.history = history_of(arguments);
+  options.allow_empty = arguments.has("--allow-empty");
   options.time = signed_number<double>(arguments, "--time", "a finite number");
   return options;
 }
 
 void write_version(const Arguments& arguments, const Run& run, const Part& part) {
   const Instant began = Clock::now();
-  Transaction transaction = [&] {
-    const TimeLimit limit(arguments.timeout(), "the version was not begun");
-    const Progress progress("beginning a version of " + printable(run.name()));
-    return part.version ? run.begin(*part.version, part.me, part.options)
-                        : run.begin_next(part.me, part.options);
-  }();
+  // What this command has opened, as a base, is not where its data came from.
+  client::RunHandle::of(run).context->forget_opened(run.name());
+  Transaction transaction = begin_version(arguments, run, part);
   const Target target{run, transaction.id()};
   const std::string advice =
       fmt::format("ask with: cairn outcome {} {} --job {} --attempt {}", shell_word(target.run.name()),
@@ -169,8 +202,7 @@ void write_version(const Arguments& arguments, const Run& run, const Part& part)
   } catch (const OutcomeUnknown& error) {
     fail(error.code(), "{}\n{}", error.what(), advice);
   } catch (const Aborted& error) {
-    if (std::string_view(error.what()).find("(never arrived)") == std::string_view::npos) throw;
-    fail(error.code(), "{}{}", error.what(), launch_advice(arguments));
+    fail_with_launch_advice(arguments, error);
   }
   if (!arguments.has("--json")) {
     if (!part.version && part.me.rank == 0) print_line("{}", target.version);

@@ -31,6 +31,7 @@ std::size_t segment_share(const StoreOptions& options, std::size_t batch_bytes) 
 
 Context::Context(const ClientConfig& config, const StoreOptions& given)
     : options(given),
+      begun(config),
       session(config, 1),
       crew(crew_size(options)),
       batch_bytes(std::max(1 * MiB, crew.helping() * limits::frame_bytes)),
@@ -80,15 +81,19 @@ void Context::count_restart(const std::string& run, const std::string& job) {
   ++restart_rounds_[{run, job}];
 }
 
-VersionId Context::highest_begun(const std::string& run, const Participant& me) {
+std::optional<VersionId> Context::highest_opened(const std::string& run) {
   const std::lock_guard lock(mutex_);
-  return begun_[{run, me.job, me.rank, me.ranks}];
+  return opened_[run];
 }
 
-void Context::note_begun(const std::string& run, const Participant& me, VersionId version) {
+void Context::note_opened(const std::string& run, VersionId version) {
   const std::lock_guard lock(mutex_);
-  VersionId& highest = begun_[{run, me.job, me.rank, me.ranks}];
-  highest = std::max(highest, version);
+  opened_[run] = std::max(opened_[run].value_or(0), version);
+}
+
+void Context::forget_opened(const std::string& run) {
+  const std::lock_guard lock(mutex_);
+  opened_.erase(run);
 }
 
 }  // namespace cairn::client

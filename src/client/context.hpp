@@ -4,7 +4,9 @@
 #include <cairn/cairn.hpp>
 
 #include "base/crew.hpp"
+#include "client/begun_versions.hpp"
 #include "client/read/page_cache.hpp"
+#include "client/write/effort_budget.hpp"
 #include "client/write/home.hpp"
 #include "client/write/memory_pool.hpp"
 
@@ -27,15 +29,18 @@ class Context : public std::enable_shared_from_this<Context> {
   std::uint32_t restart_round(const std::string& run, const std::string& job);
   void count_restart(const std::string& run, const std::string& job);
 
-  /// The highest ID that this rank has begun in the run through this Store, or 0.
-  VersionId highest_begun(const std::string& run, const Participant& me);
-  void note_begun(const std::string& run, const Participant& me, VersionId version);
+  /// The highest version of the run that has been opened through this Store. A save may continue it.
+  std::optional<VersionId> highest_opened(const std::string& run);
+  void note_opened(const std::string& run, VersionId version);
+  void forget_opened(const std::string& run);
 
   const StoreOptions options;
   const std::string token = random_token(12);
+  const BegunVersions begun;
   Session session;
   Home home{session};
   Crew crew;
+  EffortBudget effort_budget;
   const std::size_t batch_bytes;  ///< Copies go to the packing thread in batches of this size.
   MemoryPool segment_memory;      ///< For segments being filled or sent.
   MemoryPool intake_memory;       ///< For copies that wait to be packed.
@@ -48,8 +53,7 @@ class Context : public std::enable_shared_from_this<Context> {
   std::mutex mutex_;
   std::vector<std::shared_ptr<Writer>> writers_;
   std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;
-  /// By run, job, rank and rank count.
-  std::map<std::tuple<std::string, std::string, std::uint32_t, std::uint32_t>, VersionId> begun_;
+  std::map<std::string, std::optional<VersionId>> opened_;
 };
 
 }  // namespace cairn::client

@@ -12,8 +12,10 @@ Links::Links(net::Network& network, const std::vector<Address>& nodes)
 std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   const std::lock_guard lock(mutex_);
   auto& link = channels_[{node, lane}];
-  if (!link)
-    link = network_.connect(address(node), {.on_broken = [this, node](const Status&) { suspect(node); }});
+  if (link) return link;
+  const net::ChannelHooks hooks{.on_broken = [this, node](const Status&) { suspect(node); }};
+  link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
+                                 : network_.connect(address(node), hooks);
   return link;
 }
 

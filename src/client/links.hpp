@@ -39,36 +39,42 @@ class Links {
   /// Fails with Unavailable once the node has been silent for `wait.silence`.
   template <class Request>
   void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
-            std::vector<Buffer> body = {}) {
+            std::vector<Buffer> body = {}, Buffer reply_place = {}) {
     const auto link = channel(node, lane);
     const auto pending = std::make_shared<Done>();
     const auto ticket = net::call(
         *link, request, wait.timeout,
-        [pending, done = std::move(done)](auto result) { done(std::move(result)); }, std::move(body));
+        [pending, done = std::move(done)](auto result) { done(std::move(result)); }, std::move(body),
+        std::move(reply_place));
     watch(node, link, ticket, pending, wait.silence);
   }
 
   template <class Request>
   std::future<Result<net::ReplyOf<Request>>> start(NodeId node, Lane lane, const Request& request,
-                                                   Wait wait = {}, std::vector<Buffer> body = {}) {
+                                                   Wait wait = {}, std::vector<Buffer> body = {},
+                                                   Buffer reply_place = {}) {
     auto promise = std::make_shared<std::promise<Result<net::ReplyOf<Request>>>>();
     call(
         node, lane, request, wait, [promise](auto result) { promise->set_value(std::move(result)); },
-        std::move(body));
+        std::move(body), std::move(reply_place));
     return promise->get_future();
   }
 
   /// The same for a reply of `bytes` that is background work, which first takes a turn on our own link.
   template <class Request>
-  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait) {
+  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
+                                   const Buffer& reply_place = {}) {
     auto promise = std::make_shared<std::promise<Result<Buffer>>>();
     channel(node, Lane::bulk_read);
     inflow_->acquire(bytes, Priority::background, [=, this](std::shared_ptr<net::Window::Turn> turn) {
       const auto end_turn = hold(std::move(turn));
-      call(node, Lane::bulk_read, request, wait, [=](Result<Buffer> result) {
-        end_turn();
-        promise->set_value(std::move(result));
-      });
+      call(
+          node, Lane::bulk_read, request, wait,
+          [=](Result<Buffer> result) {
+            end_turn();
+            promise->set_value(std::move(result));
+          },
+          {}, reply_place);
     });
     poll_inflow();
     return promise->get_future();

@@ -141,6 +141,12 @@ struct Recovered {
 struct Recover {
   static constexpr std::uint16_t type = 20;
   using Reply = Recovered;
+  enum class Try : std::uint8_t {
+    probe,  ///< Only asks whether this node would take it.
+    first,
+    again,  ///< Never replaces the catalog, and fails with Aborted if none serves.
+  };
+  Try which = Try::probe;
   std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
 };
 

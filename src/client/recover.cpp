@@ -5,15 +5,36 @@
 
 namespace cairn::client {
 
-RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped) {
-  session.require_cluster("recovering");
-  // Two recoveries at once would fight, so every client tries the nodes in the same order.
-  Links& links = session.links;
-  Retry retry(patience);
+namespace {
+
+// Two recoveries at once would fight, so every client tries the nodes in the same order.
+NodeId first_to_answer(Links& links, Retry& retry) {
   for (NodeId node = 0;; node = (node + 1) % links.size()) {
     if (links.book().at(node).retired()) continue;
-    auto reply = await(links.start(node, Lane::small, protocol::Recover{stopped}, {Millis::max(), 2s}));
+    const auto reply = await(links.start(node, Lane::small, protocol::Recover{}, {10s, 2s}));
+    if (reply.ok()) return node;
+    retry.again(reply.failure());
+  }
+}
+
+}  // namespace
+
+RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped) {
+  session.require_cluster("recovering");
+  Links& links = session.links;
+  Retry retry(patience);
+  // The old catalog may serve between two tries, so only the first may replace it.
+  for (Status first;;) {
+    using Try = protocol::Recover::Try;
+    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped};
+    // A try ends with its connection, so each has its own.
+    Links own(session.network, {links.address(first_to_answer(links, retry))});
+    auto reply = await(own.start(0, Lane::small, request, {Millis::max(), 2s}));
+    if (reply.code() == Errc::aborted)
+      fail(Errc::unavailable, "the recovery has not finished, and it is safe to run it again: {}",
+           first.message);
     if (!reply.ok()) {
+      if (first.ok()) first = reply.failure();
       retry.again(reply.failure());
       continue;
     }

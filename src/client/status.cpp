@@ -33,6 +33,10 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
     status.problems.push_back(
         fmt::format("the archive's log has a gap at entry {}, which is not yet mended", *health.log.gap));
   }
+  if (const auto lost = health.restart_points_lost; lost > 0) {
+    status.problems.push_back(
+        fmt::format("the archive cannot give the restart point of {} run{}", lost, lost == 1 ? "" : "s"));
+  }
   status.healthy = status.problems.empty();
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
 }

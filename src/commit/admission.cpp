@@ -1,6 +1,9 @@
 #include "commit/admission.hpp"
 
 #include "base/text.hpp"
+#include "commit/history.hpp"
+#include "commit/permission.hpp"
+#include "commit/run_names.hpp"
 #include "commit/timing.hpp"
 #include "commit/validate.hpp"
 
@@ -9,7 +12,14 @@ namespace {
 
 Status check_base_is_fit(const Ledger& ledger, const Report& report) {
   const auto base = report.writing->options.base;
-  if (!base || !ledger.at(ledger.run(report.run).readable.at(*base)).unfit) return {};
+  if (!base) return {};
+  const Record& record = ledger.at(ledger.run(report.run).readable.at(*base));
+  // While it is being drained again, an heir's own drain finds out what came of that.
+  if (record.loss && !record.draining_again()) {
+    return failure(Errc::refused, "{} cannot be a base: {}; write the whole version without one (--base)",
+                   name_of(record), explain(*record.loss));
+  }
+  if (!record.unfit) return {};
   return failure(Errc::refused,
                  "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
                  *base, quote(report.run));
@@ -43,6 +53,12 @@ void Admission::consider(Party& party) {
   if (report.gone && party.admitted) returns_by_[report.run] = state_.now + timing::return_grace;
   if (report.gone) return state_.parties.dismiss(party);
 
+  if (ledger.run(report.run).attempts.empty()) {
+    const auto spelled =
+        attempt([&] { check_spelling(ledger, grant_of(ledger, report.caller), report.run); });
+    if (!spelled.ok()) return refuse(party, spelled.failure());
+  }
+
   if (!report.writing) {
     if (!claim(party)) return;
     state_.parties.admit(party, TxnId::none);
@@ -52,6 +68,10 @@ void Admission::consider(Party& party) {
   const Writing& writing = *report.writing;
   const Record* earlier = ledger.find(report.run, writing.version, report.job, writing.attempt);
   const bool fenced = ledger.run(report.run).fenced.contains(report.job);
+  if (earlier != nullptr && report.next_step && earlier->step && earlier->step != report.next_step->step) {
+    // Both were given the ID before either opened it. This rank asks for another.
+    return refuse(party, failure(Errc::refused, "{} is for step {}", name_of(*earlier), *earlier->step));
+  }
   if (earlier != nullptr && earlier->state == State::aborted) {
     return state_.parties.tell(party, final_verdict(state_, *earlier));
   }
@@ -121,7 +141,7 @@ Status Admission::check_new_version(const Report& report) const {
     return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
                    limits::open_versions);
   }
-  return {};
+  return run.fenced.contains(report.job) ? Status{} : check_history(state_.ledger, report);
 }
 
 bool Admission::claim(Party& party) {
@@ -162,6 +182,11 @@ bool Admission::claim(Party& party) {
     } else {
       waiting_.insert(report.party);
     }
+    return false;
+  }
+  // A job whose save will be refused must not fence the one that goes on.
+  if (Status refusal = report.admitted ? Status{} : check_history(state_.ledger, report); !refusal.ok()) {
+    refuse(party, std::move(refusal));
     return false;
   }
   while (!run.open.empty()) {

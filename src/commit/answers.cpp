@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "commit/advice.hpp"
+#include "commit/history.hpp"
 #include "commit/lookups.hpp"
 #include "commit/loss.hpp"
 #include "commit/next_id.hpp"
@@ -10,6 +11,7 @@
 #include "commit/peeks.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
+#include "commit/run_names.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::commit {
@@ -67,11 +69,24 @@ struct Answerer : Lookups {
       run.pick = {query.round, newest(query.run, true)};
       state.ledger.save(query.run, run);
     }
+    confirm_pick(ledger, query.run, query.job, run.pick->txn);
+    if (const Record* picked = ledger.find(run.pick->txn))
+      (*this)(query::Started{query.run, {query.job, query.origin, picked->version}});
     return found(run.pick->txn);
   }
 
+  Answer operator()(const query::Started& query) {
+    check_job_token(query.start.job);
+    check_origin(query.start.origin);
+    // One who cannot save has nothing to continue.
+    if (caller.allows(Access::write, query.run) &&
+        ledger.run(query.run).readable.contains(query.start.version))
+      note_start(state.ledger, query.run, query.start, query.restores);
+    return {};
+  }
+
   Answer operator()(const query::Peek& query) { return found(peek(state.ledger, *this, query)); }
-  Answer operator()(const query::NextId& query) const { return {.next_id = next_id(ledger, query)}; }
+  Answer operator()(const query::NextId& query) { return {.next_id = next_id(ledger, versions, query)}; }
 
   Answer operator()(const query::Abort& query) {
     const Record record = known(query.txn);
@@ -98,6 +113,12 @@ struct Answerer : Lookups {
     std::vector<Record> lost = lose_with_heirs(state, versions, query.txn, query.reason);
     if (lost.size() > page_size) lost.erase(lost.begin() + page_size, lost.end() - 1);
     return {.records = std::move(lost)};
+  }
+
+  Answer operator()(const query::CheckArchived& query) {
+    const Record record = known(query.txn);
+    return {.records = {record},
+            .checked = record.state == State::persisted ? plans.drain.check_archived(query) : Status{}};
   }
 
   Answer operator()(const query::PlanPrune& query) const {
@@ -155,6 +176,7 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     for (const HighWater& seen : ask.seen) check_reached(state, seen);
     reached = true;
     const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
+    check_spelling(state.ledger, lookups.caller, ask.query);
     given = std::visit(Answerer{lookups, state, versions, plans}, ask.query);
     for (Record& record : given.records) {
       if (record.state == State::open) show_progress(versions.all().at(record.txn), record);

@@ -12,7 +12,7 @@ namespace cairn::commit {
 
 /// The background work, which some answers describe.
 struct Plans {
-  const DrainPlan& drain;
+  DrainPlan& drain;
   const RepairPlan& repair;
   const SweepPlan& sweep;
   const StrayPlan& strays;

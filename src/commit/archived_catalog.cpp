@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "commit/lookups.hpp"
+#include "commit/run_names.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -34,6 +35,7 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
     if constexpr (requires { lookups(question); }) return lookups(question);
     refuse_without_cluster("this request");
   };
+  check_spelling(ledger_, lookups.caller, query);
   Answer answer = std::visit(look_up, query);
   if (const auto* newest = std::get_if<query::Newest>(&query);
       newest != nullptr && gap_ &&

@@ -28,7 +28,7 @@ void Attendance::hear(const Batch& batch) {
       continue;
     }
     open->second.keepers.insert(batch.node);
-    for (const std::uint32_t rank : copy.ranks) open->second.ranks.expect(rank);
+    open->second.ranks.expect(copy.ranks);
   }
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 void restamp(ClusterMap& map) {
   ++map.stamp.serial;
-  map.stamp.groups = 1;
+  map.stamp.groups = 1 + map.founding;
   for (const char byte : serial::encode(map.groups) + serial::encode(map.members))
     map.stamp.groups = mix(map.stamp.groups + static_cast<std::uint8_t>(byte));
 }
@@ -47,6 +47,7 @@ bool ClusterMap::update(ClusterMap news) {
     news.groups = std::move(groups);
     news.members = std::move(members);
     news.domains = std::move(domains);
+    news.founding = founding;
   }
   *this = std::move(news);
   return true;

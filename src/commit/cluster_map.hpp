@@ -36,6 +36,7 @@ struct ClusterMap {
   std::vector<Group> groups;
   Membership members;
   Domains domains;
+  std::uint64_t founding = 0;  ///< That of the ClusterRecord.
 
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool takes_shards(NodeId node) const {

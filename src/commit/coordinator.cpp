@@ -1,6 +1,7 @@
 #include "commit/coordinator.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "commit/answers.hpp"
 #include "commit/decision.hpp"
@@ -37,8 +38,8 @@ void Coordinator::receive(Batch batch) {
   }
   batch.more ? void(behind_.insert(node)) : void(behind_.erase(node));
   if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
-  // A catalog that may be behind the archive must not have anything deleted on its word.
-  if (batch.facts && wants_fates && serving_ && state_.ledger.cluster().halted.empty()) {
+  if (batch.facts) halting_.compare(node, batch.facts->noted);
+  if (batch.facts && wants_fates && deciding()) {
     for (const TxnId txn : batch.facts->unsettled) {
       if (const auto fate = state_.fate_of(txn)) state_.roster.ruling(node).fates.push_back(*fate);
     }
@@ -51,8 +52,8 @@ void Coordinator::receive(Batch batch) {
     if (party == nullptr) continue;
     if (serving_) {
       admission_.consider(*party);
-    } else {
-      unread_.insert(party->report.party);
+    } else if (!std::exchange(party->unread, true)) {
+      unread_.push_back(party->report.party);
     }
   }
 }
@@ -66,8 +67,9 @@ void Coordinator::lose_touch(NodeId node) {
   behind_.erase(node);
   state_.tasks.fail_all_on(node);
   for (const PartyId id : state_.parties.orphan_all_at(node, state_.now)) {
-    unread_.erase(id);
-    versions_.orphaned(*state_.parties.find(id));
+    Party& party = *state_.parties.find(id);
+    party.unread = false;
+    versions_.orphaned(party);
   }
 }
 
@@ -88,36 +90,37 @@ void Coordinator::pass(Millis elapsed) {
   for (const PartyId id : state_.parties.take_lapsed(state_.now)) {
     Party* party = state_.parties.find(id);
     if (party == nullptr) continue;
-    if (party->txn == TxnId::none) {
+    if (party->txn == TxnId::none || state_.halted()) {
       state_.parties.dismiss(*party);
     } else {
       versions_.lapsed(*party);
     }
   }
   // Behind a slow write, any rank may be waiting for the store: for an answer, or for another version.
-  if (state_.now - flowed_ <= timing::slow_write) versions_.pass(elapsed, outbox_);
+  if (deciding() && state_.now - flowed_ <= timing::slow_write) versions_.pass(elapsed, outbox_);
 }
 
 bool Coordinator::may_serve() const {
   const Settings& settings = state_.settings;
-  const bool halted = !state_.ledger.cluster().halted.empty();
-  if (settings.cold_start && !halted && !drain_.tried_archive() && state_.now < timing::cold_archive_check) {
+  const bool compared = state_.halted() ? !halting_.rechecking() : drain_.tried_archive();
+  if (settings.cold_start && !compared && state_.now < timing::cold_archive_check) return false;
+  // The nodes' notes come with their first batches. A quorum has just answered, however slow it is now.
+  const auto connected = [this](NodeId node) { return state_.roster.connected(node); };
+  if (settings.cold_start &&
+      std::cmp_less(std::ranges::count_if(std::views::iota(0U, state_.roster.size()), connected),
+                    catalog::quorum))
     return false;
-  }
+  const auto excused = settings.cold_start ? std::nullopt : settings.predecessor;
   for (NodeId node = 0; node < state_.roster.size() && state_.now < timing::node_silence; ++node) {
     if (state_.ledger.members()[node].retired()) continue;
     if (behind_.contains(node)) return false;
-    if (!state_.roster.connected(node) && (node != settings.predecessor || node == settings.self))
-      return false;
+    if (!connected(node) && (node != excused || node == settings.self)) return false;
   }
   return true;
 }
 
 void Coordinator::list_unpersisted() {
   const auto& unpersisted = state_.ledger.unpersisted();
-  // A catalog that was founded halted has never served. The next recovery would take its testimony as proof
-  // that it had, and drop the versions that it did not hear of.
-  const Incarnation first = state_.ledger.cluster().halted.empty() ? 0 : state_.settings.incarnation;
   std::size_t left = most_listed_per_step;
   for (auto entry = listed_up_to_.begin(); entry != listed_up_to_.end() && left > 0;) {
     auto& [node, order] = *entry;
@@ -129,8 +132,7 @@ void Coordinator::list_unpersisted() {
     auto next = unpersisted.upper_bound(order);
     for (; next != unpersisted.end() && left > 0; ++next, --left) {
       order = next->first;
-      if (incarnation_of(next->second) >= first)
-        ruling.committed.push_back({state_.settings.incarnation, state_.ledger.at(next->second)});
+      ruling.committed.push_back({state_.settings.incarnation, state_.ledger.at(next->second)});
     }
     ruling.listed = next == unpersisted.end();
     if (ruling.listed) entry = listed_up_to_.erase(entry);
@@ -138,22 +140,24 @@ void Coordinator::list_unpersisted() {
 }
 
 void Coordinator::step() {
-  list_unpersisted();
-  drain_.collect();
+  halting_.advance();
+  if (!state_.halted()) drain_.collect();
   if (!serving_ && may_serve()) {
     serving_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.
-    std::vector<PartyId> unread(unread_.begin(), unread_.end());
-    unread_.clear();
-    std::ranges::partition(unread, [this](PartyId id) {
-      const Report& report = state_.parties.find(id)->report;
-      return state_.ledger.run(report.run).record.owner == report.job;
-    });
-    for (const PartyId id : unread) {
+    std::vector<PartyId> rivals;
+    for (const PartyId id : std::exchange(unread_, {})) {
+      Party* party = state_.parties.find(id);
+      if (party == nullptr || !std::exchange(party->unread, false)) continue;
+      const bool owns = state_.ledger.run(party->report.run).record.owner == party->report.job;
+      owns ? admission_.consider(*party) : rivals.push_back(id);
+    }
+    for (const PartyId id : rivals) {
       if (Party* party = state_.parties.find(id)) admission_.consider(*party);
     }
   }
-  if (serving_ && state_.ledger.cluster().halted.empty()) {
+  if (deciding()) {
+    list_unpersisted();
     admission_.reconsider();
     turnover_.advance();
     repair_.observe();

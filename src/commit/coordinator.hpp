@@ -5,6 +5,7 @@
 #include "commit/admission.hpp"
 #include "commit/attendance.hpp"
 #include "commit/drain_plan.hpp"
+#include "commit/halting.hpp"
 #include "commit/stray_plan.hpp"
 #include "commit/sweep_plan.hpp"
 #include "commit/turnover.hpp"
@@ -33,6 +34,7 @@ class Coordinator {
  private:
   void lose_touch(NodeId node);
   bool may_serve() const;
+  bool deciding() const { return serving_ && !state_.halted(); }
   /// Goes on telling the nodes of new sessions every unpersisted version.
   void list_unpersisted();
   void answer_all();
@@ -47,11 +49,12 @@ class Coordinator {
   Turnover turnover_{state_, versions_, repair_};
   SweepPlan sweep_{state_};
   StrayPlan strays_{state_};
+  Halting halting_{state_};
   Outbox outbox_;
 
   bool serving_ = false;
-  std::set<PartyId> unread_;  ///< Parties whose reports came before it was serving.
-  std::set<NodeId> behind_;   ///< Nodes whose last batch did not hold all that they have to say.
+  std::vector<PartyId> unread_;  ///< Parties whose reports came before it was serving.
+  std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;
   Millis confirmed_{0};

@@ -1,5 +1,6 @@
 #include "commit/decision.hpp"
 
+#include "commit/lookups.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -13,7 +14,7 @@ BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
     task.base_entries = base.totals.blocks + base.totals.bytes / limits::segment_bytes;
   }
   std::map<NodeId, std::vector<PartyId>> homes;
-  for (const auto& [number, rank] : version.ranks.present()) {
+  for (const auto& [number, rank] : version.ranks.by_arrival()) {
     homes[*rank.finished_at].push_back(rank.party);
     task.entries += rank.receipt.index_entries;
   }
@@ -27,11 +28,8 @@ void take_index(OpenVersion& version, const TaskResult& built) {
   version.record.attributes = version.options.attributes;
   version.record.step = version.options.step;
   version.record.time = version.options.time;
-  version.holdings.insert(built.holdings.begin(), built.holdings.end());
-  for (const auto& [number, rank] : version.ranks.present()) {
-    version.record.totals += rank.receipt.totals;
-    version.holdings.insert(rank.receipt.holdings.begin(), rank.receipt.holdings.end());
-  }
+  version.holdings = built.holdings;
+  for (const auto& [number, rank] : version.ranks.by_arrival()) version.record.totals += rank.receipt.totals;
 }
 
 // Returns why the version must be aborted, if it must.
@@ -92,6 +90,18 @@ Status check_bases(const Ledger& ledger, const RepairPlan& repair, const Record&
                  ledger.at(doubted.front()).version);
 }
 
+// Only here is it known whether every rank had nothing.
+Status check_data(const Ledger& ledger, const OpenVersion& version) {
+  if (version.options.allow_empty || version.record.totals.bytes > 0) return {};
+  auto fit = attempt([&] { return Lookups{ledger}.newest(version.record.run, true); });
+  const Record* before = fit.ok() ? ledger.find(fit.value()) : nullptr;
+  if (before == nullptr || before->totals.bytes == 0) return {};
+  return failure(Errc::aborted,
+                 "it has no data, and would displace version {} as the restart point; if that is meant, give "
+                 "--allow-empty, or in a program the option allow_empty",
+                 before->version);
+}
+
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.
 Status repair_first(CoordinatorState& state, OpenVersion& version) {
   version.trouble = {Errc::unavailable,
@@ -102,7 +112,7 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
   }
   if (!version.repair) return {};
   if (version.repair->advance(state.tasks, state.now)) {
-    version.holdings = {version.repair->holdings().begin(), version.repair->holdings().end()};
+    version.holdings = version.repair->holdings();
     version.repair.reset();
     version.surveyed = true;
     version.repair_at = state.now + timing::task_retry;
@@ -142,7 +152,8 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     OpenVersion& version = versions.all().at(txn);
     Status fatal = version.indexed() ? Status{} : build_index(state, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
-    if (next && !safe_to_commit(state.roster, version)) fatal = repair_first(state, version);
+    if (next) fatal = check_data(state.ledger, version);
+    if (next && fatal.ok() && !safe_to_commit(state.roster, version)) fatal = repair_first(state, version);
     // Waiting for a lower version is no trouble of its own.
     if (version.indexed() && !next) version.trouble = {};
 

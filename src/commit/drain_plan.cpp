@@ -15,23 +15,44 @@ constexpr std::size_t most_published = 64;
 void DrainPlan::collect() {
   if (!publishing_ || !publishing_->result()) return;
   const TaskResult result = *publishing_->result();
+  reached_log_ = result.status.ok() ? std::optional(publishing_->node()) : std::nullopt;
   publishing_.reset();
   finish_publishing(result);
 }
 
 void DrainPlan::advance(bool repairing) {
-  if (!state_.ledger.cluster().halted.empty()) return draining_.clear();
+  if (state_.halted()) return draining_.clear();
+  if (!begun_) {
+    begun_.emplace();
+    for (const auto& [order, txn] : state_.ledger.unpersisted()) begun_->insert(txn);
+  }
   if (checked_) {
     drain_data(repairing);
     log_repair_.advance();
+    pack_audit_.advance();
+    check_borrowed();
   }
+  pack_audit_.tell_kept();
   if (!publishing_ && state_.now >= publish_at_) start_publishing();
+}
+
+void DrainPlan::hear(NodeId node, const NodeFacts& facts, bool new_session) {
+  meter_.hear(node, facts, new_session);
+  if (new_session) pack_audit_.tell_kept(node);
+}
+
+std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& query) {
+  if (!checked_ && !trouble_.ok()) return trouble_;
+  // The gap may have held the version's entry.
+  if (log_repair_.has_gap()) return Status{Errc::unavailable, "the archive's log has a gap"};
+  return pack_audit_.outcome(query);
 }
 
 void DrainPlan::drain_data(bool repairing) {
   const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
+  std::erase_if(*begun_, settled);
   std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
 
   // A large version starts when the one before nears its end, but is held while that one fills the archive's
@@ -71,7 +92,8 @@ void DrainPlan::drain_data(bool repairing) {
       if (is_small) continue;
       lane.bytes += record.totals.stored_bytes;
       const bool well = spread.trouble().ok();
-      lane.open &= !held_.contains(txn) && (!well || spread.mostly_done() || meter_.nearly_sent(lane.bytes));
+      const bool ending = spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes));
+      lane.open &= !held_.contains(txn) && (!well || ending);
       lane.holds |= well && meter_.link_is_full();
     }
   }
@@ -79,10 +101,35 @@ void DrainPlan::drain_data(bool repairing) {
 
 void DrainPlan::start_draining(const Record& record, bool held) {
   if (held) held_.insert(record.txn);
-  draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(),
-                        [this, txn = record.txn](const Portion& portion) {
-                          return DrainTask{{portion.root}, portion.part, portion.parts, held_.contains(txn)};
-                        });
+  const auto make =
+      [this, txn = record.txn, fresh = begun_->insert(record.txn).second,
+       tried = std::set<std::pair<std::uint32_t, std::uint32_t>>()](const Portion& portion) mutable {
+        const bool first_try = fresh && tried.emplace(portion.stretch.number, portion.part).second;
+        return DrainTask{{.root = portion.root, .stretch = portion.stretch},
+                         portion.part,
+                         portion.parts,
+                         held_.contains(txn),
+                         first_try};
+      };
+  draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
+}
+
+// The check runs beside the version's own uploads, once all before it in its run are in the archive.
+void DrainPlan::check_borrowed() {
+  unchecked_.clear();
+  std::set<std::string_view> held_up;
+  std::size_t left = draining_.size() + drained_.size();
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+    if (left == 0) break;
+    const Record& record = state_.ledger.at(txn);
+    const bool drained = drained_.contains(txn);
+    if (drained || draining_.contains(txn)) {
+      --left;
+      const bool checked = !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
+      if (drained && !checked) unchecked_.insert(txn);
+    }
+    if (!drained) held_up.insert(record.run);
+  }
 }
 
 void DrainPlan::start_publishing() {
@@ -95,36 +142,38 @@ void DrainPlan::start_publishing() {
   std::set<std::string_view> held_up;
   std::size_t seen = 0;
   for (const auto& [order, txn] : ledger.unpersisted()) {
-    if (seen == drained_.size() || published_.size() == most_published) break;
+    if (archive_failed_ || seen == drained_.size() || published_.size() == most_published) break;
     const Record& record = ledger.at(txn);
     seen += drained_.count(txn);
-    if (!drained_.contains(txn)) held_up.insert(record.run);
+    if (!drained_.contains(txn) || unchecked_.contains(txn)) held_up.insert(record.run);
     if (held_up.contains(record.run)) continue;
     published_.emplace_back(record).state = State::persisted;
     published_.back().times.persisted = state_.wall;
     if (record.revision > 1) payload.marked_early.push_back(txn);
   }
   appending_ = !published_.empty() || log_repair_.wants_entry();
-  if (!appending_ && checked_) return;
+  if (!appending_ && checked_ && !archive_failed_) return;
   for (Record& record : published_) record.published = record.revision;
   payload.records = published_;
   log_repair_.fill(payload);
   publishing_ = state_.tasks.start(
       PublishTask{state_.settings.incarnation, ledger.cluster().log_position, std::move(payload), appending_},
-      trouble_.ok() ? std::optional(state_.settings.self) : std::nullopt);
+      trouble_.ok() ? std::optional(state_.settings.self) : reached_log_);
 }
 
 void DrainPlan::finish_publishing(const TaskResult& result) {
-  trouble_ = result.status;
+  // To read the log does not end the trouble of a version that could not enter it.
+  if (!result.status.ok() || !archive_failed_ || drained_.empty()) trouble_ = result.status;
+  archive_failed_ |= !result.status.ok() && !result.abandoned;
   if (!result.status.ok()) {
     publish_at_ = state_.now + timing::task_retry;
     return;
   }
-  if (result.superseded) return halt(std::string(superseded_message));
+  if (result.superseded) return state_.set_halted(std::string(superseded_message));
   for (const Record& met : result.met) {
     const Record* known = state_.ledger.find(met.txn);
     if (known == nullptr || known->revision < met.revision) {
-      return halt(
+      return state_.set_halted(
           fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
     }
   }
@@ -136,6 +185,12 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   };
   if (result.unfinished) return pass_entries();
   checked_ = true;
+  // While the log was away, packs may have gone to another archive, or been purged. So every version is
+  // drained again before it is published, which uploads only what is missing.
+  if (std::exchange(archive_failed_, false)) {
+    drained_.clear();
+    draining_.clear();
+  }
   for (const Record& sent : published_) {
     Record record = state_.ledger.at(sent.txn);
     if (record.state == State::committed) {
@@ -148,12 +203,6 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   }
   pass_entries();
   if (appending_) log_repair_.appended();
-}
-
-void DrainPlan::halt(std::string reason) {
-  ClusterRecord cluster = state_.ledger.cluster();
-  cluster.halted = std::move(reason);
-  state_.ledger.save(cluster);
 }
 
 DrainPace DrainPlan::pace() const {
@@ -176,6 +225,7 @@ void DrainPlan::describe(Health& health) const {
   health.drain_backlog_bytes = state_.ledger.unpersisted_totals().stored_bytes;
   if (!trouble_.ok()) health.problems.push_back("the archive's log cannot be reached: " + trouble_.message);
   log_repair_.describe(health);
+  pack_audit_.describe(health);
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {
       health.problems.push_back(

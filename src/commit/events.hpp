@@ -20,6 +20,10 @@ struct Repaired {
   std::optional<std::uint32_t> spare_nodes;
   std::string trouble;
 };
+/// The archive was found to lack some of a version, or a mend has ended.
+struct LossChanged {
+  Record record;
+};
 struct NodeSeen {
   NodeId node = 0;
   bool up = false;
@@ -27,6 +31,7 @@ struct NodeSeen {
 
 }  // namespace event
 
-using Event = std::variant<event::Changed, event::Blocked, event::Repaired, event::NodeSeen>;
+using Event =
+    std::variant<event::Changed, event::Blocked, event::Repaired, event::LossChanged, event::NodeSeen>;
 
 }  // namespace cairn::commit

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "commit/groups.hpp"
+#include "commit/survivors.hpp"
 
 namespace cairn::commit {
 
@@ -19,6 +20,12 @@ void Remains::skip(std::uint64_t next) {
   // The first entry records nothing.
   const std::uint64_t first = std::max<std::uint64_t>(std::exchange(log_position, next), 1);
   if (first < next) gap = Gap{first, next, archived.size()};
+}
+
+void Remains::allow_for(const Survivors& survivors) {
+  // A lost end of the log becomes a gap, which the new catalog then mends.
+  log_position = std::max(log_position, survivors.log_position);
+  if (gap && gap->next <= survivors.log_position) gap.reset();
 }
 
 void Remains::take(Incarnation incarnation, std::string_view payload, std::uint64_t founding,
@@ -75,45 +82,87 @@ void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
   }
 }
 
+// An entry in the log does not show that an incarnation served: its founding may have been cut short.
+Incarnation last_to_serve(const Remains& remains, const Survivors& survivors) {
+  Incarnation served = 0;
+  for (const auto* records : {&remains.archived, &survivors.versions}) {
+    for (const Record& record : *records) served = std::max(served, incarnation_of(record.txn));
+  }
+  for (const Testimony& testimony : remains.testimonies) served = std::max(served, testimony.incarnation);
+  return std::min(served, remains.last_incarnation);
+}
+
+// Adds what the survivor knows beyond the log's record of the same attempt.
+void amend(Record& logged, const Record& survivor) {
+  if (survivor.revision == logged.revision) logged.swept |= survivor.swept;
+  if (survivor.revision <= logged.revision) return;
+  const Record before = std::exchange(logged, survivor);
+  logged.published = std::max(survivor.published, before.revision);
+  // A prune that is not carried over has cleared them.
+  if (survivor.readable()) logged.attributes = before.attributes;
+  if (survivor.state != State::committed) return;
+  logged.state = before.state;
+  logged.ending = before.ending;
+  logged.times = before.times;
+}
+
 }  // namespace
 
 void restore_versions(Ledger& ledger, const Remains& remains) {
   std::map<TxnId, Record> latest;
-  std::map<std::pair<std::string, VersionId>, TxnId> by_id;
+  std::vector<TxnId> first_seen;
   const auto take = [&](const Record& record) {
     const auto [known, fresh] = latest.try_emplace(record.txn, record);
-    TxnId& holder = by_id.try_emplace({record.run, record.version}, record.txn).first->second;
-    // A copy may show a lost attempt for the first time after the one that replaced it.
-    if (fresh && (record.state != State::lost || latest.at(holder).state == State::lost)) holder = record.txn;
+    if (fresh) first_seen.push_back(record.txn);
     if (record.revision > known->second.revision) known->second = record;
   };
   for (const Record& record : remains.archived) take(record);
+  // What an earlier incarnation had yet to publish was either taken over by the last one that served, or
+  // given up.
+  const Survivors& survivors = ledger.survivors();
+  const Incarnation served = last_to_serve(remains, survivors);
+  const bool current = survivors.incarnation >= served;
+  for (const Record& record : survivors.versions) {
+    if (const auto logged = latest.find(record.txn); logged != latest.end()) {
+      if (current || record.published >= record.revision) amend(logged->second, record);
+    } else if (record.state != State::committed && (current || record.published > 0)) {
+      take(record);
+    }
+  }
   if (remains.gap) allow_for_gap(remains, latest);
 
-  // What an earlier incarnation committed was either taken over by the last one that served, or given up.
-  // An entry in the log does not show that one served: its founding may have been cut short.
-  std::set<TxnId> archived;
-  Incarnation served = 0;
-  for (const auto& [txn, record] : latest) {
-    archived.insert(txn);
-    served = std::max(served, incarnation_of(txn));
-  }
-  for (const Testimony& testimony : remains.testimonies) served = std::max(served, testimony.incarnation);
-  served = std::min(served, remains.last_incarnation);
   // Each incarnation numbers the commits afresh.
   std::multimap<std::pair<Incarnation, std::uint64_t>, const Record*> attested;
-  for (const auto& [incarnation, record] : remains.testimonies) {
-    if ((incarnation >= served || has_adopted(remains, served, record.txn)) && !archived.contains(record.txn))
+  const auto attest = [&](Incarnation incarnation, const Record& record) {
+    if ((incarnation >= served || has_adopted(remains, served, record.txn)) && !latest.contains(record.txn))
       attested.emplace(std::pair(incarnation, record.order), &record);
+  };
+  for (const auto& [incarnation, record] : remains.testimonies) attest(incarnation, record);
+  // A survivor may be of a write that was never acknowledged, and was then made again with another index.
+  std::map<TxnId, std::uint32_t> noted;
+  for (const auto& [order, record] : attested)
+    noted[record->txn] = std::max(noted[record->txn], record->revision);
+  for (const Record& record : survivors.versions) {
+    if (record.revision > noted[record.txn]) attest(survivors.incarnation, record);
   }
   for (const auto& [order, record] : attested) {
-    const auto rival = by_id.find({record->run, record->version});
-    const bool written_again = rival != by_id.end() && archived.contains(rival->second) &&
-                               latest[rival->second].state != State::lost;
     // A run is persisted in order, so this one's entry was in the gap, and the testimony is out of date.
     const bool passed = remains.gap && remains.gap->known_from.contains(record->run) &&
                         remains.gap->may_hide(record->run, record->version);
-    if (!written_again && !passed) take(*record);
+    if (!passed) take(*record);
+  }
+
+  // An ID is written again only by a catalog that has lost or forgotten its holder. A mended log repeats
+  // records in any order, so their places decide only where nothing else does.
+  const auto claim = [&](TxnId txn) {
+    const Record& record = latest.at(txn);
+    return std::tuple(record.state != State::lost, incarnation_of(txn), record.state != State::committed,
+                      record.readable());
+  };
+  std::map<std::pair<std::string, VersionId>, TxnId> by_id;
+  for (const TxnId txn : first_seen) {
+    TxnId& holder = by_id.try_emplace({latest.at(txn).run, latest.at(txn).version}, txn).first->second;
+    if (claim(txn) >= claim(holder)) holder = txn;
   }
 
   for (const auto& [id, txn] : by_id) {
@@ -142,11 +191,13 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   restore_versions(ledger, remains);
+  allow_for_lag(ledger);
   ledger.save(members);
   ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
   ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
                             std::string(remains.superseded ? superseded_message : ""), remains.log_start,
                             remains.gap ? remains.gap->describe() : ""});
+  ledger.save(Survivors{});
 }
 
 }  // namespace cairn::commit

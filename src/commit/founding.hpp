@@ -32,14 +32,17 @@ struct Remains {
 
   /// The entries before this position, and after those taken in, are gone.
   void skip(std::uint64_t next);
+  /// Call it at the log's end. The survivors make up for a gap that their catalog had passed.
+  void allow_for(const Survivors& survivors);
   /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
   /// Corrupt, or Refused for a newer format, and then changes nothing.
   void take(Incarnation incarnation, std::string_view payload, std::uint64_t founding = 0,
             Incarnation own = std::numeric_limits<Incarnation>::max());
 };
 
-/// Saves the versions that are proved to have committed. It may be repeated after a crash. A version that a
-/// gap may have marked, or hidden a newer one than, gets the safe marks.
+/// Saves the versions that the log, the notes or the ledger's survivors prove to have committed. It may be
+/// repeated after a crash. A version that a gap may have marked, or hidden a newer one than, gets the safe
+/// marks.
 void restore_versions(Ledger& ledger, const Remains& remains);
 
 /// The next entry that the new catalog must append before it serves, if there is one. These name the

@@ -12,6 +12,9 @@ namespace cairn::commit {
 class HoldingSet {
  public:
   void add(const Holding& holding);
+  void add(const std::vector<Holding>& holdings) {
+    for (const Holding& holding : holdings) add(holding);
+  }
   std::vector<Holding> joined() const;
 
  private:

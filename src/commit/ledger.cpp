@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
+#include "commit/run_names.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -13,11 +14,14 @@ constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
 constexpr std::string_view peeks_prefix = "peeks/";
+constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view grant_prefix = "grant/";
-constexpr std::string_view cluster_key = "cluster";
+constexpr std::string_view survivors_prefix = "survivors/";
 constexpr std::string_view groups_key = "groups";
 constexpr std::string_view members_key = "members";
+
+constexpr std::size_t survivor_page_bytes = 256 * KiB;
 
 using Fence = std::pair<std::string, std::string>;
 
@@ -48,12 +52,20 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
     } else if (key.starts_with(peeks_prefix)) {
       runs_[key.substr(peeks_prefix.size())].peeks = decode_stored<std::vector<Peek>>(value);
+    } else if (key.starts_with(starts_prefix)) {
+      runs_[key.substr(starts_prefix.size())].starts = decode_stored<std::vector<Start>>(value);
     } else if (key.starts_with(fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
     } else if (key.starts_with(grant_prefix)) {
       const auto grant = decode_stored<Grant>(value);
       grants_[grant.id] = grant;
+    } else if (key.starts_with(survivors_prefix)) {
+      auto page = decode_stored<Survivors>(value);
+      for (Record& record : page.versions) check(survivors_.versions.emplace_back(std::move(record)));
+      page.versions = std::move(survivors_.versions);
+      survivors_ = std::move(page);
+      ++survivor_pages_;
     } else if (key == cluster_key) {
       cluster_ = decode_stored<ClusterRecord>(value);
     } else if (key == groups_key) {
@@ -99,6 +111,7 @@ void Ledger::index(const Record& record) {
   Run& run = runs_[record.run];
   const auto [place, fresh] = records_.try_emplace(record.txn);
   if (fresh) {
+    if (run.attempts.empty()) spellings_.emplace(folded_name(record.run), record.run);
     run.attempts[record.version].push_back(record.txn);
     if (record.base) run.heirs.emplace(record.base->txn, record.txn);
     if (record.base && !records_.contains(record.base->txn) &&
@@ -115,6 +128,8 @@ void Ledger::index(const Record& record) {
     }
     unpublished_.erase(old.txn);
     unswept_.erase(old.txn);
+    if (old.loss) losses_.erase(old.order);
+    at_risk_.erase(old.txn);
   }
   revisions_ = revisions_ - std::max(place->second.revision, 1U) + std::max(record.revision, 1U);
   if (record.revision > 0) last_commit_ = std::max(last_commit_, {record.order, record.txn});
@@ -129,6 +144,10 @@ void Ledger::index(const Record& record) {
   }
   if (record.state == State::open) run.open[record.version] = record.txn;
   if (record.readable()) run.readable[record.version] = record.txn;
+  if (record.readable() && record.loss) {
+    losses_[record.order] = record.txn;
+    if (record.loss->outlook != ArchiveLoss::Outlook::unreadable) at_risk_.insert(record.txn);
+  }
   if (record.state == State::committed) {
     unpersisted_[record.order] = record.txn;
     unpersisted_totals_.footprint += record.totals.footprint;
@@ -172,6 +191,11 @@ void Ledger::save(const std::string& run, const std::vector<Peek>& peeks) {
   runs_[run].peeks = peeks;
 }
 
+void Ledger::save(const std::string& run, const std::vector<Start>& starts) {
+  changes_.push_back({std::string(starts_prefix) + run, encode_stored(starts)});
+  runs_[run].starts = starts;
+}
+
 void Ledger::save(const Grant& grant) {
   changes_.push_back(
       {fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(grant.id)), encode_stored(grant)});
@@ -191,6 +215,20 @@ void Ledger::save(const std::vector<Group>& groups) {
 void Ledger::save(const Membership& members) {
   changes_.push_back({std::string(members_key), encode_stored(members)});
   members_ = members;
+}
+
+void Ledger::save(Survivors survivors) {
+  const auto key = [](std::uint64_t page) { return fmt::format("{}{:016x}", survivors_prefix, page); };
+  while (survivor_pages_ > 0) changes_.push_back({key(--survivor_pages_)});
+  survivors_ = std::move(survivors);
+  if (survivors_.incarnation == 0) return;
+  auto next = survivors_.versions.begin();
+  while (survivor_pages_ == 0 || next != survivors_.versions.end()) {
+    Survivors page{survivors_.incarnation, survivors_.log_position, survivors_.behind};
+    for (std::size_t bytes = 0; next != survivors_.versions.end() && bytes < survivor_page_bytes; ++next)
+      bytes += encode_stored(page.versions.emplace_back(*next)).size();
+    changes_.push_back({key(survivor_pages_++), encode_stored(page)});
+  }
 }
 
 void Ledger::fence(const std::string& run, const std::string& job) {

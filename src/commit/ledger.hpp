@@ -11,6 +11,9 @@
 
 namespace cairn::commit {
 
+/// Of the ClusterRecord.
+constexpr std::string_view cluster_key = "cluster";
+
 class Ledger {
  public:
   struct Run {
@@ -25,7 +28,8 @@ class Ledger {
     /// borrows the packs of the versions up to it.
     std::optional<VersionId> unknown_base;
     Rule rule;
-    std::vector<Peek> peeks;  ///< Oldest first.
+    std::vector<Peek> peeks;    ///< Oldest first.
+    std::vector<Start> starts;  ///< Likewise.
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -37,6 +41,8 @@ class Ledger {
   /// An empty one if there is no such run.
   const Run& run(const std::string& name) const;
   const std::map<std::string, Run>& runs() const { return runs_; }
+  /// The names of the runs that have been written, by their folded names: see run_names.hpp.
+  const std::multimap<std::string, std::string>& spellings() const { return spellings_; }
   /// The job's attempt at a version, or its latest if none is given.
   const Record* find(const std::string& run, VersionId version, const std::string& job,
                      std::optional<std::uint32_t> attempt) const;
@@ -46,6 +52,10 @@ class Ledger {
   const Totals& unpersisted_totals() const { return unpersisted_totals_; }
   /// Persisted, lost or pruned versions with a change that the archive lacks.
   const std::set<TxnId>& unpublished() const { return unpublished_; }
+  /// Readable versions of which the archive has lost data, by commit order.
+  const std::map<std::uint64_t, TxnId>& losses() const { return losses_; }
+  /// Those of them that the buffer may still give.
+  const std::set<TxnId>& at_risk() const { return at_risk_; }
   /// Versions that are gone for good, whose bytes are still to be freed.
   const std::set<TxnId>& unswept() const { return unswept_; }
   /// The latest version to be swept, or for a ledger just loaded any that is.
@@ -59,16 +69,20 @@ class Ledger {
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
   const Membership& members() const { return members_; }
+  const Survivors& survivors() const { return survivors_; }
 
   std::uint64_t next_order() { return ++last_order_; }
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
   void save(const std::string& run, const Rule& rule);
   void save(const std::string& run, const std::vector<Peek>& peeks);
+  void save(const std::string& run, const std::vector<Start>& starts);
   void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void save(const Membership& members);
+  /// In the place of any others.
+  void save(Survivors survivors);
   void fence(const std::string& run, const std::string& job);
   /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
   /// new coordinator loads a few large values far faster than many small ones.
@@ -83,9 +97,12 @@ class Ledger {
 
   std::map<TxnId, Record> records_;
   std::map<std::string, Run> runs_;
+  std::multimap<std::string, std::string> spellings_;
   std::map<std::uint64_t, TxnId> unpersisted_;
   Totals unpersisted_totals_;
   std::set<TxnId> unpublished_;
+  std::map<std::uint64_t, TxnId> losses_;
+  std::set<TxnId> at_risk_;
   std::set<TxnId> unswept_;
   TxnId last_swept_ = TxnId::none;
   std::set<std::string> changed_runs_;
@@ -95,6 +112,8 @@ class Ledger {
   ClusterRecord cluster_;
   std::vector<Group> groups_;
   Membership members_;
+  Survivors survivors_;
+  std::uint64_t survivor_pages_ = 0;
   std::uint64_t last_order_ = 0;
   std::uint64_t revisions_ = 0;
   std::pair<std::uint64_t, TxnId> last_commit_{0, TxnId::none};  ///< With its order.

@@ -14,7 +14,6 @@ constexpr Millis mention_mending_for = 24h;
 
 constexpr std::size_t copy_bytes_per_entry = 256 * KiB;
 constexpr std::size_t most_unswept = 1024;
-constexpr std::size_t versions_per_audit = 16;
 
 }  // namespace
 
@@ -23,31 +22,8 @@ void LogRepair::advance() {
   renew_ |= state_.now - appended_at_ >= longest_idle;
   if (audit_ || wants_entry() || state_.now < audit_at_) return;
   const ClusterRecord& cluster = state_.ledger.cluster();
-  audit_ = state_.tasks.start(
-      AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position, sample_packs()});
-}
-
-// The pack that has a version's root stands for its others. A purge by age takes the oldest first, and a
-// restart needs the newest, so those two do not wait for their turn.
-std::vector<format::PackId> LogRepair::sample_packs() {
-  const Ledger& ledger = state_.ledger;
-  auto persisted = ledger.records() | std::views::values |
-                   std::views::filter([](const Record& record) { return record.state == State::persisted; });
-  sampled_.clear();
-  if (persisted.empty()) return {};
-  const auto [oldest, newest] = std::ranges::minmax_element(persisted, {}, &Record::order);
-  sampled_ = {(*oldest).txn, (*newest).txn};
-  const TxnId after = std::exchange(sampled_up_to_, TxnId::none);
-  for (const Record& record : persisted) {
-    if (record.txn > after) sampled_.insert(record.txn);
-    if (sampled_.size() < versions_per_audit) continue;
-    sampled_up_to_ = record.txn;
-    break;
-  }
-  std::vector<format::PackId> packs;
-  packs.reserve(sampled_.size());
-  for (const TxnId txn : sampled_) packs.push_back(ledger.at(txn).root.segment.id.pack);
-  return packs;
+  audit_ =
+      state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
 }
 
 void LogRepair::collect(const TaskResult& audit) {
@@ -57,10 +33,7 @@ void LogRepair::collect(const TaskResult& audit) {
   if (audit.status.code == Errc::unavailable) audit_at_ = state_.now + shortest_rest;
   // An append sets the head right, or else shows what is wrong.
   renew_ |= audit.lacks_head || (!audit.status.ok() && audit.status.code != Errc::unavailable);
-  if (audit.status.ok()) {
-    for (const TxnId txn : sampled_) purged_.erase(txn);
-    purged_.insert(audit.found.begin(), audit.found.end());
-  }
+  if (audit.status.ok()) exposure_ = audit.exposure;
   if (!audit.gap) return;
   gap_ = Gap{.position = *audit.gap, .copy_start = cluster.log_position};
 }
@@ -110,14 +83,7 @@ void LogRepair::describe(Health& health) const {
         "of "
         "old versions too, which `cairn verify` shows");
   }
-  auto kept = purged_ | std::views::transform([this](TxnId txn) { return &state_.ledger.at(txn); }) |
-              std::views::filter(&Record::readable);
-  if (kept.empty()) return;
-  const auto others = std::ranges::distance(kept) - 1;
-  health.problems.push_back(fmt::format(
-      "the archive has lost data of {}{}; `cairn verify` shows what is gone, and a prune removes a version",
-      name_of(*std::ranges::max(kept, {}, &Record::order)),
-      others > 0 ? fmt::format(", and of at least {} more", others) : ""));
+  if (!exposure_.empty()) health.problems.push_back(exposure_);
 }
 
 }  // namespace cairn::commit

@@ -1,5 +1,5 @@
 // Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
-// appended again, so that nothing before that copy is needed. It also looks for versions whose data is gone.
+// appended again, so that nothing before that copy is needed.
 #pragma once
 
 #include "commit/state.hpp"
@@ -14,6 +14,7 @@ class LogRepair {
   void advance();
   /// Whether an entry should be appended even if no version has changed.
   bool wants_entry() const { return renew_ || gap_; }
+  bool has_gap() const { return gap_.has_value(); }
   /// Adds what the next entry must repeat of earlier ones.
   void fill(LogPayload& payload);
   /// The entry that was last filled is in the log.
@@ -22,7 +23,6 @@ class LogRepair {
 
  private:
   void collect(const TaskResult& audit);
-  std::vector<format::PackId> sample_packs();
   void copy_records(LogPayload& payload);
 
   struct Gap {
@@ -35,9 +35,7 @@ class LogRepair {
   CoordinatorState& state_;
   TaskBoard::Handle audit_;
   Millis audit_at_{0};
-  std::set<TxnId> sampled_;            ///< By the audit under way.
-  TxnId sampled_up_to_ = TxnId::none;  ///< The versions take turns.
-  std::set<TxnId> purged_;
+  std::string exposure_;
   bool renew_ = false;
   Millis appended_at_{0};
   std::optional<Gap> gap_;

@@ -2,8 +2,11 @@
 #pragma once
 
 #include "base/clock.hpp"
+#include "base/credential.hpp"
 #include "commit/cluster_map.hpp"
 #include "commit/high_water.hpp"
+#include "commit/rank_bits.hpp"
+#include "format/index.hpp"
 
 namespace cairn::commit {
 
@@ -30,7 +33,7 @@ struct Holding {
 struct Receipt {
   Totals totals;
   std::uint64_t index_entries = 0;
-  std::vector<Holding> holdings;
+  std::vector<Holding> holdings;  ///< They stay at its home, and reach the coordinator with the index.
 };
 
 struct Writing {
@@ -49,6 +52,14 @@ struct Writing {
   std::optional<Status> abort;
 };
 
+/// What a save with a step, under an ID from the store, tells of its place in the run's history.
+struct NextStep {
+  std::int64_t step = 0;
+  History history = History::check;
+  std::optional<VersionId> opened;  ///< The highest version that its Store has opened.
+  VersionId begun = 0;              ///< The highest that this rank has begun.
+};
+
 /// A party's whole state, so the newest one replaces all before it.
 struct Report {
   PartyId party = 0;
@@ -57,9 +68,12 @@ struct Report {
   std::string job;
   std::string host;
   bool take_over = false;
-  std::optional<Writing> writing;  ///< Empty for a claim.
-  bool gone = false;               ///< It left, its connection closed, or its lease lapsed.
-  bool admitted = false;           ///< Some coordinator has admitted it, so it is no new launch.
+  std::optional<Writing> writing;             ///< Empty for a claim.
+  bool gone = false;                          ///< It left, its connection closed, or its lease lapsed.
+  bool admitted = false;                      ///< Some coordinator has admitted it, so it is no new launch.
+  std::string origin;                         ///< See Record.
+  std::optional<NextStep> next_step;          ///< A claim has that of the save that it is made for.
+  CredentialId caller = CredentialId::owner;  ///< The home sets it for an issued credential.
 };
 
 struct Verdict {
@@ -112,17 +126,15 @@ struct BuildTask {
   std::uint32_t nonces = 0;              ///< The first of a block that no other build has.
 };
 
-/// One node's share of a version's packs, or for a repair, of its segments.
+/// One task's share of a version's packs, or for a repair, of its segments. A small table is read whole and
+/// dealt into parts. A large one is cut into stretches, and the task reads only its own.
 struct Portion {
   format::FrameRef root;
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
+  format::Stretch stretch;
 
   bool covers(const format::PackId& pack) const { return format::hash_of(pack) % parts == part; }
-  /// By its place in the table. Each round starts at another part, so as not to keep step with placement.
-  bool covers_segment(std::uint64_t place) const {
-    return (place % parts + mix(place / parts) % parts) % parts == part;
-  }
 };
 
 struct RepairTask {
@@ -137,8 +149,9 @@ struct DrainTask {
   Portion portion;
   std::uint32_t share = 0;
   std::uint32_t shares = 1;
-  /// It gathers its first packs, but leaves the link to older versions until it is released.
+  /// It finds its packs, but leaves the link to older versions until it is released.
   bool held = false;
+  bool first_try = false;  ///< None of its packs can be in the archive, so it need not look.
 };
 
 /// Appends the records to the archive's log, at or after `position`.
@@ -154,7 +167,35 @@ struct AuditTask {
   Incarnation incarnation = 0;
   std::uint64_t start = 0;
   std::uint64_t end = 0;
-  std::vector<format::PackId> packs;  ///< These should be in the archive too.
+};
+
+/// Looks in the archive for a portion of the packs that a version needs, its own and those that it borrows.
+struct CheckTask {
+  enum class Scope : std::uint8_t {
+    whole,
+    borrowed,
+    sample,  ///< Also the suspects, and one pack of each version that it borrows from.
+  };
+
+  Portion portion;
+  Scope scope = Scope::whole;
+  bool mends = false;                 ///< It uploads those that are lacking, if the buffer has them.
+  bool reads = false;                 ///< It checks their checksums, and not only their sizes.
+  std::set<format::PackId> suspects;  ///< These are read in any case.
+};
+
+struct PackFindings {
+  std::vector<format::PackId> lacking;  ///< Only one of those that each version wrote.
+  bool corrupt = false;                 ///< One had the right size and wrong bytes.
+  bool unreadable = false;              ///< From a mend: a segment that is needed is in neither tier.
+  std::uint64_t requests = 0;           ///< That the check made of the archive.
+
+  void add(const PackFindings& other) {
+    lacking.insert(lacking.end(), other.lacking.begin(), other.lacking.end());
+    corrupt |= other.corrupt;
+    unreadable |= other.unreadable;
+    requests += other.requests;
+  }
 };
 
 /// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
@@ -172,21 +213,24 @@ struct SweepTask {
 };
 
 using TaskId = std::uint64_t;
-using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask>;
+using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask, CheckTask>;
 
 struct TaskResult {
   /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.
   Status status;
-  std::vector<Holding> holdings;     ///< Build and repair.
+  std::vector<Holding> holdings;     ///< Repair; build: the index's and the writers'.
   format::FrameRef root;             ///< Build.
   Totals totals;                     ///< Build.
   std::uint64_t position = 0;        ///< Publish: the first free one.
   std::vector<Record> met;           ///< Publish: from entries that it had to pass.
   bool superseded = false;           ///< Publish: another cluster has taken the archive.
-  std::vector<TxnId> found;          ///< A sweep's `find`: in order. Audit: those of the missing packs.
+  std::vector<TxnId> found;          ///< A sweep's `find`: in order.
   std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
   bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
   bool unfinished = false;  ///< Publish: it appended nothing, and has more to pass from `position` on.
+  PackFindings packs;       ///< Check.
+  std::string exposure;     ///< Audit: see Archive::exposure.
+  bool abandoned = false;   ///< Its node went out of touch, so the failure says nothing about the work.
 };
 
 struct Announce {
@@ -195,10 +239,18 @@ struct Announce {
   NodeId coordinator = 0;
 };
 
+/// A revision of a committed version, of which a node has a note.
+struct Noted {
+  Incarnation incarnation = 0;  ///< Of the coordinator that said so.
+  TxnId txn = TxnId::none;
+  std::uint32_t revision = 0;
+  std::string name;
+};
+
 struct NodeFacts {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t pinned_bytes = 0;
-  std::uint64_t damage = 0;  ///< Changes when shards are found bad.
+  std::uint64_t damage = 0;  ///< Changes when shards are found bad that may be unpersisted.
   bool disk_failed = false;
   std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict. A long list comes in turns.
   std::string host;              ///< With the rack, as its own configuration has it.
@@ -208,8 +260,12 @@ struct NodeFacts {
   std::uint64_t archived_bytes = 0;   ///< Of uploads that the archive has confirmed.
   std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
   std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
-  bool out_of_space = false;  ///< Its file systems refuse shards that its capacity has room for.
+  bool out_of_space = false;           ///< Its file systems refuse shards that its capacity has room for.
+  std::vector<Noted> noted;            ///< In the first batch of a session; see notes_to_check.
+  std::uint64_t committed_damage = 0;  ///< The part of `damage` that it knows to be of committed versions.
 
+  /// Changes when shards are found bad that may be an open version's.
+  std::uint64_t open_damage() const { return damage - committed_damage; }
   /// What it will have pinned when repair is done.
   std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }
 };
@@ -224,7 +280,7 @@ struct SessionMark {
 
 /// What a node keeps of an open version for the next coordinator, or an addition to that. See Attendance.
 struct OpenCopy {
-  std::set<std::uint32_t> ranks;  ///< That some coordinator has admitted.
+  RankBits ranks;  ///< That some coordinator has admitted.
   /// The most bytes of its shards that each node has reported. Only one who knows them all gives them.
   std::optional<std::map<NodeId, std::uint64_t>> most_bytes;
 
@@ -243,6 +299,7 @@ struct Batch {
   std::uint64_t rulings = 0;         ///< How many it has heard in this session.
   std::map<TxnId, OpenCopy> copies;  ///< In the first batch of a session: all that it keeps.
   bool more = false;                 ///< It has filled the node's SendWindow, so the rest waits for a ruling.
+  std::uint64_t groups = 0;          ///< As in the stamp of its map.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -276,6 +333,8 @@ struct Ruling {
   std::uint64_t batches = 0;         ///< How many it has heard in this session.
   bool more = false;    ///< It has filled the coordinator's SendWindow, so the rest waits for a batch.
   bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
+  /// All the transactions that it may not evict, whatever their fates, as the archive has lost their packs.
+  std::optional<std::vector<TxnId>> kept;
 };
 
 }  // namespace cairn::commit

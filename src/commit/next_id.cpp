@@ -24,14 +24,32 @@ bool surely_another(const Record& record, const query::NextId& query) {
          (record.step && query.step && record.step != query.step);
 }
 
+// A rank begins its steps in order, so a version whose step one rank has passed can never be whole. Waiting
+// out its deadline would leave the ranks apart for the next one too.
+void end_skipped_step(OpenVersions& versions, const Record& other, const query::NextId& query) {
+  if (other.state != State::open || query.ranks == 1 || other.ranks != query.ranks ||
+      other.attempt != query.attempt || !other.step || !query.step || !query.rising)
+    return;
+  const RankSet& ranks = versions.all().at(other.txn).ranks;
+  if (ranks.arrived() == 0 || ranks.find(query.rank) != nullptr) return;
+  if (*other.step > *query.step) {
+    fail(Errc::aborted, "step {} of run {} was not saved: rank {} skipped it, and is at step {}", *query.step,
+         quote(query.run), ranks.present().front().first, *other.step);
+  }
+  versions.abort(
+      other.txn, Errc::aborted,
+      fmt::format("rank {} skipped step {}, and is at step {}", query.rank, *other.step, *query.step));
+}
+
 }  // namespace
 
-VersionId next_id(const Ledger& ledger, const query::NextId& query) {
+VersionId next_id(const Ledger& ledger, OpenVersions& versions, const query::NextId& query) {
   check_owner(ledger, query.run, query.job);
   VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);
     if (tried == nullptr || !surely_another(*tried, query)) return id;
+    end_skipped_step(versions, *tried, query);
   }
   fail(Errc::refused, "run {} has used the highest ID; go on in a new run", quote(query.run));
 }

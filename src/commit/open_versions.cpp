@@ -15,7 +15,7 @@ std::string base_name(std::optional<VersionId> base) {
 
 void note_times(OpenVersion& version, const Report& report, Millis wall) {
   VersionTimes& times = version.record.times;
-  if (times.arrived == 0ms && version.ranks.present().size() == version.record.ranks) times.arrived = wall;
+  if (times.arrived == 0ms && version.ranks.arrived() == version.record.ranks) times.arrived = wall;
   if (times.last_rank || !version.ranks.all_finished()) return;
   times.finished = wall;
   times.last_rank = report.writing->rank;
@@ -56,7 +56,8 @@ TxnId OpenVersions::open(const Report& report) {
                 .ranks = writing.ranks,
                 .order = state_.ledger.next_order(),
                 .step = writing.options.step,
-                .nonce_blocks = 1};
+                .nonce_blocks = 1,
+                .origin = report.origin};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
   do {
@@ -77,15 +78,22 @@ void OpenVersions::update(Party& party, TxnId txn) {
   OpenVersion& version = versions_.at(txn);
   const Report& report = party.report;
   const Writing& writing = *report.writing;
-  const auto holder = version.ranks.present().find(writing.rank);
+  const RankSet::Rank* holder = version.ranks.find(writing.rank);
   std::optional<Status> ending = writing.abort;
-  if (holder != version.ranks.present().end() && holder->second.party != report.party) {
+  if (holder != nullptr && holder->party != report.party) {
     ending = failure(Errc::aborted, "two processes claimed rank {}, on {} and {}", writing.rank,
-                     quote(holder->second.host), quote(report.host));
+                     quote(holder->host), quote(report.host));
   }
   if (const auto base = version.record.base_id(); writing.options.base != base) {
     ending = failure(Errc::aborted, "it was opened on {}, but rank {} names {}", base_name(base),
                      writing.rank, base_name(writing.options.base));
+  }
+  if (const auto step = writing.options.step) {
+    if (!version.step) version.step = {*step, writing.rank};
+    if (const auto [first, rank] = *version.step; *step != first && !ending) {
+      ending = failure(Errc::aborted, "ranks {} and {} differ on the step: {} and {}", rank, writing.rank,
+                       first, *step);
+    }
   }
   for (const auto& [name, value] : writing.options.agreed) {
     const auto& [first, rank] = version.agreed.try_emplace(name, value, writing.rank).first->second;
@@ -105,13 +113,15 @@ void OpenVersions::update(Party& party, TxnId txn) {
   }
 
   state_.parties.admit(party, txn);
+  // Ranks that a launcher starts through ssh do not know their batch job.
+  if (version.record.origin.empty()) version.record.origin = report.origin;
   version.answered |= !party.told;
   const Millis deadline = version.options.deadline;
-  if (version.ranks.present().empty() || writing.rank == 0) version.options = writing.options;
+  if (version.ranks.arrived() == 0 || writing.rank == 0) version.options = writing.options;
   if (version.ranks.update(report, party.home)) version.build.reset();
   if (version.watched) note_times(version, report, state_.wall);
   if (version.options.deadline == deadline) return tell_room(version, writing.rank);
-  for (const auto& [number, rank] : version.ranks.present()) tell_room(version, number);
+  for (const auto& [number, rank] : version.ranks.by_arrival()) tell_room(version, number);
 }
 
 void OpenVersions::orphaned(const Party& party) {
@@ -139,7 +149,7 @@ void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
     }
     // The writers of an earlier term have had a lease's time to find this coordinator.
     const bool all_back = state_.now > state_.settings.lease;
-    if (version.ranks.present().empty()) {
+    if (version.ranks.arrived() == 0) {
       if (all_back) overdue.emplace_back(txn, "all its writers died or lost contact");
     } else if (const std::string missing = all_back ? version.ranks.missing() : ""; !missing.empty()) {
       overdue.emplace_back(txn, missing + " died or lost contact while the coordinator changed");
@@ -172,9 +182,10 @@ void OpenVersions::grant(OpenVersion& version, std::uint64_t& free) {
 }
 
 void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
-  const RankSet::Rank& rank = version.ranks.present().at(number);
+  const RankSet::Rank& rank = *version.ranks.find(number);
   Party* party = state_.parties.find(rank.party);
-  if (party == nullptr) return;
+  // A rank that has finished needs no word that its slack is gone.
+  if (party == nullptr || (rank.finished_at && party->told && party->told->allowed >= rank.room)) return;
   // A rank that waits gets no slack, or it would pass those before it in the line.
   const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
   state_.parties.tell(*party,
@@ -219,7 +230,7 @@ void OpenVersions::commit(TxnId txn) {
 
 void OpenVersions::close(TxnId txn) {
   const Verdict verdict = final_verdict(state_, state_.ledger.at(txn));
-  for (const auto& [number, rank] : versions_.at(txn).ranks.present()) {
+  for (const auto& [number, rank] : versions_.at(txn).ranks.by_arrival()) {
     if (Party* party = state_.parties.find(rank.party)) state_.parties.tell(*party, verdict);
   }
   versions_.erase(txn);

@@ -15,6 +15,7 @@ struct OpenVersion {
   WriteOptions options;
   /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
+  std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   bool blocked = false;
@@ -32,7 +33,7 @@ struct OpenVersion {
 
   TaskBoard::Handle build;
   Millis build_at{0};
-  std::set<Holding> holdings;
+  std::vector<Holding> holdings;
   std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
   bool surveyed = false;      ///< A repair has replaced the receipts' holdings.
   std::optional<Spread> repair;

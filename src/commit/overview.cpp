@@ -56,10 +56,11 @@ RunStatus status_of(const CoordinatorState& state, const std::string& name) {
       status.newest_committed = version;
       status.times = record.times;
     }
-    if (record.state == State::persisted) {
+    if (record.archived()) {
       status.newest_persisted = version;
       break;
     }
+    if (record.state == State::persisted) continue;
     ++status.unpersisted_versions;
     status.oldest_unpersisted = state.since(record.times.decided);
   }
@@ -103,6 +104,15 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
   activity.timeline = timeline_of(versions, std::move(runs), std::min(options.timeline, most_in_timeline));
 }
 
+// Only the nodes know how much they keep of what the archive has lost, and they hold writers back for it.
+Room with_kept(const CoordinatorState& state, Room room) {
+  if (state.ledger.at_risk().empty()) return room;
+  std::uint64_t pinned = 0;
+  for (const NodeId node : state.roster.writable_nodes()) pinned += state.roster.facts(node).pinned_bytes;
+  room.unpersisted = std::max(room.unpersisted, pinned - std::min(pinned, room.open));
+  return room;
+}
+
 }  // namespace
 
 Activity overview(const CoordinatorState& state, const OpenVersions& versions, const DrainPlan& drain,
@@ -110,7 +120,7 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
   const Visible shown = [&](const std::string& run) {
     return (options.run.empty() || run == options.run) && visible(run);
   };
-  const Room room = survey_room(state, versions);
+  const Room room = with_kept(state, survey_room(state, versions));
   const DrainPace pace = drain.pace();
   const std::uint64_t backlog = state.ledger.unpersisted_totals().stored_bytes;
   Activity activity{

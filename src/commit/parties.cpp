@@ -15,8 +15,8 @@ bool same_party(const Report& a, const Report& b) {
 }  // namespace
 
 Party* Parties::update(NodeId home, Report report, Millis now) {
-  const auto [place, fresh] = parties_.try_emplace(report.party);
-  Party& party = place->second;
+  const auto [slot, fresh] = parties_.find_or_add(report.party);
+  Party& party = *slot.value;
   if (!fresh && (!same_party(report, party.report) || report.serial < party.report.serial)) {
     roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
     return nullptr;
@@ -25,25 +25,23 @@ Party* Parties::update(NodeId home, Report report, Millis now) {
   if (!fresh && party.home != home)
     roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
   if (party.home != home || party.standing != Standing::present) party.told.reset();
-  if (fresh || party.home != home) {
-    by_home_[party.home].erase(report.party);
-    by_home_[home].insert(report.party);
-  }
-  party.home = home;
+  if (!fresh) --at_home_.at(party.home);
+  ++at_home_.at(home);
+  party.home = slot.home = home;
   party.report = std::move(report);
   set_standing(party, party.report.gone ? Standing::gone : Standing::present, now);
   return &party;
 }
 
-Party* Parties::find(PartyId id) {
-  const auto found = parties_.find(id);
-  return found == parties_.end() ? nullptr : &found->second;
-}
+Party* Parties::find(PartyId id) { return parties_.find(id); }
 
 std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
-  std::vector orphans(by_home_[home].begin(), by_home_[home].end());
+  std::vector<PartyId> orphans;
+  for (auto slot = parties_.slots().begin(); orphans.size() < at_home_.at(home); ++slot) {
+    if (slot->value && slot->home == home) orphans.push_back(slot->id);
+  }
   for (const PartyId id : orphans) {
-    Party& party = parties_.at(id);
+    Party& party = *find(id);
     if (party.standing == Standing::present) set_standing(party, Standing::orphaned, now);
   }
   return orphans;
@@ -55,7 +53,7 @@ std::vector<PartyId> Parties::take_lapsed(Millis now) {
     if (when <= now) lapsed.push_back(id);
   }
   for (const PartyId id : lapsed) {
-    set_standing(parties_.at(id), Standing::gone, now);
+    set_standing(*find(id), Standing::gone, now);
     lapses_.erase(id);
   }
   return lapsed;
@@ -74,7 +72,7 @@ std::size_t Parties::count(const std::string& run, const std::string& job, Stand
 void Parties::tell(Party& party, const Verdict& verdict) {
   if (party.told != verdict && party.standing != Standing::orphaned) {
     roster_.ruling(party.home).verdicts.emplace_back(party.report.party, verdict);
-    party.told = verdict;
+    if (!verdict.final()) party.told = verdict;
   }
   if (verdict.final()) forget(party);
 }
@@ -108,7 +106,7 @@ void Parties::forget(Party& party) {
   const PartyId id = party.report.party;
   tally(party, -1);
   lapses_.erase(id);
-  by_home_[party.home].erase(id);
+  --at_home_.at(party.home);
   parties_.erase(id);
 }
 

@@ -1,12 +1,9 @@
 // The writers and claims that the coordinator knows of, and where each was last seen.
 #pragma once
 
-#include <boost/container_hash/hash.hpp>
-
 #include <array>
-#include <set>
-#include <unordered_map>
 
+#include "commit/party_table.hpp"
 #include "commit/roster.hpp"
 
 namespace cairn::commit {
@@ -23,6 +20,7 @@ struct Party {
   Standing standing = Standing::present;
   Millis arrived{0};
   bool admitted = false;
+  bool unread = false;  ///< Its report came before the coordinator was serving.
   TxnId txn = TxnId::none;
   std::optional<Verdict> told;
 };
@@ -59,8 +57,9 @@ class Parties {
 
   Roster& roster_;
   Millis lease_;
-  std::unordered_map<PartyId, Party, boost::hash<PartyId>> parties_;
-  std::map<NodeId, std::set<PartyId>> by_home_;
+  PartyTable<Party> parties_;
+  std::vector<std::uint32_t> at_home_ =
+      std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
   std::map<PartyId, Millis> lapses_;
   std::map<std::pair<std::string, std::string>, Counts> jobs_;
 };

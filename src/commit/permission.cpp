@@ -16,11 +16,11 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
     if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
   };
   if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
-                      query::Peek>) {
+                      query::Peek, Started>) {
     grant.demand(Access::read, question.run);
   } else if constexpr (among<Question, Restart, Prune, SetRule, NextId>) {
     grant.demand(Access::write, question.run);
-  } else if constexpr (among<Question, ByTxn>) {
+  } else if constexpr (among<Question, ByTxn, CheckArchived>) {
     by_txn(Access::read, question.txn);
   } else if constexpr (among<Question, Abort, Mark>) {
     by_txn(Access::write, question.txn);
@@ -31,6 +31,8 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
   }
 }
 
+}  // namespace
+
 Grant grant_of(const Ledger& ledger, CredentialId caller) {
   if (caller <= CredentialId::owner) return Grant::unlimited(caller);
   const auto found = ledger.grants().find(caller);
@@ -38,8 +40,6 @@ Grant grant_of(const Ledger& ledger, CredentialId caller) {
   found->second.demand_valid(WallTime::min());
   return found->second;
 }
-
-}  // namespace
 
 Grant permit(const Ledger& ledger, CredentialId caller, const Query& query) {
   Grant grant = grant_of(ledger, caller);
@@ -57,7 +57,8 @@ Health redact(Health health, const Grant& caller) {
                .versions_awaiting_repair = health.versions_awaiting_repair,
                .activity = std::move(health.activity),
                .log = health.log,
-               .crowded = health.crowded};
+               .crowded = health.crowded,
+               .restart_points_lost = health.restart_points_lost};
   if (!health.problems.empty())
     shown.problems.emplace_back("the drain or repair has trouble, which a credential for all runs shows");
   // What a change waits for may be another's version.

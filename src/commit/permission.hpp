@@ -6,6 +6,8 @@
 
 namespace cairn::commit {
 
+/// Throws Refused if the credential is unknown or revoked.
+Grant grant_of(const Ledger& ledger, CredentialId caller);
 /// The caller's grant. Throws Refused unless it allows the query. A query that has not been classified is
 /// for administrators. Expiry is left to the node that was asked, which has a calendar.
 Grant permit(const Ledger& ledger, CredentialId caller, const Query& query);

@@ -23,6 +23,14 @@ struct Restart {
   std::string run;
   std::string job;
   std::uint32_t round = 0;
+  std::string origin;
+};
+
+/// A job has read a version by other means than Restart. See history.hpp.
+struct Started {
+  std::string run;
+  Start start;
+  bool restores = false;  ///< The job takes its state from it, and does not only look.
 };
 
 /// As Restart, for a job that need not own the run. See peeks.hpp.
@@ -30,8 +38,6 @@ struct Peek {
   std::string run;
   std::string job;
   std::uint32_t attempt = 0;
-  std::uint32_t rank = 0;
-  Uint128 call = 0;  ///< Random, and the same when the question is repeated.
 };
 
 /// See next_id.hpp.
@@ -42,6 +48,8 @@ struct NextId {
   std::uint32_t ranks = 0;
   std::optional<std::int64_t> step;
   VersionId after = 0;  ///< The highest that this rank has begun.
+  std::uint32_t rank = 0;
+  bool rising = false;  ///< The job's steps rise, so a rank that is at a later one has skipped the earlier.
 };
 
 /// Fails with NotFound or Lost unless the version is readable.
@@ -84,6 +92,13 @@ struct Mark {
 struct Lose {
   TxnId txn = TxnId::none;
   std::string reason;
+};
+/// Has the archive checked for all that a persisted version needs. It is repeated until `checked` is
+/// answered.
+struct CheckArchived {
+  TxnId txn = TxnId::none;
+  std::uint64_t call = 0;  ///< The same in each repeat.
+  bool reads = false;      ///< See CheckTask.
 };
 struct Health {
   StatusOptions lists{.runs = 0};
@@ -146,7 +161,7 @@ using Query =
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::Peek, query::NextId>;
+                 query::Peek, query::CheckArchived, query::NextId, query::Started>;
 
 struct LogHealth {
   std::uint64_t start = 0;  ///< The positions that a recovery needs.
@@ -166,6 +181,7 @@ struct Health {
   std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
   LogHealth log;
   bool crowded = false;  ///< An unpersisted version is not spread over today's failure domains.
+  std::uint64_t restart_points_lost = 0;  ///< Runs whose restart point the archive cannot give.
 };
 
 struct Answer {
@@ -180,6 +196,7 @@ struct Answer {
   std::vector<Grant> grants;
   std::optional<HighWater> high_water;  ///< Unless the cluster is halted, or lacks what the asker has seen.
   VersionId next_id = 0;
+  std::optional<Status> checked;  ///< How a CheckArchived ended. What it found is in the record.
 };
 
 /// Client to any node, which passes it to the coordinator.

@@ -37,9 +37,14 @@ std::string name_ranks(const Spans& spans) {
 
 bool RankSet::update(const Report& report, NodeId home) {
   const Writing& writing = *report.writing;
-  const auto [place, fresh] = ranks_.try_emplace(writing.rank, Rank{report.party, report.host});
-  Rank& rank = place->second;
-  if (fresh && missing_.erase(writing.rank) == 0) newcomers_.insert(writing.rank);
+  const bool fresh = find(writing.rank) == nullptr;
+  if (fresh) {
+    ranks_.emplace_back(writing.rank, Rank{report.party, report.host});
+    places_.resize(std::max<std::size_t>(places_.size(), writing.rank + 1));
+    places_[writing.rank] = ranks_.size();
+    admit(writing.rank);
+  }
+  Rank& rank = at(writing.rank);
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
@@ -60,33 +65,36 @@ bool RankSet::update(const Report& report, NodeId home) {
 }
 
 bool RankSet::unfinish(std::uint32_t number) {
-  Rank& rank = ranks_.at(number);
+  Rank& rank = at(number);
   if (!std::exchange(rank.finished_at, std::nullopt)) return false;
   --finished_;
   rank.progressed = clock_;
   return true;
 }
 
-void RankSet::expect(std::uint32_t rank) {
-  if (rank < size_ && !ranks_.contains(rank) && missing_.insert(rank).second) newcomers_.insert(rank);
+void RankSet::expect(const RankBits& ranks) {
+  ranks.without(admitted_).for_each([this](std::uint32_t rank) { admit(rank); });
+}
+
+void RankSet::admit(std::uint32_t rank) {
+  if (rank >= size_ || !admitted_.insert(rank)) return;
+  ++admitted_count_;
+  newcomers_.insert(rank);
 }
 
 std::string RankSet::missing() const {
+  if (admitted_count_ == arrived()) return "";
   Spans spans;
-  for (const std::uint32_t rank : missing_) append(spans, rank);
-  return spans.empty() ? "" : name_ranks(spans);
-}
-
-std::set<std::uint32_t> RankSet::admitted() const {
-  std::set numbers = missing_;
-  for (const auto& [number, rank] : ranks_) numbers.insert(numbers.end(), number);
-  return numbers;
+  admitted_.for_each([&](std::uint32_t rank) {
+    if (find(rank) == nullptr) append(spans, rank);
+  });
+  return name_ranks(spans);
 }
 
 std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
   std::vector<std::uint32_t> granted;
   for (; !wanting_.empty(); wanting_.erase(wanting_.begin())) {
-    Rank& rank = ranks_.at(*wanting_.begin());
+    Rank& rank = at(*wanting_.begin());
     const std::uint64_t more = rank.wanted - rank.room;
     if (more > free) break;
     free -= more;
@@ -109,7 +117,7 @@ std::string RankSet::overdue(Millis limit) const {
   Spans stalled;
   std::set<std::string> hosts;
   std::uint32_t next = 0;
-  for (const auto& [number, rank] : ranks_) {
+  for (const auto& [number, rank] : present()) {
     if (number > next) absent.emplace_back(next, number - 1);
     next = number + 1;
     if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, rank.progressed);

@@ -1,9 +1,12 @@
 // The ranks of one open version: who has come, what room each has, and who has finished.
 #pragma once
 
+#include <deque>
+#include <ranges>
 #include <set>
 
 #include "commit/messages.hpp"
+#include "commit/rank_bits.hpp"
 
 namespace cairn::commit {
 
@@ -21,23 +24,37 @@ class RankSet {
     Receipt receipt;
   };
 
+  using Numbered = std::pair<std::uint32_t, Rank>;
+
   explicit RankSet(std::uint32_t size) : size_(size) {}
 
-  const std::map<std::uint32_t, Rank>& present() const { return ranks_; }
+  /// Pairs of a number and its Rank, in rising order.
+  auto present() const {
+    return places_ | std::views::filter([](std::uint32_t place) { return place != 0; }) |
+           std::views::transform(
+               [this](std::uint32_t place) -> const Numbered& { return ranks_[place - 1]; });
+  }
+  /// The same in the order in which they lie in memory, which is several times as fast to walk.
+  const std::deque<Numbered>& by_arrival() const { return ranks_; }
+  std::uint32_t arrived() const { return ranks_.size(); }
+  /// Null unless it is present.
+  const Rank* find(std::uint32_t rank) const {
+    return rank < places_.size() && places_[rank] != 0 ? &ranks_[places_[rank] - 1].second : nullptr;
+  }
   /// Takes in a report of a rank that no other party holds. Returns whether its keys moved.
   bool update(const Report& report, NodeId home);
   /// The home that held the rank's keys is out of touch. Returns whether it had finished.
   bool unfinish(std::uint32_t rank);
   bool all_finished() const { return finished_ == size_; }
 
-  /// An earlier coordinator admitted the rank.
-  void expect(std::uint32_t rank);
+  /// An earlier coordinator admitted these ranks.
+  void expect(const RankBits& ranks);
   /// Names the ranks that are expected but not present. Empty if there are none.
   std::string missing() const;
   /// Those that are present or expected.
-  std::set<std::uint32_t> admitted() const;
+  const RankBits& admitted() const { return admitted_; }
   /// Those of them that are new since the last call.
-  std::set<std::uint32_t> take_newcomers() { return std::exchange(newcomers_, {}); }
+  RankBits take_newcomers() { return std::exchange(newcomers_, {}); }
 
   std::uint32_t finished() const { return finished_; }
   /// Whether a rank waits for nodes that are down or full.
@@ -56,10 +73,15 @@ class RankSet {
   std::string overdue(Millis limit) const;
 
  private:
+  void admit(std::uint32_t rank);
+  Rank& at(std::uint32_t rank) { return ranks_.at(places_.at(rank) - 1).second; }
+
   std::uint32_t size_;
-  std::map<std::uint32_t, Rank> ranks_;
-  std::set<std::uint32_t> missing_;
-  std::set<std::uint32_t> newcomers_;
+  std::deque<Numbered> ranks_;         ///< In the order of their arrival.
+  std::vector<std::uint32_t> places_;  ///< By rank, its place there from 1, or 0.
+  RankBits admitted_;
+  std::uint32_t admitted_count_ = 0;
+  RankBits newcomers_;
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
   std::uint32_t held_ = 0;

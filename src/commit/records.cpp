@@ -6,9 +6,21 @@
 
 namespace cairn::commit {
 
+std::string explain(const ArchiveLoss& loss) {
+  using enum ArchiveLoss::Outlook;
+  return fmt::format("the archive has lost some of its data, which {}",
+                     loss.outlook == draining         ? "is being drained again"
+                     : loss.outlook == only_in_buffer ? "only the buffer has, and cannot drain again"
+                                                      : "the buffer lacks too");
+}
+
 VersionInfo describe(const Record& record) {
+  const bool has_loss = record.readable() && record.loss;
+  const bool unreadable = has_loss && record.loss->outlook == ArchiveLoss::Outlook::unreadable;
   return {.version = record.version,
-          .state = record.state,
+          .state = unreadable ? State::lost
+                   : has_loss ? State::committed
+                              : record.state,
           .unfit = record.unfit,
           .pinned = record.pinned,
           .bytes = record.totals.bytes,
@@ -18,7 +30,7 @@ VersionInfo describe(const Record& record) {
           .job = record.job,
           .attempt = record.attempt,
           .attributes = record.attributes,
-          .reason = record.ending.message,
+          .reason = has_loss ? explain(*record.loss) : record.ending.message,
           .step = record.step,
           .time = record.time,
           .base = record.base_id(),
@@ -33,6 +45,7 @@ void check(const Record& record) {
   if (record.txn == TxnId::none || record.state > State::pruned || record.state == State::finished ||
       (record.state == State::open && record.ranks == 0) ||
       ((record.readable() || record.state == State::pruned) && !record.root.valid()) ||
+      (record.swept && record.state != State::pruned) ||
       (record.base && record.base->version >= record.version)) {
     fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
   }

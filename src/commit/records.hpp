@@ -18,6 +18,7 @@ struct Totals {
   /// A buffer whose sum is the same holds exactly those. Zero if not known.
   std::uint64_t shard_sum = 0;
   std::uint64_t staged_sum = 0;
+  std::uint64_t segments = 0;  ///< In its segment table. Zero if not known.
 
   Totals& operator+=(const Totals& other) {
     bytes += other.bytes;
@@ -26,6 +27,7 @@ struct Totals {
     blocks += other.blocks;
     shard_sum += other.shard_sum;
     staged_sum += other.staged_sum;
+    segments += other.segments;
     return *this;
   }
   bool operator==(const Totals&) const = default;
@@ -38,6 +40,25 @@ struct Base {
 
   bool operator==(const Base&) const = default;
 };
+
+/// The archive lacks some of what a version needs, so the version does not count as persisted.
+struct ArchiveLoss {
+  enum class Outlook : std::uint8_t {
+    draining,        ///< Nodes upload again what the buffer has.
+    only_in_buffer,  ///< The buffer has what the version needs, but not the rest of those packs.
+    unreadable,      ///< Some of it is in neither tier.
+  };
+
+  Outlook outlook = Outlook::draining;
+  VersionId first = 0;  ///< The versions that wrote the lacking packs lie from here to `last`.
+  VersionId last = 0;
+  bool corrupt = false;  ///< A pack has the right size and wrong bytes, so only reading shows the loss.
+
+  bool operator==(const ArchiveLoss&) const = default;
+};
+
+/// "the archive has lost some of its data", and what comes of that.
+std::string explain(const ArchiveLoss& loss);
 
 /// One attempt at one version. In the archive's log it is the version's manifest.
 struct Record {
@@ -67,9 +88,18 @@ struct Record {
   bool swept = false;  ///< It is pruned, and what only it needed is gone from the archive.
   VersionTimes times;
   std::uint32_t nonce_blocks = 0;  ///< How many coordinators have reserved; see nonces.hpp.
+  /// What its job's tokens have in common: the batch job or, for a Store's own token, the process. May be
+  /// empty.
+  std::string origin;
+  std::optional<ArchiveLoss> loss;
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }
+  /// The archive alone can give all of it, as far as is known. Only such a version is shown as persisted.
+  bool archived() const { return state == State::persisted && !loss; }
+  bool draining_again() const {
+    return readable() && loss && loss->outlook == ArchiveLoss::Outlook::draining;
+  }
   /// Its prune is in the archive's log, so that no recovery brings it back.
   bool gone_for_good() const { return state == State::pruned && published >= revision; }
   bool operator==(const Record&) const = default;
@@ -94,9 +124,16 @@ struct RunRecord {
 struct Peek {
   std::string job;
   std::uint32_t attempt = 0;
-  std::uint32_t rank = 0;  ///< With `call`, who asked first.
+  std::uint32_t rank = 0;  ///< Unused, as is `call`. They keep the stored fields in place.
   Uint128 call = 0;
   TxnId txn = TxnId::none;
+};
+
+/// The highest version that a job has read, to continue from it. See history.hpp.
+struct Start {
+  std::string job;
+  std::string origin;
+  VersionId version = 0;
 };
 
 /// How a run is pruned as it goes.
@@ -104,6 +141,7 @@ struct Rule {
   std::optional<Retention> keep;
   std::uint64_t revision = 0;             ///< Rises with each change, so that a late order changes nothing.
   std::optional<VersionId> spared_up_to;  ///< An earlier rule kept these, so only an order prunes them.
+  bool counts_steps = false;  ///< Up to release 0.3.0, `keep_every` counted IDs. Such a rule keeps those too.
 };
 
 /// One place in a placement group. The first node holds its shards now. The others did before, and still
@@ -132,6 +170,14 @@ constexpr bool cured_by_recovery(std::string_view halted) {
 struct Testimony {
   Incarnation incarnation = 0;
   Record record;
+};
+
+/// What a recovery has adopted of the last catalog's versions, until the new one is founded.
+struct Survivors {
+  Incarnation incarnation = 0;
+  std::uint64_t log_position = 0;  ///< No entry of the log before it was unknown to that catalog.
+  bool behind = false;             ///< They are known to lack a write that it acknowledged.
+  std::vector<Record> versions;
 };
 
 /// The payload of an entry in the archive's log.

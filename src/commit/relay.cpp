@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "commit/holding_set.hpp"
 #include "commit/timing.hpp"
+#include "commit/validate.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -30,6 +32,7 @@ void Relay::restart_session() {
   mark_.number = 0;
   rulings_ = 0;
   for (const auto& [party, entry] : entries_) changed_.insert(party);
+  early_receipts_.clear();
   tasks_.clear();
   results_.clear();
   window_ = {};
@@ -48,6 +51,7 @@ void Relay::receive(Ruling ruling) {
   owes_batch_ |= ruling.more;
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
+  was_served_ |= ruling.serving && halted_.empty();
   if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
@@ -82,12 +86,13 @@ void Relay::receive(Ruling ruling) {
     held_.reset();
   }
   if (ruling.bequeathed_bytes) effects_.bequeathed_bytes = ruling.bequeathed_bytes;
+  if (ruling.kept) effects_.kept = std::move(ruling.kept);
 }
 
 void Relay::keep_copies(const Ruling& ruling) {
   for (const auto& [txn, news] : ruling.copies) {
     OpenCopy& copy = copies_[txn];
-    copy.ranks.insert(news.ranks.begin(), news.ranks.end());
+    copy.ranks.insert(news.ranks);
     if (news.most_bytes) copy.most_bytes = news.most_bytes;
     if (news.empty()) copies_.erase(txn);
   }
@@ -134,6 +139,12 @@ void Relay::disconnected(PeerId peer) {
   for (const PartyId party : lost) lose(party);
 }
 
+void Relay::renew(const std::set<PeerId>& peers) {
+  for (auto& [party, entry] : entries_) {
+    if (entry.report && peers.contains(entry.peer)) entry.heard = now_;
+  }
+}
+
 void Relay::keys_arrived(PartyId party, bool all) {
   Entry& entry = entries_[party];
   entry.has_keys = all;
@@ -164,7 +175,37 @@ bool Relay::heartbeat_due() const {
 
 bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
 
+std::vector<Holding> Relay::holdings_of(const std::vector<PartyId>& writers) const {
+  HoldingSet holdings;
+  for (const PartyId party : writers) {
+    const auto found = entries_.find(party);
+    const Report* report = found != entries_.end() && found->second.report ? &*found->second.report : nullptr;
+    if (report == nullptr || !report->writing || !report->writing->receipt)
+      fail(Errc::unavailable, "node {} no longer has a writer's receipt", self_);
+    check_receipt(*report->writing->receipt);
+    holdings.add(report->writing->receipt->holdings);
+  }
+  return holdings.joined();
+}
+
+bool Relay::receipt_can_wait(PartyId party) const {
+  const auto writing_of = [](const Entry& entry) -> const Writing* {
+    const bool admitted = entry.report && !entry.report->gone && entry.verdict && !entry.verdict->final();
+    return admitted && entry.report->writing ? &*entry.report->writing : nullptr;
+  };
+  const Entry& entry = entries_.at(party);
+  const Writing* writing = writing_of(entry);
+  if (writing == nullptr || !writing->receipt || writing->abort || writing->wanted > entry.verdict->allowed)
+    return false;
+  return std::ranges::any_of(entries_, [&](const auto& other) {
+    const Writing* unfinished = writing_of(other.second);
+    return unfinished != nullptr && !unfinished->receipt && other.second.verdict->txn == entry.verdict->txn;
+  });
+}
+
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
+  if (!facts && std::ranges::all_of(changed_, std::bind_front(&Relay::receipt_can_wait, this)))
+    std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(early_receipts_));
   const bool news = window_.open() && !(changed_.empty() && results_.empty());
   if (term_ != 0 && (facts || (mark_.number > 0 && (news || owes_batch_))))
     effects_.batch = next_batch(std::move(facts));
@@ -175,13 +216,20 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
   if (facts) {
     beaten_ = now_;
     take_turn(*facts);
+    if (mark_.number > 0) facts->noted.clear();
   }
   owes_batch_ = false;
   Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
+  batch.groups = map_.stamp.groups;
   if (mark_.number++ == 0) batch.copies = copies_;
   window_.begin();
   for (; window_.open() && !results_.empty(); results_.pop_front())
     window_.add(serial::encode(batch.results.emplace_back(std::move(results_.front()))).size());
+  // These go first, so that the coordinator sees which rank was the last.
+  for (const PartyId party : std::exchange(early_receipts_, {})) {
+    if (!entries_.contains(party) || changed_.contains(party)) continue;
+    window_.open() ? pass_on(party, batch) : void(changed_.insert(party));
+  }
   auto next = changed_.lower_bound(resume_at_);
   while (window_.open() && !changed_.empty()) {
     if (next == changed_.end()) next = changed_.begin();
@@ -212,6 +260,7 @@ void Relay::pass_on(PartyId party, Batch& batch) {
   if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
   Report& report = batch.reports.emplace_back(*entry.report);
   if (report.writing && !entry.has_keys) report.writing->receipt.reset();
+  if (report.writing && report.writing->receipt) report.writing->receipt->holdings = {};
   window_.add(serial::encode(report).size());
 }
 

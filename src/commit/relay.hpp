@@ -26,6 +26,7 @@ class Relay {
     std::vector<Fate> fates;     ///< Come after `committed`.
     std::vector<TxnId> doubted;  ///< These too.
     std::optional<std::uint64_t> bequeathed_bytes;
+    std::optional<std::vector<TxnId>> kept;  ///< Comes before `fates`.
   };
 
   Relay(NodeId self, BootId boot, Millis lease) : self_(self), mark_{boot}, lease_(lease) {}
@@ -36,6 +37,8 @@ class Relay {
 
   void receive(PeerId peer, ReportNotice notice);
   void disconnected(PeerId peer);
+  /// These connections' processes have shown life in another way than by a report.
+  void renew(const std::set<PeerId>& peers);
   /// Some of the party's keys have come. Its receipt is passed on only when the node holds `all`.
   void keys_arrived(PartyId party, bool all);
   void finished(TaskId task, TaskResult result);
@@ -50,8 +53,13 @@ class Relay {
   /// Since the last ruling.
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
+  /// Whether any coordinator has served since this node started.
+  bool was_served() const { return was_served_; }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
+  /// Joins the holdings of the writers' receipts. Throws Unavailable if it lacks a receipt, and Invalid if
+  /// one makes no sense.
+  std::vector<Holding> holdings_of(const std::vector<PartyId>& writers) const;
   std::size_t parties() const { return entries_.size(); }
 
  private:
@@ -68,6 +76,8 @@ class Relay {
   };
 
   void restart_session();
+  /// Whether the party's news is only a receipt, while another of the version's ranks here has yet to finish.
+  bool receipt_can_wait(PartyId party) const;
   Batch next_batch(std::optional<NodeFacts> facts);
   /// Cuts a long list of unsettled transactions down to those whose turn it is.
   void take_turn(NodeFacts& facts);
@@ -96,12 +106,14 @@ class Relay {
 
   std::map<PartyId, Entry> entries_;
   std::set<PartyId> changed_;
+  std::vector<PartyId> early_receipts_;  ///< They go with the next batch, but are no reason for one.
   std::map<TxnId, OpenCopy> copies_;
   std::set<TaskId> tasks_;
   std::deque<std::pair<TaskId, TaskResult>> results_;
   SendWindow window_;
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
+  bool was_served_ = false;
   bool owes_batch_ = false;  ///< The coordinator waits for one.
   /// The session's `committed`, `fates` and `doubted`, until its list of versions is whole. A recovery takes
   /// one testimony of a new incarnation to mean that all without one were given up.

@@ -87,15 +87,15 @@ void RepairPlan::advance(const OpenVersions& versions) {
       continue;
     }
     int least = done ? limits::parity_shards : 0;
-    for (const Holding& holding : spread.holdings())
-      least = std::min(least, spare_shards(state_.roster, holding));
+    const std::vector<Holding> holdings = spread.holdings();
+    for (const Holding& holding : holdings) least = std::min(least, spare_shards(state_.roster, holding));
     crowded_.erase(txn);
-    if (std::ranges::any_of(spread.holdings(), std::bind_front(crowded, std::cref(state_.roster))))
+    if (std::ranges::any_of(holdings, std::bind_front(crowded, std::cref(state_.roster))))
       crowded_.insert(txn);
     const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
     if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
       state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message});
-    if (least == limits::parity_shards && !state_.roster.any_leaving(spread.holdings())) {
+    if (least == limits::parity_shards && !state_.roster.any_leaving(holdings)) {
       due_.erase(txn);
     } else {
       due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0, surveyed};

@@ -11,7 +11,7 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   const auto spare_newest = [&](bool fit, bool persisted, const char* reason) {
     for (const auto& [version, txn] : std::views::reverse(run.readable)) {
       const Record& record = ledger.at(txn);
-      if ((fit && record.unfit) || (persisted && record.state != State::persisted)) continue;
+      if ((fit && record.unfit) || (persisted && !record.archived())) continue;
       return void(reasons.emplace(version, reason));
     }
   };
@@ -60,7 +60,49 @@ void prune(CoordinatorState& state, const std::string& run, VersionId version) {
   state.change(record);
 }
 
-bool keeps_all_of(const Retention& wider, const Retention& rule) {
+bool divides(std::uint64_t unit, std::int64_t step) {
+  const auto bits = static_cast<std::uint64_t>(step);
+  return (step < 0 ? 0 - bits : bits) % unit == 0;
+}
+
+// A mark can be taken back, so an unfit version stays until a fit one has its step.
+std::set<VersionId> multiples(const Ledger& ledger, const Ledger::Run& run, std::uint64_t unit,
+                              bool counts_steps) {
+  std::set<VersionId> kept;
+  if (unit == 0) return kept;
+  std::set<std::int64_t> fit_steps;
+  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+    const Record& record = ledger.at(txn);
+    if ((!record.step || !counts_steps) && version % unit == 0) kept.insert(version);
+    if (!record.step || !divides(unit, *record.step)) continue;
+    if (!record.unfit) fit_steps.insert(*record.step);
+    if (!record.unfit || !fit_steps.contains(*record.step)) kept.insert(version);
+  }
+  return kept;
+}
+
+PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& rule, bool counts_steps) {
+  const auto reasons = protected_versions(ledger, run);
+  const auto kept = multiples(ledger, run, rule.keep_every, counts_steps);
+  PruneReport report;
+  // Unfit versions do not count, and stay for as long as an older fit one is among the last.
+  std::uint64_t fit_later = 0;
+  for (const auto& [version, txn] : run.readable) fit_later += ledger.at(txn).unfit ? 0 : 1;
+  for (const auto& [version, txn] : run.readable) {
+    if (!ledger.at(txn).unfit) --fit_later;
+    if (fit_later < rule.keep_last || kept.contains(version)) continue;
+    if (const auto reason = reasons.find(version); reason != reasons.end()) {
+      report.spared.emplace_back(*reason);
+    } else {
+      report.pruned.push_back(version);
+    }
+  }
+  return report;
+}
+
+bool keeps_all_of(const Retention& wider, const Rule& old) {
+  if (!old.keep || (old.keep->keep_every > 0 && !old.counts_steps)) return false;
+  const Retention& rule = *old.keep;
   return wider.keep_last >= rule.keep_last &&
          (rule.keep_every == 0 || (wider.keep_every > 0 && rule.keep_every % wider.keep_every == 0));
 }
@@ -72,24 +114,9 @@ void check(const Retention& rule) {
     fail(Errc::invalid, "the rule keeps nothing; give a number of last versions, or a multiple, to keep");
 }
 
-PruneReport plan_prune(const Ledger& ledger, const std::string& name, const Retention& rule) {
+PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule) {
   check(rule);
-  const Ledger::Run& run = ledger.run(name);
-  const auto reasons = protected_versions(ledger, run);
-  PruneReport report;
-  // Unfit versions do not count, and stay for as long as an older fit one is among the last.
-  std::uint64_t fit_later = 0;
-  for (const auto& [version, txn] : run.readable) fit_later += ledger.at(txn).unfit ? 0 : 1;
-  for (const auto& [version, txn] : run.readable) {
-    if (!ledger.at(txn).unfit) --fit_later;
-    if (fit_later < rule.keep_last || (rule.keep_every > 0 && version % rule.keep_every == 0)) continue;
-    if (const auto reason = reasons.find(version); reason != reasons.end()) {
-      report.spared.emplace_back(*reason);
-    } else {
-      report.pruned.push_back(version);
-    }
-  }
-  return report;
+  return plan(ledger, ledger.run(run), rule, true);
 }
 
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
@@ -108,8 +135,8 @@ PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
 void replace_rule(Ledger& ledger, const std::string& name, const std::optional<Retention>& keep) {
   const Ledger::Run& run = ledger.run(name);
   const Rule& old = run.rule;
-  Rule rule{keep, old.revision + 1, old.spared_up_to};
-  const bool narrower = keep && old.revision > 0 && !(old.keep && keeps_all_of(*keep, *old.keep));
+  Rule rule{keep, old.revision + 1, old.spared_up_to, true};
+  const bool narrower = keep && old.revision > 0 && !keeps_all_of(*keep, old);
   if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
   ledger.save(name, rule);
 }
@@ -118,7 +145,8 @@ void apply_rules(CoordinatorState& state) {
   for (const std::string& run : state.ledger.take_changed_runs()) {
     const Rule rule = state.ledger.run(run).rule;
     if (!rule.keep) continue;
-    for (const VersionId version : plan_prune(state.ledger, run, *rule.keep).pruned) {
+    for (const VersionId version :
+         plan(state.ledger, state.ledger.run(run), *rule.keep, rule.counts_steps).pruned) {
       if (version > rule.spared_up_to) prune(state, run, version);
     }
   }

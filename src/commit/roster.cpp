@@ -6,8 +6,10 @@
 
 namespace cairn::commit {
 
-Roster::Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups)
-    : nodes_(members.size()), map_{.stamp = {term}, .coordinator = self, .groups = std::move(groups)} {
+Roster::Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups,
+               std::uint64_t founding)
+    : nodes_(members.size()),
+      map_{.stamp = {term}, .coordinator = self, .groups = std::move(groups), .founding = founding} {
   map_.set_members(members);
 }
 
@@ -28,7 +30,7 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
   if (starts) {
     node.connected = true;
     node.rulings = 0;
-    node.map = {};
+    node.map = {.groups = batch.groups};
     node.draft.reset();
     node.queue = {};
     ++upheavals_;
@@ -39,10 +41,9 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
   if (batch.more) ruling(batch.node);
   if (std::exchange(node.heeded, batch.rulings) != batch.rulings || starts) node.unheeded = {};
   if (batch.facts) {
-    if (batch.facts->damage != node.facts.damage) {
-      ++upheavals_;
-      ++damages_;
-    }
+    const bool open_damage = batch.facts->open_damage() != node.facts.open_damage();
+    if (open_damage || batch.facts->damage != node.facts.damage) ++upheavals_;
+    if (open_damage) ++damages_;
     node.facts = *batch.facts;
     ruling(batch.node);
     refresh(batch.node);

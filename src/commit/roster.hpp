@@ -11,7 +11,8 @@ namespace cairn::commit {
 
 class Roster {
  public:
-  Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups);
+  Roster(const Membership& members, Term term, NodeId self, std::vector<Group> groups,
+         std::uint64_t founding = 0);
 
   enum class Arrival : std::uint8_t { ignore, next, new_session };
   /// Says whether the batch is to be used, and takes in its facts if so.
@@ -58,7 +59,7 @@ class Roster {
   }
   /// Rises whenever shards may have gone missing, or a place for them has come back.
   std::uint64_t upheavals() const { return upheavals_; }
-  /// Rises whenever a node says that it has found shards bad, which no receipt shows.
+  /// Rises whenever a node says that it has found shards bad that may be an open version's.
   std::uint64_t damages() const { return damages_; }
 
   /// The ruling being put together for a node. What is added for one out of touch is dropped.

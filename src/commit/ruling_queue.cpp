@@ -9,6 +9,12 @@ constexpr std::size_t piece_bytes = SendWindow::most_bytes / 4;
 
 template <class List>
 void RulingQueue::deal(Ruling& first, List Ruling::* list) {
+  if ((first.*list).empty()) return;
+  const std::size_t bytes = serial::encode(first.*list).size();
+  if (&first == &waiting_.back().ruling && waiting_.back().bytes + bytes <= piece_bytes) {
+    waiting_.back().bytes += bytes;
+    return;
+  }
   for (auto& item : std::exchange(first.*list, {})) {
     if (waiting_.back().bytes >= piece_bytes)
       waiting_.push_back({{.serving = first.serving, .halted = first.halted}});

@@ -26,10 +26,19 @@ struct CoordinatorState {
   CoordinatorState(const Settings& given, Ledger records)
       : settings(given),
         ledger(std::move(records)),
-        roster(ledger.members(), given.term, given.self, ledger.groups()),
+        roster(ledger.members(), given.term, given.self, ledger.groups(), ledger.cluster().founding),
         tasks(roster),
         parties(roster, given.lease),
         random(given.seed) {}
+
+  /// A halted catalog may be wrong about anything, so it decides nothing and has nothing deleted.
+  bool halted() const { return !ledger.cluster().halted.empty(); }
+  /// Stores why the catalog is halted, or that it is not.
+  void set_halted(std::string reason) {
+    ClusterRecord cluster = ledger.cluster();
+    cluster.halted = std::move(reason);
+    ledger.save(cluster);
+  }
 
   /// Saves a record that has left the open state or changed since. A new state is an event.
   void change(const Record& record);

@@ -37,14 +37,18 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
 void SweepPlan::start(const Record& record, Sweep& sweep) {
   const bool data = sweep.stage == SweepTask::Stage::data;
   // Each try names the kept versions anew, since one of them may have been swept meanwhile.
-  sweep.spread.emplace(record, data ? state_.roster.up_nodes().size() : 1,
-                       [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
-                         SweepTask task{portion, stage, record.run};
-                         if (!data) return task;
-                         task.kept = patch_of(ledger, record).kept;
-                         task.spared_up_to = ledger.run(record.run).unknown_base;
-                         return task;
-                       });
+  const auto make = [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
+    SweepTask task{portion, stage, record.run};
+    if (!data) return task;
+    task.kept = patch_of(ledger, record).kept;
+    task.spared_up_to = ledger.run(record.run).unknown_base;
+    return task;
+  };
+  if (data) {
+    sweep.spread.emplace(record, state_.roster.up_nodes().size(), make);
+  } else {
+    sweep.spread.emplace(record.root, 0, 1, make);
+  }
 }
 
 void SweepPlan::advance() {

@@ -1,8 +1,25 @@
 #include "commit/task_board.hpp"
 
 #include "commit/timing.hpp"
+#include "format/slot_table.hpp"
 
 namespace cairn::commit {
+namespace {
+
+// Each stretch also reads a few pages to find its place, so they are not made finer than this.
+constexpr std::uint64_t least_stretch_segments = 256;
+constexpr std::uint64_t most_stretches_per_node = 32;
+// One fills the links while the other starts or ends.
+constexpr std::size_t portions_at_once = 2;
+// Nodes repair at uneven rates, so even a small table is dealt in rounds, and the faster ones take more.
+constexpr std::uint64_t least_round_bytes = 20 * MiB;
+constexpr std::uint64_t most_rounds = 8;
+
+std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
+  return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
+}
+
+}  // namespace
 
 TaskBoard::Running::~Running() {
   const Entry& entry = board_.tasks_.at(id_);
@@ -34,57 +51,81 @@ void TaskBoard::finish(NodeId node, TaskId id, TaskResult result) {
 void TaskBoard::fail_all_on(NodeId node) {
   for (auto& [id, entry] : tasks_) {
     if (entry.node != node || entry.result) continue;
-    entry.result = {.status = failure(Errc::unavailable, "node {} went out of touch", node)};
+    entry.result = {.status = failure(Errc::unavailable, "node {} went out of touch", node),
+                    .abandoned = true};
   }
 }
 
-Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
-    : root_(record.root), make_(std::move(make)) {
-  // Every portion reads the whole segment table, so a small version is not cut finely.
-  const std::uint64_t worthwhile = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 16;
-  parts_.resize(std::clamp<std::uint64_t>(nodes, 1, worthwhile));
+std::uint64_t segments_of(const Record& record) {
+  return std::max(record.totals.segments, record.totals.stored_bytes / limits::segment_bytes);
 }
+
+Spread::Spread(const format::FrameRef& root, std::uint64_t segments, std::size_t nodes, MakeTask make)
+    : root_(root), make_(std::move(make)), in_stretches_(segments > format::small_table_segments) {
+  nodes = std::max<std::size_t>(nodes, 1);
+  portions_ = in_stretches_ ? stretches_for(segments, nodes) : nodes;
+  lanes_.resize(std::min<std::size_t>(portions_, nodes * portions_at_once));
+}
+
+// Every portion of a small version reads the whole segment table, so it is not cut finely.
+Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
+    : Spread(record.root, segments_of(record),
+             std::min(nodes, 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 16),
+             std::move(make)) {}
 
 Spread::Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make)
     : Spread(record, nodes.size(), std::move(make)) {
   if (nodes.empty()) return;
+  if (!in_stretches_) {
+    portions_ *=
+        std::clamp<std::uint64_t>(record.totals.stored_bytes / portions_ / least_round_bytes, 1, most_rounds);
+    lanes_.resize(std::min(std::size_t{portions_}, lanes_.size() * portions_at_once));
+  }
   // Small versions must not all start at one node.
   std::size_t next = mix(number_of(record.txn)) % nodes.size();
-  for (Part& part : parts_) part.first_node = nodes[next++ % nodes.size()];
+  for (Lane& lane : lanes_) lane.node = nodes[next++ % nodes.size()];
+}
+
+Portion Spread::portion(std::uint32_t number) const {
+  return in_stretches_ ? Portion{.root = root_, .stretch = {number, portions_}}
+                       : Portion{root_, number, portions_};
+}
+
+void Spread::collect(Lane& lane, Millis now) {
+  const TaskResult& result = *lane.task->result();
+  lane.trouble = result.status;
+  lane.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
+  if (result.status.ok()) {
+    ++done_;
+    holdings_.add(result.holdings);
+    findings_.add(result.packs);
+    lane.portion.reset();
+  }
+  lane.task.reset();
 }
 
 bool Spread::advance(TaskBoard& board, Millis now, Millis rest) {
-  for (std::uint32_t number = 0; number < parts_.size(); ++number) {
-    Part& part = parts_[number];
-    if (part.task && part.task->result()) {
-      const TaskResult& result = *part.task->result();
-      part.trouble = result.status;
-      part.done = result.status.ok();
-      part.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
-      if (part.done) {
-        ++done_;
-        holdings_.insert(holdings_.end(), result.holdings.begin(), result.holdings.end());
-      }
-      part.task.reset();
-    }
-    if (!part.done && !part.task && (part.trouble.ok() || now >= part.retry_at + rest)) {
-      part.task = board.start(make_({root_, number, static_cast<std::uint32_t>(parts_.size())}),
-                              std::exchange(part.first_node, {}));
-    }
+  for (Lane& lane : lanes_) {
+    if (lane.task && lane.task->result()) collect(lane, now);
+    if (!lane.portion && !all_started()) lane.portion = dealt_++;
+    const bool first_try = lane.trouble.ok();
+    if (!lane.portion || lane.task || (!first_try && now < lane.retry_at + rest)) continue;
+    lane.task = board.start(make_(portion(*lane.portion)), first_try ? lane.node : std::nullopt);
+    if (lane.task && !lane.node) lane.node = lane.task->node();
   }
-  return done_ == parts_.size();
+  return done_ == portions_;
 }
 
 void Spread::release() {
-  for (const Part& part : parts_) {
-    if (part.task) part.task->release();
+  for (const Lane& lane : lanes_) {
+    if (lane.task) lane.task->release();
   }
 }
 
 Status Spread::trouble() const {
   Status worst;
-  for (const Part& part : parts_) {
-    if (!part.trouble.ok() && worst.code != Errc::lost) worst = part.trouble;
+  for (const Lane& lane : lanes_) {
+    if (!lane.trouble.ok() && worst.code != Errc::lost) worst = lane.trouble;
   }
   return worst;
 }

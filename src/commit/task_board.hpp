@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "commit/holding_set.hpp"
 #include "commit/roster.hpp"
 
 namespace cairn::commit {
@@ -20,6 +21,7 @@ class TaskBoard {
 
     /// Unavailable if its node went out of touch.
     const std::optional<TaskResult>& result() const { return board_.tasks_.at(id_).result; }
+    NodeId node() const { return board_.tasks_.at(id_).node; }
     /// Lets a held task go on.
     void release();
 
@@ -48,40 +50,60 @@ class TaskBoard {
   NodeId last_node_ = 0;
 };
 
-/// A drain, repair or sweep of one version, cut into portions for many nodes. A portion that fails is tried
-/// again elsewhere until the Spread is dropped.
+/// A drain, repair, check or sweep of one version, cut into portions for many nodes. A portion that fails is
+/// tried again elsewhere until the Spread is dropped.
+///
+/// A small version has one portion for each node that works on it. A large one has many stretches for each,
+/// and a node gets another whenever it ends one. So a failure costs one stretch, and all share a dead node's.
 class Spread {
  public:
   using MakeTask = std::function<Task(const Portion&)>;
 
+  /// For that many nodes, and a table of about that many segments.
+  Spread(const format::FrameRef& root, std::uint64_t segments, std::size_t nodes, MakeTask make);
+  /// For as many of the nodes as the version's size makes worthwhile.
   Spread(const Record& record, std::size_t nodes, MakeTask make);
-  /// Tries each portion on one of `nodes` first.
+  /// For a repair. Tries each portion on one of `nodes` first, and has several for each.
   Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make);
 
   /// Starts and collects portions. One that has failed waits for `rest` longer than usual. Returns whether
   /// all have succeeded.
   bool advance(TaskBoard& board, Millis now, Millis rest = 0ms);
   void release();
-  bool mostly_done() const { return done_ * 4 >= parts_.size() * 3; }
+  bool all_started() const { return dealt_ == portions_; }
+  /// Whether three quarters of the last portions have succeeded.
+  bool mostly_done() const { return (portions_ - done_) * std::size_t{4} <= lanes_.size(); }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;
-  const std::vector<Holding>& holdings() const { return holdings_; }
+  std::vector<Holding> holdings() const { return holdings_.joined(); }
+  const PackFindings& findings() const { return findings_; }
 
  private:
-  struct Part {
+  /// Runs one portion after another.
+  struct Lane {
+    std::optional<std::uint32_t> portion;
     TaskBoard::Handle task;
-    std::optional<NodeId> first_node;
-    bool done = false;
+    std::optional<NodeId> node;  ///< Where each is tried first.
     Status trouble;
     Millis retry_at{0};
   };
 
+  Portion portion(std::uint32_t number) const;
+  void collect(Lane& lane, Millis now);
+
   format::FrameRef root_;
   MakeTask make_;
-  std::vector<Part> parts_;
-  std::size_t done_ = 0;
-  std::vector<Holding> holdings_;
+  bool in_stretches_;
+  std::uint32_t portions_;
+  std::vector<Lane> lanes_;
+  std::uint32_t dealt_ = 0;
+  std::uint32_t done_ = 0;
+  HoldingSet holdings_;
+  PackFindings findings_;
 };
+
+/// In its own table. For a version of release 0.3.0 or earlier, there may be more.
+std::uint64_t segments_of(const Record& record);
 
 template <class Kind>
 Task make_task(const Portion& portion) {

@@ -24,8 +24,9 @@ constexpr Millis slow_write = 500ms;
 
 constexpr Millis task_retry = 250ms;
 constexpr Millis repair_retry = 5s;
-constexpr Millis drain_gives_way = 60s;    ///< The longest that a share whose upload failed waits for repair.
-constexpr Millis cold_archive_check = 3s;  ///< How long a starting cluster waits to compare with the archive.
+constexpr Millis drain_gives_way = 60s;  ///< The longest that a share whose upload failed waits for repair.
+/// How long a starting cluster waits for an archive that hangs, as a directory can. Others answer or fail.
+constexpr Millis cold_archive_check = 60s;
 /// How long past its deadline a finished version may lack an index or enough live shards.
 constexpr Millis seal_grace = 10s;
 

@@ -23,12 +23,6 @@ void check_writing(const Writing& writing) {
     fail(Errc::invalid, "rank {} is not among {} ranks, which count from 0", writing.rank, writing.ranks);
   }
   if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
-  if (writing.receipt) {
-    for (const Holding& holding : writing.receipt->holdings) {
-      if (holding.placement.shards() <= limits::parity_shards)
-        fail(Errc::invalid, "a receipt names a segment with no data shard");
-    }
-  }
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
   std::size_t agreed_bytes = 0;
@@ -48,13 +42,30 @@ void check_run_name(std::string_view run) { check_name("run name", run, limits::
 
 void check_job_token(std::string_view job) { check_name("job token", job, limits::job_token_bytes); }
 
+void check_origin(std::string_view origin) {
+  if (!origin.empty()) check_name("name of the batch job", origin, limits::job_token_bytes);
+}
+
 void check_key(std::string_view key) { check_name("key", key, limits::key_bytes); }
 
 void check_array_name(std::string_view array) { check_name("array name", array, limits::array_name_bytes); }
 
+void check_receipt(const Receipt& receipt) {
+  for (const Holding& holding : receipt.holdings) {
+    if (holding.placement.shards() <= limits::parity_shards)
+      fail(Errc::invalid, "a receipt names a segment with no data shard");
+    for (const Holder& holder : holding.holders) {
+      if (holder.slot >= limits::data_shards + limits::parity_shards ||
+          (holding.placement.slots >> holder.slot & 1) == 0)
+        fail(Errc::invalid, "a receipt names a holder of a slot that has no shard");
+    }
+  }
+}
+
 void check_report(const Report& report) {
   check_run_name(report.run);
   check_job_token(report.job);
+  check_origin(report.origin);
   if (report.writing) check_writing(*report.writing);
 }
 

@@ -99,7 +99,7 @@ OpenStatus explain(const CoordinatorState& state, const OpenVersion& version, co
                     .room_wait = record.times.room_wait,
                     .claimed_bytes = version.ranks.room(),
                     .ranks = record.ranks,
-                    .arrived = static_cast<std::uint32_t>(version.ranks.present().size()),
+                    .arrived = version.ranks.arrived(),
                     .finished = version.finished() ? record.ranks : version.ranks.finished()};
   if (!version.finished()) status.awaited = awaited_ranks(version.ranks, record.ranks);
   std::tie(status.waiting_for, status.why) = cause_of(state, version, pace, status);

@@ -1,7 +1,5 @@
 #include "files/by_path.hpp"
 
-#include <set>
-
 #include "base/result.hpp"
 #include "base/text.hpp"
 #include "client/tree/saved_tree.hpp"
@@ -14,16 +12,24 @@ void erase_pieces(Transaction& transaction, const Version& base, const std::vect
     base.stored().list(pieces_of(path), [&](const BlockInfo& piece) { transaction.erase(piece.key); });
 }
 
-void check_erasable(const Version& base, const std::vector<std::string>& paths) {
-  if (paths.empty() || !holds_tree(base)) return;
+std::set<std::string> keys_to_erase(const Version& base, const std::vector<std::string>& paths) {
   const std::set<std::string> erased(paths.begin(), paths.end());
-  for (const Entry& entry : load_tree(base).entries) {
+  std::set<std::string> keys = erased;
+  for (const Entry& entry : holds_tree(base) ? load_tree(base).entries : std::vector<Entry>()) {
+    if (entry.kind == Kind::file) continue;
     const bool goes = entry.kind == Kind::hard_link && erased.contains(entry.target);
-    if (entry.kind == Kind::file || erased.contains(entry.path) == goes) continue;
-    fail(Errc::invalid, "{} is a {} in version {}, which --erase cannot {}; save the changed folder instead",
-         quote(entry.path), entry.kind == Kind::folder ? "folder" : "link", base.id(),
-         goes ? "keep without its file" : "remove");
+    if (erased.contains(entry.path) != goes) {
+      fail(Errc::invalid,
+           "{} is a {} in version {}, which --erase cannot {}; save the changed folder instead",
+           quote(entry.path), entry.kind == Kind::folder ? "folder" : "link", base.id(),
+           goes ? "keep without its file" : "remove");
+    }
+    keys.erase(entry.path);
   }
+  for (const std::string& key : keys) {
+    if (!base.stat(key)) fail(Errc::invalid, "version {} has no key {} to erase", base.id(), quote(key));
+  }
+  return keys;
 }
 
 void check_has_bytes(const Version& version, const std::string& path) {

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <numeric>
 #include <sstream>
+#include <thread>
 
 #include "base/result.hpp"
 
@@ -18,7 +20,28 @@ Time time_of(const timespec& time) { return {time.tv_sec, static_cast<std::uint3
 Stamp stamp_of(const struct stat& about) {
   // Hosts may differ on the size of a folder.
   const std::uint64_t size = S_ISDIR(about.st_mode) ? 0 : about.st_size;
-  return {about.st_ino, size, time_of(about.st_mtim), time_of(about.st_ctim)};
+  return {about.st_ino, about.st_mode, size, time_of(about.st_mtim), time_of(about.st_ctim)};
+}
+
+Stamp without_folder_times(Stamp stamp) {
+  if (S_ISDIR(stamp.mode)) stamp.modified = stamp.changed = {};
+  return stamp;
+}
+
+// No call tells a file system's resolution, but its times are all multiples of it.
+void StampTick::add(const Stamp& stamp) {
+  const std::chrono::nanoseconds step(std::gcd(stamp.changed.nanoseconds, std::nano::den));
+  resolution_ = std::max(resolution_, std::chrono::floor<Millis>(step));
+  odd_second_ |= stamp.changed.seconds % 2 != 0 || stamp.modified.seconds % 2 != 0;
+  last_ = Clock::now();
+}
+
+// The stamps may come from another host's clock, so their age is not trusted, and a whole tick must pass.
+void StampTick::wait_out(const std::function<void()>& pulse) const {
+  constexpr Millis longest_kernel_tick = 10ms;
+  const Millis tick = resolution_ == 1s && !odd_second_ ? 2s : resolution_;  // FAT has only even seconds.
+  for (const Instant end = last_ + tick + longest_kernel_tick; Clock::now() < end; pulse())
+    std::this_thread::sleep_until(std::min<Instant>(end, Clock::now() + 100ms));
 }
 
 bool stamp_shows_changes(const Descriptor& file) {

@@ -1,13 +1,16 @@
 // Tells whether a file has changed while it was being read.
 //
-// A stamp shows every write but one kind: a store into a page that a process has mapped, and has already
-// written to. Where that cannot be ruled out, the bytes must be read again and compared.
+// A stamp shows every write but two kinds. One is a write in the same tick of the file system's clock as the
+// last, so reading starts after that tick. The other is a store into a page that a process has mapped, and
+// has already written to. Where that cannot be ruled out, the bytes must be read again and compared.
 #pragma once
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <map>
 
+#include "base/clock.hpp"
 #include "base/file.hpp"
 #include "client/tree/tree.hpp"
 
@@ -15,6 +18,7 @@ namespace cairn::files {
 
 struct Stamp {
   std::uint64_t inode = 0;
+  std::uint32_t mode = 0;
   std::uint64_t size = 0;
   Time modified;
   Time changed;
@@ -24,7 +28,25 @@ struct Stamp {
 Time time_of(const timespec& time);
 Stamp stamp_of(const struct stat& about);
 
-/// Whether the kernel vouches that any change from now on will show in the stamp. `file` is open for reading.
+/// The same without a folder's times, which also change with the names in it that are not saved.
+Stamp without_folder_times(Stamp stamp);
+
+/// The tick of the file system's clock in which some stamps were taken. On Lustre it lasts a second.
+class StampTick {
+ public:
+  /// Call it after the stamp was taken.
+  void add(const Stamp& stamp);
+  /// Returns once a write would get other times than any of the stamps has. Calls `pulse` as it waits.
+  void wait_out(const std::function<void()>& pulse) const;
+
+ private:
+  Instant last_;
+  Millis resolution_{0};
+  bool odd_second_ = false;
+};
+
+/// Whether the kernel vouches that any change from now on will show in a stamp whose tick has passed. `file`
+/// is open for reading.
 bool stamp_shows_changes(const Descriptor& file);
 
 /// The files that this host's processes have mapped for writing, as far as this user may see.

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "base/result.hpp"
+#include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
 
@@ -23,23 +24,32 @@ std::string listed(const Folder& target, const std::vector<std::string>& paths) 
 
 }  // namespace
 
-std::vector<std::string> find_extras(Folder& target, const std::vector<Entry>& entries, Patterns& kept) {
-  std::vector<std::string> extras;
+std::vector<std::string> find_extras(Folder& target, const std::vector<Entry>& entries,
+                                     const Patterns& kept) {
+  std::set<std::string> lacking;
+  std::set<std::string, std::less<>> staying{
+      ""};  // The version's folders, and those above anything that is kept.
   for (std::vector<std::string> folders{""}; !folders.empty();) {
     const std::string folder = std::move(folders.back());
     folders.pop_back();
     for (const std::string& name : target.names_in(folder)) {
       std::string path = join(folder, name);
       const Entry* entry = find(entries, path);
-      if (entry == nullptr) {
-        if (!is_no_data(path) && !kept.match(target, path)) extras.push_back(std::move(path));
-      } else if (entry->kind == Kind::folder) {
-        const auto there = target.status(path);
-        if (there && S_ISDIR(there->st_mode)) folders.push_back(std::move(path));
+      if (entry == nullptr && (is_no_data(path) || kept.match(target, path))) {
+        for (std::string_view above = folder; staying.emplace(above).second;) above = parent_of(above);
+        continue;
       }
+      if (entry == nullptr) lacking.insert(path);
+      if (entry == nullptr ? kept.all().empty() : entry->kind != Kind::folder) continue;
+      if (entry != nullptr) staying.insert(path);
+      const auto there = target.status(path);
+      if (there && S_ISDIR(there->st_mode)) folders.push_back(std::move(path));
     }
   }
-  std::ranges::sort(extras);
+  std::vector<std::string> extras;
+  std::ranges::copy_if(lacking, std::back_inserter(extras), [&](const std::string& path) {
+    return !staying.contains(path) && staying.contains(parent_of(path));
+  });
   return extras;
 }
 
@@ -52,6 +62,7 @@ void refuse_extras(const Folder& target, const std::vector<std::string>& paths, 
 
 void move_extras(Folder& target, const std::vector<std::string>& paths, const Warn& warn) {
   if (paths.empty()) return;
+  for (const std::string& path : paths) check_can_move(target, path);
   std::string name;
   for (unsigned number = 1; name.empty() || !target.make_folder(name); ++number)
     name = fmt::format("{}{}", extra_prefix, number);
@@ -62,10 +73,12 @@ void move_extras(Folder& target, const std::vector<std::string>& paths, const Wa
     // Moving a folder changes its entry for "..".
     const auto there = target.status(path);
     const auto mode = there && S_ISDIR(there->st_mode) ? make_writable(target, path) : std::nullopt;
+    const auto parent_mode = make_writable(target, parent_of(path));
     const Place from = target.locate(path);
     const Place to = aside.locate(path);
     target.check(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "move", path);
     if (mode) try_set_mode(aside, path, *mode);
+    if (parent_mode) try_set_mode(target, parent_of(path), *parent_mode);
   }
   warn(fmt::format("moved what the version lacks into {}:{}", target.show(name), listed(target, paths)));
 }

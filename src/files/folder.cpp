@@ -2,8 +2,10 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstring>
 
 #include "base/result.hpp"
@@ -77,6 +79,24 @@ std::vector<std::string> Folder::names_in(std::string_view path) {
     }
   }
   return names;
+}
+
+std::string Folder::read_link(std::string_view path) {
+  const Place place = locate(path);
+  char text[PATH_MAX];
+  const ssize_t size = readlinkat(place.folder, place.name.c_str(), text, sizeof text);
+  check(size, "read the link", path);
+  return {text, static_cast<std::size_t>(size)};
+}
+
+// A bind mount has its parent's device, and a subvolume of Btrfs is no mount, but no rename crosses either.
+bool Folder::is_mount_point(std::string_view path) {
+  const Place place = locate(path);
+  struct statx about{};
+  if (statx(place.folder, place.name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &about) != 0) return false;
+  if ((about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
+  return S_ISDIR(about.stx_mode) &&
+         makedev(about.stx_dev_major, about.stx_dev_minor) != status("").value().st_dev;
 }
 
 bool Folder::make_folder(std::string_view path, unsigned mode) {

@@ -34,6 +34,9 @@ class Folder {
   /// Empty if there is no such name in its folder.
   std::optional<struct stat> status(std::string_view path);
   std::vector<std::string> names_in(std::string_view path);
+  std::string read_link(std::string_view path);
+  /// Whether a file system, or a part of one, is mounted at a path other than the top.
+  bool is_mount_point(std::string_view path);
   /// Returns false if the name was taken.
   bool make_folder(std::string_view path, unsigned mode = 0700);
   /// Removes all that it can of a file or tree, also while others do.

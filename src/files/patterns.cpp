@@ -38,9 +38,23 @@ bool glob_matches(const std::string& glob, const std::string& text) {
          });
 }
 
-bool is_folder_or_link(Folder& folder, const std::string& path) {
+bool matches(const Pattern& pattern, Folder& folder, const std::string& path) {
+  const auto& [glob, from_top, folders_only] = pattern;
+  const bool by_name = !from_top && glob_matches(glob, name_in_parent(path));
+  // From the top, a lone name with a * in it stays there.
+  const bool too_deep = from_top && glob.find('/') == std::string::npos && !parent_of(path).empty();
+  if (!by_name && (too_deep || !glob_matches(glob, path))) return false;
+  if (!folders_only) return true;
+  // It may have gone since it was listed.
   const auto about = folder.status(path);
-  return about && (S_ISDIR(about->st_mode) || S_ISLNK(about->st_mode));
+  return !about || S_ISDIR(about->st_mode) || S_ISLNK(about->st_mode);
+}
+
+bool has_wildcard(std::string_view text) {
+  for (std::size_t at = 0; at < text.size(); at += text[at] == '\\' ? 2 : 1) {
+    if (text[at] == '*' || text[at] == '?' || text[at] == '[') return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -49,32 +63,25 @@ Patterns::Patterns(const std::vector<std::string>& typed, const std::string& fol
                    std::vector<Pattern> others)
     : patterns_(std::move(others)), typed_as_(patterns_.size()) {
   for (const std::string& text : typed) {
-    used_[text] = false;
+    if (!has_wildcard(text)) unmatched_names_.insert(text);
     if (text.empty()) continue;
     std::ranges::move(readings_of(text, folder), std::back_inserter(patterns_));
     typed_as_.resize(patterns_.size(), text);
   }
 }
 
-bool Patterns::match(Folder& folder, const std::string& path) {
-  bool any = false;
-  for (std::size_t i = 0; i < patterns_.size(); ++i) {
-    const auto& [glob, from_top, folders_only] = patterns_[i];
-    const bool by_name = !from_top && glob_matches(glob, name_in_parent(path));
-    // From the top, a lone name with a * in it stays there.
-    const bool too_deep = from_top && glob.find('/') == std::string::npos && !parent_of(path).empty();
-    if (!by_name && (too_deep || !glob_matches(glob, path))) continue;
-    if (!folders_only || is_folder_or_link(folder, path)) any = used_[typed_as_[i]] = true;
-  }
-  return any;
+bool Patterns::match(Folder& folder, const std::string& path) const {
+  return std::ranges::any_of(patterns_, [&](const Pattern& one) { return matches(one, folder, path); });
 }
 
-std::vector<std::string> Patterns::unused() const {
-  std::vector<std::string> unused;
-  for (const auto& [text, used] : used_) {
-    if (!used) unused.push_back(text);
+bool Patterns::match_and_note(Folder& folder, const std::string& path) {
+  bool any = false;
+  for (std::size_t i = 0; i < patterns_.size(); ++i) {
+    if (!matches(patterns_[i], folder, path)) continue;
+    unmatched_names_.erase(typed_as_[i]);
+    any = true;
   }
-  return unused;
+  return any;
 }
 
 }  // namespace cairn::files

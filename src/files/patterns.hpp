@@ -1,5 +1,7 @@
-// The patterns of --exclude and --keep, in the spellings that tar, rsync and git have taught.
+// The patterns of --exclude, --keep and --keep-link, in the spellings that tar, rsync and git have taught.
 #pragma once
+
+#include <set>
 
 #include "client/tree/tree.hpp"
 #include "files/folder.hpp"
@@ -12,15 +14,17 @@ class Patterns {
   Patterns(const std::vector<std::string>& typed, const std::string& folder,
            std::vector<Pattern> others = {});
 
-  bool match(Folder& folder, const std::string& path);
+  bool match(Folder& folder, const std::string& path) const;
+  /// The same, and notes which patterns have matched.
+  bool match_and_note(Folder& folder, const std::string& path);
   const std::vector<Pattern>& all() const { return patterns_; }
-  /// The typed patterns that have matched nothing so far.
-  std::vector<std::string> unused() const;
+  /// The typed patterns without a wildcard of which no match has been noted.
+  const std::set<std::string>& unmatched_names() const { return unmatched_names_; }
 
  private:
   std::vector<Pattern> patterns_;
   std::vector<std::string> typed_as_;  ///< For each of the patterns. One spelling may have several.
-  std::map<std::string, bool> used_;
+  std::set<std::string> unmatched_names_;
 };
 
 }  // namespace cairn::files

@@ -26,7 +26,43 @@ struct Move {
   std::optional<int> clear;
 };
 
+void check_not_mounted(Folder& target, std::string_view path) {
+  if (!target.is_mount_point(path)) return;
+  fail(Errc::invalid,
+       "{} is a mount point, so a restore cannot move files to or from it; nothing was moved. Restore into "
+       "another folder, and copy from there",
+       target.show(path));
+}
+
+/// The owner can make it so.
+void check_writable(Folder& target, std::string_view path, const struct stat& about) {
+  const Place place = target.locate(path);
+  if (about.st_uid == geteuid() || faccessat(place.folder, place.name.c_str(), W_OK | X_OK, AT_EACCESS) == 0)
+    return;
+  fail(Errc::invalid,
+       "{} is another user's folder, in which a restore cannot replace files; nothing was moved",
+       target.show(path));
+}
+
 }  // namespace
+
+void check_can_move(Folder& target, std::string_view path) {
+  for (; !path.empty(); path = parent_of(path)) check_not_mounted(target, path);
+}
+
+void check_folders(Folder& target, const std::vector<Entry>& entries) {
+  std::set<std::string_view> parents;
+  for (const Entry& entry : entries) parents.insert(parent_of(entry.path));
+  std::set<std::string_view> merged{""};
+  for (const std::string_view path : parents) {
+    if (path.empty() || !merged.contains(parent_of(path))) continue;
+    const auto there = target.status(path);
+    if (!there || !S_ISDIR(there->st_mode)) continue;
+    check_not_mounted(target, path);
+    check_writable(target, path, *there);
+    merged.insert(path);
+  }
+}
 
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
            const std::function<void()>& before_moving, const std::function<void()>& pulse) {
@@ -41,6 +77,7 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     if (!merged.contains(parent_of(entry.path))) continue;
     const auto there = target.status(entry.path);
     const bool folder_there = there && S_ISDIR(there->st_mode);
+    if (there && (!folder_there || entry.kind != Kind::folder)) check_not_mounted(target, entry.path);
     if (folder_there && entry.kind == Kind::folder) {
       merged.insert(entry.path);
       // It keeps its mode, but lets in no one whom the saved folder kept out.

@@ -14,9 +14,9 @@
 namespace cairn::files {
 namespace {
 
+/// With its old access time, a file could be purged from a scratch file system before the job reads it.
 std::array<timespec, 2> times_of(const Properties& saved) {
-  return {timespec{saved.accessed.seconds, saved.accessed.nanoseconds},
-          timespec{saved.modified.seconds, saved.modified.nanoseconds}};
+  return {timespec{0, UTIME_NOW}, timespec{saved.modified.seconds, saved.modified.nanoseconds}};
 }
 
 constexpr const char* access_list = "system.posix_acl_access";

@@ -9,6 +9,7 @@
 #include "base/threads.hpp"
 #include "files/extras.hpp"
 #include "files/fill.hpp"
+#include "files/links.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
@@ -43,6 +44,24 @@ void warn_if_more_open(Folder& target, const Entry& top, const Warn& warn) {
                    target.show(""), mode, top.properties->mode));
 }
 
+void warn_of_outside_links(Folder& target, const std::vector<Entry>& entries, const Warn& warn) {
+  const LinkSurvey links = survey_links(target, entries, Patterns({}, target.path()));
+  if (!links.outside.empty())
+    warn("these links were saved without the data that they lead to outside the folder:" +
+         some_of(links.outside));
+}
+
+SavedTree load_files(const Version& version, const RestoreOptions& options) {
+  if (options.skip_arrays) return load_tree(version);
+  std::vector<std::string> arrays;
+  version.arrays("", [&](const ArrayInfo& array) { arrays.push_back(quote(array.name)); });
+  if (arrays.empty()) return load_tree(version);
+  fail(Errc::invalid,
+       "version {} has arrays, which are not files:{}\nnothing was written; cairn read can read them, and "
+       "--skip-arrays restores the rest",
+       version.id(), some_of(arrays));
+}
+
 /// A sync can take minutes, in which the waiting ranks must not give up.
 void while_pulsing(Staging& staging, const std::function<void()>& sync) {
   const std::jthread pulses = start_thread([&](const std::stop_token& stop) {
@@ -55,7 +74,7 @@ void while_pulsing(Staging& staging, const std::function<void()>& sync) {
 
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
-  SavedTree tree = load_tree(version);
+  SavedTree tree = load_files(version, options);
   Wanted wanted = select(tree, me);
   if (me.idle()) return version;
 
@@ -65,11 +84,12 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
   Folder target(folder);
   const auto extras = [&] {
     if (options.extra == Extra::keep) return std::vector<std::string>();
-    Patterns kept(options.keep, folder, tree.excluded);
+    const Patterns kept(options.keep, folder, tree.excluded);
     std::vector<std::string> found = find_extras(target, wanted.entries, kept);
     if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version.id());
     return found;
   };
+  check_folders(target, wanted.entries);
   if (options.extra == Extra::refuse) extras();
 
   const auto open_target = [&] {
@@ -78,8 +98,9 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
   Staging staging(target, team, version.id(), options.deadline, open_target);
   if (staging.version() != version.id()) {
     version = run.open(staging.version());
-    tree = load_tree(version);
+    tree = load_files(version, options);
     wanted = select(tree, me);
+    check_folders(target, wanted.entries);
   }
 
   // A lone process has several streams to divide a large file among.

@@ -14,12 +14,13 @@ struct RestoreOptions {
   Millis deadline{};
   Extra extra = Extra::refuse;
   std::vector<std::string> keep;  ///< Patterns for names that stay in any case.
+  bool skip_arrays = false;
 };
 
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless
-/// another rank came first with another. Throws Invalid, having written nothing, if the keys cannot be files.
-/// It throws Refused likewise for names that the version lacks.
-/// After any other failure the folder holds a name that starts with staging_prefix.
+/// another rank came first with another. Throws Invalid, having written nothing, if the keys cannot be files,
+/// the version has arrays, or a mount point is in the way. It throws Refused likewise for names that the
+/// version lacks. After any other failure the folder holds a name that starts with staging_prefix.
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn);
 

@@ -43,28 +43,28 @@ auto reading(const Folder& folder, std::string_view path, const Read& read) {
 
 }  // namespace
 
-Save::Save(const std::string& folder, const std::vector<std::string>& exclude, const Member& me,
-           const std::optional<Version>& base, const Warn& warn)
-    : folder_(folder), me_(me), top_(me.per == Per::job ? "" : folder_of_rank(me.participant.rank)) {
+Save::Save(const std::string& folder, const SaveOptions& options, const Member& me,
+           const std::optional<Version>& base)
+    : folder_(folder),
+      me_(me),
+      top_(me.per == Per::job ? "" : folder_of_rank(me.participant.rank)),
+      exclude_(options.exclude, folder) {
   if (base) base_ = load_tree(*base);
+  if (base && me.participant.rank == 0)
+    base->arrays("", [&](const ArrayInfo& array) { base_arrays_.push_back(array.name); });
   if (me.idle()) return;
-  Patterns patterns(exclude, folder);
-  std::vector<Found> all = scan(folder_, patterns, me.threads);
-  excluded_ = patterns.all();
+  std::vector<Found> all = scan(folder_, exclude_, me.threads);
   const bool divided = me.per == Per::job && me.participant.ranks > 1;
   if (divided) fingerprint_ = fingerprint(all);
   entries_.reserve(all.size());
   for (Found& found : all) {
     entries_.push_back(std::move(found.entry));
     stamps_.push_back(found.stamp);
+    name_counts_.push_back(found.names);
+    tick_.add(found.stamp);
   }
   if (divided) digest_mapped_files();
-  if (!divided || me.participant.rank == 0) {
-    for (const std::string& unused : patterns.unused())
-      warn(fmt::format("--exclude {} matches nothing in {}", quote(unused), folder_.show("")));
-    warn_of_outside_links(folder_, entries_, warn);
-    if (empty()) warn(fmt::format("{} holds no data", folder_.show("")));
-  }
+  links_ = survey_links(folder_, entries_, Patterns(options.keep_links, folder));
   for (Entry& entry : entries_) {
     if (!top_.empty()) entry.path = join(top_, entry.path);
     if (entry.kind == Kind::hard_link) entry.target = join(top_, entry.target);
@@ -73,6 +73,21 @@ Save::Save(const std::string& folder, const std::vector<std::string>& exclude, c
   cut_large_files(entries_, ranks);
   cut_as_in_base();
   tasks_ = std::move(deal(entries_, ranks)[divided ? me.participant.rank : 0]);
+}
+
+void Save::check_request() const {
+  if (!me_.idle() && !exclude_.unmatched_names().empty()) {
+    fail(Errc::invalid,
+         "--exclude {} matches nothing in {}; correct it, or if that name may be absent, write it with a "
+         "wildcard, as in 'cor[e]'",
+         quote(*exclude_.unmatched_names().begin()), folder_.show(""));
+  }
+  if (!links_.outside.empty()) {
+    fail(Errc::invalid,
+         "the version would lack the data that these links lead to outside the folder:{}\nmove that data "
+         "into the folder, or give --keep-link PATTERN to save only the link, or --exclude it",
+         some_of(links_.outside));
+  }
 }
 
 // Only a piece that is cut as in the base can stay.
@@ -131,6 +146,7 @@ void Save::erase_vanished(Transaction& transaction) const {
     }
   }
   if (rank != 0) return;
+  for (const std::string& array : base_arrays_) transaction.erase_array(array);
   for (const std::string& key : base_.strays) transaction.erase(key);
   for (std::uint32_t gone = ranks; gone < base_.ranks; ++gone) transaction.erase(list_key(gone));
 }
@@ -146,7 +162,33 @@ const std::string* Save::digest_in_base(const Task& task) const {
 }
 
 void Save::check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const {
-  if (stamp_of(now) != stamps_[task.entry]) fail_changed(folder, path_on_disk(entries_[task.entry]));
+  if (without_folder_times(stamp_of(now)) != without_folder_times(stamps_[task.entry]))
+    fail_changed(folder, path_on_disk(entries_[task.entry]));
+}
+
+struct stat Save::check_stamp(Folder& folder, std::size_t entry) const {
+  const std::string_view path = path_on_disk(entries_[entry]);
+  const auto now = folder.status(path);
+  if (!now) fail_changed(folder, path);
+  check_unchanged(folder, {entry}, *now);
+  return *now;
+}
+
+// These were read in the scan, perhaps in the tick of their stamps, so they are read again.
+void Save::check_folder_or_link(Folder& folder, std::size_t entry) const {
+  const std::string_view path = path_on_disk(entries_[entry]);
+  const bool same_times = stamp_of(check_stamp(folder, entry)) == stamps_[entry];
+  if (entries_[entry].kind == Kind::symbolic_link && folder.read_link(path) != entries_[entry].target)
+    fail_changed(folder, path);
+  if (entries_[entry].kind != Kind::folder) return;
+  const std::vector<std::string> paths = paths_in(folder, path, exclude_);
+  for (const std::string& child : paths) {
+    const Entry* known = find(entries_, join(top_, child));
+    if (known == nullptr) fail_changed(folder, child);
+    // It may have been replaced since it was read.
+    if (!same_times) check_stamp(folder, known - entries_.data());
+  }
+  if (paths.size() != name_counts_[entry]) fail_changed(folder, path);
 }
 
 bool Save::read(Folder& folder, const Task& task, ByteSpan into) const {
@@ -262,7 +304,8 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
 
 List Save::take_list(VersionId version) {
   List list{version, me_.per != Per::job};
-  if (me_.participant.rank == 0) list.excluded = excluded_;
+  if (me_.participant.rank == 0) list.excluded = exclude_.all();
+  for (const auto& [entry, text] : links_.relative) entries_[entry].target = text;
   for (std::size_t i = 0; i < tasks_.size(); ++i) {
     if (i == 0 || tasks_[i - 1].entry != tasks_[i].entry)
       list.entries.push_back(std::move(entries_[tasks_[i].entry]));
@@ -272,6 +315,7 @@ List Save::take_list(VersionId version) {
 
 void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_bytes) {
   Workers workers(folder_, me_.threads);
+  tick_.wait_out([&] { transaction.advance(); });
   std::vector<Task> batch;
   std::vector<Task> bare;
   std::uint64_t batched = 0;
@@ -296,14 +340,8 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   flush();
   erase_vanished(transaction);
   check_contents(transaction, workers);
-
-  // A name that came, went or moved since the scan shows in its folder's stamp.
-  workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
-    const std::string_view path = path_on_disk(entries_[bare[i].entry]);
-    const auto now = folder.status(path);
-    if (!now) fail_changed(folder, path);
-    check_unchanged(folder, bare[i], *now);
-  });
+  workers.for_each(bare.size(), 64,
+                   [&](std::size_t i, Folder& folder) { check_folder_or_link(folder, bare[i].entry); });
   transaction.put(list_key(me_.participant.rank), serial::encode(take_list(version)));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/tree/saved_tree.hpp"
+#include "files/links.hpp"
 #include "files/scan.hpp"
 #include "files/shares.hpp"
 #include "files/sharing.hpp"
@@ -9,11 +10,19 @@
 
 namespace cairn::files {
 
+struct SaveOptions {
+  std::vector<std::string> exclude;
+  std::vector<std::string> keep_links;  ///< Patterns for links to save as they are, wherever they lead.
+};
+
 class Save {
  public:
   /// Scans the folder and picks this rank's share. Throws Invalid if the folder cannot be saved.
-  Save(const std::string& folder, const std::vector<std::string>& exclude, const Member& me,
-       const std::optional<Version>& base, const Warn& warn);
+  Save(const std::string& folder, const SaveOptions& options, const Member& me,
+       const std::optional<Version>& base);
+
+  /// Throws Invalid if the version would lack data that a link leads to, or a name to exclude is not there.
+  void check_request() const;
 
   /// For WriteOptions::agreed, so that ranks that divided different trees abort the version.
   Attributes agreed() const;
@@ -36,6 +45,8 @@ class Save {
   /// The digest of the base's block for this task, if that block could stay.
   const std::string* digest_in_base(const Task& task) const;
   void check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const;
+  struct stat check_stamp(Folder& folder, std::size_t entry) const;
+  void check_folder_or_link(Folder& folder, std::size_t entry) const;
   /// Returns whether a later change would show in the stamp.
   bool read(Folder& folder, const Task& task, ByteSpan into) const;
   std::string digest_on_disk(Folder& folder, std::size_t entry, std::vector<Range> ranges,
@@ -49,12 +60,16 @@ class Save {
   Folder folder_;
   const Member me_;
   std::string top_;  ///< Where the folder is in the version's tree.
+  Patterns exclude_;
   SavedTree base_;
+  std::vector<std::string> base_arrays_;
   std::string fingerprint_;
   std::vector<Entry> entries_;
-  std::vector<Stamp> stamps_;  ///< One for each entry.
+  std::vector<Stamp> stamps_;             ///< One for each entry.
+  std::vector<std::size_t> name_counts_;  ///< Likewise.
+  StampTick tick_;
+  LinkSurvey links_;
   std::vector<Task> tasks_;
-  std::vector<Pattern> excluded_;
 
   /// Bytes that could change with no change to their file's stamp.
   struct Recheck {

@@ -1,8 +1,5 @@
 #include "files/scan.hpp"
 
-#include <unistd.h>
-
-#include <climits>
 #include <deque>
 #include <ranges>
 
@@ -14,14 +11,6 @@
 
 namespace cairn::files {
 namespace {
-
-std::string read_link(Folder& folder, const std::string& path) {
-  const Place place = folder.locate(path);
-  char text[PATH_MAX];
-  const ssize_t size = readlinkat(place.folder, place.name.c_str(), text, sizeof text);
-  folder.check(size, "read the link", path);
-  return {text, static_cast<std::size_t>(size)};
-}
 
 /// Fills in all but the path.
 void examine(Folder& folder, Found& found) {
@@ -40,11 +29,10 @@ void examine(Folder& folder, Found& found) {
     entry.kind = Kind::folder;
   } else if (S_ISLNK(mode)) {
     entry.kind = Kind::symbolic_link;
-    entry.target = read_link(folder, entry.path);
+    entry.target = folder.read_link(entry.path);
   } else {
-    const char* other = S_ISSOCK(mode) ? "socket" : "device";
     fail(Errc::invalid, "{} is a {}, which cannot be saved; leave it out with --exclude",
-         folder.show(entry.path), S_ISFIFO(mode) ? "named pipe" : other);
+         folder.show(entry.path), S_ISFIFO(mode) ? "named pipe" : special_kind(mode));
   }
   entry.properties = {mode_to_save(folder, entry.path, mode), time_of(about->st_mtim),
                       time_of(about->st_atim), about->st_uid, about->st_gid};
@@ -90,8 +78,9 @@ std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads) {
     for (std::size_t i = 0; i < level.size(); ++i) {
       for (const std::string& name : names[i]) {
         std::string path = join(all[level[i]].entry.path, name);
-        if (!path.starts_with(extra_prefix) && !exclude.match(folder, path))
-          all.push_back({{std::move(path)}});
+        if (exclude.match_and_note(folder, path) || path.starts_with(extra_prefix)) continue;
+        all.push_back({{std::move(path)}});
+        ++all[level[i]].names;
       }
     }
     workers.for_each(all.size() - first, 64,
@@ -113,27 +102,25 @@ std::string fingerprint(const std::vector<Found>& all) {
     record.clear();
     serial::put(record, found.entry.path);
     serial::put(record, found.entry.kind);
-    serial::put(record, found.stamp);
+    serial::put(record, found.entry.target);
+    serial::put(record, without_folder_times(found.stamp));
     digest.add(bytes_of(record));
   }
   return digest.value();
 }
 
-void warn_of_outside_links(const Folder& folder, const std::vector<Entry>& entries, const Warn& warn) {
-  namespace fs = std::filesystem;
-  const fs::path top = fs::canonical(folder.path());
-  std::vector<std::string> links;
-  for (const Entry& entry : entries) {
-    if (entry.kind != Kind::symbolic_link) continue;
-    std::error_code unresolved;
-    const fs::path written = top / parent_of(entry.path) / entry.target;
-    const fs::path resolved = fs::weakly_canonical(written, unresolved);
-    if (*(unresolved ? written.lexically_normal() : resolved).lexically_relative(top).begin() == "..")
-      links.push_back(fmt::format("{} -> {}", folder.show(entry.path), quote(entry.target)));
+std::vector<std::string> paths_in(Folder& folder, std::string_view path, const Patterns& exclude) {
+  std::vector<std::string> paths;
+  for (const std::string& name : folder.names_in(path)) {
+    std::string child = join(path, name);
+    if (!exclude.match(folder, child) && !child.starts_with(extra_prefix)) paths.push_back(std::move(child));
   }
-  if (links.empty()) return;
-  warn("the version has these links, but not the data that they lead to outside the folder:" +
-       some_of(links));
+  return paths;
+}
+
+const char* special_kind(unsigned mode) {
+  if (S_ISFIFO(mode)) return "pipe";
+  return S_ISSOCK(mode) ? "socket" : "device";
 }
 
 std::string some_of(const std::vector<std::string>& lines) {

@@ -5,7 +5,6 @@
 #include "files/changes.hpp"
 #include "files/folder.hpp"
 #include "files/patterns.hpp"
-#include "files/sharing.hpp"
 
 namespace cairn::files {
 
@@ -13,6 +12,7 @@ struct Found {
   Entry entry;
   Stamp stamp;
   std::optional<std::uint64_t> linked_on;  ///< The device, if it has several names.
+  std::size_t names = 0;                   ///< Of a folder: how many names in it were found.
 };
 
 /// All below the folder and the folder itself, in the byte order of their paths, but for what `exclude`
@@ -22,8 +22,11 @@ std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads);
 /// The same on all hosts that see the same files, unchanged.
 std::string fingerprint(const std::vector<Found>& found);
 
-/// Says which symbolic links lead out of the folder, so that their data is not in the version.
-void warn_of_outside_links(const Folder& folder, const std::vector<Entry>& entries, const Warn& warn);
+/// The paths of what is in a folder now, but for those that `scan` leaves out.
+std::vector<std::string> paths_in(Folder& folder, std::string_view path, const Patterns& exclude);
+
+/// For a message about what is no file, folder or link.
+const char* special_kind(unsigned mode);
 
 /// The first few, each on a line of its own, for the end of a message.
 std::string some_of(const std::vector<std::string>& lines);

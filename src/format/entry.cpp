@@ -90,13 +90,26 @@ std::string with_place(std::string key, const SegmentId& id) {
   return key;
 }
 
-void visit_table(const IndexReader& index, char kind, const std::function<void(const SegmentRef&)>& visit) {
-  const std::string from(1, kind);
-  for (const auto table = index.scan(from, prefix_end(from)); table->next();) {
-    const auto segment = serial::decode<SegmentRef>(table->value());
-    if (!segment.valid()) fail(Errc::corrupt, "the segment table names an impossible segment");
-    visit(segment);
-  }
+SegmentRef parse_segment(std::string_view value) {
+  const auto segment = serial::decode<SegmentRef>(value);
+  if (!segment.valid()) fail(Errc::corrupt, "the segment table names an impossible segment");
+  return segment;
+}
+
+void visit_between(const IndexReader& index, std::string from, std::string to, const SegmentVisitor& visit) {
+  for (const auto table = index.scan(std::move(from), std::move(to)); table->next();)
+    visit(parse_segment(table->value()));
+}
+
+/// How much of a segment's key names its pack.
+std::size_t pack_key_bytes(std::string_view key) { return key.size() - sizeof(SegmentId::offset); }
+
+/// `model` is any key of the table.
+void visit_table(const IndexReader& index, std::string_view model, Stretch stretch,
+                 const SegmentVisitor& visit) {
+  const std::string kind(model.substr(0, 1));
+  const auto [from, to] = index.bounds(kind, prefix_end(kind), stretch);
+  visit_between(index, from.substr(0, pack_key_bytes(model)), to.substr(0, pack_key_bytes(model)), visit);
 }
 
 }  // namespace
@@ -210,15 +223,29 @@ Contents contents_of(std::string_view index_key, std::string_view value) {
   return {1, entry.size, entry.first ? std::optional(entry.first->segment) : std::nullopt};
 }
 
-void visit_borrowed(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit) {
-  visit_table(index, borrowed_kind, visit);
+std::optional<SegmentRef> segment_named_by(std::string_view index_key, std::string_view value) {
+  return index_key.starts_with(segment_kind) ? std::optional(parse_segment(value)) : std::nullopt;
 }
 
-void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit) {
-  visit_table(index, segment_kind, visit);
+void visit_borrowed(const IndexReader& index, const SegmentVisitor& visit, Stretch stretch) {
+  visit_table(index, borrowed_key({}), stretch, visit);
+}
+
+void visit_borrowed(const IndexReader& index, const SegmentVisitor& visit, const PackId& first,
+                    const PackId& last) {
+  const std::string end = borrowed_key({last});
+  visit_between(index, borrowed_key({first}), prefix_end(end.substr(0, pack_key_bytes(end))), visit);
+}
+
+void visit_page_segments(const IndexReader& index, const SegmentVisitor& visit) {
   std::set<SegmentRef> pages;
   index.visit_pages([&](const FrameRef& page) { pages.insert(page.segment); });
   for (const SegmentRef& segment : pages) visit(segment);
+}
+
+void visit_segments(const IndexReader& index, const SegmentVisitor& visit, Stretch stretch) {
+  visit_table(index, segment_key({}), stretch, visit);
+  if (stretch.number == 0) visit_page_segments(index, visit);
 }
 
 }  // namespace cairn::format

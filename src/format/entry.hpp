@@ -72,9 +72,20 @@ struct Contents {
 };
 Contents contents_of(std::string_view index_key, std::string_view value);
 
-/// Visits the segments of earlier versions that this one refers to, in order.
-void visit_borrowed(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit);
+/// The segment, if the entry is of the segment table. Throws Corrupt.
+std::optional<SegmentRef> segment_named_by(std::string_view index_key, std::string_view value);
+
+using SegmentVisitor = std::function<void(const SegmentRef&)>;
+
+/// Visits the segments of earlier versions that this one refers to, in order. A stretch has whole packs.
+void visit_borrowed(const IndexReader& index, const SegmentVisitor& visit, Stretch stretch = {});
+/// The same, for the packs from `first` to `last`.
+void visit_borrowed(const IndexReader& index, const SegmentVisitor& visit, const PackId& first,
+                    const PackId& last);
+/// Visits the segments that hold the index's pages.
+void visit_page_segments(const IndexReader& index, const SegmentVisitor& visit);
 /// Visits every segment that the version's writers and index builders made, a pack's together and in order.
-void visit_segments(const IndexReader& index, const std::function<void(const SegmentRef&)>& visit);
+/// A stretch has whole packs, and the first has the index's.
+void visit_segments(const IndexReader& index, const SegmentVisitor& visit, Stretch stretch = {});
 
 }  // namespace cairn::format

@@ -1,9 +1,12 @@
 #include "format/frame.hpp"
 
+#include <algorithm>
+
 #include "base/crc32c.hpp"
 #include "format/codec/predicted.hpp"
 #include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
+#include "format/frame_checker.hpp"
 
 namespace cairn::format {
 namespace {
@@ -12,10 +15,7 @@ constexpr std::uint8_t version = 1;
 constexpr std::size_t checksum_bytes = 4;
 constexpr std::size_t version_at = 12;
 constexpr std::size_t codec_at = 13;
-constexpr std::size_t header_bytes = 14;
-static_assert(header_bytes <= frame_overhead_bytes);
-
-enum class Codec : std::uint8_t { raw, zstd, predicted };
+static_assert(frame_header_bytes <= frame_overhead_bytes);
 
 /// The smallest body so far, as the codecs take their turns at one frame.
 class Contest {
@@ -23,15 +23,13 @@ class Contest {
   Contest(ByteView raw, ByteSpan out, codec::ZstdEncoder& zstd, ByteSpan trial)
       : raw_(raw), out_(out), zstd_(zstd), trial_(trial), size_(raw.size()) {}
 
-  Codec codec() const { return codec_; }
-  std::size_t size() const { return size_; }
+  FrameBody winner() const {
+    return {codec_, static_cast<std::uint32_t>(raw_.size()), codec_ == Codec::raw ? raw_ : out_.first(size_)};
+  }
 
-  /// Leaves the winner's body in `out`.
   void run(const FrameHint& hint, Effort effort) {
-    if (effort == Effort::none || raw_.size() < codec::min_survey_bytes) {
-      if (effort != Effort::none) try_zstd();
-      return copy_if_raw();
-    }
+    if (effort == Effort::none) return;
+    if (raw_.size() < codec::min_survey_bytes) return try_zstd();
     // zstd is several times slower than prediction, so it must promise a gain.
     const double margin = effort == Effort::best ? 1.03 : 1.25;
     const double entropy = codec::entropy_share(raw_);
@@ -42,12 +40,11 @@ class Contest {
     if (prospect && hint.type == Type::bytes && (structured || entropy * margin < prospect->share)) {
       try_zstd();
       if (prospect->share / 2 < share()) try_prediction(prospect->grid, effort);
-      return copy_if_raw();
+      return;
     }
     if (prospect) try_prediction(prospect->grid, effort);
-    copy_if_raw();
     constexpr double repeat_cost = 0.05;
-    const double repeated = codec::repeated_share(raw_);
+    const double repeated = hint.follows_noise && codec_ == Codec::raw ? 0 : codec::repeated_share(raw_);
     const double promised = (1 - repeated) * entropy + repeated * repeat_cost;
     // In a hurry, a frame that is already small is not worth a second pass.
     constexpr double least_hurried_gain = 0.2;
@@ -57,10 +54,6 @@ class Contest {
 
  private:
   double share() const { return static_cast<double>(size_) / static_cast<double>(raw_.size()); }
-
-  void copy_if_raw() {
-    if (codec_ == Codec::raw) std::memcpy(out_.data(), raw_.data(), size_);
-  }
 
   void try_zstd() { keep(Codec::zstd, zstd_.encode(raw_, trial_.first(size_ - 1)), trial_); }
 
@@ -87,6 +80,17 @@ class Contest {
   std::size_t size_;
 };
 
+FrameSizes stated_sizes(ByteView bytes) {
+  if (bytes.size() < frame_header_bytes) fail(Errc::corrupt, "a frame's header is cut short");
+  FrameSizes sizes;
+  load_fields(&bytes[checksum_bytes], sizes.stored, sizes.raw);
+  if (sizes.raw == 0 || sizes.raw > limits::frame_bytes || sizes.stored <= frame_header_bytes ||
+      sizes.stored > sizes.raw + frame_overhead_bytes) {
+    fail(Errc::corrupt, "a frame's header has impossible sizes");
+  }
+  return sizes;
+}
+
 }  // namespace
 
 struct FrameEncoder::Scratch {
@@ -97,32 +101,36 @@ struct FrameEncoder::Scratch {
 FrameEncoder::FrameEncoder() : scratch_(std::make_unique<Scratch>()) {}
 FrameEncoder::~FrameEncoder() = default;
 
-std::size_t FrameEncoder::encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed,
-                                 ByteSpan out) {
+FrameBody FrameEncoder::compress(ByteView raw, const FrameHint& hint, Effort effort, ByteSpan out) {
   require(!raw.empty() && raw.size() <= limits::frame_bytes, "a frame has 1 to frame_bytes raw bytes");
-  require(out.size() >= raw.size() + frame_overhead_bytes, "there is room for a frame");
-  Contest body(raw, out.subspan(header_bytes), scratch_->zstd, scratch_->trial.span());
-  body.run(hint, effort);
-  const auto stored = static_cast<std::uint32_t>(header_bytes + body.size());
-  store_fields(&out[checksum_bytes], stored, static_cast<std::uint32_t>(raw.size()), version, body.codec());
-  store(out.data(), crc32c(out.first(stored).subspan(checksum_bytes), seed));
-  return stored;
+  require(out.size() >= raw.size(), "there is room for a frame's body");
+  Contest contest(raw, out, scratch_->zstd, scratch_->trial.span());
+  contest.run(hint, effort);
+  return contest.winner();
 }
 
-void move_frame(ByteView frame, std::uint32_t seed, ByteSpan out) {
-  require(out.size() >= frame.size(), "there is room for a frame");
-  std::memcpy(out.data(), frame.data(), frame.size());
-  store(out.data(), crc32c(frame.subspan(checksum_bytes), seed));
+std::size_t FrameEncoder::encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed,
+                                 ByteSpan out) {
+  require(out.size() >= raw.size() + frame_overhead_bytes, "there is room for a frame");
+  const FrameBody body = compress(raw, hint, effort, out.subspan(frame_header_bytes));
+  if (body.codec == Codec::raw) std::ranges::copy(raw, &out[frame_header_bytes]);
+  const ByteView stored = out.subspan(frame_header_bytes, body.bytes.size());
+  std::ranges::copy(frame_header(body, crc32c(stored), seed), out.data());
+  return frame_header_bytes + stored.size();
+}
+
+FrameHeader frame_header(const FrameBody& body, std::uint32_t checksum, std::uint32_t seed) {
+  const auto size = static_cast<std::uint32_t>(body.bytes.size());
+  FrameHeader header;
+  store_fields(&header[checksum_bytes], static_cast<std::uint32_t>(frame_header_bytes + size), body.raw_bytes,
+               version, body.codec);
+  store(header.data(),
+        crc32c_combine(crc32c(ByteView(header).subspan(checksum_bytes), seed), checksum, size));
+  return header;
 }
 
 FrameSizes frame_sizes(ByteView bytes) {
-  if (bytes.size() < header_bytes) fail(Errc::corrupt, "a frame's header is cut short");
-  FrameSizes sizes;
-  load_fields(&bytes[checksum_bytes], sizes.stored, sizes.raw);
-  if (sizes.raw == 0 || sizes.raw > limits::frame_bytes || sizes.stored <= header_bytes ||
-      sizes.stored > sizes.raw + frame_overhead_bytes) {
-    fail(Errc::corrupt, "a frame's header has impossible sizes");
-  }
+  const FrameSizes sizes = stated_sizes(bytes);
   if (sizes.stored > bytes.size()) fail(Errc::corrupt, "a frame is cut short");
   return sizes;
 }
@@ -143,13 +151,36 @@ void check_frames(ByteView bytes, const SegmentId& segment, std::uint32_t offset
   }
 }
 
+void FrameChecker::add(ByteView piece) {
+  const auto take = [&](std::size_t end) {
+    const ByteView part = piece.first(std::min(piece.size(), end - seen_));
+    piece = piece.subspan(part.size());
+    seen_ += part.size();
+    return part;
+  };
+  while (!piece.empty()) {
+    if (seen_ < frame_header_bytes) {
+      header_ += text_of(take(frame_header_bytes));
+      if (seen_ < frame_header_bytes) return;
+      crc_ = crc32c(bytes_of(header_).subspan(checksum_bytes), frame_seed(segment_, checked_));
+    }
+    const std::uint32_t stored = stated_sizes(bytes_of(header_)).stored;
+    crc_ = crc32c(take(stored), crc_);
+    if (seen_ < stored) return;
+    if (crc_ != load<std::uint32_t>(bytes_of(header_).data()))
+      fail(Errc::corrupt, "a frame fails its checksum");
+    checked_ += std::exchange(seen_, 0);
+    header_.clear();
+  }
+}
+
 void decode_frame(ByteView bytes, ByteSpan out) {
   const FrameSizes sizes = frame_sizes(bytes);
   if (sizes.raw != out.size()) {
     fail(Errc::corrupt, "a frame holds {} bytes where {} were expected", sizes.raw, out.size());
   }
   check_version("a frame", load<std::uint8_t>(&bytes[version_at]), version);
-  const ByteView body = bytes.first(sizes.stored).subspan(header_bytes);
+  const ByteView body = bytes.first(sizes.stored).subspan(frame_header_bytes);
   switch (load<Codec>(&bytes[codec_at])) {
     case Codec::raw:
       if (body.size() != out.size()) fail(Errc::corrupt, "a frame's sizes disagree");

@@ -17,6 +17,7 @@ struct FrameHint {
   Type type = Type::bytes;
   std::uint32_t row_elements = 0;  ///< 0 if there are no rows.
   std::uint32_t plane_rows = 0;    ///< 0 if there are no planes.
+  bool follows_noise = false;      ///< The frame before would not shrink, so repeats are not looked for.
 };
 
 /// How to cut a block: every frame but the last takes `frame_bytes`, at most limits::frame_bytes.
@@ -38,23 +39,37 @@ constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offse
   return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
 }
 
+enum class Codec : std::uint8_t { raw, zstd, predicted };
+
+/// What follows a frame's header. It does not depend on the frame's place.
+struct FrameBody {
+  Codec codec = Codec::raw;
+  std::uint32_t raw_bytes = 0;
+  ByteView bytes;
+};
+
+constexpr std::size_t frame_header_bytes = 14;
+using FrameHeader = std::array<std::byte, frame_header_bytes>;
+
+/// `checksum` is the crc32c of the body's bytes, with no seed.
+FrameHeader frame_header(const FrameBody& body, std::uint32_t checksum, std::uint32_t seed);
+
 /// Chooses a codec for each frame from that frame alone. Keeps scratch memory. For one thread at a time.
 class FrameEncoder {
  public:
   FrameEncoder();
   ~FrameEncoder();
 
-  /// Returns the stored length. `raw` is not empty, does not change during the call, and may lie at any
-  /// alignment. `out` has room for raw.size() + frame_overhead_bytes.
+  /// The body lies at the start of `out`, or is `raw` itself if no codec makes that shorter. `raw` is not
+  /// empty, does not change during the call, and may lie at any alignment. `out` is at least as long.
+  FrameBody compress(ByteView raw, const FrameHint& hint, Effort effort, ByteSpan out);
+  /// Writes a whole frame, and returns its length. `out` has room for raw.size() + frame_overhead_bytes.
   std::size_t encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed, ByteSpan out);
 
  private:
   struct Scratch;
   std::unique_ptr<Scratch> scratch_;
 };
-
-/// Copies an encoded frame to another place, which has that seed.
-void move_frame(ByteView frame, std::uint32_t seed, ByteSpan out);
 
 struct FrameSizes {
   std::uint32_t stored = 0;

@@ -57,6 +57,12 @@ using PageSource = std::function<std::shared_ptr<const Page>(const FrameRef&)>;
 /// Is told of a page that will probably be asked for soon, perhaps more than once.
 using PageHint = std::function<void(const FrameRef&)>;
 
+/// One of `count` consecutive ranges of keys that hold about equally many entries.
+struct Stretch {
+  std::uint32_t number = 0;
+  std::uint32_t count = 1;
+};
+
 /// Safe to use from many threads if the source is. Passes on whatever the source throws.
 class IndexReader {
  public:
@@ -72,6 +78,10 @@ class IndexReader {
   /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
   /// end. The reader must outlive the cursor.
   std::unique_ptr<Cursor> scan(std::string from, std::string to) const;
+  /// Where a stretch of the keys from `from` to before `to` starts and ends. Each starts where the one before
+  /// ends. It reads the pages above those keys' leaves, and two leaves.
+  std::pair<std::string, std::string> bounds(const std::string& from, const std::string& to,
+                                             Stretch stretch) const;
   /// The first keys of about `count` pages that are spread evenly, or of all leaves if there are fewer.
   std::vector<std::string> sample_keys(std::size_t count) const;
   /// Visits the place of every page, without reading the leaves below the root.

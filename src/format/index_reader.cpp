@@ -107,7 +107,56 @@ void visit_below(const PageSource& source, Visit parent, const std::function<voi
   } while (parent.at.next());
 }
 
+/// Lists the leaves that can hold keys from `from` to before `to`, starting at the link that `parent` is at.
+void list_leaves(const PageSource& source, Visit parent, std::string_view from, std::string_view to,
+                 std::vector<FrameRef>& leaves) {
+  for (bool more = true; more && parent.at.key() < to; more = parent.at.next()) {
+    if (const Child child = decode_child(parent.at.value()); child.height == 0) {
+      leaves.push_back(child.page);
+    } else {
+      list_leaves(source, open_child(source, parent, from), from, to, leaves);
+    }
+  }
+}
+
+/// The key that lies `within` of `whole` through those of the leaf's keys that are in the range.
+std::string key_within(const Page& leaf, const std::string& from, const std::string& to, std::uint64_t within,
+                       std::uint64_t whole) {
+  std::vector<std::string> keys;
+  Page::Position at = leaf.floor(from);
+  for (bool more = true; more && at.key() < to; more = at.next()) {
+    if (at.key() >= from) keys.emplace_back(at.key());
+  }
+  return keys.empty() ? from : keys[keys.size() * within / whole];
+}
+
 }  // namespace
+
+std::pair<std::string, std::string> IndexReader::bounds(const std::string& from, const std::string& to,
+                                                        Stretch stretch) const {
+  if (stretch.number >= stretch.count)
+    fail(Errc::invalid, "an index has no stretch {} of {}", stretch.number, stretch.count);
+  if (stretch.count == 1) return {from, to};
+  std::vector<FrameRef> leaves;
+  if (Visit root = open_root(source_, root_, from); root.page->height() == 0) {
+    leaves.push_back(root_);
+  } else {
+    list_leaves(source_, std::move(root), from, to, leaves);
+  }
+  // A link does not count its leaf's entries, but its stored length is nearly in proportion.
+  std::uint64_t bytes = 0;
+  for (const FrameRef& leaf : leaves) bytes += leaf.length;
+  const auto start_of = [&](std::uint32_t number) {
+    if (number == 0) return from;
+    std::uint64_t before = bytes * number / stretch.count;
+    for (const FrameRef& leaf : leaves) {
+      if (before < leaf.length) return key_within(*source_(leaf), from, to, before, leaf.length);
+      before -= leaf.length;
+    }
+    return to;
+  };
+  return {start_of(stretch.number), start_of(stretch.number + 1)};
+}
 
 std::optional<std::string> IndexReader::find(std::string_view key) const {
   Finger finger;

@@ -12,32 +12,44 @@ namespace cairn::format {
 namespace {
 
 constexpr int most_data = limits::data_shards;
-constexpr int parity = limits::parity_shards;
+constexpr int parities = limits::parity_shards;
 constexpr int table_bytes = 32;  ///< ISA-L's expansion of one coefficient.
 
 /// The Cauchy code for one k. Row I of the matrix makes shard I from the data shards.
 struct Code {
-  std::array<unsigned char, (most_data + parity) * most_data> matrix{};
-  std::array<unsigned char, parity * most_data * table_bytes> parity_tables{};
+  std::array<unsigned char, (most_data + parities) * most_data> matrix{};
+  std::array<unsigned char, parities * most_data * table_bytes> parity_tables{};
 };
 
 /// Mutable only because ISA-L's signatures lack const.
+/// Made at load: a child that was forked during a first use would wait for it for ever.
+[[gnu::init_priority(101)]] std::array<Code, most_data + 1> codes = [] {
+  std::array<Code, most_data + 1> all;
+  for (int data = 1; data <= most_data; ++data) {
+    gf_gen_cauchy1_matrix(all[data].matrix.data(), data + parities, data);
+    ec_init_tables(data, parities, &all[data].matrix[data * data], all[data].parity_tables.data());
+  }
+  return all;
+}();
+
 Code& code_for(int k) {
-  static auto codes = [] {
-    std::array<Code, most_data + 1> all;
-    for (int data = 1; data <= most_data; ++data) {
-      gf_gen_cauchy1_matrix(all[data].matrix.data(), data + parity, data);
-      ec_init_tables(data, parity, &all[data].matrix[data * data], all[data].parity_tables.data());
-    }
-    return all;
-  }();
   require(k >= 1 && k <= most_data, "a segment has 1 to 14 data shards");
   return codes[k];
 }
 
-unsigned char* address_of(const Buffer& buffer) { return reinterpret_cast<unsigned char*>(buffer.data()); }
+unsigned char* address_of(const std::byte* at) {
+  return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(at));
+}
+unsigned char* address_of(const Buffer& buffer) { return address_of(buffer.data()); }
 
 }  // namespace
+
+void add_to_parity(std::uint32_t k, std::uint32_t index, ByteView bytes, const ParityRange& parity) {
+  std::array targets{address_of(parity[0]), address_of(parity[1])};
+  ec_encode_data_update(static_cast<int>(bytes.size()), static_cast<int>(k), parities,
+                        static_cast<int>(index), code_for(static_cast<int>(k)).parity_tables.data(),
+                        address_of(bytes.data()), targets.data());
+}
 
 std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes) {
   require(segment.valid(), "a segment to cut is valid");
@@ -47,19 +59,19 @@ std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes) {
   std::fill(bytes.data() + segment.length, bytes.data() + k * size, std::byte{0});
 
   std::vector<Buffer> shards;
-  shards.reserve(k + parity);
-  std::array<unsigned char*, most_data + parity> addresses{};
-  for (int i = 0; i < k + parity; ++i) {
+  shards.reserve(k + parities);
+  std::array<unsigned char*, most_data + parities> addresses{};
+  for (int i = 0; i < k + parities; ++i) {
     shards.push_back(i < k ? bytes.slice(i * size, size) : Buffer::allocate(size));
     addresses[i] = address_of(shards.back());
   }
-  ec_encode_data(static_cast<int>(size), k, parity, code_for(k).parity_tables.data(), addresses.data(),
+  ec_encode_data(static_cast<int>(size), k, parities, code_for(k).parity_tables.data(), addresses.data(),
                  &addresses[k]);
   return shards;
 }
 
 Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
-  const int k = static_cast<int>(shards.size()) - parity;
+  const int k = static_cast<int>(shards.size()) - parities;
   const auto& matrix = code_for(k).matrix;
   require(wanted < shards.size(), "the wanted shard is one of the segment's");
   if (!shards[wanted].empty()) return shards[wanted];
@@ -69,7 +81,7 @@ Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
   std::array<unsigned char*, most_data> sources{};
   std::size_t size = 0;
   int found = 0;
-  for (int i = 0; i < k + parity && found < k; ++i) {
+  for (int i = 0; i < k + parities && found < k; ++i) {
     if (shards[i].empty()) continue;
     if (found > 0 && shards[i].size() != size) fail(Errc::corrupt, "a segment's shards differ in length");
     size = shards[i].size();

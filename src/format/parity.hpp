@@ -1,11 +1,19 @@
 // Reed-Solomon coding of a segment into k data and 2 parity shards.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "format/segment.hpp"
 
 namespace cairn::format {
+
+/// Where the same range of each parity shard starts.
+using ParityRange = std::array<std::byte*, limits::parity_shards>;
+
+/// Adds a range of data shard `index` of `k` to the same range of the parity. That starts as zeros, and is
+/// right once all data has been added, in any order.
+void add_to_parity(std::uint32_t k, std::uint32_t index, ByteView bytes, const ParityRange& parity);
 
 /// How much longer than its segment the buffer given to cut must be, at most.
 constexpr std::size_t cut_padding_bytes = 64 * limits::data_shards;

@@ -20,19 +20,21 @@ constexpr std::size_t id_at = 8;
 constexpr std::size_t length_at = id_at + segment_id_bytes;
 constexpr std::size_t header_checksum_at = shard_header_bytes - 4;
 
-std::uint32_t checksum_of(const ShardId& id, ByteView bytes) {
-  return crc32c(bytes, static_cast<std::uint32_t>(mix(hash_of(id.segment) + id.index)));
-}
+std::uint32_t seed_of(const ShardId& id) { return static_cast<std::uint32_t>(hash_of(id)); }
 
 }  // namespace
 
 void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out) {
-  require(out.size() >= shard_header_bytes, "there is room for a shard's header");
   require(bytes.size() <= limits::segment_bytes, "a shard is no longer than a segment");
+  write_shard_header(id, bytes.size(), crc32c(bytes), out);
+}
+
+void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out) {
+  require(out.size() >= shard_header_bytes, "there is room for a shard's header");
   std::fill_n(out.data(), shard_header_bytes, std::byte{0});
   store_fields(out.data(), magic, version, id.index);
   store_id(&out[id_at], id.segment);
-  store_fields(&out[length_at], static_cast<std::uint32_t>(bytes.size()), checksum_of(id, bytes));
+  store_fields(&out[length_at], length, crc32c_combine(seed_of(id), checksum, length));
   store(&out[header_checksum_at], crc32c(out.first(header_checksum_at)));
 }
 
@@ -58,8 +60,15 @@ ShardHeader check_shard(ByteView record) {
   if (bytes.size() != header.length) {
     fail(Errc::corrupt, "a shard has {} bytes where its header says {}", bytes.size(), header.length);
   }
-  if (checksum_of(header.id, bytes) != header.checksum) fail(Errc::corrupt, "a shard fails its checksum");
+  if (crc32c(bytes, seed_of(header.id)) != header.checksum) fail(Errc::corrupt, "a shard fails its checksum");
   return header;
+}
+
+bool is_unchanged(const ShardRecord& record) {
+  const ShardHeader header = read_shard_header(record.front());
+  std::uint32_t checksum = seed_of(header.id);
+  for (const Buffer& part : std::span(record).subspan(1)) checksum = crc32c(part, checksum);
+  return checksum == header.checksum;
 }
 
 }  // namespace cairn::format

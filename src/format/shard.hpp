@@ -17,10 +17,17 @@ struct ShardHeader {
 
 /// Writes the header for `bytes` into the first shard_header_bytes of `out`.
 void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out);
+/// The same for `length` bytes whose crc32c, with no seed, is known.
+void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out);
 /// Checks only the header, at the start of `record`. Throws Corrupt, or Refused for a newer format.
 ShardHeader read_shard_header(ByteView record);
 /// Checks that `record` is exactly one header and its bytes. Throws as above.
 ShardHeader check_shard(ByteView record);
+
+/// A shard's header, and then its bytes in any number of parts.
+using ShardRecord = std::vector<Buffer>;
+/// Whether the bytes are still those for which the header was written.
+bool is_unchanged(const ShardRecord& record);
 
 /// The disk bytes that a node spends on a shard of this length.
 constexpr std::uint64_t disk_bytes(std::uint64_t length) {

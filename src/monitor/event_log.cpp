@@ -36,6 +36,7 @@ void log_one(const event::Changed& changed) {
           info, "commit", record,
           sizes_and(record, {"stall_s", "arrival_s", "room_wait_s", "commit_s", "last_rank", "last_host"}));
     case State::persisted:
+      if (record.loss) return;
       return log_version(info, "persist", record, sizes_and(record, {"drain_s"}));
     case State::aborted:
       return log_version(
@@ -55,6 +56,13 @@ void log_one(const event::Repaired& repaired) {
   log_version(
       whole ? info : warn, "repair", repaired.record,
       {{"whole", whole}, {"spare_nodes", or_null(repaired.spare_nodes)}, {"trouble", repaired.trouble}});
+}
+
+void log_one(const event::LossChanged& changed) {
+  const commit::Record& record = changed.record;
+  if (!record.loss) return log_version(info, "archive_mended", record);
+  log_version(record.draining_again() ? warn : err, "archive_loss", record,
+              {{"reason", commit::explain(*record.loss)}});
 }
 
 void log_one(const event::NodeSeen& seen) {

@@ -6,6 +6,8 @@
 #include <openssl/x509v3.h>
 
 #include "base/credential.hpp"
+#include "base/openssl_use.hpp"
+#include "net/tls_handshake.hpp"
 
 namespace cairn::net {
 namespace {
@@ -56,10 +58,11 @@ SSL_CTX* new_context(const SSL_METHOD* method) {
   SSL_CTX* context = SSL_CTX_new(method);
   // A job opens thousands of connections at once, and the larger curves take four times as long for each.
   check(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") == 1 &&
+        SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
         SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // Most of a node's thousands of connections are idle.
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::take_secret);
+  // Thousands of handshakes may be waiting at once.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   return context;
 }
@@ -102,8 +105,10 @@ TlsContext server_context(const std::string& cluster_secret, const std::string& 
 }
 
 TlsContext client_context(const SigningKey& nodes) {
+  const OpenSslUse use;
   // The deleter keeps the key for as long as the context.
-  TlsContext context(new_context(TLS_client_method()), [nodes](SSL_CTX* done) { SSL_CTX_free(done); });
+  TlsContext context(new_context(TLS_client_method()),
+                     [nodes](SSL_CTX* done) { OpenSslFree<SSL_CTX_free>()(done); });
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_cert_verify_callback(context.get(), has_key, nodes.get());
   return context;

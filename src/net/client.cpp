@@ -62,6 +62,7 @@ struct PendingCall {
   Millis timeout;
   Instant deadline;
   Callback<Incoming> done;
+  Buffer reply_place;
 };
 
 class ClientConnection final : public Connection {
@@ -79,6 +80,7 @@ class ClientConnection final : public Connection {
   }
 
   void call(std::uint64_t ticket, Outgoing request, PendingCall pending) {
+    pending.reply_place = std::exchange(request.reply_place, {});
     send(Kind::call, ticket, std::move(request));
     calls_.emplace(ticket, std::move(pending));
   }
@@ -102,10 +104,14 @@ class ClientConnection final : public Connection {
     });
   }
 
+  void on_trusted(const Caller&) override {
+    if (link_->hooks.on_connected && !link_->dropped) link_->hooks.on_connected();
+  }
+
   void on_message(Message message) override {
     switch (message.kind) {
       case Kind::pulse:
-        return;
+        return expect_quiet(std::min(Millis(message.content.type), tuning::longest_pause));
       case Kind::go:
         return release_body();
       case Kind::nudge:
@@ -123,12 +129,20 @@ class ClientConnection final : public Connection {
     }
   }
 
-  void on_body_needed(std::size_t bytes, Priority) override { give_body(Buffer::allocate(bytes)); }
+  void on_body_needed(std::size_t bytes, Priority) override {
+    const auto call = calls_.find(arriving_call());
+    const bool placed = call != calls_.end() && call->second.reply_place.size() == bytes;
+    give_body(placed ? std::exchange(call->second.reply_place, {}) : Buffer::allocate(bytes));
+  }
 
   void on_bytes_heard(std::size_t) override {
-    quiet_since_ = loop()->awake();
-    link_->silence.heard(quiet_since_);
+    expect_quiet(0ms);
     unacknowledged_ = !trusted();
+  }
+
+  void expect_quiet(Millis pause) {
+    quiet_since_ = loop()->awake() + pause;
+    link_->silence.heard(quiet_since_);
   }
 
   void on_message_queued() override {
@@ -138,6 +152,7 @@ class ClientConnection final : public Connection {
 
   bool on_tick() override {
     expire_calls();
+    if (link_->hooks.waits_forever) return !calls_.empty() || receiving();
     const bool expecting = unacknowledged_ || !calls_.empty() || !outbox().empty();
     if (!attached() && age() >= tuning::connect_timeout) {
       close(

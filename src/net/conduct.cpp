@@ -17,8 +17,8 @@ std::size_t most_descriptors() {
 
 }  // namespace
 
-void Lapses::note(Owner client, Millis stopped, Noted& noted) {
-  if (stopped >= tuning::frozen_after && !std::exchange(noted.frozen, true)) ++count_;
+void Lapses::note(Owner client, Millis overdue, Noted& noted) {
+  if (overdue >= tuning::frozen_after && !std::exchange(noted.frozen, true)) ++count_;
   if (std::exchange(noted.late, true) || client == Owner::none) return;
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
@@ -34,7 +34,7 @@ bool Lapses::lagging(Owner client) const {
 
 bool Presence::doubt(const Lapses& lapses, Millis now) {
   if (awaited_ || seen_lapses_ == lapses.count()) return false;
-  if (nudged_at_ && now - *nudged_at_ < tuning::slowest_pulse) return false;
+  if (nudged_at_ && now - *nudged_at_ < tuning::nudge_period) return false;
   nudged_at_ = now;
   awaited_ = true;
   return true;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/fair_queue.hpp"
 #include "net/tuning.hpp"
@@ -19,16 +20,19 @@ class Headway {
   /// How long ago it last made a stride.
   Millis stalled(Millis now, std::uint64_t total) {
     if (total - total_ >= tuning::stride_bytes) start(now, total);
+    if (std::exchange(latest_total_, total) != total) moved_at_ = now;
     return now - at_;
   }
+  /// How long ago `stalled` last found that it had moved at all.
+  Millis silent(Millis now) const { return now - moved_at_; }
 
   Headway() = default;
 
  private:
-  Headway(Millis at, std::uint64_t total) : at_(at), total_(total) {}
+  Headway(Millis at, std::uint64_t total) : at_(at), moved_at_(at), total_(total), latest_total_(total) {}
 
-  Millis at_{};
-  std::uint64_t total_ = 0;
+  Millis at_{}, moved_at_{};
+  std::uint64_t total_ = 0, latest_total_ = 0;
 };
 
 /// The turns that a server's clients have wasted. Safe on many threads.
@@ -40,8 +44,9 @@ class Lapses {
     bool frozen = false;
   };
 
-  /// Call it at each tick of a transfer that has wasted its turn, with the time for which it has `stopped`.
-  void note(Owner client, Millis stopped, Noted& noted);
+  /// Call it at each tick of a transfer that has wasted its turn, with the time for which it has stopped
+  /// beyond what its client's round trips explain.
+  void note(Owner client, Millis overdue, Noted& noted);
   /// How many transfers have frozen. Clients freeze together, so whoever has not been heard since the last
   /// may be frozen too.
   std::uint64_t count() const { return count_; }

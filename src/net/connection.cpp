@@ -32,6 +32,7 @@ void Connection::begin() {
 
 void Connection::attach(std::unique_ptr<Stream> stream, TlsContext serving) {
   stream_ = std::move(stream);
+  plain_ = stream_.get();
   serving_ = std::move(serving);
   try {
     if (role_ == Role::client) {
@@ -46,7 +47,7 @@ void Connection::attach(std::unique_ptr<Stream> stream, TlsContext serving) {
 
 void Connection::start_handshake(const TlsContext& tls) {
   handshake_ = std::make_unique<Handshake>(role_, *identity_, tls ? Binding{} : Binding::to(ends(), role_));
-  if (tls) stream_ = encrypt(std::move(stream_), *loop_, tls, role_);
+  if (tls) stream_ = encrypt(std::move(stream_), *loop_, tls, role_, *identity_);
 }
 
 bool Connection::follow_client() {
@@ -181,8 +182,12 @@ void Connection::send(Kind kind, std::uint64_t call, Outgoing message) {
 
 void Connection::release_body() {
   if (!outbox_.offering()) fail(Errc::invalid, "the server asked for a body that was not offered");
-  outbox_.release();
-  flush_soon();
+  // The server times its link by the body's first byte, so it must know how much of that was this process.
+  loop_->post([self = shared_from_this(), asked = plain_->arrival()] {
+    if (!self->outbox_.offering()) return;
+    self->outbox_.release(std::chrono::floor<std::chrono::microseconds>(Clock::now() - asked));
+    self->flush();
+  });
 }
 
 void Connection::show_life() {

@@ -24,7 +24,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Connection(std::shared_ptr<Loop> loop, Role role, std::shared_ptr<const Identity> identity);
 
   /// The peer has proved its credential. An exception rejects it.
-  virtual void on_trusted(CredentialId) {}
+  virtual void on_trusted(const Caller&) {}
   /// A message from a peer that has proved its credential. An exception rejects the peer.
   virtual void on_message(Message message) = 0;
   /// The message being read needs a buffer. Nothing more is read until give_body, now or later.
@@ -75,9 +75,11 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Stream::RoundTrip round_trip() const { return stream_->round_trip(); }
   Stream::Ends ends() const { return stream_->ends(); }
   std::uint64_t delivered() const { return stream_->delivered(); }
-  /// Only a server ever is.
-  bool awaiting_first_byte() const { return serving_ != nullptr; }
+  /// Whether it has ended by finish or reject, and still sends what is queued.
+  bool closing() const { return state_ == State::closing; }
   bool trusted() const { return trusted_; }
+  /// The call that the message being read belongs to.
+  std::uint64_t arriving_call() const { return inbox_.call(); }
   bool receiving() const { return inbox_.midway(); }
   /// Whether it is this end that keeps bytes from arriving.
   bool holding_back() const { return inbox_.stage() == Inbox::Stage::needs_body || backlogged(); }
@@ -113,6 +115,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   TlsContext serving_;  ///< Until the client's first byte.
   State state_ = State::open;
   std::unique_ptr<Stream> stream_;
+  Stream* plain_ = nullptr;               ///< That stream, or the one that it encrypts.
   std::unique_ptr<Handshake> handshake_;  ///< Only while it is under way.
   Inbox inbox_;
   std::string unparsed_;  ///< What was read past a message that waits for its buffer.

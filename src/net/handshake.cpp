@@ -1,5 +1,7 @@
 #include "net/handshake.hpp"
 
+#include <unistd.h>
+
 #include "base/serial.hpp"
 
 namespace cairn::net {
@@ -12,7 +14,13 @@ struct Hello {
   std::uint32_t version = 0;
   std::string nonce;
   CredentialId credential{};
+  std::uint64_t process = 0;
 };
+
+const std::uint64_t salt = random_u64();
+
+/// Random, and another in a forked child.
+std::uint64_t own_process() { return mix(salt + ::getpid()); }
 
 struct Transcript {
   std::string label;
@@ -35,7 +43,7 @@ Handshake::Handshake(Role role, const Identity& own, Binding binding, std::uint3
       own_(own),
       binding_(std::move(binding)),
       version_(version),
-      hello_(serial::encode(Hello{version, random_token(nonce_bytes), own.credential.id})) {}
+      hello_(serial::encode(Hello{version, random_token(nonce_bytes), own.credential.id, own_process()})) {}
 
 std::optional<std::string> Handshake::receive(std::string_view head) {
   const bool client = role_ == Role::client;
@@ -47,14 +55,18 @@ std::optional<std::string> Handshake::receive(std::string_view head) {
   if (client) {
     done_ = !plain || own_.credential.nodes.verify(transcript(Role::server), head);
   } else {
-    done_ = same_secret(head, hmac_sha256(credential_key(own_.secret, other_), transcript(Role::client)));
+    done_ = same_secret(
+        head, hmac_sha256(credential_key(own_.secret, other_.credential), transcript(Role::client)));
   }
   if (!done_) {
     fail(Errc::refused, "{}{}", wrong_secret,
          plain ? R"( (or, through a forwarded port, set tls = "always" in it))" : "");
   }
-  if (client) return std::nullopt;
-  return plain ? own_.credential.nodes.sign(transcript(Role::server)) : "";
+  if (!client)
+    return plain ? own_.credential.nodes.sign(transcript(Role::server))
+                 : serial::encode(issue_ticket(own_.secret));
+  if (!plain) own_.keep(serial::decode<Ticket>(head));
+  return std::nullopt;
 }
 
 void Handshake::take_hello(std::string_view head) {
@@ -66,7 +78,7 @@ void Handshake::take_hello(std::string_view head) {
   }
   if (hello.nonce.size() != 2 * nonce_bytes) fail(Errc::invalid, "a handshake's nonce has the wrong size");
   other_hello_ = head;
-  other_ = hello.credential;
+  other_ = {hello.credential, hello.process};
 }
 
 std::string Handshake::transcript(Role prover) const {

@@ -9,7 +9,7 @@
 
 namespace cairn::net {
 
-constexpr std::uint32_t protocol_version = 3;
+constexpr std::uint32_t protocol_version = 4;
 
 enum class Role : std::uint8_t { client, server };
 
@@ -23,6 +23,12 @@ struct Binding {
 
   /// Empty under TLS, which has shown the server to be a node before any proof is made.
   std::string addresses;
+};
+
+/// Who is at the other end.
+struct Caller {
+  CredentialId credential{};
+  std::uint64_t process = 0;  ///< The same on all connections of one process.
 };
 
 /// One end of a handshake: heads in, heads out, no I/O. The client proves first, so a stranger gets
@@ -40,7 +46,7 @@ class Handshake {
   /// Whether the other end has proved itself.
   bool done() const { return done_; }
   /// As which.
-  CredentialId other() const { return other_; }
+  const Caller& other() const { return other_; }
 
  private:
   void take_hello(std::string_view head);
@@ -52,7 +58,7 @@ class Handshake {
   std::uint32_t version_;
   std::string hello_;
   std::string other_hello_;
-  CredentialId other_{};
+  Caller other_;
   bool done_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "base/credential.hpp"
 #include "base/tls.hpp"
 #include "net/certificates.hpp"
+#include "net/tickets.hpp"
 
 namespace cairn::net {
 
@@ -21,6 +22,16 @@ class Identity {
     return context_;
   }
 
+  /// The last that a node gave, if any.
+  std::optional<Ticket> ticket() const {
+    const std::lock_guard lock(mutex_);
+    return ticket_;
+  }
+  void keep(Ticket ticket) const {
+    const std::lock_guard lock(mutex_);
+    ticket_ = std::move(ticket);
+  }
+
   const std::string secret;
   const Credential credential;
   const Tls tls;
@@ -28,6 +39,8 @@ class Identity {
  private:
   mutable std::once_flag made_;
   mutable TlsContext context_;
+  mutable std::mutex mutex_;
+  mutable std::optional<Ticket> ticket_;
 };
 
 }  // namespace cairn::net

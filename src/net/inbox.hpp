@@ -33,6 +33,7 @@ class Inbox {
 
   /// At needs_body: the size of the buffer that give_body must get.
   std::size_t body_bytes() const { return header_.body_bytes; }
+  std::uint64_t call() const { return header_.call; }
   Priority priority() const { return header_.priority; }
   void give_body(Buffer body);
 

@@ -36,7 +36,7 @@ class SignalsBlocked {
 
 }  // namespace
 
-Loop::Loop() : context_(std::make_unique<asio::io_context>()) {
+Loop::Loop(bool backs_off) : context_(std::make_unique<asio::io_context>()), backs_off_(backs_off) {
   // The first timer makes Asio open its own descriptors, which must not be left until they have run out.
   const asio::steady_timer first(*context_);
   const SignalsBlocked blocked;
@@ -101,8 +101,13 @@ void Loop::watch(Resident& resident) {
 }
 
 void Loop::run_after(Millis delay, Work work) {
-  auto timer = std::make_shared<asio::steady_timer>(*context_, delay);
-  timer->async_wait([timer, work = std::move(work)](boost::system::error_code) { work(); });
+  auto timer = std::make_shared<asio::steady_timer>(
+      *context_, delay + std::min<Clock::duration>(8 * lateness_, tuning::longest_back_off));
+  timer->async_wait([this, timer, work = std::move(work)](boost::system::error_code) {
+    if (backs_off_)
+      lateness_ += (std::min<Clock::duration>(Clock::now() - timer->expiry(), tuning::tick) - lateness_) / 8;
+    work();
+  });
 }
 
 void Loop::tick() {
@@ -120,8 +125,8 @@ void Loop::stop_residents() {
   watched_.clear();
 }
 
-Loops::Loops(unsigned count) {
-  for (unsigned i = 0; i < std::max(count, 1U); ++i) loops_.push_back(std::make_shared<Loop>());
+Loops::Loops(unsigned count, bool back_off) {
+  for (unsigned i = 0; i < std::max(count, 1U); ++i) loops_.push_back(std::make_shared<Loop>(back_off));
 }
 
 void Loops::stop() {

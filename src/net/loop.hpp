@@ -35,7 +35,9 @@ class Loop {
  public:
   using Work = std::function<void()>;
 
-  Loop();
+  /// A loop that `backs_off` puts its timers further apart while they fire late. On a crowded core the
+  /// ticks of hundreds of ranks would otherwise leave no time for their work.
+  explicit Loop(bool backs_off = false);
   ~Loop();
 
   // From any thread.
@@ -67,6 +69,8 @@ class Loop {
   void stop_residents();
 
   std::unique_ptr<boost::asio::io_context> context_;
+  const bool backs_off_;
+  Clock::duration lateness_{};  ///< Of recent timers.
   std::mutex posting_;
   std::atomic<bool> stopping_ = false;  ///< Set under posting_.
   AwakeClock clock_;
@@ -79,7 +83,7 @@ class Loop {
 /// A network's threads.
 class Loops {
  public:
-  explicit Loops(unsigned count);
+  explicit Loops(unsigned count, bool back_off = false);
   /// Each in turn.
   const std::shared_ptr<Loop>& next() { return loops_[turn_++ % loops_.size()]; }
   /// Ends all the threads. It may be called again.

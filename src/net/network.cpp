@@ -1,5 +1,6 @@
 #include "net/network.hpp"
 
+#include "base/threads.hpp"
 #include "net/client.hpp"
 #include "net/server.hpp"
 
@@ -7,10 +8,15 @@ namespace cairn::net {
 
 struct Network::Impl {
   Impl(std::string secret, unsigned threads, Tls tls)
-      : identity(std::make_shared<Identity>(std::move(secret), tls)), loops(threads) {}
+      : identity(std::make_shared<Identity>(std::move(secret), tls)), loops(threads, backs_off()) {}
+
+  bool backs_off() const { return identity->credential.id != CredentialId::node; }
 
   const std::shared_ptr<const Identity> identity;
   Loops loops;
+  std::mutex mutex;  ///< Guards the next two.
+  std::optional<Loops> receivers;
+  bool stopped = false;
 };
 
 Network::Network(std::string secret, unsigned threads, Tls tls)
@@ -26,10 +32,26 @@ std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks h
   return make_channel(impl_->loops.next(), impl_->identity, address, std::move(hooks));
 }
 
+std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, ChannelHooks hooks) {
+  const std::lock_guard lock(impl_->mutex);
+  // One core is left to the thread that takes the replies.
+  if (const unsigned spare = usable_cores() - 1; spare > 1 && !impl_->receivers && !impl_->stopped)
+    impl_->receivers.emplace(std::min(spare, tuning::bulk_threads), impl_->backs_off());
+  Loops& loops = impl_->receivers ? *impl_->receivers : impl_->loops;
+  return make_channel(loops.next(), impl_->identity, address, std::move(hooks));
+}
+
 void Network::schedule(Millis delay, std::function<void()> work) {
   impl_->loops.next()->schedule(delay, std::move(work));
 }
 
-void Network::stop() { impl_->loops.stop(); }
+void Network::stop() {
+  {
+    const std::lock_guard lock(impl_->mutex);
+    impl_->stopped = true;
+  }
+  impl_->loops.stop();
+  if (impl_->receivers) impl_->receivers->stop();
+}
 
 }  // namespace cairn::net

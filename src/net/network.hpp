@@ -26,12 +26,14 @@ struct Outgoing {
   /// With any other, a large body waits for its turn on the server's link. So do the calls behind it on the
   /// same channel, but not the replies. A notice takes no turn.
   Priority priority = Priority::small_read;
+  /// For a call: where a reply's body of just this size is put. If the call fails, that may still go on.
+  Buffer reply_place;
 };
 
 struct Incoming {
   std::uint16_t type = 0;
   std::string head;
-  Buffer body;  ///< From Buffer::allocate, so it can go to disk as it is.
+  Buffer body;  ///< From Buffer::allocate, so it can go to disk as it is, or else a `reply_place`.
 };
 
 /// The client at the other end of an accepted connection. Sending to a closed one does nothing.
@@ -44,6 +46,8 @@ class Peer {
   virtual CredentialId credential() const = 0;
   /// The same for all connections with one credential from one host, and none for a node.
   virtual Owner client() const = 0;
+  /// When a byte last came from the client's process, on any of its connections.
+  virtual Instant process_heard() const = 0;
   /// It is dropped if many are already queued. Throws Invalid if it is over the size limits.
   virtual void notify(Outgoing notice) = 0;
   /// Runs `work` among the connection's callbacks, unless it has closed by then. It must not throw.
@@ -57,8 +61,8 @@ using Respond = std::function<void(Result<Outgoing>)>;
 struct ServerHooks {
   /// An exception from it becomes the call's failure.
   std::function<void(const std::shared_ptr<Peer>&, Incoming, Respond)> on_message;
-  /// After the connection's last on_message.
-  std::function<void(std::uint64_t peer)> on_close;
+  /// After the connection's last on_message. `expelled` means that this end gave up on the client.
+  std::function<void(std::uint64_t peer, bool expelled)> on_close;
   /// Bounds the received bodies that are still referenced. A connection with a body that does not fit is
   /// not read until it does. Messages without a body never wait.
   std::size_t body_budget_bytes = 256 * MiB;
@@ -93,7 +97,8 @@ class Channel {
 
   /// How long calls have been outstanding with no byte from the server; zero if there are none. A server
   /// sends a sign of life every 100 ms while it is receiving, holding back or working on a call, so a long
-  /// silence means that it is paused or cut off, not that it is busy.
+  /// silence means that it is paused or cut off, not that it is busy. A pause that the server has announced
+  /// does not count.
   virtual Millis silence() const = 0;
 };
 
@@ -105,6 +110,11 @@ struct ChannelHooks {
   std::function<void(Incoming)> on_notice;
   /// A connection broke, or could not be made. Not called for a dropped channel or a stopping network.
   std::function<void(const Status&)> on_broken;
+  /// The server has proved itself on a new connection.
+  std::function<void()> on_connected;
+  /// For a server that takes the connection's end for this process's death. The channel then never gives up
+  /// on a connection that is only slow or silent.
+  bool waits_forever = false;
 };
 
 class Network {
@@ -119,6 +129,9 @@ class Network {
   std::uint16_t listen(const Address& address, ServerHooks hooks);
   /// The channel may outlive the network; its calls then fail at once, on the caller's thread.
   std::shared_ptr<Channel> connect(const Address& address, ChannelHooks hooks = {});
+  /// The same for large replies. One thread cannot receive and decrypt them as fast as another uses them, so
+  /// the first such channel starts a few more, if there are cores for them.
+  std::shared_ptr<Channel> connect_for_bulk(const Address& address, ChannelHooks hooks);
   /// Runs `work` on a network thread after `delay`, unless the network stops first.
   void schedule(Millis delay, std::function<void()> work);
   /// Closes everything, fails outstanding calls and joins the threads. Not for use in a callback.

@@ -41,10 +41,21 @@ bool Outbox::offering() const {
   return first.sendable < first.bytes && written_ >= sizeof(HeaderBytes) + first.message.head.size();
 }
 
+void Outbox::release(std::chrono::microseconds held) {
+  queue_.front().sendable = queue_.front().bytes;
+  push(Kind::held, held.count(), {});
+  queue_.splice(std::next(queue_.begin()), queue_, std::prev(queue_.end()));
+}
+
 void Outbox::withdraw(std::uint64_t call) {
-  const auto found =
-      std::find_if(first_untouched(), queue_.end(), [&](const Entry& entry) { return entry.call == call; });
-  if (found != queue_.end()) erase(found);
+  const auto found = std::ranges::find_if(
+      queue_, [&](const Entry& entry) { return entry.kind == Kind::call && entry.call == call; });
+  if (found == queue_.end()) return;
+  if (found == queue_.begin() && written_ > 0) {
+    for (Buffer& part : found->message.body) part = Buffer::copy_of(part);
+  } else {
+    erase(found);
+  }
 }
 
 void Outbox::withdraw_all() {

@@ -26,15 +26,16 @@ class Outbox {
   void release_byte() {
     queue_.front().sendable = std::min(queue_.front().sendable + 1, queue_.front().bytes - 1);
   }
-  /// Lets all of it go.
-  void release() { queue_.front().sendable = queue_.front().bytes; }
+  /// Lets all of it go, and after it the news of how long that took.
+  void release(std::chrono::microseconds held);
   /// The sizes of the queued messages, and of the notices among them.
   std::size_t bytes() const { return bytes_; }
   std::size_t notice_bytes() const { return notice_bytes_; }
 
   /// The message must have passed check_sizes.
   void push(Kind kind, std::uint64_t call, Outgoing message);
-  /// Drops a call's message, unless a part of it has been written.
+  /// Lets go of a call's buffers, for which the caller may be waiting. Its message is dropped, or goes on
+  /// from a copy if a part of it has been written.
   void withdraw(std::uint64_t call);
   /// Drops every message of which no part has been written.
   void withdraw_all();

@@ -3,7 +3,7 @@
 #include <list>
 #include <optional>
 
-#include "net/network.hpp"
+#include "net/outbox.hpp"
 #include "net/tuning.hpp"
 
 namespace cairn::net {
@@ -36,22 +36,29 @@ class PacedReplies {
   /// That turn has come, and a reply is waiting. Returns the call and its reply.
   std::pair<std::uint64_t, Outgoing> take(std::shared_ptr<Window::Turn> turn, Millis now) {
     offered_ = false;
-    sent_.push_back({std::move(turn), now});
+    sent_.push_back({std::move(turn), now, body_bytes_of(waiting_.front().second)});
     auto next = std::move(waiting_.front());
     waiting_.pop_front();
     return next;
   }
 
-  /// Throws Invalid if no reply is on its way.
-  void confirm() {
+  /// Returns the size of the reply. Throws Invalid if none is on its way.
+  std::size_t confirm() {
     if (sent_.empty()) fail(Errc::invalid, "the client confirmed a reply that was not sent");
+    const std::size_t bytes = sent_.front().bytes;
     sent_.pop_front();
+    return bytes;
   }
 
-  void expire_turns(Millis now) {
+  /// Those that are late stop holding up other clients.
+  void yield_link(Millis now) {
     for (Sent& sent : sent_) {
-      if (now - sent.at >= tuning::turn_patience) sent.turn.reset();
+      if (sent.turn && now - sent.at >= tuning::turn_patience) sent.turn->yield_link();
     }
+  }
+  /// All stop holding up this client too.
+  void end_turns() {
+    for (Sent& sent : sent_) sent.turn.reset();
   }
 
   std::optional<Millis> unconfirmed_for(Millis now) const {
@@ -62,6 +69,7 @@ class PacedReplies {
   struct Sent {
     std::shared_ptr<Window::Turn> turn;
     Millis at;
+    std::size_t bytes;
   };
 
   std::list<std::pair<std::uint64_t, Outgoing>> waiting_;

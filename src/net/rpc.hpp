@@ -23,8 +23,9 @@ Priority priority_of(const Message& message) {
 }
 
 template <class Message>
-Outgoing pack(const Message& message, std::vector<Buffer> body = {}) {
-  return {Message::type, serial::encode(message), std::move(body), priority_of(message)};
+Outgoing pack(const Message& message, std::vector<Buffer> body = {}, Buffer reply_place = {}) {
+  return {Message::type, serial::encode(message), std::move(body), priority_of(message),
+          std::move(reply_place)};
 }
 
 /// Throws Invalid.
@@ -38,8 +39,8 @@ Message parse(const Incoming& in) {
 
 template <class Request>
 std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
-                   std::vector<Buffer> body = {}) {
-  return channel.call(pack(request, std::move(body)), timeout,
+                   std::vector<Buffer> body = {}, Buffer reply_place = {}) {
+  return channel.call(pack(request, std::move(body), std::move(reply_place)), timeout,
                       [done = std::move(done)](Result<Incoming> got) {
                         if (!got.ok()) return done(got.failure());
                         if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
@@ -68,6 +69,7 @@ struct Call {
   Buffer body;
   Callback<ReplyOf<Request>> reply;
   Owner client = Owner::none;
+  std::uint64_t peer = 0;  ///< The connection's Peer::id.
 };
 
 /// Passes each message to the handler for its type. Register all handlers before listening.
@@ -87,7 +89,7 @@ class Router {
           respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
         }
       };
-      handler(std::move(request), {std::move(in.body), std::move(reply), peer->client()});
+      handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id()});
     };
   }
 

@@ -62,11 +62,12 @@ void ServerConnection::answer(std::uint64_t call, std::size_t head_bytes, Result
   send(kind, call, std::move(message));
 }
 
-void ServerConnection::on_trusted(CredentialId credential) {
+void ServerConnection::on_trusted(const Caller& caller) {
+  const CredentialId credential = caller.credential;
   if (server_->hooks.admit) server_->hooks.admit(credential);
   const Owner client = client_of(credential, ends());
   server_->seats.prove(seat_, client);
-  handle_->trust(credential, client);
+  handle_->trust(credential, client, server_->processes.find(client, caller.process));
 }
 
 void ServerConnection::on_closed() {
@@ -75,6 +76,7 @@ void ServerConnection::on_closed() {
 
 void ServerConnection::on_message(Message message) {
   if (message.kind == Kind::got) return confirm_reply();
+  if (message.kind == Kind::held) return time_body(std::chrono::microseconds(message.call));
   if (message.kind == Kind::pulse) return;
   body_turn_.reset();
   body_began_.reset();
@@ -109,7 +111,7 @@ void ServerConnection::send_failure(std::uint64_t call, const char* why) {
 
 void ServerConnection::on_message_queued() {
   owes_sign_of_life_ = false;
-  spoke_at_ = loop()->awake();
+  end_wait();
 }
 
 bool ServerConnection::backlogged() const {
@@ -118,9 +120,10 @@ bool ServerConnection::backlogged() const {
 
 bool ServerConnection::on_tick() {
   if (!trusted()) {
-    const Millis limit = awaiting_first_byte() ? tuning::patience : tuning::handshake_limit;
-    if (age() >= limit)
-      reject(failure(Errc::unavailable, "the client left the handshake unfinished for {} ms", limit.count()));
+    if (age() >= tuning::handshake_limit) {
+      reject(failure(Errc::unavailable, "the client left the handshake unfinished for {} ms",
+                     tuning::handshake_limit.count()));
+    }
     return true;
   }
   if (const char* fault = stalled()) {
@@ -134,18 +137,40 @@ bool ServerConnection::on_tick() {
   watch_replies(now);
   if ((offer_ || replies_.offered()) && presence_.doubt(server_->lapses, now)) send(Kind::nudge, 0, {});
   if (!outbox().empty()) return true;
-  if (!owes_sign_of_life_ && unanswered_ == 0 && !receiving())
-    return replies_.unconfirmed_for(now).has_value();
-  // Thousands may be waiting for a turn, so they hear less often the longer they have waited.
-  if (queued_at_ && now - std::max(spoke_at_, *queued_at_) <
-                        std::max(2 * tuning::tick, tuning::pulse_delay(spoke_at_ - *queued_at_)))
-    return true;
-  send(Kind::pulse, 0, {});
+  if (unanswered_ == 0 && !receiving()) {
+    if (!owes_sign_of_life_) return replies_.unconfirmed_for(now).has_value();
+    send(Kind::pulse, 0, {});
+  } else if (now >= quiet_until_)
+    pulse(now);
   return true;
 }
 
+// Thousands may be waiting for a turn or for memory, and their pulses would fill the link. So each is told to
+// expect a pause, which grows with their number and with how long it has waited.
+void ServerConnection::pulse(Millis now) {
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    ++server_->waiting;
+  }
+  const Millis pause =
+      std::min<Millis>({2 * (now - *waiting_since_ + tuning::tick),
+                        server_->waiting.load() * tuning::pause_per_waiter, tuning::longest_pause});
+  const auto since = std::exchange(waiting_since_, {});
+  send(Kind::pulse, 0, {.type = static_cast<std::uint16_t>(pause.count())});
+  waiting_since_ = since;
+  quiet_until_ = now + pause;
+}
+
+void ServerConnection::end_wait() {
+  quiet_until_ = {};
+  if (std::exchange(waiting_since_, {})) --server_->waiting;
+}
+
 const char* ServerConnection::stalled() {
-  if (receiving() && !holding_back() && read_stall() >= tuning::patience) return "left a message unfinished";
+  // A process that is only short of CPU would have to shake hands again.
+  const bool slow = Clock::now() - handle_->process_heard() < tuning::patience;
+  if (receiving() && !holding_back() && read_stall() >= (slow ? 2 * tuning::keepalive : tuning::patience))
+    return "left a message unfinished";
   if (replies_.unconfirmed_for(loop()->awake()) >= 2 * tuning::keepalive) return "read nothing";
   const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };
   // A socket reports room only once it has plenty, which a slow link can take long to make.
@@ -154,9 +179,10 @@ const char* ServerConnection::stalled() {
 }
 
 void ServerConnection::on_ended(const Status&) {
+  end_wait();
   body_turn_.reset();
   replies_ = {};
-  if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id());
+  if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id(), closing());
 }
 
 void Handle::notify(Outgoing notice) {

@@ -7,6 +7,7 @@
 #include "net/connection.hpp"
 #include "net/distances.hpp"
 #include "net/paced_replies.hpp"
+#include "net/processes.hpp"
 
 namespace cairn::net {
 
@@ -18,6 +19,8 @@ struct Server {
   const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
   Lapses lapses;
   Distances distances;
+  Processes processes;
+  std::atomic<std::int64_t> waiting = 0;  ///< Connections that hear nothing but pulses.
   Seats seats{hooks.descriptors};
 };
 
@@ -32,10 +35,13 @@ class Handle final : public Peer {
   std::uint64_t id() const override { return id_; }
   CredentialId credential() const override { return credential_; }
   Owner client() const override { return client_; }
+  Instant process_heard() const override { return *heard_; }
+  void note_heard() const { heard_->store(Clock::now(), std::memory_order_relaxed); }
   void notify(Outgoing notice) override;
   void resume(std::function<void()> work) override;
   /// Comes before any other thread sees the handle.
-  void trust(CredentialId credential, Owner client) {
+  void trust(CredentialId credential, Owner client, Processes::Heard heard) {
+    heard_ = std::move(heard);
     credential_ = credential;
     client_ = client;
   }
@@ -57,6 +63,7 @@ class Handle final : public Peer {
   const std::weak_ptr<ServerConnection> connection_;
   CredentialId credential_{};
   Owner client_ = Owner::none;
+  Processes::Heard heard_;
 };
 
 class ServerConnection final : public Connection {
@@ -72,7 +79,7 @@ class ServerConnection final : public Connection {
   void grant(std::size_t bytes, Budget::Share share);
 
  private:
-  void on_trusted(CredentialId credential) override;
+  void on_trusted(const Caller& caller) override;
   void on_closed() override;
   void on_message(Message message) override;
   void send_failure(std::uint64_t call, const char* why);
@@ -85,11 +92,13 @@ class ServerConnection final : public Connection {
   bool absent() const { return presence_.absent(loop()->awake()); }
 
   /// Tells the window how much longer than on an empty link a round trip to this client `took`.
-  void note_trip(Window& window, std::chrono::microseconds took, std::chrono::microseconds least);
+  void note_trip(Window& window, std::size_t bytes, std::chrono::microseconds took,
+                 const Stream::RoundTrip& trip);
 
   void offer_reply();
   void send_reply(std::shared_ptr<Window::Turn> turn);
   void confirm_reply();
+  void time_body(std::chrono::microseconds held);
   void on_body_needed(std::size_t bytes, Priority priority) override;
   void queue_body();
   void take_body_turn(std::shared_ptr<Window::Turn> turn);
@@ -101,6 +110,8 @@ class ServerConnection final : public Connection {
   void on_message_queued() override;
   bool backlogged() const override;
   bool on_tick() override;
+  void pulse(Millis now);
+  void end_wait();
   void watch_body(Millis now);
   void watch_replies(Millis now);
   /// What the client has failed to do for too long, if anything.
@@ -114,9 +125,11 @@ class ServerConnection final : public Connection {
   std::size_t unanswered_head_bytes_ = 0;
   std::size_t recent_notices_ = 0;
   std::uint64_t heard_bytes_ = 0;
+  std::uint32_t losses_ = 0;  ///< Before the transfer that is being timed.
   bool owes_sign_of_life_ = false;
   bool asking_ = false;
-  Millis spoke_at_{};
+  std::optional<Millis> waiting_since_;  ///< While it hears nothing but pulses.
+  Millis quiet_until_{};                 ///< As its last message has promised.
 
   struct Offer {
     std::size_t bytes;
@@ -126,8 +139,10 @@ class ServerConnection final : public Connection {
   std::optional<Offer> offer_;       ///< A paced body that has no turn yet.
   std::optional<Millis> queued_at_;  ///< While a paced body waits for its turn and its memory.
   std::optional<Instant> invited_;   ///< From then until its first byte.
+  std::optional<std::chrono::microseconds> body_trip_;  ///< That time, until the client has told its part.
   std::shared_ptr<Window::Turn> body_turn_;
   std::optional<Millis> body_began_;  ///< While a body has its memory, and is not whole.
+  std::size_t body_bytes_ = 0;        ///< Of the last that had a turn.
   Headway body_;
   Lapses::Noted body_lapse_;
 

@@ -8,6 +8,8 @@ void ServerConnection::grant(std::size_t bytes, Budget::Share share) {
   auto body = attempt([&] { return Buffer::allocate(bytes).holding(std::move(share)); });
   if (!body.ok()) return reject(body.failure());
   if (std::exchange(queued_at_, {})) {
+    losses_ = round_trip().losses;
+    body_bytes_ = bytes;
     send(Kind::go, 0, {});
     // The answer to a nudge would pass for a very quick answer to this.
     if (!presence_.awaited()) invited_ = Clock::now();
@@ -24,12 +26,14 @@ void ServerConnection::ask_for_turn(Window& window, std::size_t bytes, Priority 
       if (to.open()) (to.*use)(to.absent() || (!lagged && to.lagging()) ? nullptr : turn);
     });
   };
-  window.acquire(bytes, priority, granted, lagged);
+  window.acquire(bytes, priority, granted, handle_->client(), lagged);
 }
 
-void ServerConnection::note_trip(Window& window, std::chrono::microseconds took,
-                                 std::chrono::microseconds least) {
-  window.note_delay(took - server_->distances.least(handle_->client(), least));
+void ServerConnection::note_trip(Window& window, std::size_t bytes, std::chrono::microseconds took,
+                                 const Stream::RoundTrip& trip) {
+  window.note({took - server_->distances.least(handle_->client(), trip.least),
+               std::exchange(losses_, trip.losses) != trip.losses, bytes},
+              handle_->client());
 }
 
 void ServerConnection::offer_reply() {
@@ -40,8 +44,10 @@ void ServerConnection::offer_reply() {
 
 void ServerConnection::send_reply(std::shared_ptr<Window::Turn> turn) {
   if (turn && replies_.waiting()) {
+    const bool first = !replies_.unconfirmed_for(0ms);
     auto [call, message] = replies_.take(std::move(turn), loop()->awake());
     --unanswered_;
+    if (first) losses_ = round_trip().losses;
     send(Kind::reply, call, std::move(message));
   } else {
     replies_.withdraw_offer();
@@ -51,11 +57,17 @@ void ServerConnection::send_reply(std::shared_ptr<Window::Turn> turn) {
 
 void ServerConnection::confirm_reply() {
   const Stream::RoundTrip trip = round_trip();
-  note_trip(*server_->outflow, trip.recent, trip.least);
-  replies_.confirm();
+  note_trip(*server_->outflow, replies_.confirm(), trip.recent, trip);
   reply_.reset();
   reply_lapse_ = {};
   offer_reply();
+}
+
+// A rank that waits for a core is late, but its bytes are in no queue of the network.
+void ServerConnection::time_body(std::chrono::microseconds held) {
+  const auto trip = std::exchange(body_trip_, {});
+  if (trip && held >= 0us && held <= *trip)
+    note_trip(*server_->hooks.inflow, body_bytes_, *trip - held, round_trip());
 }
 
 void ServerConnection::on_body_needed(std::size_t bytes, Priority priority) {
@@ -89,10 +101,9 @@ void ServerConnection::ask_for_memory(std::size_t bytes) {
 
 void ServerConnection::on_bytes_heard(std::size_t bytes) {
   owes_sign_of_life_ = trusted();
-  if (const auto invited = std::exchange(invited_, {})) {
-    note_trip(*server_->hooks.inflow, std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited),
-              round_trip().least);
-  }
+  if (trusted()) handle_->note_heard();
+  if (const auto invited = std::exchange(invited_, {}))
+    body_trip_ = std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited);
   if (body_turn_) body_turn_->moved(bytes);
   heard_bytes_ += bytes;
   const bool awaited = presence_.awaited();
@@ -117,8 +128,11 @@ void ServerConnection::watch_body(Millis now) {
   if (holding_back()) body_.start(now, heard_bytes_);
   const Millis stopped = body_.stalled(now, heard_bytes_);
   if (stopped >= tuning::turn_patience || now - *body_began_ >= tuning::longest_turn) {
-    server_->lapses.note(handle_->client(), stopped, body_lapse_);
-    body_turn_.reset();
+    // A slow transfer still fills its host's link. Inviting another in its place would slow it further.
+    const Millis patience = server_->hooks.inflow->patience(handle_->client());
+    server_->lapses.note(handle_->client(), stopped - patience, body_lapse_);
+    if (body_turn_) body_turn_->yield_link();
+    if (body_.silent(now) >= patience) body_turn_.reset();
   }
   if (stopped >= tuning::memory_patience && server_->budget.contended())
     reject({Errc::unavailable, "the client left a message unfinished while others waited for its memory"});
@@ -130,10 +144,14 @@ void ServerConnection::watch_replies(Millis now) {
     const std::uint64_t total = delivered();
     if (!reply_) reply_.emplace().start(now - std::min(*unconfirmed, tuning::tick), total);
     const Millis stalled = reply_->stalled(now, total);
-    if (stalled >= tuning::turn_patience) server_->lapses.note(handle_->client(), stalled, reply_lapse_);
+    if (stalled >= tuning::turn_patience) {
+      const Millis patience = server_->outflow->patience(handle_->client());
+      server_->lapses.note(handle_->client(), stalled - patience, reply_lapse_);
+      if (reply_->silent(now) >= patience) replies_.end_turns();
+    }
     stopped = std::max(stopped, stalled);
   }
-  replies_.expire_turns(now);
+  replies_.yield_link(now);
   const auto& short_of_memory = server_->hooks.short_of_memory;
   if (stopped < tuning::memory_patience || !short_of_memory || !short_of_memory()) return;
   for (const std::uint64_t call : replies_.shed()) {

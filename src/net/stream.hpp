@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/buffer.hpp"
+#include "base/clock.hpp"
 #include "base/config.hpp"
 #include "base/result.hpp"
 
@@ -36,9 +37,13 @@ class Stream {
   struct RoundTrip {
     std::chrono::microseconds least;
     std::chrono::microseconds recent;
+    std::uint32_t losses = 0;  ///< Rises when a packet is lost, in either direction.
   };
   /// As the transport measures it, without the time that the other process takes.
   virtual RoundTrip round_trip() = 0;
+
+  /// When this host received the bytes that were read last. Only a plain stream that has connected knows.
+  virtual Instant arrival() { return Clock::now(); }
 
   /// How many bytes the other host has taken so far.
   virtual std::uint64_t delivered() = 0;

@@ -8,6 +8,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
+#include <cstring>
 
 #include "base/file.hpp"
 
@@ -68,8 +69,15 @@ class TcpStream final : public Stream {
 
   Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
     std::array<iovec, 2> parts{{{first.data(), first.size()}, {second.data(), second.size()}}};
-    msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    return received(::recvmsg(socket_.native_handle(), &message, 0));
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+    msghdr message{.msg_iov = parts.data(),
+                   .msg_iovlen = parts.size(),
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t moved = ::recvmsg(socket_.native_handle(), &message, 0);
+    if (const cmsghdr* stamp = CMSG_FIRSTHDR(&message); moved > 0 && stamp != nullptr)
+      std::memcpy(&arrived_.emplace(), CMSG_DATA(stamp), sizeof(timespec));
+    return received(moved);
   }
 
   Result<std::size_t> write(std::span<const ByteView> pieces) override {
@@ -103,7 +111,17 @@ class TcpStream final : public Stream {
   RoundTrip round_trip() override {
     const Facts info = facts();
     return {std::chrono::microseconds(std::min(info.min_rtt, info.known.tcpi_rtt)),
-            std::chrono::microseconds(info.known.tcpi_rtt)};
+            std::chrono::microseconds(info.known.tcpi_rtt),
+            info.known.tcpi_total_retrans + info.received_out_of_order};
+  }
+
+  // The kernel's stamps are on the wall clock.
+  Instant arrival() override {
+    using namespace std::chrono;
+    if (!arrived_) return Clock::now();
+    const auto ago =
+        system_clock::now().time_since_epoch() - seconds(arrived_->tv_sec) - nanoseconds(arrived_->tv_nsec);
+    return Clock::now() - std::max<nanoseconds>(ago, 0ns);
   }
 
   std::uint64_t delivered() override { return facts().bytes_acked; }
@@ -127,6 +145,8 @@ class TcpStream final : public Stream {
     std::uint64_t bytes_acked;
     std::array<std::uint32_t, 5> skipped;
     std::uint32_t min_rtt;
+    std::array<std::uint32_t, 18> skipped_too;
+    std::uint32_t received_out_of_order;
   };
   static_assert(sizeof(tcp_info) == 104);
 
@@ -153,6 +173,7 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
+  std::optional<timespec> arrived_;
   int low_water_mark_ = 1;
 };
 
@@ -193,6 +214,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     socket_ = tcp::socket(socket_.get_executor());
     if (const error_code error = assign(socket_, endpoint.protocol(), open_socket(endpoint.protocol())))
       return asio::post(socket_.get_executor(), [tried, error] { tried(error); });
+    set_option(socket_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
     socket_.async_connect(endpoint, tried);
   }
 

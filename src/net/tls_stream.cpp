@@ -1,201 +1,189 @@
-// OpenSSL handles one 16 KiB record at a time. A system call for each would cost more than the cipher, so
-// records are read ahead and written in batches.
+// Records are sealed from where the bytes lie, and opened into the caller's buffer. On the socket's side they
+// pass in batches through a buffer of the thread's, so a connection holds only what a call left over.
 #include "net/tls_stream.hpp"
 
-#include <openssl/err.h>
-#include <openssl/ssl.h>
+#include <algorithm>
+#include <cstring>
 
-#include "net/tuning.hpp"
+#include "base/per_thread.hpp"
+#include "net/tls_handshake.hpp"
 
 namespace cairn::net {
 namespace {
 
-constexpr std::size_t record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr std::size_t sealed_record_bytes = record_bytes + 1 * KiB;
-/// Both fit in a core's own cache.
-constexpr std::size_t read_batch_bytes = 64 * KiB;
-constexpr std::size_t write_batch_bytes = 128 * KiB;
+/// With the memory that streams past it, a batch still fits in a core's own cache.
+constexpr std::size_t batch_bytes = 8 * TlsRecords::most_sealed_bytes;
 
-/// The records that this thread has sealed and is about to send.
-std::string& sealed() {
-  thread_local std::string records;
-  return records;
-}
+ByteSpan batch() { return per_thread<std::array<std::byte, batch_bytes>>(); }
+
+/// What is left of a read's two buffers.
+class Target {
+ public:
+  Target(ByteSpan first, ByteSpan second) : next_(first), later_(second) { skip(0); }
+
+  std::size_t size() const { return next_.size() + later_.size(); }
+  ByteSpan next() const { return next_; }
+
+  /// Returns what did not fit. Bytes that are in their place already are not copied.
+  ByteView put(ByteView bytes) {
+    while (!bytes.empty() && !next_.empty()) {
+      const std::size_t size = std::min(bytes.size(), next_.size());
+      if (bytes.data() != next_.data()) std::copy_n(bytes.begin(), size, next_.begin());
+      bytes = bytes.subspan(size);
+      skip(size);
+    }
+    return bytes;
+  }
+
+ private:
+  void skip(std::size_t bytes) {
+    next_ = next_.subspan(bytes);
+    if (next_.empty()) std::swap(next_, later_);
+  }
+
+  ByteSpan next_;
+  ByteSpan later_;
+};
+
+/// Unlike an assignment, this frees the old memory. Most of a node's thousands of connections are idle.
+void replace(std::string& kept, ByteView bytes) { std::string(text_of(bytes)).swap(kept); }
 
 class TlsStream final : public Stream {
  public:
-  TlsStream(std::unique_ptr<Stream> plain, Loop& loop, const TlsContext& context, Role role)
-      : plain_(std::move(plain)), loop_(loop), context_(context), ssl_(SSL_new(context.get()), SSL_free) {
-    BIO* wire = ssl_ ? BIO_new(wire_method()) : nullptr;
-    check_openssl(wire != nullptr, "cannot start TLS");
-    BIO_set_data(wire, this);
-    BIO_set_init(wire, 1);
-    SSL_set_bio(ssl_.get(), wire, wire);
-    SSL_set_read_ahead(ssl_.get(), 1);
-    role == Role::client ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
-  }
+  TlsStream(std::unique_ptr<Stream> plain, Loop& loop, const TlsContext& context, Role role,
+            const Identity& own)
+      : plain_(std::move(plain)),
+        loop_(loop),
+        handshake_(std::make_unique<TlsHandshake>(context, role, own)) {}
 
   Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
-    begin_call();
-    std::size_t total = 0;
-    if (established()) {
-      total = open_into(first);
-      if (total == first.size()) total += open_into(second);
-      send_sealed();
-    }
-    return outcome(total);
+    Target target(first, second);
+    const std::size_t room = target.size();
+    if (established()) open_into(target);
+    return outcome(room - target.size());
   }
 
   Result<std::size_t> write(std::span<const ByteView> pieces) override {
-    begin_call();
-    if (!established() || !unsent_.empty()) return outcome(0);
-    // Small pieces share a record. Whole records are sealed from where they lie.
-    std::array<std::byte, record_bytes> gathered;
-    std::size_t waiting = 0;
-    std::size_t total = 0;
-    for (ByteView piece : pieces) {
-      piece = piece.first(std::min(piece.size(), write_batch_bytes - total));
-      total += piece.size();
-      if (waiting + piece.size() > record_bytes) seal({gathered.data(), std::exchange(waiting, 0)});
-      if (piece.size() >= record_bytes) {
-        seal(piece);
-      } else {
-        waiting = std::ranges::copy(piece, gathered.begin() + waiting).out - gathered.begin();
-      }
-    }
-    seal({gathered.data(), waiting});
-    send_sealed();
-    return outcome(failure_.ok() ? total : 0);
+    if (!established() || !failure_.ok() || !unsent_.empty()) return outcome(0);
+    std::array<ByteView, most_pieces> copies;
+    pieces = pieces.first(std::min(pieces.size(), copies.size()));
+    std::span<ByteView> left(copies.begin(), std::ranges::copy(pieces, copies.begin()).out);
+    const ByteSpan sealed = batch();
+    std::byte* end = sealed.data();
+    while (!left.empty() && end - sealed.data() + TlsRecords::most_sealed_bytes <= sealed.size())
+      end = records_->seal(left, end);
+    send({sealed.data(), end});
+    return outcome(failure_.ok() ? total_size(pieces) - total_size(left) : 0);
   }
 
   void when_readable(std::function<void()> ready) override {
-    if (failure_.ok() && starved_) return plain_->when_readable(std::move(ready));
+    const bool starved = opened_.empty() && !TlsRecords::starts_whole(bytes_of(unopened_));
+    if (failure_.ok() && starved) return plain_->when_readable(std::move(ready));
     loop_.post(std::move(ready));
   }
 
   void when_writable(std::function<void()> ready) override {
     writable_ = std::move(ready);
-    if (!failure_.ok() || (established_ && unsent_.empty())) wake_writer();
+    if (!failure_.ok() || (records_ && unsent_.empty())) wake_writer();
   }
 
-  // Up to a record of them may have been read already.
-  void expect(std::size_t bytes) override { plain_->expect(bytes - std::min(bytes, sealed_record_bytes)); }
+  void expect(std::size_t bytes) override {
+    plain_->expect(bytes - std::min(bytes, opened_.size() + unopened_.size()));
+  }
   RoundTrip round_trip() override { return plain_->round_trip(); }
   std::uint64_t delivered() override { return plain_->delivered(); }
   Ends ends() override { return plain_->ends(); }
   Result<std::optional<std::byte>> peek() override { return plain_->peek(); }
 
   void end_writing() override {
-    ending_ = true;
+    if (std::exchange(ending_, true)) return;
+    std::array<std::byte, 2 * TlsRecords::overhead_bytes> alert;
+    if (records_) send({alert.data(), records_->close(alert.data())});
     if (unsent_.empty()) plain_->end_writing();
   }
 
  private:
-  static BIO_METHOD* wire_method() {
-    static BIO_METHOD* const method = [] {
-      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "cairn stream");
-      BIO_meth_set_read_ex(made, [](BIO* wire, char* into, std::size_t size, std::size_t* got) {
-        *got =
-            static_cast<TlsStream*>(BIO_get_data(wire))->receive({reinterpret_cast<std::byte*>(into), size});
-        BIO_set_retry_read(wire);
-        return *got > 0 ? 1 : 0;
-      });
-      BIO_meth_set_write_ex(made, [](BIO*, const char* records, std::size_t size, std::size_t* taken) {
-        sealed().append(records, *taken = size);
-        return 1;
-      });
-      BIO_meth_set_ctrl(made, [](BIO*, int order, long, void*) { return order == BIO_CTRL_FLUSH ? 1L : 0L; });
-      return made;
-    }();
-    return method;
-  }
-
-  void begin_call() {
-    dry_ = false;
-    // OpenSSL's verdicts are read from a list of the thread's, which any other use of it may have added to.
-    if (ERR_peek_error() != 0) ERR_clear_error();
+  static std::size_t total_size(std::span<const ByteView> pieces) {
+    std::size_t total = 0;
+    for (const ByteView piece : pieces) total += piece.size();
+    return total;
   }
 
   /// Takes the TLS handshake as far as it can go.
   bool established() {
-    if (established_ || !failure_.ok()) return established_;
-    established_ = went_through(SSL_do_handshake(ssl_.get()));
-    send_sealed();
-    if (established_) {
-      SSL_set_default_read_buffer_len(ssl_.get(), read_batch_bytes);
-      starved_ = false;
+    if (records_ || !failure_.ok()) return records_.has_value();
+    const ByteSpan arrived = batch().first(TlsRecords::most_record_bytes);
+    unopened_ += text_of(arrived.first(receive(arrived)));
+    std::string answer;
+    auto secrets = handshake_->advance(unopened_, answer);
+    send(bytes_of(answer));
+    if (!secrets.ok()) {
+      failure_ = secrets.failure();
+    } else if (secrets.value()) {
+      records_.emplace(std::move(*secrets.value()));
+      handshake_.reset();
+      unopened_.shrink_to_fit();
     }
-    if (established_ || !failure_.ok()) wake_writer();
-    return established_;
+    if (records_ || !failure_.ok()) wake_writer();
+    return records_.has_value();
   }
 
-  std::size_t receive(ByteSpan into) {
-    if (dry_) return 0;
-    auto got = plain_->read(into, {});
-    if (!got.ok() && failure_.ok()) failure_ = got.failure();
-    const std::size_t bytes = got.ok() ? got.value() : 0;
-    dry_ = bytes < into.size();
+  /// Takes from the socket at most one record more than the target has room for.
+  void open_into(Target& target) {
+    if (!opened_.empty()) replace(opened_, target.put(bytes_of(opened_)));
+    if (target.size() == 0 || read_to_end_) return;
+    const ByteSpan buffer = batch();
+    ByteSpan waiting(buffer.begin(), std::ranges::copy(bytes_of(unopened_), buffer.begin()).out);
+    waiting = open_records(waiting, target);
+    std::size_t wanted = target.size() + TlsRecords::most_record_bytes - waiting.size();
+    for (bool more = true; more && target.size() > 0 && !read_to_end_;) {
+      std::memmove(buffer.data(), waiting.data(), waiting.size());
+      const ByteSpan room = buffer.subspan(waiting.size(), std::min(wanted, buffer.size() - waiting.size()));
+      const std::size_t got = receive(room);
+      wanted -= got;
+      more = got == room.size() && wanted > 0;
+      waiting = open_records(buffer.first(waiting.size() + got), target);
+    }
+    replace(unopened_, waiting);
+  }
+
+  /// Returns the bytes that are left.
+  ByteSpan open_records(ByteSpan bytes, Target& target) {
+    while (target.size() > 0 && TlsRecords::starts_whole(bytes)) {
+      Result<ByteView> data = records_->open(bytes, target.next());
+      if (!data.ok()) {
+        failure_ = data.failure();
+        read_to_end_ = true;
+        end_writing();
+        return {};
+      }
+      opened_ += text_of(target.put(data.value()));
+    }
     return bytes;
   }
 
-  std::size_t open_into(ByteSpan target) {
-    std::size_t total = 0;
-    for (std::size_t got = 0; total < target.size() && !broken_; total += got) {
-      if (!went_through(SSL_read_ex(ssl_.get(), &target[total], target.size() - total, &got))) break;
-      starved_ = false;
-    }
-    return total;
-  }
+  std::size_t receive(ByteSpan into) { return moved(plain_->read(into, {}), 0); }
+  /// After a failure, all counts as sent.
+  std::size_t try_to_send(ByteView bytes) { return moved(plain_->write(std::array{bytes}), bytes.size()); }
 
-  void seal(ByteView bytes) {
-    if (bytes.empty() || !failure_.ok()) return;
-    // OpenSSL never replaces a key by itself.
-    if (records_under_key_ >= tuning::records_per_key &&
-        went_through(SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)))
-      records_under_key_ = 0;
-    records_under_key_ += divide_up(bytes.size(), record_bytes);
-    std::size_t taken = 0;
-    went_through(SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &taken));
-  }
-
-  /// Judges what an OpenSSL call returned.
-  bool went_through(int result) {
-    if (result == 1) return true;
-    starved_ = SSL_want_read(ssl_.get()) && ERR_peek_error() == 0;
-    if (starved_) return false;
-    broken_ = true;
-    const char* reason = ERR_reason_error_string(ERR_get_error());
-    ERR_clear_error();
-    if (SSL_get_verify_result(ssl_.get()) != X509_V_OK) {
-      failure_ = {Errc::refused, std::string(wrong_secret)};
-    } else if (failure_.ok()) {
-      failure_ = failure(Errc::unavailable, "TLS failed: {}", reason != nullptr ? reason : "it was closed");
-    }
-    return false;
+  std::size_t moved(Result<std::size_t> result, std::size_t on_failure) {
+    if (result.ok()) return result.value();
+    if (failure_.ok()) failure_ = result.failure();
+    return on_failure;
   }
 
   /// What the socket does not take now is kept, and leaves by itself.
-  void send_sealed() {
-    if (sealed().empty()) return;
+  void send(ByteView bytes) {
+    if (bytes.empty()) return;
     const bool idle = unsent_.empty();
-    unsent_.append(sealed(), idle ? send(sealed()) : 0);
-    sealed().clear();
-    // Only a peer that asks for new keys again and again, and never reads, gets here.
-    if (unsent_.size() > 2 * write_batch_bytes) failure_ = {Errc::unavailable, "the peer reads nothing"};
+    unsent_ += text_of(bytes.subspan(idle ? try_to_send(bytes) : 0));
     if (idle && !unsent_.empty()) await_room();
-  }
-
-  std::size_t send(std::string_view records) {
-    auto sent = plain_->write(std::array{bytes_of(records)});
-    if (sent.ok()) return sent.value();
-    if (failure_.ok()) failure_ = sent.failure();
-    return records.size();
   }
 
   void await_room() {
     plain_->when_writable([this, alive = std::weak_ptr(alive_)] {
       if (alive.expired()) return;
-      unsent_.erase(0, send(unsent_));
+      unsent_.erase(0, try_to_send(bytes_of(unsent_)));
       if (!unsent_.empty()) return await_room();
       unsent_.shrink_to_fit();
       if (ending_) plain_->end_writing();
@@ -214,25 +202,23 @@ class TlsStream final : public Stream {
 
   const std::unique_ptr<Stream> plain_;
   Loop& loop_;
-  const TlsContext context_;
-  const std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  std::unique_ptr<TlsHandshake> handshake_;  ///< Until there are records.
+  std::optional<TlsRecords> records_;
   const std::shared_ptr<Done> alive_ = std::make_shared<Done>();
+  std::string unopened_;
+  std::string opened_;  ///< The part of a record that the last read had no room for.
   std::string unsent_;
   std::function<void()> writable_;
   Status failure_;
-  std::size_t records_under_key_ = 0;
-  bool established_ = false;
-  bool broken_ = false;   ///< OpenSSL has failed. After any other failure, what has arrived can be read.
-  bool starved_ = false;  ///< OpenSSL holds no whole record.
-  bool dry_ = false;      ///< The socket has been emptied during this call.
+  bool read_to_end_ = false;  ///< An alert or a bad record came. After any other failure, reading goes on.
   bool ending_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Stream> encrypt(std::unique_ptr<Stream> plain, Loop& loop, const TlsContext& context,
-                                Role role) {
-  return std::make_unique<TlsStream>(std::move(plain), loop, context, role);
+                                Role role, const Identity& own) {
+  return std::make_unique<TlsStream>(std::move(plain), loop, context, role, own);
 }
 
 }  // namespace cairn::net

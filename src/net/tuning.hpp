@@ -8,11 +8,13 @@ namespace cairn::net::tuning {
 
 /// How often a connection that is not idle sends a sign of life and checks its waits.
 constexpr Millis tick = 100ms;
+/// How much later a client that is short of CPU sets its timers, at most.
+constexpr Millis longest_back_off = 500ms;
 /// Covers looking up the name and opening the socket.
 constexpr Millis connect_timeout = 2s;
 /// How long one end waits for a byte that the other should send or take.
 constexpr Millis patience = 5s;
-/// For a handshake that the client has begun. A host's ranks share its cores, so their thousands of
+/// From a connection's start. A host's ranks share its cores, so their thousands of
 /// handshakes all end late, and closing them would only repeat the work.
 constexpr Millis handshake_limit = 30s;
 /// The kernel probes a connection that has been idle this long, and gives up after as long again.
@@ -20,6 +22,8 @@ constexpr std::chrono::seconds keepalive = 15s;
 
 /// TLS 1.3 lets one AES-GCM key seal 24 million records, which a fast link sends in minutes. This is 1 GiB.
 constexpr std::size_t records_per_key = 1 << 16;
+
+constexpr unsigned bulk_threads = 3;
 
 /// A connection drops new notices while this many bytes of them are queued.
 constexpr std::size_t queued_notice_bytes = 4 * MiB;
@@ -36,8 +40,15 @@ constexpr std::size_t most_strangers = 16384;
 
 /// A smaller body takes no turn on the link, since waiting for one would cost more than it saves.
 constexpr std::size_t paced_body_bytes = 16 * KiB;
-/// A link's window grows until round trips take this much longer than on an empty link.
-constexpr Millis queue_target = 8ms;
+/// A window grows until round trips take this much longer than on an empty link: the first where a longer
+/// queue loses packets, and the second where it does not.
+constexpr Millis shortest_queue = 8ms;
+constexpr Millis longest_queue = 50ms;
+/// After a loss, the allowed queue grows by its own length in this time.
+constexpr Millis queue_recovery = 15s;
+/// A window does not shrink below what its link has lately carried in this time, as measured over the next.
+constexpr Millis least_flight = 25ms;
+constexpr Millis rate_period = 250ms;
 constexpr std::size_t round_samples = 3;
 /// How long a client's least round trip stands for an empty link. Routes change.
 constexpr std::chrono::minutes distance_memory{5};
@@ -54,14 +65,16 @@ constexpr std::size_t least_outflow_bytes = 576 * KiB;
 constexpr std::size_t most_window_bytes = 128 * MiB;
 /// How many bytes of checkpoints and restarts pass for each byte of drain and repair.
 constexpr std::size_t foreground_weight = 15;
-/// Up to this many waiters are served strictly in order of arrival.
-constexpr std::size_t orderly_waiters = 64;
-/// How often the shuffle may send one waiter to the back of a longer line.
-constexpr std::size_t most_setbacks = 3;
+/// A client whose own link has a queue gets its next turn when this little is left of those before.
+constexpr std::size_t least_client_bytes = 64 * KiB;
+/// Beyond this many, a window forgets the limits of idle clients.
+constexpr std::size_t remembered_clients = 16384;
 /// A peer that does not use its turn for this long stops holding up the others.
 constexpr Millis turn_patience = 200ms;
-/// One that has stopped for this long is frozen, and not just short of CPU or missing a packet.
-constexpr Millis frozen_after = 800ms;
+/// Its own client's turns wait longer if that client's round trips are long, but no longer than this.
+constexpr Millis longest_turn_patience = 3s;
+/// One that has stopped for this much longer is frozen, and not just short of CPU or missing a packet.
+constexpr Millis frozen_after = 600ms;
 /// A transfer that has not moved this much in `turn_patience` counts as stopped.
 constexpr std::size_t stride_bytes = 64 * KiB;
 /// Even a body that moves keeps its turn no longer than this.
@@ -70,10 +83,11 @@ constexpr Millis longest_turn = 1s;
 constexpr Millis lag_penalty = 2s;
 /// How long a stopped transfer may keep memory for which others are waiting.
 constexpr Millis memory_patience = 1s;
-/// A client that waits for a turn hears at least this often.
-constexpr Millis slowest_pulse = 1s;
-/// How much longer than a tick a pulse may take, for a client that has waited so long.
-constexpr Millis pulse_delay(Millis waited) { return std::clamp<Millis>(waited * 3 / 2, 0ms, slowest_pulse); }
+/// A connection is nudged at most this often.
+constexpr Millis nudge_period = 1s;
+/// Those who wait hear from the server this much more seldom for each of them, up to a limit.
+constexpr Millis pause_per_waiter = 5ms;
+constexpr Millis longest_pause = 10s;
 /// How many paced replies a client may have on their way.
 constexpr std::size_t unconfirmed_replies = 2;
 

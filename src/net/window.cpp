@@ -2,116 +2,154 @@
 
 #include <utility>
 
-#include "base/ids.hpp"
-
 namespace cairn::net {
 
 void Window::Turn::moved(std::size_t bytes) {
   bytes = std::min(bytes, left_);
   left_ -= bytes;
-  if (bytes > 0) window_->release(line_, bytes);
+  if (bytes > 0) window_->release(line_, &client_, bytes);
 }
 
-void Window::acquire(std::size_t bytes, Priority priority, Granted granted, bool lagging) {
-  {
-    const std::lock_guard lock(mutex_);
-    std::deque<Waiter>& waiting = (priority == Priority::background ? background_
-                                   : lagging                        ? laggards_
-                                                                    : foreground_)
-                                      .waiting;
-    waiting.push_back({bytes, std::move(granted)});
-    // A host's writers ask together, and if it falters they would hold every turn. So a long line is
-    // shuffled, apart from its front.
-    if (const std::size_t length = waiting.size(); length > tuning::orderly_waiters) {
-      Waiter& other =
-          waiting[tuning::orderly_waiters + mix(++arrivals_) % (length - tuning::orderly_waiters)];
-      if (other.setbacks++ < tuning::most_setbacks) std::swap(waiting.back(), other);
-    }
+void Window::Turn::yield_link() {
+  if (Line* line = std::exchange(line_, nullptr)) window_->release(line, nullptr, left_);
+}
+
+void Window::acquire(std::size_t bytes, Priority priority, Granted granted, Owner client, bool lagging) {
+  std::unique_lock lock(mutex_);
+  Client& asking = client_named(client);
+  const Class kind = priority == Priority::background ? background : lagging ? laggard : foreground;
+  asking.waiting[kind].push_back({std::max<std::size_t>(bytes, 1), std::move(granted)});
+  join_lines(asking);
+  grant(lock);
+}
+
+void Window::note(const Sample& sample, Owner client, Instant now) {
+  std::unique_lock lock(mutex_);
+  limit_.note(sample, now);
+  if (Client& timed = client_named(client); timed.limit) {
+    timed.limit->note(sample, now);
+    timed.delay += (sample.delay - timed.delay) / (sample.delay > timed.delay ? 2 : 8);
+    join_lines(timed);
   }
-  release(foreground_, 0);
+  grant(lock);
+}
+
+Millis Window::patience(Owner client) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = clients_.find(client);
+  const Millis delay = found == clients_.end() ? 0ms : std::chrono::ceil<Millis>(found->second.delay);
+  return std::clamp(4 * delay, tuning::turn_patience, tuning::longest_turn_patience);
 }
 
 bool Window::poll() {
-  release(foreground_, 0);
-  const std::lock_guard lock(mutex_);
-  return !background_.waiting.empty();
+  std::unique_lock lock(mutex_);
+  grant(lock);
+  return next_bytes(background) > 0;
 }
 
 std::size_t Window::size() const {
   const std::lock_guard lock(mutex_);
-  return size_;
+  return limit_.bytes();
 }
 
-Window::Line* Window::next_foreground_line() {
-  // One large body may overshoot the window, so several small ones may together.
-  const auto fits = [&](const Line& line, std::size_t outstanding) {
-    return !line.waiting.empty() && outstanding + std::min(line.waiting.front().bytes, shape_.burst_bytes) <
-                                        size_ + shape_.burst_bytes;
-  };
-  if (fits(foreground_, foreground_.outstanding)) return &foreground_;
-  // Laggards get what the others leave, and at least one turn at a time.
-  const std::size_t ahead = laggards_.outstanding == 0 ? 0 : laggards_.outstanding + foreground_.outstanding;
-  return fits(laggards_, ahead) ? &laggards_ : nullptr;
+Window::Client& Window::client_named(Owner name) {
+  if (const auto known = clients_.find(name); known != clients_.end()) return known->second;
+  if (clients_.size() % tuning::remembered_clients == 0) {
+    std::erase_if(clients_, [](const auto& entry) {
+      const Client& client = entry.second;
+      return client.outstanding == 0 && std::ranges::all_of(client.waiting, &std::deque<Waiter>::empty);
+    });
+  }
+  Client& client = clients_[name];
+  if (name != Owner::none) client.limit.emplace(tuning::least_client_bytes, shape_.least_bytes);
+  return client;
 }
 
-Window::Line* Window::next_line() {
-  const Instant now = Clock::now();
-  lull_.pass(busy(), now);
-  if (background_.waiting.empty()) {
-    background_credit_ = 0;
-  } else if (background_.outstanding < size_) {
-    const std::size_t bytes = background_.waiting.front().bytes;
-    const bool quiet = foreground_.waiting.empty() && laggards_.waiting.empty() && !busy() && lull_.over(now);
-    if (background_credit_ >= bytes || quiet) {
-      background_credit_ = 0;
-      return &background_;
+void Window::join_lines(Client& client) {
+  for (const Class kind : {foreground, laggard, background}) {
+    if (client.waiting[kind].empty()) continue;
+    if (!client.has_room()) {
+      client.limit->note_wait();
+    } else if (!std::exchange(client.in_line[kind], true)) {
+      lines_[kind].ready.push_back(&client);
     }
   }
-  Line* line = next_foreground_line();
-  if (line == nullptr) return nullptr;
-  background_credit_ += line->waiting.front().bytes / tuning::foreground_weight;
+}
+
+std::size_t Window::next_bytes(Class kind) {
+  for (auto& ready = lines_[kind].ready; !ready.empty(); ready.pop_front()) {
+    Client& client = *ready.front();
+    if (client.has_room()) return client.waiting[kind].front().bytes;
+    client.in_line[kind] = false;
+  }
+  return 0;
+}
+
+std::optional<Window::Class> Window::next_foreground_class() {
+  // One large body may overshoot the window, so several small ones may together.
+  const auto fits = [&](Class kind, std::size_t outstanding) {
+    const std::size_t bytes = next_bytes(kind);
+    return bytes > 0 &&
+           outstanding + std::min(bytes, shape_.burst_bytes) < limit_.bytes() + shape_.burst_bytes;
+  };
+  const std::size_t prompt = lines_[foreground].outstanding;
+  const std::size_t late = lines_[laggard].outstanding;
+  if (fits(foreground, prompt)) return foreground;
+  // Laggards get what the others leave, and at least one turn at a time.
+  return fits(laggard, late == 0 ? 0 : late + prompt) ? std::optional(laggard) : std::nullopt;
+}
+
+std::optional<Window::Class> Window::next_class() {
+  const Instant now = Clock::now();
+  lull_.pass(busy(), now);
+  if (const std::size_t bytes = next_bytes(background); bytes == 0) {
+    background_credit_ = 0;
+  } else if (lines_[background].outstanding < limit_.bytes()) {
+    const bool quiet = next_bytes(foreground) + next_bytes(laggard) == 0 && !busy() && lull_.over(now);
+    if (background_credit_ >= bytes || quiet) {
+      background_credit_ = 0;
+      return background;
+    }
+  }
+  const auto kind = next_foreground_class();
+  if (!kind) return std::nullopt;
+  background_credit_ += next_bytes(*kind) / tuning::foreground_weight;
   lull_.renew();
-  return line;
+  return kind;
+}
+
+void Window::release(Line* line, Client* client, std::size_t bytes) {
+  std::unique_lock lock(mutex_);
+  lull_.pass(busy(), Clock::now());
+  if (line != nullptr) line->outstanding -= bytes;
+  if (client != nullptr) {
+    client->outstanding -= bytes;
+    join_lines(*client);
+  }
+  grant(lock);
 }
 
 // One thread grants at a time, so a waiter that drops its turn at once does not recurse.
-void Window::release(Line& released, std::size_t bytes) {
-  std::unique_lock lock(mutex_);
-  lull_.pass(busy(), Clock::now());
-  released.outstanding -= bytes;
+void Window::grant(std::unique_lock<std::mutex>& lock) {
   if (std::exchange(granting_, true)) return;
-  while (Line* line = next_line()) {
+  while (const auto kind = next_class()) {
     {
-      const Waiter next = std::move(line->waiting.front());
-      line->waiting.pop_front();
-      line->outstanding += next.bytes;
+      Line& line = lines_[*kind];
+      Client& client = *line.ready.front();
+      const Waiter next = std::move(client.waiting[*kind].front());
+      client.waiting[*kind].pop_front();
+      line.ready.pop_front();
+      client.in_line[*kind] = false;
+      line.outstanding += next.bytes;
+      client.outstanding += next.bytes;
+      join_lines(client);
       lock.unlock();
-      next.granted(std::make_shared<Turn>(shared_from_this(), *line, next.bytes));
+      next.granted(std::make_shared<Turn>(shared_from_this(), line, client, next.bytes));
     }
     lock.lock();
   }
-  crowded_ |= !foreground_.waiting.empty() || !laggards_.waiting.empty() || !background_.waiting.empty();
+  if (next_bytes(foreground) + next_bytes(laggard) + next_bytes(background) > 0) limit_.note_wait();
   granting_ = false;
-}
-
-// Only the least delay of a round counts. A slow peer delays its own messages, but a queue delays them all.
-void Window::note_delay(std::chrono::microseconds delay, Instant now) {
-  {
-    const std::lock_guard lock(mutex_);
-    least_delay_ = std::min(least_delay_, delay);
-    if (++samples_ < tuning::round_samples || now - round_began_ < tuning::queue_target) return;
-    if (least_delay_ > tuning::queue_target) {
-      size_ -= size_ / 5;
-    } else if (crowded_) {
-      size_ += size_ / (least_delay_ < tuning::queue_target / 4 ? 2 : 8);
-    }
-    size_ = std::clamp(size_, shape_.least_bytes, tuning::most_window_bytes);
-    round_began_ = now;
-    least_delay_ = std::chrono::microseconds::max();
-    samples_ = 0;
-    crowded_ = false;
-  }
-  release(foreground_, 0);
 }
 
 }  // namespace cairn::net

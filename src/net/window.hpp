@@ -1,40 +1,48 @@
 // The scheduler for one direction of a node's link. Thousands of TCP flows into one link overrun its queue,
 // and the heartbeats are lost with the data. So bulk messages take turns, and only enough are let onto the
 // link to keep it busy. Small messages take no turn, and find the queue short.
+//
+// A client's host has a link too, which all its ranks share. So each client has a limit of its own, which
+// follows its round trips by the same rule.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 
-#include "base/clock.hpp"
+#include "base/fair_queue.hpp"
 #include "base/priority.hpp"
+#include "net/flight_limit.hpp"
 #include "net/lull.hpp"
-#include "net/tuning.hpp"
 
 namespace cairn::net {
 
 /// Safe on many threads. Make it with std::make_shared.
 class Window : public std::enable_shared_from_this<Window> {
+  struct Client;
   struct Line;
 
  public:
-  /// The right to move some bytes. What has not moved is given back when it is destroyed.
+  /// The right to move some bytes. What has not moved is given back when it is destroyed. It is for one
+  /// thread at a time.
   class Turn {
    public:
-    Turn(std::shared_ptr<Window> window, Line& line, std::size_t bytes)
-        : window_(std::move(window)), line_(line), left_(bytes) {}
+    Turn(std::shared_ptr<Window> window, Line& line, Client& client, std::size_t bytes)
+        : window_(std::move(window)), line_(&line), client_(client), left_(bytes) {}
     ~Turn() { moved(left_); }
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
 
-    /// For one thread at a time.
     void moved(std::size_t bytes);
+    /// From now on it holds up only its own client.
+    void yield_link();
 
    private:
     std::shared_ptr<Window> window_;
-    Line& line_;
+    Line* line_;  ///< Null once it has yielded.
+    Client& client_;
     std::size_t left_;
   };
   using Granted = std::function<void(std::shared_ptr<Turn>)>;
@@ -46,51 +54,66 @@ class Window : public std::enable_shared_from_this<Window> {
     Millis lull{0};
   };
 
-  explicit Window(Shape shape) : shape_(shape), lull_(shape.lull), size_(shape.least_bytes) {}
+  explicit Window(Shape shape) : shape_(shape), lull_(shape.lull), limit_(shape.least_bytes) {}
   explicit Window(std::size_t least_bytes = tuning::least_inflow_bytes) : Window(Shape{least_bytes}) {}
 
-  /// Calls `granted` on this thread or another, with no lock held. It must not block. The turns of
-  /// those who are `lagging` hold up nobody else.
-  void acquire(std::size_t bytes, Priority priority, Granted granted, bool lagging = false);
-  /// How much longer than on an empty link a round trip took.
-  void note_delay(std::chrono::microseconds delay, Instant now = Clock::now());
+  /// Calls `granted` on this thread or another, with no lock held. It must not block. Clients take turns,
+  /// and one client's come in order. The turns of those who are `lagging` hold up nobody else. Nodes, which
+  /// are many hosts under the name `none`, have no limit but the link's.
+  void acquire(std::size_t bytes, Priority priority, Granted granted, Owner client = Owner::none,
+               bool lagging = false);
+  void note(const Sample& sample, Owner client = Owner::none, Instant now = Clock::now());
+  /// For how long a transfer of this client may be silent only because its link has a queue.
+  Millis patience(Owner client) const;
   /// Grants what the passing of time allows. Returns whether background work still waits.
   bool poll();
   /// A turn is granted while fewer bytes than this are on their way.
   std::size_t size() const;
 
  private:
+  enum Class : std::uint8_t { foreground, laggard, background, classes };
+
   struct Waiter {
     std::size_t bytes;
     Granted granted;
-    std::size_t setbacks = 0;
+  };
+
+  struct Client {
+    std::optional<FlightLimit> limit;
+    std::size_t outstanding = 0;
+    std::chrono::microseconds delay{0};  ///< It rises quickly and falls slowly.
+    std::array<std::deque<Waiter>, classes> waiting;
+    std::array<bool, classes> in_line{};
+
+    bool has_room() const { return !limit || outstanding < limit->bytes(); }
   };
 
   /// Each line has the window to itself. Background work waits for other nodes, and must not leave the
   /// link idle meanwhile.
   struct Line {
-    std::deque<Waiter> waiting;
+    std::deque<Client*> ready;  ///< Those with a waiter in this class, unless their own limit holds it back.
     std::size_t outstanding = 0;
   };
 
-  void release(Line& line, std::size_t bytes);
-  bool busy() const { return foreground_.outstanding + laggards_.outstanding > 0; }
-  Line* next_line();
-  Line* next_foreground_line();
+  Client& client_named(Owner name);
+  void join_lines(Client& client);
+  /// The size of the class's next turn, or 0 if no client may have one.
+  std::size_t next_bytes(Class kind);
+  std::optional<Class> next_class();
+  std::optional<Class> next_foreground_class();
+  bool busy() const { return lines_[foreground].outstanding + lines_[laggard].outstanding > 0; }
+  /// Either may be null.
+  void release(Line* line, Client* client, std::size_t bytes);
+  void grant(std::unique_lock<std::mutex>& lock);
 
   mutable std::mutex mutex_;
-  Line foreground_, laggards_, background_;
-  std::uint64_t arrivals_ = 0;
+  std::unordered_map<Owner, Client> clients_;
+  std::array<Line, classes> lines_;
   std::size_t background_credit_ = 0;
   const Shape shape_;
   Lull lull_;
-  std::size_t size_;
+  FlightLimit limit_;
   bool granting_ = false;
-
-  Instant round_began_;
-  std::chrono::microseconds least_delay_ = std::chrono::microseconds::max();
-  std::size_t samples_ = 0;
-  bool crowded_ = false;  ///< Someone has had to wait in this round.
 };
 
 }  // namespace cairn::net

@@ -1,6 +1,6 @@
 #include "node/arrears.hpp"
 
-#include "format/shard.hpp"
+#include "client/read/open_index.hpp"
 #include "node/background.hpp"
 
 namespace cairn::node {
@@ -83,20 +83,17 @@ void Arrears::survey(TxnId txn) {
   if (found == doubted_.end()) return;
   Doubted& version = found->second;
   version.surveying = false;
-  // Repair reads the same table, and reports why it cannot.
+  // Repair reads the same index, and reports why it cannot.
   if (!part.ok()) version.retry_at = Clock::now() + survey_retry;
   if (part.ok() && slots == slots_) version.part = part.value();
 }
 
 Arrears::Part Arrears::part_of(const format::FrameRef& root, const Slots& slots) const {
   client::SegmentReader reader(node_.session, {background_patience, node_.stop()});
+  const format::SlotTable table = format::read_slot_table(client::open_index(reader, root, nullptr));
   Part part;
-  visit_portion({root}, reader, [&](const format::SegmentRef& segment) {
-    const format::Placement& placement = segment.placement;
-    if (placement.group >= slots.size() || (placement.slots & slots[placement.group]) == 0) return;
-    part.shard_bytes += segment.shard_bytes();
-    part.disk_bytes += format::disk_bytes(segment.shard_bytes());
-  });
+  for (std::size_t group = 0; group < slots.size(); ++group)
+    part += table.in({static_cast<std::uint16_t>(group), slots[group]});
   return part;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commit/records.hpp"
+#include "format/slot_table.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -12,7 +13,7 @@ class Arrears {
  public:
   explicit Arrears(Resources& node) : node_(node) {}
 
-  /// The committed version may lack shards. Its segment table will be read to learn this node's part.
+  /// The committed version may lack shards. Its index will be read to learn this node's part.
   void doubt(const commit::Record& record);
   void forget(TxnId txn);
   /// What it will be owed of versions that are still open, and so have no table to read.
@@ -26,11 +27,7 @@ class Arrears {
   void stop() { surveyor_.stop(); }
 
  private:
-  /// The shards of one version that belong on this node.
-  struct Part {
-    std::uint64_t shard_bytes = 0;
-    std::uint64_t disk_bytes = 0;
-  };
+  using Part = format::SlotBytes;  ///< The shards of one version that belong on this node.
   struct Doubted {
     format::FrameRef root;
     commit::Totals totals;

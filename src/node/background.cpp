@@ -13,7 +13,7 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
       fail(Errc::corrupt, "the segment table names another version's segment");
     if (portion.covers(segment.id.pack)) visit(segment);
   };
-  format::visit_segments(client::open_index(reader, portion.root, nullptr), note);
+  format::visit_segments(client::open_index(reader, portion.root, nullptr), note, portion.stretch);
 }
 
 void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop) {

@@ -1,99 +1,84 @@
 #include "node/drain.hpp"
 
-#include "commit/drain_share.hpp"
+#include <latch>
+
+#include "node/pack_reader.hpp"
 
 namespace cairn::node {
 namespace {
 
 constexpr Millis archive_patience = 10s;
-// Held uploads take memory, which a late share of the older version may be waiting for.
+// The word that ends a hold may be lost with its coordinator.
 constexpr Millis longest_hold = 30s;
-// Small segments are read ahead up to this, which hides the round trips.
-constexpr std::size_t least_share_bytes = 2 * MiB;
 
 using commit::Pack;
 
-std::uint64_t size_of(const Pack& pack) {
-  std::uint64_t size = 0;
-  for (const format::SegmentRef& segment : pack) {
-    if (segment.id.offset != size)
-      fail(Errc::corrupt, "the segment table has a gap in {}", object_name(segment.id.pack));
-    size += segment.length;
+std::string name_of(const Pack& pack) { return object_name(pack.front().id.pack); }
+
+void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& packs,
+                       const std::stop_token& stop) {
+  std::vector<Background::Job> jobs;
+  jobs.reserve(packs.size());
+  for (Pack& pack : packs) {
+    const auto look = [&] {
+      if (node.archive->surely_holds(name_of(pack), size_of(pack), {archive_patience, stop})) pack.clear();
+    };
+    jobs.push_back({0, look});
   }
-  return size;
-}
-
-/// Gathers a pack's segments in order, within its part of the window.
-class PackReader {
- public:
-  /// Returns when the window has room, and the first segment has come.
-  PackReader(Budget& window, client::SegmentReader& reader, const Pack& pack, const std::stop_token& stop)
-      : reader_(reader), pack_(pack), unasked_(pack.begin()), unread_(pack.begin()) {
-    const std::size_t largest = std::ranges::max(pack, {}, &format::SegmentRef::length).length;
-    share_bytes_ = std::min<std::uint64_t>(size_of(pack), std::max(largest, least_share_bytes));
-    // Uploads that took turns for each segment would stand idle until the server hung up.
-    const auto granted = std::make_shared<std::promise<Budget::Share>>();
-    auto share = granted->get_future();
-    window.acquire(share_bytes_, [granted](Budget::Share given) { granted->set_value(std::move(given)); });
-    share_ = share.get();
-    check_stop(stop);
-    first_ = gather();
-  }
-
-  Buffer next() { return first_.empty() ? gather() : std::exchange(first_, {}); }
-
- private:
-  Buffer gather() {
-    const std::uint64_t end = unread_->id.offset + share_bytes_;
-    for (; unasked_ != pack_.end() && unasked_->id.offset + unasked_->length <= end; ++unasked_)
-      pending_.push_back(reader_.start({*unasked_, 0, unasked_->length}, background_read));
-    const Buffer segment = reader_.finish(std::move(pending_.front()));
-    pending_.pop_front();
-    // The window is free for others while this upload waits for its reply.
-    return segment.holding(++unread_ == pack_.end() ? std::move(share_) : share_);
-  }
-
-  client::SegmentReader& reader_;
-  const Pack& pack_;
-  Pack::const_iterator unasked_, unread_;
-  std::uint64_t share_bytes_ = 0;
-  Budget::Share share_;
-  std::deque<client::SegmentReader::Pending> pending_;
-  Buffer first_;
-};
-
-void upload(Resources& node, Budget& window, client::SegmentReader& reader, const Pack& pack,
-            std::stop_source& hold, const archive::Patience& patience) {
-  const std::string name = object_name(pack.front().id.pack);
-  if (node.archive->surely_holds(name, size_of(pack), patience)) return;
-  const auto open = [&] {
-    const auto segments = std::make_shared<PackReader>(window, reader, pack, patience.stop);
-    if (sleep_for(longest_hold, hold.get_token())) hold.request_stop();
-    check_stop(patience.stop);
-    return [segments] { return segments->next(); };
-  };
-  node.archive->put_stream(name, {size_of(pack), open}, patience);
+  looks.run_all(jobs, stop);
+  std::erase_if(packs, std::mem_fn(&Pack::empty));
 }
 
 }  // namespace
 
-void drain(Resources& node, Drains& drains, const commit::DrainTask& task, std::stop_source hold,
+void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
+                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored) {
+  const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
+    const auto open = [&] {
+      const auto parts = std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
+      return [parts] { return parts->next(); };
+    };
+    const auto sent = [&](std::uint64_t bytes) { progress(bytes - std::min(bytes, archive::unseen_bytes)); };
+    check_stop(stop);
+    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {archive_patience, stop, sent});
+    progress(size_of(pack));
+    stored(pack);
+  };
+  std::vector<std::uint64_t> sizes;
+  std::ranges::transform(packs, std::back_inserter(sizes), size_of);
+
+  std::atomic_flag failed;
+  Status trouble;
+  const auto left = std::make_shared<std::latch>(std::ssize(packs));
+  for (std::size_t i = 0; i < packs.size(); ++i) {
+    window_.run(sizes[i], Owner::none, [&, i, left](const TransferWindow::Progress& progress) {
+      if (!failed.test()) {
+        const auto result = attempt([&] { upload(packs[i], progress); });
+        if (!result.ok() && !failed.test_and_set()) trouble = result.failure();
+      }
+      left->count_down();
+    });
+  }
+  left->wait();
+  if (!trouble.ok()) raise(trouble);
+}
+
+void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
            const std::stop_token& stop) {
   client::SegmentReader reader(node.session, {background_patience, stop});
   commit::DrainShare share(task);
   visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
-  const std::vector<Pack> packs = share.finish();
+  std::vector<Pack> packs = share.finish();
+  if (!task.first_try) drop_those_stored(node, drains.looks, packs, stop);
   std::size_t bytes = 0;
   for (const Pack& pack : packs) bytes += size_of(pack);
-  const bool small = bytes <= commit::small_drain_bytes;
-  if (small || !task.held) hold.request_stop();
-  const std::stop_callback cancelled(stop, [&] { hold.request_stop(); });
-  Uploads& uploads = small ? drains.small : drains.large;
-  std::vector<Background::Job> jobs;
-  jobs.reserve(packs.size());
-  for (const Pack& pack : packs)
-    jobs.push_back({0, [&] { upload(node, uploads.window, reader, pack, hold, {archive_patience, stop}); }});
-  uploads.streams.run_all(jobs, stop);
+  if (bytes <= commit::small_drain_bytes) return drains.small.send(node, reader, packs, stop);
+
+  if (task.held) {
+    const std::stop_callback cancelled(stop, [ended = hold]() mutable { ended.request_stop(); });
+    sleep_for(longest_hold, hold.get_token());
+  }
+  drains.large.send(node, reader, packs, stop);
 }
 
 }  // namespace cairn::node

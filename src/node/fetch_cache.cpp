@@ -2,22 +2,20 @@
 
 namespace cairn::node {
 
-std::optional<FetchCache::Job> FetchCache::get(const format::FrameRef& range, Load load,
-                                               Callback<Buffer> done) {
+bool FetchCache::get(const format::FrameRef& range, Callback<Buffer> done) {
   std::unique_lock lock(mutex_);
   const auto loading = loading_.find(range);
   if (const auto bytes = loading == loading_.end() ? loaded_.find(range) : loading->second.published) {
     lock.unlock();
     done(*bytes);
-    return std::nullopt;
+    return false;
   }
   auto& waiters = loading_[range].waiters;
   waiters.push_back(std::move(done));
-  if (waiters.size() > 1) return std::nullopt;
-  return [this, range, load = std::move(load)] { run(range, load); };
+  return waiters.size() == 1;
 }
 
-void FetchCache::run(const format::FrameRef& range, const Load& load) {
+void FetchCache::load(const format::FrameRef& range, const Load& load) {
   const Publish publish = [&](const Buffer& bytes) {
     std::unique_lock lock(mutex_);
     loaded_.insert(range, bytes, round_up(range.length, page_bytes));

@@ -13,13 +13,13 @@ class FetchCache {
   using Publish = std::function<void(const Buffer&)>;
   /// Publishes the bytes or throws. It may go on after publishing, and the bytes stay known until it returns.
   using Load = std::function<void(const Publish&)>;
-  using Job = std::function<void()>;
 
   explicit FetchCache(std::size_t bytes) : loaded_(bytes) {}
 
-  /// Returns the job that runs `load`, which the caller must queue, unless the range is remembered or already
-  /// being loaded.
-  [[nodiscard]] std::optional<Job> get(const format::FrameRef& range, Load load, Callback<Buffer> done);
+  /// Returns true if the range is neither remembered nor being loaded. The caller must then have `load`
+  /// called.
+  [[nodiscard]] bool get(const format::FrameRef& range, Callback<Buffer> done);
+  void load(const format::FrameRef& range, const Load& load);
   /// Waits until no load of the range is under way, or a stop is requested.
   void await_load(const format::FrameRef& range, const std::stop_token& stop);
   /// Whether get would start no load.
@@ -31,8 +31,6 @@ class FetchCache {
     std::vector<Callback<Buffer>> waiters;
     std::optional<Buffer> published;
   };
-
-  void run(const format::FrameRef& range, const Load& load);
 
   std::mutex mutex_;
   std::condition_variable_any load_ended_;

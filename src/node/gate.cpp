@@ -39,6 +39,7 @@ class MaskedPeer final : public net::Peer {
   std::uint64_t id() const override { return peer_->id(); }
   CredentialId credential() const override { return peer_->credential(); }
   Owner client() const override { return peer_->client(); }
+  Instant process_heard() const override { return peer_->process_heard(); }
   void resume(std::function<void()> work) override { peer_->resume(std::move(work)); }
   void notify(net::Outgoing notice) override {
     auto verdict = serial::decode<commit::VerdictNotice>(notice.head);
@@ -119,6 +120,7 @@ void Gate::confine(Arrival& arrival, const std::shared_ptr<const Grant>& grant) 
     amend<commit::ReportNotice>(in, [&](commit::ReportNotice& notice) {
       grant->demand(Access::write, notice.report.run);
       notice.report.party ^= mask;
+      notice.report.caller = grant->id;
     });
     arrival.peer = std::make_shared<MaskedPeer>(arrival.peer, mask);
   } else if (in.type == PutKeys::type) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.hpp"
+#include "commit/halting.hpp"
 #include "node/sealed.hpp"
 #include "node/testimonies.hpp"
 
@@ -31,10 +32,11 @@ Housekeeper::Housekeeper(Resources& node, const catalog::Catalog& catalog, net::
   fs::create_directories(folder_);
   for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
     auto testimony = attempt([&] { return read_testimony(file); });
+    if (!testimony.ok()) testimony = attempt([&] { return read_testimony(file); });
     if (testimony.code() == Errc::refused) raise(testimony.failure());
     if (testimony.ok() && file == file_of(testimony.value().record.txn)) {
       testimonies_[testimony.value().record.txn] = testimony.value();
-    } else {
+    } else if (testimony.code() != Errc::io) {
       fs::remove(file);  // The coordinator sends every record again.
     }
   }
@@ -108,7 +110,8 @@ void Housekeeper::evict_small_versions() {
   std::size_t in_lineages = 0;
   for (const store::TxnUsage& txn : held) {
     const bool lineage = absent.erase(txn.txn) > 0;
-    if (!txn.evictable || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes) continue;
+    if (!txn.evictable || txn.kept || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes)
+      continue;
     const bool surplus = lineage ? ++in_lineages > most_in_lineages : ++plain > most_small_versions;
     if (surplus && !node_.stop().stop_requested()) node_.store.drop(txn.txn);
   }
@@ -129,9 +132,10 @@ commit::NodeFacts Housekeeper::facts() {
     if (!testimonies_.contains(txn.txn)) open[txn.txn] = txn.shard_bytes;
   }
   for (const auto& [txn, testimony] : testimonies_) unsettled.insert(txn);
+  damage_.update(usage, [this](TxnId txn) { return testimonies_.contains(txn); });
   return {usage.capacity_bytes,
           usage.pinned_bytes,
-          usage.damage,
+          usage.damage - damage_.persisted,
           !usage.disk_failure.empty(),
           {unsettled.begin(), unsettled.end()},
           record_of(node_.own()).host,
@@ -141,7 +145,9 @@ commit::NodeFacts Housekeeper::facts() {
           node_.archive->counters.bytes_written,
           owed,
           std::move(open),
-          usage.out_of_space};
+          usage.out_of_space,
+          commit::notes_to_check(testimonies_),
+          damage_.committed};
 }
 
 }  // namespace cairn::node

@@ -7,6 +7,7 @@
 #include "catalog/catalog.hpp"
 #include "commit/messages.hpp"
 #include "node/arrears.hpp"
+#include "node/damage_count.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -45,6 +46,7 @@ class Housekeeper {
   std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
+  DamageCount damage_;
   Arrears arrears_{node_};
   Pool chores_{1};
 };

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
-#include "client/read/archived_frames.hpp"
+#include "node/cluster_name.hpp"
 
 namespace cairn::node {
 namespace {
@@ -16,19 +18,30 @@ bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
 }
 
-/// Throws Refused unless the cluster has written this log, or `cairn init` has just started it.
-archive::NumberedEntry latest_entry(archive::Archive& archive, const commit::PublishTask& task,
-                                    const archive::Patience& patience) {
-  auto latest = archive::latest_entry(archive, task.incarnation, task.position, patience);
+/// Throws Refused if the archive has no log. `expected` is the head of the position before the task's.
+archive::NumberedEntry latest_entry(archive::Archive& archive, const archive::Incarnations& listed,
+                                    std::optional<archive::NumberedEntry> expected,
+                                    const commit::PublishTask& task, const archive::Patience& patience) {
+  const auto own = listed.heads.find(task.incarnation);
+  if (expected && (own == listed.heads.end() || own->second <= expected->position))
+    return std::move(*expected);
+  auto latest = archive::latest_entry(archive, listed, task.incarnation, task.position, patience);
   if (!latest) {
     fail(Errc::refused,
          "the archive has no log; if it is the right one and was purged, `cairn init` starts a new log");
   }
-  if (latest->entry.incarnation > 0 && latest->entry.incarnation < task.incarnation) {
+  return std::move(*latest);
+}
+
+/// For a log that ends with another cluster's entry. A wrong url is no reason to halt, so that throws
+/// Refused.
+commit::TaskResult superseded(archive::Archive& archive, const commit::PublishTask& task,
+                              const archive::Patience& patience) {
+  if (owner_of_log(archive, {task.incarnation, task.payload.founding}, patience) == LogOwner::other) {
     fail(Errc::refused,
          "the archive's log has no entry of this cluster; check that the configuration names the right one");
   }
-  return std::move(*latest);
+  return {.superseded = true};
 }
 
 }  // namespace
@@ -36,11 +49,24 @@ archive::NumberedEntry latest_entry(archive::Archive& archive, const commit::Pub
 // A taken position stops this cluster as soon as another has entered the log. A purge frees that position
 // again, so the heads are checked too: before the append, and after it in case of a long pause between.
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
+                           const std::function<void(const archive::Patience&)>& confirm_new_log,
                            const std::stop_token& stop) {
   const archive::Patience patience{archive_patience, stop};
-  if (archive::list_incarnations(archive, patience).with_head > task.incarnation) return {.superseded = true};
-  const archive::NumberedEntry latest = latest_entry(archive, task, patience);
-  if (latest.entry.incarnation > 0 && !is_ours(latest.entry, task)) return {.superseded = true};
+  // Each request may take a long round trip, so those that do not depend on each other go side by side.
+  auto head = std::async(std::launch::async, [&] {
+    return archive::read_head(archive, {}, task.incarnation, task.position, patience);
+  });
+  auto is_free = std::async(std::launch::async, [&] {
+    return task.appends && !archive.get(archive::log_name(task.position), patience);
+  });
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
+  const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
+  if (latest.entry.incarnation == 0) {
+    confirm_new_log(patience);
+  } else if (!is_ours(latest.entry, task)) {
+    return superseded(archive, task, patience);
+  }
 
   commit::TaskResult result{.position = task.position};
   // An entry of our own founding is an earlier try, by this coordinator or one before it.
@@ -68,15 +94,24 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   if (!task.appends || result.unfinished) return result;
 
   const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
-  while (!result.superseded) {
-    const archive::LogEntry there = archive::append_log(archive, result.position++, own, patience);
-    if (there == own) break;
-    meet(there);
+  std::future<archive::Incarnations> listing;
+  bool absent = latest.position < task.position && is_free.get();
+  for (bool entered = false; !entered && !result.superseded; absent = false) {
+    const std::uint64_t position = result.position++;
+    const archive::LogEntry there = archive::create_entry(archive, position, own, absent, patience);
+    entered = there == own;
+    if (entered) {
+      listing = std::async(std::launch::async, [&] { return archive::list_incarnations(archive, patience); });
+    } else {
+      meet(there);
+    }
+    archive::copy_entry(archive, {position, there}, entered, patience);
   }
-  const archive::Incarnations known = archive::list_incarnations(archive, patience);
-  result.superseded |= known.with_head > task.incarnation;
+  if (result.superseded) return result;
+  const archive::Incarnations known = listing.get();
+  result.superseded = known.with_head() > task.incarnation;
   if (!result.superseded && known.reserved > task.incarnation)
-    archive::renew_reservation(archive, known.reserved, patience);
+    archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
   return result;
 }
 
@@ -85,16 +120,12 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   const archive::Patience patience{archive_patience, stop};
   const auto gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
-  const Incarnation listed = archive::list_incarnations(archive, patience).with_head;
-  std::vector<TxnId> purged;
-  for (const format::PackId& pack : task.packs) {
-    if (!archive.size_of(client::object_name(pack), patience)) purged.push_back(pack.txn);
-  }
-  return {.found = std::move(purged),
-          .gap = gap,
+  const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
+  return {.gap = gap,
           .lacks_head = listed > task.incarnation ||
                         (listed < task.incarnation &&
-                         !archive.size_of(archive::head_name(task.incarnation), patience))};
+                         !archive.size_of(archive::head_name(task.incarnation, task.end - 1), patience)),
+          .exposure = archive.exposure(patience)};
 }
 
 }  // namespace cairn::node

@@ -6,7 +6,9 @@
 
 namespace cairn::node {
 
+/// If no cluster has written to the log, `confirm_new_log` must throw unless it is the right one.
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
+                           const std::function<void(const archive::Patience&)>& confirm_new_log,
                            const std::stop_token& stop);
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop);

@@ -5,11 +5,13 @@
 #include <sys/file.h>
 
 #include "archive/log.hpp"
+#include "archive/verdicts.hpp"
 #include "base/file.hpp"
 #include "commit/timing.hpp"
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
 #include "node/archive_check.hpp"
+#include "node/folder_check.hpp"
 #include "node/gate.hpp"
 #include "node/network_threads.hpp"
 #include "node/office.hpp"
@@ -39,9 +41,6 @@ class Node {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
-    serve_on<Recover>(recoveries_, router_, [this](const Recover& request) {
-      return recover(node_, catalog_, relay_, request.stopped);
-    });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
   }
 
@@ -62,6 +61,7 @@ class Node {
     orders_.stop();
     checks_.stop();
     recoveries_.stop();
+    own_archive_.stop();
     node_.session.network.stop();
     shards_.stop();
   }
@@ -70,9 +70,10 @@ class Node {
     open_site();
     server_.listen(node_.own().address, {.on_message = std::bind_front(&Gate::receive, &gate_),
                                          .on_close =
-                                             [this](std::uint64_t peer) {
-                                               relay_.disconnected(peer);
+                                             [this](std::uint64_t peer, bool expelled) {
+                                               relay_.disconnected(peer, expelled);
                                                office_.disconnected(peer);
+                                               recoveries_.disconnected(peer);
                                              },
                                          .body_budget_bytes = node_.memory.incoming_shards,
                                          .inflow = node_.links().inflow(),
@@ -96,6 +97,7 @@ class Node {
         next_reminder = after(commit::timing::map_reminder);
         for (const NodeId down : node_.links().map()->down_nodes()) registry_.compare_with(down);
       }
+      recoveries_.guard();
       if (registry_.tenure() != Tenure::active) office_.hand_over();
     }
     office_.step_down();
@@ -116,16 +118,18 @@ class Node {
     }
   }
 
-  catalog::ArchiveState ask_archive() {
+  catalog::ArchiveState ask_archive(const catalog::ArchiveQuestion& question) {
     const archive::Patience patience{2s, node_.stop()};
+    // Another archive knows nothing of a recovery that has replaced this catalog.
+    if (question.own > 0) own_archive_.confirm(patience);
     return {archive::awaits_first_cluster(*node_.archive, patience),
-            archive::highest_incarnation(*node_.archive, patience)};
+            archive::settle_recoveries(*node_.archive, question.own, question.promised, question.overrule,
+                                       patience)};
   }
 
   Done evict(TxnId txn) {
     const auto records = node_.session.ask(commit::query::ByTxn{txn}, {5s, node_.stop()}).records;
-    if (records.empty() ||
-        (records.front().state != State::persisted && records.front().state != State::pruned)) {
+    if (records.empty() || (!records.front().archived() && records.front().state != State::pruned)) {
       fail(Errc::refused, "the version is not persisted, so it cannot be evicted");
     }
     node_.store.drop(txn);
@@ -180,6 +184,7 @@ class Node {
   net::Router router_;
   net::Network server_{node_.config.secret, network_threads(node_.config, node_.self), node_.config.tls};
   Gate gate_{node_, router_};
+  OwnArchive own_archive_{node_, router_};
   Registry registry_{node_, router_};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
@@ -188,14 +193,14 @@ class Node {
   Stager stager_{node_, shards_, router_};
   SharedReads shared_reads_{node_, router_};
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
-  Indexer indexer_{node_, shelf_, router_};
-  TaskRunner tasks_{node_, indexer_};
+  Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
+  TaskRunner tasks_{node_, own_archive_, indexer_};
   RelayHost relay_{
       node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
-  Office office_{node_, catalog_, relay_, registry_, router_};
+  Office office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.
-  Pool recoveries_{1};
+  Recoveries recoveries_{node_, own_archive_, catalog_, relay_, router_};
   std::string page_;
   std::optional<monitor::Site> site_;
 };
@@ -205,6 +210,8 @@ class Node {
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
   const Descriptor lock = lock_folder(config.nodes.at(self).folder);
   upgrade::import_old_catalog(config, self);
+  FolderCheck folders(config, self);
+  if (!folders.pass(stop)) return;
   Node node(config, self);
   node.start();
   node.run(stop);

@@ -30,9 +30,10 @@ Membership members_for(const std::vector<commit::Group>& groups, const ClusterCo
 
 }  // namespace
 
-Office::Office(Resources& node, catalog::Catalog& catalog, RelayHost& relay, Registry& registry,
-               net::Router& router)
+Office::Office(Resources& node, OwnArchive& archive, catalog::Catalog& catalog, RelayHost& relay,
+               Registry& registry, net::Router& router)
     : node_(node),
+      archive_(archive),
       catalog_(catalog),
       relay_(relay),
       registry_(registry),
@@ -121,7 +122,7 @@ void Office::find_coordinator() {
 }
 
 void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
-  const bool cold_start = relay_.contact().coordinator.term == 0;
+  const bool cold_start = !relay_.contact().was_served;
   commit::Ledger ledger = [&] {
     catalog::Records records = catalog_.load(stop);
     monitor::log_event(spdlog::level::info, "failover",
@@ -133,7 +134,7 @@ void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
     return commit::Ledger(records);
   }();
   const bool founded = ledger.cluster().founded;
-  if (!founded) found_catalog(node_, registry_, catalog_, claim.incarnation, ledger, stop);
+  if (!founded) found_catalog(node_, archive_, registry_, catalog_, claim.incarnation, ledger, stop);
 
   if (ledger.members().empty()) ledger.save(members_for(ledger.groups(), node_.config));
   const Membership members = ledger.members();

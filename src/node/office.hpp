@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.hpp"
+#include "node/own_archive.hpp"
 #include "node/relay_host.hpp"
 #include "node/term.hpp"
 #include "upgrade/comparison.hpp"
@@ -11,8 +12,8 @@ namespace cairn::node {
 
 class Office {
  public:
-  Office(Resources& node, catalog::Catalog& catalog, RelayHost& relay, Registry& registry,
-         net::Router& router);
+  Office(Resources& node, OwnArchive& archive, catalog::Catalog& catalog, RelayHost& relay,
+         Registry& registry, net::Router& router);
 
   void start() {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
@@ -44,6 +45,7 @@ class Office {
   std::shared_ptr<TermHost> term() const;
 
   Resources& node_;
+  OwnArchive& archive_;
   catalog::Catalog& catalog_;
   RelayHost& relay_;
   Registry& registry_;

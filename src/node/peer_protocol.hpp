@@ -3,12 +3,14 @@
 
 #include "client/protocol.hpp"
 #include "format/array/array_table.hpp"
+#include "format/slot_table.hpp"
 
 namespace cairn::protocol {
 
 struct MergedKeys {
   std::uint64_t list = 0;  ///< Names the list at its home.
   std::vector<std::string> samples;
+  std::vector<commit::Holding> holdings;  ///< Those of the writers' receipts, joined.
 };
 
 /// Has a home merge those writers' entries into one list, and return about every `stride`th key, or none.
@@ -41,6 +43,7 @@ struct BuiltRange {
   std::uint64_t entries = 0;               ///< Of the writers'.
   std::vector<format::FrameRef> borrowed;  ///< Lists of the segments that inherited entries refer to.
   std::vector<format::ArrayPart> arrays;
+  format::SlotTable slots;  ///< Of the segments that the range lists.
 };
 
 /// Builds and stores the index pages for one range of keys.

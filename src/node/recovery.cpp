@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "commit/ledger.hpp"
-#include "node/founding.hpp"
+#include "archive/log.hpp"
+#include "archive/verdicts.hpp"
+#include "commit/founding.hpp"
+#include "commit/survivors.hpp"
 #include "node/unreadable.hpp"
 #include "upgrade/pending.hpp"
 
@@ -15,87 +17,179 @@ namespace query = commit::query;
 // Long enough for a failover, a rejoin and a restart, so that a catalog which would come back is not
 // replaced.
 constexpr Millis catalog_wait = 20s;
+constexpr Millis probe_wait = 500ms;
 constexpr Millis founding_wait = 10min;
+// A node that is named as stopped may start, and serve unseen until the number is reserved.
+constexpr Millis names_last = 30s;
+constexpr Millis guard_period = 4s;
 
-/// Throws Refused if only a later release can read the catalog, which is then not lost. Returns whether it
-/// answered.
+/// Throws Refused if only a later release can read the records, which are then not lost.
+catalog::Records first_records(catalog::Adopted adopted) {
+  adopted.records.erase(std::string(upgrade::pending_key));
+  auto records = attempt([&] { return commit::carry_over(adopted); });
+  if (records.code() == Errc::refused)
+    fail(Errc::refused, "the catalog is left as it is: {}", records.failure().message);
+  if (records.ok()) return std::move(records.value());
+  spdlog::warn("the old catalog's records cannot be used: {}", records.failure().message);
+  return {};
+}
+
+/// The same check, before any node is disturbed. Returns whether one gave its records.
 bool check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
-  const auto read = attempt([&] {
-    catalog::Records records = catalog.peek(stop);
-    records.erase(std::string(upgrade::pending_key));
-    const commit::Ledger readable(records);
-  });
-  if (read.code() == Errc::refused)
-    fail(Errc::refused, "the catalog is left as it is: {}", read.failure().message);
-  return read.code() != Errc::unavailable;
+  auto records = attempt([&] { return catalog.peek(stop); });
+  if (records.ok()) first_records({.records = std::move(records.value())});
+  return records.ok();
 }
 
-bool catalog_is_lost(Resources& node, catalog::Catalog& catalog, const RelayHost& relay) {
-  bool checked = false;
-  for (const Instant end = after(catalog_wait); Clock::now() < end && sleep_for(20ms, node.stop());) {
-    if (attempt([&] { return node.session.ask(query::Health{}, {500ms, node.stop()}); }).ok()) return false;
-    checked = checked || check_format(catalog, node.stop());
-    if (catalog.status().needs_recovery || !relay.contact().halted.empty()) break;
-  }
-  check_stop(node.stop());
-  return true;
+/// A log that no new catalog could be filled from must not cost the old one.
+void check_log(archive::Archive& archive, const std::stop_token& stop) {
+  archive::scan_log(
+      archive, 0, {.stop = stop},
+      [](const archive::LogEntry& entry) { commit::Remains().take(entry.incarnation, entry.payload); },
+      [](std::uint64_t) {});
 }
 
-/// Three nodes that are only cut off or paused could be the old catalog, and go on acknowledging versions.
-void require_old_catalog_stopped(Resources& node, const std::set<NodeId>& stopped) {
-  std::vector<NodeId> unknown;
+/// Adds those that refuse connections. From another host, that may be a firewall's doing.
+catalog::Nodes stopped_nodes(Resources& node, catalog::Nodes stopped) {
   const auto replies = node.links().ask_all(protocol::GetStatus{}, {10s, 2s});
   for (NodeId other = 0; other < replies.size(); ++other) {
-    const auto& reply = replies[other];
-    if (reply.code() != Errc::unavailable) continue;
-    // From another host, a refused connection may be a firewall's doing.
-    const bool here = node.links().address(other).host == node.links().address(node.self).host;
-    if (!here || !net::nobody_listens(reply.failure())) unknown.push_back(other);
+    if (replies[other].code() == Errc::unavailable && net::nobody_listens(replies[other].failure()) &&
+        node.links().address(other).host == node.links().address(node.self).host)
+      stopped.insert(other);
   }
-  if (std::cmp_less(std::ranges::count_if(unknown, [&](NodeId other) { return !stopped.contains(other); }),
-                    catalog::quorum))
-    return;
-  fail(Errc::refused,
-       "nodes {} are silent, and may still be serving; a recovery would lose all that they acknowledge. "
-       "Reconnect "
-       "them, or make sure that they are off and run `cairn recover --yes --stopped {}`",
-       fmt::join(unknown, ", "), fmt::join(unknown, " --stopped "));
-}
-
-void replace_catalog(Resources& node, catalog::Catalog& catalog) {
-  const Incarnation next = reserve_next_incarnation(*node.archive, catalog.status().incarnation, node.stop());
-  spdlog::warn("replacing the catalog with incarnation {}", next);
-  catalog.refound(next, node.stop());
-
-  // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
-  for (client::Retry retry({founding_wait, node.stop()});;) {
-    const auto health = attempt([&] { return node.session.ask(query::Health{}, {1s, node.stop()}); });
-    if (health.ok()) return;
-    retry.again(health.failure());
-  }
+  return stopped;
 }
 
 }  // namespace
 
-protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay,
-                            const std::set<NodeId>& stopped) {
-  if (node.book.at(node.self).retired()) fail(Errc::unavailable, "node {} has retired", node.self);
-  RecoverReport report{.rebuilt_catalog = catalog_is_lost(node, catalog, relay)};
-  if (report.rebuilt_catalog) {
-    require_old_catalog_stopped(node, stopped);
-    replace_catalog(node, catalog);
+Recoveries::Recoveries(Resources& node, OwnArchive& archive, catalog::Catalog& catalog,
+                       const RelayHost& relay, net::Router& router)
+    : node_(node), archive_(archive), catalog_(catalog), relay_(relay) {
+  router.on_call<protocol::Recover>([this](protocol::Recover request, net::Call<protocol::Recover> call) {
+    if (node_.book.at(node_.self).retired()) fail(Errc::unavailable, "node {} has retired", node_.self);
+    if (request.which == protocol::Recover::Try::probe) return call.reply(protocol::Recovered{});
+    const std::lock_guard lock(mutex_);
+    thread_.run([this, request = std::move(request), reply = std::move(call.reply),
+                 command = commands_[call.peer]]() mutable {
+      const std::stop_callback stopping(node_.stop(), [&] { command.request_stop(); });
+      auto result = attempt([&] { return recover(request, command.get_token()); });
+      spdlog::info("the recovery has ended{}", result.ok() ? "" : ": " + result.failure().message);
+      reply(std::move(result));
+    });
+  });
+}
+
+void Recoveries::disconnected(std::uint64_t peer) {
+  const std::lock_guard lock(mutex_);
+  if (auto command = commands_.extract(peer)) command.mapped().request_stop();
+}
+
+void Recoveries::stop() {
+  guard_thread_.stop();
+  thread_.stop();
+}
+
+// Safety rests on this only if a node is wrongly named as stopped.
+void Recoveries::guard() {
+  const RelayHost::Contact contact = relay_.contact();
+  if (!contact.in_touch || contact.coordinator.coordinator != node_.self || !contact.halted.empty() ||
+      Clock::now() < next_guard_.load() || node_.links().map()->down_nodes().size() < catalog::quorum)
+    return;
+  next_guard_ = Instant::max();
+  guard_thread_.run([this, own = catalog_.status().incarnation] {
+    (void)attempt(
+        [&] { return archive::settle_recoveries(*node_.archive, own, 0, true, {2s, node_.stop()}); });
+    next_guard_ = after(guard_period);
+  });
+}
+
+bool Recoveries::catalog_answers(const std::stop_token& stop) {
+  const bool answers = attempt([&] { return node_.session.ask(query::Health{}, {probe_wait, stop}); }).ok();
+  check_stop(stop);
+  return answers;
+}
+
+// A pause of this node does not count towards the wait.
+bool Recoveries::is_lost(const std::stop_token& stop) {
+  bool checked = false;
+  for (Millis waited = 0ms; waited < catalog_wait;) {
+    const Instant begun = Clock::now();
+    checked = checked || check_format(catalog_, stop);
+    sleep_for(20ms, stop);
+    if (catalog_answers(stop)) return false;
+    if (catalog_.status().needs_recovery || !relay_.contact().halted.empty()) break;
+    waited += std::min(std::chrono::floor<Millis>(Clock::now() - begun), 6 * probe_wait);
+  }
+  return true;
+}
+
+bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
+  check_log(*node_.archive, stop);
+  if (!is_lost(stop)) return false;
+  const Term followed = relay_.contact().coordinator.term;
+  catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));
+  if (const RelayHost::Contact contact = relay_.contact();
+      contact.coordinator.term != followed && contact.halted.empty())
+    raise(catalog::overtaken());
+  check_stop(stop);
+
+  // From here on, to end with the command would leave no catalog.
+  if (!archive::win_verdict(*node_.archive, next, {.stop = node_.stop()})) raise(catalog::overtaken());
+  spdlog::warn("replacing the catalog with incarnation {}", next);
+  catalog_.install(std::move(records), node_.stop());
+  return true;
+}
+
+bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_token& stop) {
+  const Instant names_end = after(names_last);
+  Incarnation next = 0;
+  auto replaced = attempt([&] {
+    auto poll = attempt([&] { return catalog_.begin_recovery(stopped_nodes(node_, named), stop); });
+    if (!poll.ok() && !is_lost(stop)) return false;
+    const Incarnation last = poll.value();
+    if (!archive::has_log(*node_.archive, {.stop = stop}))
+      fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
+    archive_.confirm({.stop = stop});
+    next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
+    if (!named.empty() && Clock::now() > names_end)
+      fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");
+    return decide(next, stopped_nodes(node_, named), stop);
+  });
+  // This spares the next election a write to the archive.
+  if (next != 0 && !(replaced.ok() && replaced.value()))
+    (void)attempt([&] { return archive::void_recovery(*node_.archive, next, {2s, node_.stop()}); });
+  catalog_.end_recovery();
+  if (!replaced.value()) return false;
+
+  // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
+  for (client::Retry retry({founding_wait, stop});;) {
+    const auto health = attempt([&] { return node_.session.ask(query::Health{}, {1s, stop}); });
+    if (health.ok()) return true;
+    retry.again(health.failure());
+  }
+}
+
+protocol::Recovered Recoveries::recover(const protocol::Recover& request, const std::stop_token& stop) {
+  RecoverReport report;
+  if (!catalog_answers(stop)) {
+    if (request.which == protocol::Recover::Try::first) {
+      report.rebuilt_catalog = replace_catalog(request.stopped, stop);
+    } else if (is_lost(stop)) {
+      fail(Errc::aborted, "no catalog serves");
+    }
   }
 
-  const client::Patience patience{catalog_wait, node.stop()};
-  auto lost = lose_unreadable(node, patience);
-  const commit::Health health = node.session.ask(query::Health{}, patience).health;
+  const client::Patience patience{catalog_wait, stop};
+  auto lost = lose_unreadable(node_, patience);
+  const commit::Health health = node_.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
   if (report.rebuilt_catalog) {
     report.log_gap = health.log.founded_over_gap;
     report.unknown =
-        "the old catalog is gone, so it is not known what the archive had yet to receive. Later versions, "
-        "pins, unfit marks and prunes may be missing without being listed; check each run with `cairn ls` "
-        "before you restart or prune. Retention rules are gone too; set them again with `cairn retain`";
+        "the new catalog has what the running nodes and the archive know. Later versions, pins, unfit "
+        "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
+        "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
+        "`cairn retain` and `cairn credential list`";
   }
   return {std::move(report), std::move(lost)};
 }

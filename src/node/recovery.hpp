@@ -1,13 +1,40 @@
-// `cairn recover`.
+// `cairn recover`, on the node that takes the command.
 #pragma once
 
 #include "catalog/catalog.hpp"
+#include "node/own_archive.hpp"
 #include "node/relay_host.hpp"
 
 namespace cairn::node {
 
-/// Makes a new catalog if the old one is beyond help, then marks the versions that cannot be read as lost.
-protocol::Recovered recover(Resources& node, catalog::Catalog& catalog, const RelayHost& relay,
-                            const std::set<NodeId>& stopped);
+class Recoveries {
+ public:
+  Recoveries(Resources& node, OwnArchive& archive, catalog::Catalog& catalog, const RelayHost& relay,
+             net::Router& router);
+
+  /// Ends the recoveries that came over this connection.
+  void disconnected(std::uint64_t peer);
+  /// Call it often. A coordinator that misses three nodes makes void any recovery that they may have begun.
+  void guard();
+  void stop();
+
+ private:
+  protocol::Recovered recover(const protocol::Recover& request, const std::stop_token& stop);
+  bool catalog_answers(const std::stop_token& stop);
+  bool is_lost(const std::stop_token& stop);
+  bool replace_catalog(const std::set<NodeId>& named, const std::stop_token& stop);
+  bool decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop);
+
+  Resources& node_;
+  OwnArchive& archive_;
+  catalog::Catalog& catalog_;
+  const RelayHost& relay_;
+
+  std::mutex mutex_;
+  std::map<std::uint64_t, std::stop_source> commands_;  ///< By connection.
+  std::atomic<Instant> next_guard_{};
+  Pool guard_thread_{1};
+  Pool thread_{1};
+};
 
 }  // namespace cairn::node

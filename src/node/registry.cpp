@@ -19,7 +19,7 @@ void log_retirement(NodeId node) { spdlog::info("node {} has retired, and may be
 
 }  // namespace
 
-Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(node.own().folder / "map") {
+Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(map_file(node.own().folder)) {
   auto map = attempt([&] { return read_sealed<commit::ClusterMap>(file_); });
   if (map.code() == Errc::refused) raise(map.failure());
   if (map.ok()) {
@@ -30,6 +30,11 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(no
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{.stamp = kept_.stamp};
+  });
+  if (auto name = attempt([&] { return read_name(node.own().folder); }); name.ok()) name_ = name.value();
+  serve_now<GetClusterName>(router, [this](GetClusterName) {
+    const std::lock_guard lock(mutex_);
+    return name_;
   });
   serve_now<KeepMap>(router, [this](const KeepMap& request) {
     note(request.map);
@@ -44,6 +49,9 @@ void Registry::learn(const Membership& members, AddressBook::Edition edition) {
 
 void Registry::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
+  if (const ClusterName name{static_cast<Incarnation>(map.stamp.term >> 32), map.founding};
+      name.founding != 0 && name.incarnation >= name_.incarnation && std::exchange(name_, name) != name)
+    chores_.run([this, name] { write_name(node_.own(), name); });
   if (!map.stamp.outdates(kept_.stamp)) return;
   if (has_retired(node_.self, map) && !has_retired(node_.self, kept_)) log_retirement(node_.self);
   kept_ = map;

@@ -1,11 +1,17 @@
 // Keeps the latest members and groups on the node's disk, and passes them between nodes that have no
 // coordinator. So a node with an old configuration finds the catalog, and a new catalog finds the shards.
+// The map also brings the cluster's name for the node's folders.
 #pragma once
 
+#include "node/cluster_name.hpp"
 #include "node/peer_protocol.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
+
+inline std::filesystem::path map_file(const std::filesystem::path& node_folder) {
+  return node_folder / "map";
+}
 
 /// Safe on many threads.
 class Registry {
@@ -38,6 +44,7 @@ class Registry {
   const std::filesystem::path file_;
   mutable std::mutex mutex_;
   commit::ClusterMap kept_;
+  ClusterName name_;
   Pool chores_{1};
 };
 

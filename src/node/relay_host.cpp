@@ -56,15 +56,33 @@ void RelayHost::follow(const protocol::Announce& announce) {
   });
 }
 
-void RelayHost::disconnected(std::uint64_t peer) {
+void RelayHost::disconnected(std::uint64_t peer, bool expelled) {
   feed([&] {
-    if (writers_.erase(peer) > 0) relay_.disconnected(peer);
+    if (writers_.erase(peer) > 0 && !expelled) relay_.disconnected(peer);
   });
 }
 
 RelayHost::Contact RelayHost::contact() const {
   const std::lock_guard lock(mutex_);
-  return {{relay_.term(), coordinator_}, relay_.silence(), relay_.in_touch(), relay_.halted()};
+  return {{relay_.term(), coordinator_},
+          relay_.silence(),
+          relay_.in_touch(),
+          relay_.halted(),
+          relay_.was_served()};
+}
+
+std::vector<commit::Holding> RelayHost::holdings_of(const std::vector<commit::PartyId>& writers) const {
+  const std::lock_guard lock(mutex_);
+  return relay_.holdings_of(writers);
+}
+
+// A process that is short of CPU may keep its heartbeats waiting for long, while its other threads get on.
+void RelayHost::renew_leases(Instant since) {
+  std::set<commit::Relay::PeerId> alive;
+  for (const auto& [id, peer] : writers_) {
+    if (peer->process_heard() >= since) alive.insert(id);
+  }
+  if (!alive.empty()) relay_.renew(alive);
 }
 
 void RelayHost::run(const std::stop_token& stop) {
@@ -78,7 +96,7 @@ void RelayHost::run(const std::stop_token& stop) {
     const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
     const bool ticks = elapsed >= tick_period;
     if (ticks) {
-      ticked += elapsed;
+      renew_leases(std::exchange(ticked, ticked + elapsed));
       relay_.pass(elapsed);
     }
     std::optional<commit::NodeFacts> facts;
@@ -119,6 +137,7 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
   for (const commit::TaskId id : effects.cancelled) tasks_.cancel(id);
   for (const commit::TaskId id : effects.released) tasks_.release(id);
 
+  if (effects.kept) node_.store.keep({effects.kept->begin(), effects.kept->end()});
   for (commit::Testimony& testimony : effects.committed) housekeeper_.note(std::move(testimony));
   for (const commit::Fate& fate : effects.fates) housekeeper_.settle(fate);
   if (!effects.doubted.empty() || effects.bequeathed_bytes)

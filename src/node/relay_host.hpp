@@ -16,6 +16,7 @@ class RelayHost {
     Millis silence{0};
     bool in_touch = false;
     std::string halted;
+    bool was_served = false;
   };
 
   /// `problem` says why there is no coordinator, for writers that ask.
@@ -31,12 +32,15 @@ class RelayHost {
   }
 
   void follow(const protocol::Announce& coordinator);
-  void disconnected(std::uint64_t peer);
+  /// Writers whose connection was `expelled` have not hung up, so they keep their leases.
+  void disconnected(std::uint64_t peer, bool expelled);
   Contact contact() const;
+  std::vector<commit::Holding> holdings_of(const std::vector<commit::PartyId>& writers) const;
 
  private:
   template <class Event>
   void feed(const Event& event);
+  void renew_leases(Instant since);
   void run(const std::stop_token& stop);
   void carry_out(commit::Relay::Effects effects, const std::string& problem);
 

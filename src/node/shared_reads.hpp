@@ -17,8 +17,8 @@ class SharedReads {
         publish(client::SegmentReader(node.session, {request.patience, node.stop()})
                     .read(request.range, {request.priority, false, client::ReadMode::Sharing::never}));
       };
-      if (auto job = cache_.get(request.range, load, std::move(call.reply)))
-        loads_.run(std::move(*job), call.client);
+      if (cache_.get(request.range, std::move(call.reply)))
+        loads_.run([this, range = request.range, load] { cache_.load(range, load); }, call.client);
     });
   }
 

@@ -2,6 +2,7 @@
 
 #include "archive/log.hpp"
 #include "format/frame.hpp"
+#include "node/budget_wait.hpp"
 
 namespace cairn::node {
 namespace {
@@ -10,6 +11,8 @@ using namespace protocol;
 
 constexpr Millis shortest_patience = 1s;
 constexpr Millis longest_patience = 20s;
+// With a longer queue, the readers' own requests fill the window.
+constexpr std::size_t most_queued = 4096;
 // An error's text is no progress.
 constexpr std::uint64_t longest_error_bytes = 4 * KiB;
 
@@ -19,21 +22,20 @@ void check(const format::FrameRef& range) {
   if (!range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
 }
 
-Buffer staged_record(const format::SegmentRef& segment, const Buffer& bytes) {
-  Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
-  format::write_shard_header({segment.id, format::staged_copy}, bytes, record.span());
-  std::copy_n(bytes.data(), bytes.size(), record.data() + format::shard_header_bytes);
-  return record;
+ByteSpan payload_of(const Buffer& record) { return record.span().subspan(format::shard_header_bytes); }
+
+void write_header(const format::SegmentRef& segment, const Buffer& record) {
+  format::write_shard_header({segment.id, format::staged_copy}, payload_of(record), record.span());
 }
 
 }  // namespace
 
 template <class Order, class Work>
-void Stager::take_order(const Order& order, net::Call<Order> call, Pool& pool, Work work) {
+void Stager::take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work) {
   const Millis patience = std::max(order.patience, shortest_patience);
   pool.run(
       [this, work, segment = order.segment, patience, due = after(patience),
-       reply = impatience_.bound<Done>(patience, std::move(call.reply))] {
+       reply = impatience_.bound<Done>(patience, call.reply)] {
         reply(attempt([&] {
           check_due(due);
           work(segment, patience);
@@ -49,21 +51,22 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
         request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
     hot ? call.reply(Buffer()) : read(request, call.client, call.reply);
   });
-  router.on_call<StageSegment>([this](const StageSegment& order, net::Call<StageSegment> call) {
+  router.on_call<StageSegment>([this](const StageSegment& order, const net::Call<StageSegment>& call) {
     check(whole(order.segment));
     if (order.read_ahead) {
       read_ahead(order, call.client);
       return call.reply(Done{});
     }
-    take_order(order, std::move(call), stage_orders_, std::bind_front(&Stager::stage, this));
+    take_order(order, call, stage_orders_, std::bind_front(&Stager::stage, this));
   });
-  router.on_call<VerifyArchived>([this](const VerifyArchived& order, net::Call<VerifyArchived> call) {
-    take_order(
-        order, std::move(call), verify_orders_,
-        [this](const format::SegmentRef& segment, Millis patience) { download(whole(segment), patience); });
+  router.on_call<VerifyArchived>([this](const VerifyArchived& order, const net::Call<VerifyArchived>& call) {
+    const auto verify = [this](const format::SegmentRef& segment, Millis patience) {
+      download(whole(segment), fetch_patience(patience));
+    };
+    take_order(order, call, verify_orders_, verify);
   });
-  router.on_call<VerifyLog>([this](const VerifyLog& order, net::Call<VerifyLog> call) {
-    take_order(order, std::move(call), verify_orders_, [this](const format::SegmentRef&, Millis patience) {
+  router.on_call<VerifyLog>([this](const VerifyLog& order, const net::Call<VerifyLog>& call) {
+    take_order(order, call, verify_orders_, [this](const format::SegmentRef&, Millis patience) {
       const commit::LogHealth log =
           node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
       if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
@@ -104,30 +107,35 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
-  const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish) {
+  const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
+                                                     const TransferWindow::Progress& progress) {
     check_due(due);
-    Buffer bytes = download(fetched, patience);
-    if (!small) bulk_fetches_.arrived(fetched.length);
-    if (fetched != all || !has_room(all.segment)) return publish(bytes);
-    const Buffer record = staged_record(all.segment, std::exchange(bytes, {}));
+    Budget::Share memory;
+    const Buffer record = download(fetched, fetch_patience(patience, progress), [&] {
+      if (!small) memory = await_share(fetch_memory_, fetched.length);
+    });
     // The readers have their bytes whether or not the copy can be kept.
-    publish(record.slice(format::shard_header_bytes, all.length));
+    publish(record.slice(format::shard_header_bytes, fetched.length));
+    if (fetched != all || !has_room(all.segment)) return;
+    write_header(all.segment, record);
     (void)keep(record);
   };
-  auto job = cache_.get(
-      fetched, load, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+  const bool is_new =
+      cache_.get(fetched, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
         bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
       });
-  if (!job) return;
-  small ? small_fetches_.run(std::move(*job), client)
-        : bulk_fetches_.run(fetched.length, client, std::move(*job));
+  if (!is_new) return;
+  const auto fetch = [this, fetched, load](const TransferWindow::Progress& progress) {
+    cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
+  };
+  small ? small_fetches_.run([fetch] { fetch({}); }, client)
+        : bulk_fetches_.run(fetched.length, client, fetch);
 }
 
-// What is fetched ahead and then finds no room would be fetched twice. With a long queue, the readers' own
-// requests fill the window already.
+// What is fetched ahead and then finds no room would be fetched twice.
 void Stager::read_ahead(const StageSegment& order, Owner client) {
   const std::uint64_t backlog = bulk_fetches_.backlog();
-  if (backlog >= 4 * node_.memory.archive_fetches || !has_room(order.segment, backlog) ||
+  if (bulk_fetches_.queued() >= most_queued || !has_room(order.segment, backlog) ||
       cache_.knows(whole(order.segment)) || node_.store.holds({order.segment.id, format::staged_copy}))
     return;
   read_archive({whole(order.segment), true, order.patience}, client, [](const Result<Buffer>&) {});
@@ -146,22 +154,37 @@ void Stager::stage(const format::SegmentRef& segment, Millis patience) {
   const Buffer bytes = future.get().value();
   cache_.await_load(whole(segment), node_.stop());
   check_stop(node_.stop());
-  if (!node_.store.holds(copy)) keep(staged_record(segment, bytes)).value();
+  if (node_.store.holds(copy)) return;
+  const Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), payload_of(record).begin());
+  write_header(segment, record);
+  keep(record).value();
 }
 
-archive::Patience Stager::fetch_patience(Millis patience) {
-  return {std::min(patience, longest_patience), node_.stop(), [this](std::uint64_t bytes) {
-            if (bytes > longest_error_bytes) impatience_.heard();
+archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
+  return {std::min(patience, longest_patience), node_.stop(), [this, progress](std::uint64_t bytes) {
+            if (bytes <= longest_error_bytes) return;
+            impatience_.heard();
+            if (progress) progress(bytes);
           }};
 }
 
-Buffer Stager::download(const format::FrameRef& range, Millis patience) {
+Buffer Stager::download(const format::FrameRef& range, const archive::Patience& patience,
+                        const std::function<void()>& before_memory) {
   check(range);
-  Result<Buffer> got =
-      attempt([&] { return client::download(*node_.archive, range, fetch_patience(patience)); });
+  Buffer record;
+  const auto memory = [&] {
+    if (record.empty()) {
+      before_memory();
+      record = Buffer::allocate(format::shard_header_bytes + range.length);
+    }
+    return payload_of(record);
+  };
+  const auto got = attempt([&] { client::download(*node_.archive, range, memory, patience); });
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();
-  return std::move(got.value());
+  if (!got.ok()) raise(got.failure());
+  return record;
 }
 
 // A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.

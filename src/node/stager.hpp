@@ -3,9 +3,9 @@
 
 #include "client/protocol.hpp"
 #include "node/fetch_cache.hpp"
-#include "node/fetch_window.hpp"
 #include "node/impatience.hpp"
 #include "node/shard_service.hpp"
+#include "node/transfer_window.hpp"
 
 namespace cairn::node {
 
@@ -20,12 +20,15 @@ class Stager {
   void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
   void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   template <class Order, class Work>
-  void take_order(const Order& order, net::Call<Order> call, Pool& pool, Work work);
+  void take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work);
   void read_ahead(const protocol::StageSegment& order, Owner client);
   void stage(const format::SegmentRef& segment, Millis patience);
-  /// Throws NotFound or Corrupt if the archive lacks these frames.
-  archive::Patience fetch_patience(Millis patience);
-  Buffer download(const format::FrameRef& range, Millis patience);
+  archive::Patience fetch_patience(Millis patience, const TransferWindow::Progress& progress = {});
+  /// Returns the frames after room for a shard's header. Throws NotFound or Corrupt if the archive lacks
+  /// them.
+  Buffer download(
+      const format::FrameRef& range, const archive::Patience& patience,
+      const std::function<void()>& before_memory = [] {});
   void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
   Result<Done> keep(const Buffer& record);
@@ -39,7 +42,9 @@ class Stager {
   // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
   // disk, never for another node, so nodes that stage from each other cannot deadlock.
   Pool small_fetches_{16};
-  FetchWindow bulk_fetches_{node_.memory.archive_fetches};
+  Budget fetch_memory_{node_.memory.archive_fetches};
+  TransferWindow bulk_fetches_{
+      {.least_streams = 8, .most_streams = 256, .memory_bytes = node_.memory.archive_fetches}};
   Pool stage_orders_{128};
   Pool verify_orders_{8};
 };

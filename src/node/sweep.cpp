@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <random>
+#include <ranges>
 #include <set>
 #include <unordered_set>
 
@@ -13,6 +14,11 @@ namespace cairn::node {
 namespace {
 
 constexpr Millis patience = 20s;
+
+// S3 counts each name of a batch against its prefix's 3,500 requests a second. At this pace, 100 nodes stay
+// within that for a large version's 64 folders.
+constexpr std::size_t batch_names = 250;
+constexpr Millis batch_period = 250ms;
 
 // More would not fit in a message.
 constexpr std::size_t most_found = 500'000;
@@ -39,8 +45,9 @@ Packs packs_of(Resources& node, const commit::SweepTask& task, const std::stop_t
   client::SegmentReader reader(node.session, {patience, stop});
   const format::IndexReader index = client::open_index(reader, task.portion.root, nullptr);
   const auto read = attempt([&] {
-    format::visit_segments(index, note);
-    format::visit_borrowed(index, note);
+    data ? format::visit_segments(index, note, task.portion.stretch)
+         : format::visit_page_segments(index, note);
+    format::visit_borrowed(index, note, task.portion.stretch);
   });
   if (!read.ok() && read.code() != Errc::not_found) raise(read.failure());
   return packs;
@@ -51,7 +58,18 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
     // It may have been pruned since this task was made, and still have heirs that need its packs.
     std::erase_if(packs, [&](const format::PackId& pack) { return pack.txn == root.segment.id.pack.txn; });
     if (packs.empty()) return;
-    visit_borrowed_packs(node, root, stop, [&](const format::PackId& pack) { packs.erase(pack); });
+    client::SegmentReader reader(node.session, {patience, stop});
+    const format::IndexReader kept = client::open_index(reader, root, nullptr);
+    // Its own packs lie together in that table, and so do those that it borrowed.
+    for (const bool own : {true, false}) {
+      auto some = packs | std::views::filter([&](const format::PackId& pack) {
+                    return (pack.txn == task.portion.root.segment.id.pack.txn) == own;
+                  });
+      if (some.empty()) continue;
+      const auto [first, last] = std::ranges::minmax(some);
+      format::visit_borrowed(
+          kept, [&](const format::SegmentRef& segment) { packs.erase(segment.id.pack); }, first, last);
+    }
   }
   // Indexes come from writers, so they could name any pack, another run's too.
   std::map<TxnId, bool> gone;
@@ -68,10 +86,21 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
 
 void remove_all(Resources& node, Background& background, const std::set<std::string>& names,
                 const std::stop_token& stop) {
+  // The names are in order, so each batch takes from all folders.
+  std::vector<std::vector<std::string>> batches(divide_up(names.size(), batch_names));
+  for (std::size_t next = 0; const std::string& name : names)
+    batches[next++ % batches.size()].push_back(name);
   std::vector<Background::Job> jobs;
-  jobs.reserve(names.size());
-  for (const std::string& name : names)
-    jobs.push_back({1, [&] { node.archive->remove(name, {patience, stop}); }});
+  jobs.reserve(batches.size());
+  Instant due = Clock::now();
+  for (const auto& batch : batches) {
+    const auto remove = [&, due] {
+      sleep_for(until(due), stop);
+      node.archive->remove_all(batch, {patience, stop});
+    };
+    jobs.push_back({1, remove});
+    due += batch_period;
+  }
   background.run_all(jobs, stop);
 }
 

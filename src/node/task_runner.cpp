@@ -16,7 +16,8 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const std::stop_source& source = signals.work;
     auto result = attempt([&] { return run(task, signals); });
     if (!result.ok() && !source.stop_requested()) {
-      constexpr std::array names = {"index build", "repair", "drain", "publication", "sweep", "audit"};
+      constexpr std::array names = {"index build", "repair", "drain",         "publication",
+                                    "sweep",       "audit",  "check of packs"};
       spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -30,12 +31,22 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   const std::stop_token stop = signals.work.get_token();
   check_stop(stop);
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
-  if (const auto* log = std::get_if<commit::PublishTask>(&task)) return publish(*node_.archive, *log, stop);
-  if (const auto* log = std::get_if<commit::AuditTask>(&task)) return audit(*node_.archive, *log, stop);
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
+  archive_.confirm_url({background_patience, stop});
+  if (const auto* log = std::get_if<commit::PublishTask>(&task))
+    return publish(*node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop);
+  const bool is_ours = archive_.names_cluster({background_patience, stop});
+  if (const auto* log = std::get_if<commit::AuditTask>(&task))
+    return is_ours ? audit(*node_.archive, *log, stop) : commit::TaskResult{.lacks_head = true};
+  if (!is_ours) {
+    fail(Errc::unavailable, "the archive of node {}, {}, has no entry of this cluster; check its url",
+         node_.self, node_.config.archive.url);
+  }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) return sweep(node_, sweeps_, *pruned, stop);
+  if (const auto* check = std::get_if<commit::CheckTask>(&task))
+    return {.packs = checker_.check(*check, stop)};
   drain(node_, drains_, std::get<commit::DrainTask>(task), signals.hold, stop);
   return {};
 }

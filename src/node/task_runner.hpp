@@ -3,13 +3,17 @@
 
 #include "node/drain.hpp"
 #include "node/index/indexer.hpp"
+#include "node/own_archive.hpp"
+#include "node/pack_check.hpp"
+#include "node/repair.hpp"
 
 namespace cairn::node {
 
 /// Safe on many threads.
 class TaskRunner {
  public:
-  TaskRunner(Resources& node, Indexer& indexer) : node_(node), indexer_(indexer) {}
+  TaskRunner(Resources& node, OwnArchive& archive, Indexer& indexer)
+      : node_(node), archive_(archive), indexer_(indexer) {}
 
   /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
   void start(commit::TaskId id, commit::Task task,
@@ -30,13 +34,15 @@ class TaskRunner {
   commit::TaskResult run(const commit::Task& task, const Signals& signals);
 
   Resources& node_;
+  OwnArchive& archive_;
   Indexer& indexer_;
   std::mutex mutex_;
   std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.
   Drains drains_{node_.memory.background / 4 * 3};
-  Background repairs_{node_.memory.background / 4, 64};
+  Repairs repairs_{node_.memory.background / 4};
   Background sweeps_{MiB, 8};
+  PackChecker checker_{node_, drains_.large};
   Pool tasks_{256};
 };
 

@@ -161,17 +161,19 @@ void DiskSet::start(Put put) {
   if (disks.empty() || !header.ok())
     return disks_.front()->put(std::move(put.record), put.priority, std::move(put.done));
   const format::ShardId id = header.value().id;
-  Disks holders;
   {
     const std::lock_guard lock(mutex_);
-    if (const auto first = writing_.find(id); first != writing_.end())
+    if (const auto [first, fresh] = writing_.try_emplace(id); !fresh)
       return first->second.push_back(std::move(put));
-    std::ranges::copy_if(disks, std::back_inserter(holders),
-                         [&](const ShardStore* disk) { return disk->holds(id); });
-    if (holders.empty() || put.replaces) writing_.try_emplace(id);
   }
+  Disks holders;
+  std::ranges::copy_if(disks, std::back_inserter(holders),
+                       [&](const ShardStore* disk) { return disk->holds(id); });
   if (!holders.empty()) {
-    if (!put.replaces) return compare(*holders.front(), std::move(put));
+    if (!put.replaces) {
+      end_write(id);
+      return compare(*holders.front(), std::move(put));
+    }
     for (ShardStore* holder : holders) holder->forget(id);
     // A restart may come before the old shard is erased. On its own disk the new one then wins.
     disks = {holders.front()};
@@ -279,6 +281,7 @@ Usage DiskSet::usage() const {
   for (const auto& disk : disks_) {
     const Usage part = disk->usage();
     sum.damage += part.damage;
+    for (const auto& [txn, damage] : part.damage_by_txn) sum.damage_by_txn[txn] += damage;
     if (std::ranges::count(disks, disk.get()) == 0) {
       ++sum.damage;
       continue;
@@ -301,6 +304,10 @@ Usage DiskSet::usage() const {
 
 void DiskSet::allow_eviction(TxnId txn, std::uint64_t age) {
   for (const auto& disk : disks_) disk->allow_eviction(txn, age);
+}
+
+void DiskSet::keep(const std::set<TxnId>& txns) {
+  for (const auto& disk : disks_) disk->keep(txns);
 }
 
 void DiskSet::drop(TxnId txn) {

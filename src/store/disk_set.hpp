@@ -35,6 +35,7 @@ class DiskSet {
   Usage usage() const;
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
+  void keep(const std::set<TxnId>& txns);
   void drop(TxnId txn);
 
   /// Why each failed disk has failed.

@@ -143,9 +143,18 @@ bool Holdings::trimmed(TxnId id) const {
 
 bool Holdings::pinned(const File& file) const { return !file.name.staged && !txns_.at(file.name.txn).age; }
 
+std::uint64_t Holdings::pinned_bytes() const {
+  std::uint64_t bytes = pinned_bytes_;
+  for (const TxnId id : kept_) {
+    if (const Txn* txn = find_txn(id)) bytes += txn->staged.charge + (txn->age ? txn->shards.charge : 0);
+  }
+  return bytes;
+}
+
 std::uint64_t Holdings::immovable_bytes(const format::ShardId& incoming) const {
-  const Txn* own = is_staged(incoming) ? find_txn(incoming.segment.pack.txn) : nullptr;
-  return pinned_bytes_ + (own != nullptr ? own->staged.charge : 0);
+  const TxnId id = incoming.segment.pack.txn;
+  const Txn* own = is_staged(incoming) && !kept_.contains(id) ? find_txn(id) : nullptr;
+  return pinned_bytes() + (own != nullptr ? own->staged.charge : 0);
 }
 
 File* Holdings::victim(const format::ShardId& incoming) const {
@@ -154,6 +163,7 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   File* staged_in_use = nullptr;
   const Instant stale = Clock::now() - tuning_.staged_stale_after;
   for (const auto& [serial, file] : staged_files_) {
+    if (kept_.contains(file->name.txn)) continue;
     if (!is_staged(incoming)) return file;
     if (file->name.txn == incoming.segment.pack.txn) continue;
     if (file->used < stale) return file;
@@ -161,7 +171,7 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   }
   for (const auto& [age, txn] : by_age_) {
     const Files& files = txns_.at(txn).shards.files;
-    if (!files.empty()) return files.begin()->second;
+    if (!files.empty() && !kept_.contains(txn)) return files.begin()->second;
   }
   return staged_in_use;
 }
@@ -218,7 +228,7 @@ std::vector<TxnUsage> Holdings::txn_usage() const {
   usage.reserve(txns_.size());
   for (const auto& [id, txn] : txns_) {
     usage.push_back({id, txn.shards.shard_bytes, txn.staged.shard_bytes, txn.trimmed, txn.age.has_value(),
-                     txn.age.value_or(0), txn.shards.hash_sum, txn.staged.hash_sum});
+                     txn.age.value_or(0), txn.shards.hash_sum, txn.staged.hash_sum, kept_.contains(id)});
   }
   return usage;
 }

@@ -76,6 +76,7 @@ class Holdings {
   bool forget(File& file, std::uint32_t slot);
 
   void allow_eviction(TxnId txn, std::uint64_t age);
+  void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
   void mark_trimmed(TxnId txn);
   bool trimmed(TxnId txn) const;
   bool pinned(const File& file) const;
@@ -98,7 +99,7 @@ class Holdings {
 
   /// All that the files take or are promised, slack included.
   std::uint64_t used_bytes() const { return used_bytes_; }
-  std::uint64_t pinned_bytes() const { return pinned_bytes_; }
+  std::uint64_t pinned_bytes() const;
   std::uint64_t slack_bytes() const { return slack_bytes_; }
   /// The used bytes that are about to be released.
   std::uint64_t leaving_bytes() const { return leaving_bytes_; }
@@ -144,9 +145,10 @@ class Holdings {
   Files staged_files_;
   Files to_close_;
   std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
+  std::set<TxnId> kept_;
   std::uint64_t next_serial_ = 0;
   std::uint64_t used_bytes_ = 0;
-  std::uint64_t pinned_bytes_ = 0;
+  std::uint64_t pinned_bytes_ = 0;  ///< Without those that are only kept.
   std::uint64_t slack_bytes_ = 0;
   std::uint64_t leaving_bytes_ = 0;
 };

@@ -70,6 +70,7 @@ void Janitor::recycle(File& victim, File& heir, std::function<void()> ready) {
 void Janitor::note_damage(File& file, std::uint32_t slot) {
   if (!state_.holdings.forget(file, slot)) return;
   ++state_.damage;
+  ++state_.damage_by_txn[file.name.txn];
   state_.deferred.emplace_back([name = file.name, offset = file.entries[slot].offset()] {
     spdlog::warn("the shard at byte {} of {} is damaged, and is forgotten", offset, name.text());
   });

@@ -27,7 +27,7 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
       const Request request{
           place->file->shared_from_this(), place->slot, place->entry(), offset, length, verify};
       WorkPool& pool = priority == Priority::small_read ? small_reads_ : state_.bulk;
-      pool.post(priority, [this, request, done = std::move(done)] { done(serve(request)); });
+      state_.post(pool, priority, [this, request, done = std::move(done)] { done(serve(request)); });
       return;
     }
   }

@@ -97,15 +97,13 @@ Usage ShardStore::usage() const {
           state.damage,
           state.disk_failure,
           state.holdings.txn_usage(),
-          state.out_of_space};
+          state.out_of_space,
+          state.damage_by_txn};
 }
 
 std::optional<Room> ShardStore::room() const {
-  State& state = impl_->state;
-  const Guard guard(state);
-  if (!state.disk_failure.empty()) return std::nullopt;
-  const std::uint64_t capacity = state.capacity_bytes();
-  return Room{capacity - std::min(capacity, state.holdings.pinned_bytes()), capacity};
+  const State& state = impl_->state;
+  return state.working ? std::optional(Room{state.room_free_bytes, state.room_capacity_bytes}) : std::nullopt;
 }
 
 const std::filesystem::path& ShardStore::folder() const { return impl_->state.options.folder; }
@@ -113,6 +111,12 @@ const std::filesystem::path& ShardStore::folder() const { return impl_->state.op
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
   const Guard guard(impl_->state);
   impl_->state.holdings.allow_eviction(txn, age);
+  impl_->writer.pump();
+}
+
+void ShardStore::keep(std::set<TxnId> txns) {
+  const Guard guard(impl_->state);
+  impl_->state.holdings.keep(std::move(txns));
   impl_->writer.pump();
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/priority.hpp"
@@ -30,6 +32,7 @@ struct TxnUsage {
   std::uint64_t age = 0;         ///< As given to allow_eviction.
   std::uint64_t shard_sum = 0;   ///< Of the hashes of its data and parity shards' IDs. It wraps.
   std::uint64_t staged_sum = 0;  ///< The same for its staged copies.
+  bool kept = false;             ///< See ShardStore::keep.
 };
 
 struct Usage {
@@ -40,6 +43,7 @@ struct Usage {
   std::string disk_failure;        ///< Set for good after a failed sync or write, a full disk apart.
   std::vector<TxnUsage> txns;
   bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
+  std::map<TxnId, std::uint64_t> damage_by_txn;  ///< The part of `damage` that is of single shards.
 };
 
 struct Room {
@@ -90,6 +94,8 @@ class ShardStore {
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.
   void allow_eviction(TxnId txn, std::uint64_t age);
+  /// Until the next call, nothing of these is evicted, whatever was allowed, and no staged copy either.
+  void keep(std::set<TxnId> txns);
   /// Sets the callback for when eviction has taken a transaction's last shards from this store.
   void on_wholly_evicted(std::function<void(TxnId)> tell);
 

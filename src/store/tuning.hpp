@@ -1,4 +1,5 @@
-// Every bound on the store's files, threads and waits. journal/disk-path.md has the measurements.
+// Every bound on the store's files, threads and waits. journal/disk-path.md and node-ingest.md have the
+// measurements.
 #pragma once
 
 #include <algorithm>
@@ -15,10 +16,10 @@ struct Tuning {
   bool recycle = true;                        ///< A large transaction overwrites the files that it evicts.
 
   /// Writes in flight. Each has a file to itself, because a file system runs one append to a file at a time.
-  std::size_t lanes = 4;
-  std::uint64_t batch_bytes = 1 * MiB;       ///< Only a write of one record is longer.
-  std::uint64_t new_lane_bytes = 256 * KiB;  ///< A shorter write waits for a busy file, and starts none.
-  std::size_t unsynced_files = 32;           ///< Each holds a descriptor.
+  std::size_t lanes = 8;
+  /// Only a write of one record is longer. The Throttle keeps all but fast disks well below these two.
+  std::uint64_t batch_bytes = 2 * MiB;
+  std::size_t unsynced_files = 32;  ///< Each holds a descriptor.
 
   std::size_t small_read_threads = 8;
   std::size_t bulk_threads = 8;  ///< For all writes, and all other reads.

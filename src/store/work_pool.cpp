@@ -1,17 +1,21 @@
 #include "store/work_pool.hpp"
 
+#include <pthread.h>
+
 #include "base/result.hpp"
 
 namespace cairn::store {
 
 void WorkPool::post(Priority priority, std::function<void()> job) {
-  {
-    const std::lock_guard lock(mutex_);
-    require(!finishing_, "no job is posted to a finished pool");
-    jobs_.line(priority).push_back(std::move(job));
-    if (threads_.size() < std::min(++unfinished_, most_threads_)) threads_.emplace_back([this] { work(); });
-  }
-  posted_.notify_one();
+  enqueue(priority, std::move(job));
+  wake();
+}
+
+void WorkPool::enqueue(Priority priority, std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  require(!finishing_, "no job is posted to a finished pool");
+  jobs_.line(priority).push_back(std::move(job));
+  if (threads_.size() < std::min(++unfinished_, most_threads_)) threads_.emplace_back([this] { work(); });
 }
 
 void WorkPool::finish() {
@@ -19,16 +23,17 @@ void WorkPool::finish() {
     const std::lock_guard lock(mutex_);
     finishing_ = true;
   }
-  posted_.notify_all();
+  for (std::size_t left = threads_.size(); left > 0; --left) wake();
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
 }
 
 void WorkPool::work() {
-  std::unique_lock lock(mutex_);
+  pthread_setname_np(pthread_self(), "cairn-disk");
   for (;;) {
-    posted_.wait(lock, [&] { return finishing_ || !jobs_.empty(); });
-    if (jobs_.empty()) return;
+    if (sem_wait(&posted_) != 0) continue;  // A signal came.
+    std::unique_lock lock(mutex_);
+    if (jobs_.empty()) return;  // Only finish wakes a thread with no job.
     auto& line = jobs_.next();
     std::function<void()> job = std::move(line.front());
     line.pop_front();
@@ -36,7 +41,6 @@ void WorkPool::work() {
     lock.unlock();
     job();
     job = nullptr;  // What it captured may call back into the store as it dies.
-    lock.lock();
     --unfinished_;
   }
 }

@@ -38,8 +38,7 @@ void Writer::pump() {
     queue_ = {};
     return;
   }
-  while (!queue_.empty() && writes_ < state_.tuning.lanes && writing_bytes_ < state_.throttle.bytes() &&
-         lanes_.size() < state_.tuning.unsynced_files) {
+  while (!queue_.empty() && writes_ < state_.tuning.lanes && lanes_.size() < state_.tuning.unsynced_files) {
     Line& line = queue_.next();
     if (line.front()->settled()) {
       line.pop_front();
@@ -59,10 +58,8 @@ void Writer::abandon(TxnId txn) {
 bool Writer::start_write(Line& line) {
   const std::shared_ptr<Put> head = line.front();
   Holdings& holdings = state_.holdings;
-  bool all_busy = false;
-  File* file = choose_file(*head, all_busy);
-
-  if (all_busy && is_short(line)) return false;
+  if (writes_ > 0 && (head->bytes() > allowed_bytes() || awaits_more(line))) return false;
+  File* file = choose_file(*head);
 
   const std::uint64_t needed = growth(file, head->staged(), head->bytes(), 1);
   if (const std::uint64_t least = holdings.immovable_bytes(head->header.id) + needed;
@@ -90,10 +87,21 @@ bool Writer::start_write(Line& line) {
   return true;
 }
 
-bool Writer::is_short(const Line& line) const {
-  std::uint64_t bytes = 0;
-  return std::ranges::all_of(
-      line, [&](const auto& put) { return (bytes += put->bytes()) < state_.tuning.new_lane_bytes; });
+std::uint64_t Writer::allowed_bytes() const {
+  return state_.throttle.bytes() - std::min(state_.throttle.bytes(), writing_bytes_);
+}
+
+bool Writer::is_writing(const File& file) const { return file.busy && lanes_.at(&file)->writing; }
+
+/// Each write costs wake-ups and a sync, whatever its length. So beside one that is under way, only a full
+/// one starts.
+bool Writer::awaits_more(const Line& line) const {
+  const Put& head = *line.front();
+  std::uint64_t bytes = head.bytes();  // Of one more.
+  return std::ranges::any_of(state_.holdings.open_files(head.txn(), head.staged()),
+                             [&](const File* file) { return is_writing(*file); }) &&
+         std::ranges::all_of(
+             line, [&](const auto& put) { return (bytes += put->bytes()) <= state_.throttle.write_bytes(); });
 }
 
 /// The file whose blocks a new one should take, if filling it would evict that file anyway. Only a
@@ -111,14 +119,11 @@ File* Writer::file_to_recycle(const Put& put) const {
 }
 
 /// An open file that can take the put now, or null for a new one. Closes those that are too full.
-File* Writer::choose_file(const Put& put, bool& all_busy) {
+File* Writer::choose_file(const Put& put) {
   for (File* file : state_.holdings.open_files(put.txn(), put.staged())) {
     if (file->end + put.bytes() > state_.tuning.file_bytes) {
       janitor_.close(*file);
-    } else if (file->busy && lanes_.at(file)->writing) {
-      all_busy = true;
-    } else {
-      all_busy = false;
+    } else if (!is_writing(*file)) {
       return file;
     }
   }
@@ -171,7 +176,7 @@ Writer::Puts Writer::take_batch(Line& line, const File& file) {
         passed.push_back(put);
         continue;
       }
-      if (total > std::min(state_.tuning.batch_bytes, state_.throttle.bytes()) ||
+      if (total > std::min(state_.throttle.write_bytes(), allowed_bytes()) ||
           start + total > state_.tuning.file_bytes ||
           !fits(&file, growth(&file, put->staged(), total, batch.size() + 1))) {
         break;
@@ -197,7 +202,7 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
   state_.holdings.resize(file, batch.back()->offset + batch.back()->bytes(), file.records + batch.size());
   lane->writing_bytes = file.end - offset;
   lane->used_bytes = state_.holdings.used_bytes();
-  writing_bytes_ += lane->writing_bytes;
+  lane->in_flight_bytes = writing_bytes_ += lane->writing_bytes;
   if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
 
   return [this, lane, batch = std::move(batch), offset, create = file.created == Instant::max()] {
@@ -209,7 +214,7 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
     for (const auto& put : batch) {
       if (!put->settled()) records.push_back(put->record);
     }
-    state_.bulk.post(batch[0]->priority, [=, this, records = std::move(records)]() mutable {
+    state_.post(state_.bulk, batch[0]->priority, [=, this, records = std::move(records)]() mutable {
       write(lane, batch, std::move(records), offset, create);
     });
   };
@@ -225,6 +230,7 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
     if (!lane->handle) lane->handle = state_.disk->open(file.name.text(), access);
     lane->handle->write(StoredRecords(std::move(records), file.name, offset).pieces, offset);
   });
+  const Instant ended = Clock::now();
   if (error && lane->handle) {
     if (error->trouble() == Trouble::exhausted) error = DiskError(EIO, error->what());
     const auto cut = error_of([&] { lane->handle->truncate(offset); });
@@ -235,7 +241,7 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
   lane->writing = false;
   --writes_;
   writing_bytes_ -= lane->writing_bytes;
-  if (whole && !error) state_.throttle.note_write(lane->writing_bytes, began, Clock::now());
+  if (whole && !error) state_.throttle.note_write(lane->writing_bytes, lane->in_flight_bytes, began, ended);
   if (create && lane->handle) file.created = Clock::now();
   if (error) {
     // A deletion may have ended since the disk said no.
@@ -259,8 +265,10 @@ void Writer::advance(const std::shared_ptr<Lane>& lane) {
   if (file.retired || state_.stopping || !state_.disk_failure.empty()) lane->written.clear();
   if (!lane->syncing && !lane->written.empty()) {
     lane->syncing = true;
-    syncs_.post(Priority::checkpoint, [this, lane, group = std::exchange(lane->written, {}),
-                                       first = file.entries.empty()] { sync(lane, group, first); });
+    state_.post(syncs_, Priority::checkpoint,
+                [this, lane, group = std::exchange(lane->written, {}), first = file.entries.empty()] {
+                  sync(lane, group, first);
+                });
   }
   if (!lane->syncing && !lane->writing) {
     lanes_.erase(&file);

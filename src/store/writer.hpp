@@ -43,15 +43,18 @@ class Writer {
     Puts written;                    ///< They wait for the next sync.
     bool writing = false;
     std::uint64_t writing_bytes = 0;
-    std::uint64_t used_bytes = 0;  ///< Of the store, as that write began.
+    std::uint64_t used_bytes = 0;       ///< Of the store, as that write began.
+    std::uint64_t in_flight_bytes = 0;  ///< Of all writes, likewise.
     bool syncing = false;
     bool spoiled = false;  ///< A sync failed, so no later one proves anything.
   };
 
   bool start_write(Line& line);
-  File* choose_file(const Put& put, bool& all_busy);
+  File* choose_file(const Put& put);
   std::uint64_t growth(const File* file, bool staged, std::uint64_t bytes, std::uint64_t records) const;
-  bool is_short(const Line& line) const;
+  std::uint64_t allowed_bytes() const;
+  bool is_writing(const File& file) const;
+  bool awaits_more(const Line& line) const;
   File* file_to_recycle(const Put& put) const;
   bool fits(const File* file, std::uint64_t bytes) const;
   bool evict_for(const Put& put, std::uint64_t bytes);

@@ -68,11 +68,11 @@ void Comparison::run(KeyValues& records, catalog::Catalog& catalog, const Testim
   const auto base = choose_base(members, pending.last_write);
   const Digest of_base = base ? members.at(*base).digest : claimed;
   Merge merge(of_base == claimed ? records : fetch_records(*base, pending.end.term, stop));
-  if (of_base != claimed) merge.add(commit::Ledger(records));
+  if (of_base != claimed) merge.add(records, pending.last_write, members);
   std::set<Digest> merged_so_far{claimed, of_base};
   for (const auto& [node, member] : members) {
     if (merged_so_far.insert(member.digest).second)
-      merge.add(commit::Ledger(fetch_records(node, pending.end.term, stop)));
+      merge.add(fetch_records(node, pending.end.term, stop), member.last_write, members);
   }
   for (const commit::Testimony& testimony : testimonies()) {
     if (testimony.incarnation == pending.incarnation) merge.add(testimony.record);

@@ -21,11 +21,27 @@ void Merge::add(const Ledger& other) {
     }
     add_run(name, run);
   }
-  for (const auto& [id, grant] : other.grants()) {
-    const auto ours = ledger_.grants().find(id);
-    if (ours == ledger_.grants().end() || (grant.revoked && !ours->second.revoked)) ledger_.save(grant);
-  }
+  for (const auto& [id, grant] : other.grants()) add_grant(grant);
   add_members(other.members());
+}
+
+void Merge::add(const KeyValues& other, WriteNumber last_write, const Summaries& members) {
+  const Ledger theirs(other);
+  if (!is_outvoted(members, digest_of(other), last_write)) return add(theirs);
+  for (const auto& [name, run] : theirs.runs()) {
+    for (const auto& [version, txn] : run.readable) {
+      if (const Record* ours = ledger_.find(txn); ours == nullptr || ours->revision == 0) add(theirs.at(txn));
+    }
+    add_run(name, {.record = run.record, .fenced = run.fenced});
+  }
+  for (const auto& [id, grant] : theirs.grants()) {
+    if (grant.revoked) add_grant(grant);
+  }
+}
+
+void Merge::add_grant(const commit::Grant& theirs) {
+  const auto ours = ledger_.grants().find(theirs.id);
+  if (ours == ledger_.grants().end() || (theirs.revoked && !ours->second.revoked)) ledger_.save(theirs);
 }
 
 void Merge::add(const Record& theirs) {
@@ -35,6 +51,8 @@ void Merge::add(const Record& theirs) {
     if (const std::string why = obstacle(theirs); !why.empty()) {
       findings_[theirs.txn] =
           fmt::format("{} may have been acknowledged, but is lost: {}", name_of(theirs), why);
+      Record& known = given_up_[theirs.txn];
+      if (progress(theirs) > progress(known)) known = theirs;
       return;
     }
     findings_[theirs.txn] = fmt::format("{} was not committed on all of them, and is kept", name_of(theirs));
@@ -75,6 +93,18 @@ void Merge::add_members(const Membership& theirs) {
   if (members != ledger_.members()) ledger_.save(members);
 }
 
+// The nodes' notes of these versions would otherwise halt the catalog. What is persisted, the archive keeps.
+void Merge::record_losses() {
+  for (auto& [txn, record] : given_up_) {
+    const Record* ours = ledger_.find(txn);
+    if (record.state != State::committed || (ours != nullptr && ours->revision > 0)) continue;
+    record.state = State::lost;
+    record.ending = {Errc::lost, findings_.at(txn)};
+    ++record.revision;
+    ledger_.save(record);
+  }
+}
+
 void Merge::restore_invariants() {
   std::set<std::uint64_t> orders;
   for (const auto& [name, run] : ledger_.runs()) {
@@ -107,6 +137,7 @@ void Merge::restore_invariants() {
 }
 
 Merge::Merged Merge::finish() && {
+  record_losses();
   restore_invariants();
   for (catalog::Change& change : ledger_.take_changes())
     records_[change.key] = std::move(change.value).value();

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "commit/ledger.hpp"
-#include "upgrade/etcd_data.hpp"
+#include "upgrade/summary.hpp"
 
 namespace cairn::upgrade {
 
@@ -18,6 +18,9 @@ class Merge {
   /// Takes the versions, marks, fences, rules, credentials and members in which another member is ahead.
   void add(const commit::Ledger& other);
   void add(const commit::Record& theirs);
+  /// The same for an old member with these records. etcd keeps no checksums, so one that the others outvote
+  /// may be damaged. It gives only what can delete nothing: commits, fences and revocations.
+  void add(const KeyValues& other, WriteNumber last_write, const Summaries& members);
 
   struct Merged {
     KeyValues records;
@@ -27,14 +30,17 @@ class Merge {
 
  private:
   void add_run(const std::string& name, const commit::Ledger::Run& theirs);
+  void add_grant(const commit::Grant& theirs);
   void add_members(const Membership& theirs);
   /// Why the version cannot be taken as committed, or nothing.
   std::string obstacle(const commit::Record& theirs) const;
+  void record_losses();
   void restore_invariants();
 
   KeyValues records_;
   commit::Ledger ledger_;
   std::map<TxnId, std::string> findings_;
+  std::map<TxnId, commit::Record> given_up_;
 };
 
 }  // namespace cairn::upgrade

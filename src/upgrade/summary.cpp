@@ -3,6 +3,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/serial.hpp"
 
@@ -32,6 +34,15 @@ bool have_diverged(const Summaries& members, std::uint64_t term) {
     }
   }
   return false;
+}
+
+bool is_outvoted(const Summaries& members, const Digest& digest, WriteNumber last_write) {
+  const auto all = members | std::views::values;
+  if (std::ranges::count(all, digest, &Summary::digest) > 1) return false;
+  std::set<Digest> seen;
+  return std::ranges::any_of(all, [&](const Summary& other) {
+    return other.last_write == last_write && !seen.insert(other.digest).second;
+  });
 }
 
 std::optional<NodeId> choose_base(const Summaries& members, WriteNumber least) {

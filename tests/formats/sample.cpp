@@ -62,7 +62,8 @@ void describe(const Store& store) {
         const Array array = version.array(about.name);
         array.boxes([&](const Box& box) {
           Bytes cells(cells_in(box) * size_of(about.type));
-          require(array.read(box, {cells.data(), about.type}).empty(), "a box covers its own cells");
+          require(array.read_with_gaps(box, {cells.data(), about.type}).empty(),
+                  "a box covers its own cells");
           contents[box_name(about.name, box)] = block_text({about.type}, cells);
         });
       });
@@ -188,7 +189,7 @@ void write_blocks(const Run& run) {
   first.report();
 
   run.begin(2, {0, 1, "sample"}).abort();
-  Draft nothing(run, 3);
+  Draft nothing(run, 3, {.allow_empty = true});
   nothing.commit();
   run.persist(3);
   nothing.mark({.unfit = true});

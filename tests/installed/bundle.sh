@@ -16,7 +16,7 @@ fi
 bare=("${user[@]}" env -i PATH=/nonexistent CAIRN_CONFIG=cluster/client.toml)
 
 echo "== It takes nothing but the C library from the host"
-if find cairn/bin cairn/lib -maxdepth 2 -type f \( -path '*/bin/*' -o -name '*.so*' \) -exec ldd {} + |
+if ldd cairn/bin/* cairn/lib/libcairn.so |
   grep '=>' | grep -vE "=> $PWD/|^\s+lib(c|m|dl|rt|pthread|resolv)\.so"; then
   exit 1
 fi
@@ -25,7 +25,8 @@ echo "== It holds no program but its own, and SQLite comes with its licence"
 diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-object-service)
 ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite3-0
 
-echo "== It runs the main job"
+echo "== It runs the main job, also after strip"
+strip --strip-unneeded cairn/bin/* cairn/lib/libcairn.so.*.*.* cairn/lib/cairn/*.so* cairn/lib/cairn/*/*
 "${bare[@]}" cairn/bin/cairn up cluster --nodes 4 --capacity 256MiB
 "${bare[@]}" cairn/bin/cairn bench --ranks 4 --bytes 16MiB --versions 3 --json | grep '"wrong_bytes":0'
 

@@ -29,12 +29,19 @@ build/minimal | grep 'saved step 60 at 547.157 K'
 cairn mark minimal-c newest unfit
 build/minimal | grep 'saved step 60 at 547.157 K'
 
+plain=("${flags[@]}")
 flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread -lm)
-for test in blocks arrays versions errors process large; do
+for test in blocks types arrays versions history errors process large; do
   echo "== $test"
   gcc $test.c "${flags[@]}" -o $test
   ./$test
 done
+
+echo "== The header sees types with clang, and in an old C++, too"
+clang-19 types.c "${flags[@]}" -Wno-unused-command-line-argument -o types
+./types clang
+g++ -std=c++11 -x c++ -Wall -Wpedantic -Wno-c++20-extensions -Werror types.c "${plain[@]}" -o types
+./types c++
 
 echo "== MPI"
 mpicc ranks.c "${flags[@]}" -o ranks

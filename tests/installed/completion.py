@@ -23,6 +23,7 @@ CASES = {
     "save --exc\t": "--exclude",
     "put tab-plain 9 --when-full r\t": "refuse",
     "put tab-plain 9 --when-full=r\t": "--when-full=refuse",
+    "save tab-plain next . --history b\t": "branch",
     "ls tab-p\t": "tab-plain",
     "ls tab-o\t": ODD,
     "ls 'tab-o\t": ODD,

@@ -39,11 +39,18 @@ read -ra flags < <(echo "$FFLAGS $(pkg-config --cflags --libs cairn-fortran)")
 read -ra c_flags < <(pkg-config --cflags --libs cairn)
 gcc for_fortran.c "${c_flags[@]}" -o for_fortran
 gfortran -c checks.f90 "${flags[@]}"
-for test in blocks.F90 arrays.f90 versions.f90 languages.f90 large.f90; do
+for test in blocks.F90 arrays.f90 versions.f90 history.f90 languages.f90 large.f90; do
   echo "== $test"
   gfortran $test checks.o "${flags[@]}" -ftree-vectorize -o program
   ./program
 done
+
+echo "== A failed commit that nobody waited for fails the program, whose files are still flushed"
+gfortran unawaited.f90 checks.o "${flags[@]}" -o unawaited
+if ./unawaited >printed 2>told; then exit 1; fi
+grep 'nobody waited for the commit' told
+grep buffered printed
+grep buffered written
 
 echo "== Integer communicators"
 mpifort ranks.f90 checks.o "${flags[@]}" -o ranks

@@ -6,7 +6,8 @@ exported() { nm -D --defined-only --without-symbol-versions "$@" | awk 'NF == 3 
 # Writes traps.c, and a folder `traps` with a library of the same under the name of each real one.
 make_traps() {
   local runtime='/(lib(c|m|resolv|stdc\+\+|gcc_s)\.so|ld-linux)' files libraries runtimes library
-  files=$(ldd "${CAIRN_BUILD:-$SOURCE/build}/lib/libcairn.so" | grep -o '/[^ ]*')
+  # The program uses the system's own copy of each.
+  files=$(ldd "${CAIRN_BUILD:-$SOURCE/build}/bin/cairn" | grep -o '/[^ ]*')
   mapfile -t libraries < <(grep -vE "$runtime" <<<"$files")
   mapfile -t runtimes < <(grep -E "$runtime" <<<"$files")
   {
@@ -29,11 +30,11 @@ END
   for library in "${libraries[@]}"; do ln -s libtraps.so "traps/${library##*/}"; done
 }
 
-# run_c_host PREFIX saves and restarts from C, with that installation's library.
+# run_c_host PREFIX saves and restarts from C, with the library in PREFIX/lib.
 run_c_host() {
-  make_traps
-  gcc -rdynamic "$SOURCE/tests/installed/c/host.c" traps.c -I"$1/include" -L"$1/lib" -lcairn \
+  [[ -d traps ]] || make_traps
+  gcc -rdynamic "$SOURCE/tests/installed/c/host.c" traps.c -I"$SOURCE/include" -L"$1/lib" -lcairn \
     -Wl,-rpath,"$(realpath "$1/lib")" -o host
   sed '/^tls =/d; 1i tls = "always"' "$CAIRN_CONFIG" >with-tls.toml
-  ARCHIVE=$(dirname "$CAIRN_CONFIG")/cluster.toml env CAIRN_CONFIG=with-tls.toml LD_LIBRARY_PATH=traps ./host
+  ARCHIVE=$(dirname "$CAIRN_CONFIG")/cluster.toml env CAIRN_CONFIG=with-tls.toml LD_LIBRARY_PATH=traps ./host "$SRANDOM"
 }

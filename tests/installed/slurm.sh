@@ -58,6 +58,23 @@ cairn restore batch newest result
 [[ $(cd result && echo *) == "finished rank-0 rank-1 rank-2" ]]
 printf 'start %s\n' 1 1 2 3 3 | cmp - result/rank-2
 
+echo "== Started twice, one job goes on and the other is stopped"
+cat >bin/twin <<'END'
+#!/usr/bin/env bash
+((SLURM_PROCID == 0)) || exit 0
+touch "began-$SLURM_JOB_ID"
+until [[ -e began-81 && -e began-82 ]]; do sleep 0.1; done
+echo "$SLURM_JOB_ID" >>"$1/legs"
+(($(wc -l <"$1/legs") < 3)) || touch "$1/finished"
+END
+chmod +x bin/twin
+for job in 81 82; do
+  { SLURM_JOB_ID=$job ./job.sh twice twin && echo 0 || echo $?; } | tail -n 1 >"exit-$job" &
+done
+wait
+[[ $(sort exit-81 exit-82 | xargs) == "0 7" ]]
+[[ $(cairn newest twice) == 3 && $(cairn get twice 3 legs | sort -u | wc -l) == 1 ]]
+
 echo "== It runs a leg again after a mark, and stops if every version is unfit"
 cairn mark batch 5 unfit
 exits 0 env START=3 SLURM_JOB_ID=79 ./job.sh batch simulate

@@ -48,10 +48,11 @@ def bytes_received() -> int:
     return total
 
 
-def script(run: cairn.Run, code: str, launcher: Sequence[str] = ()) -> subprocess.CompletedProcess[str]:
-    """Runs the code in a new interpreter, where `run` is that run. It must exit with 0."""
+def script(run: cairn.Run, code: str, launcher: Sequence[str] = (),
+           status: int = 0) -> subprocess.CompletedProcess[str]:
+    """Runs the code in a new interpreter, where `run` is that run. It must exit with `status`."""
     start = f"import os, sys, time, numpy as np, cairn\nrun = cairn.connect().run({run.name!r})\n"
     result = subprocess.run([*launcher, sys.executable, "-c", start + textwrap.dedent(code)],
                             capture_output=True, text=True, timeout=PATIENCE_S)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == status, result.stderr
     return result

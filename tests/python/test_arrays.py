@@ -79,7 +79,12 @@ def test_regions_fill_any_memory_and_report_the_uncovered(run: cairn.Run) -> Non
     version = run.open(1)
     array = version.array("density")
     padded = np.full((42, 122, 162), 7.0, order="F")
-    _, uncovered = array.read(out=padded[1:-1, 1:-1, 1:-1])
+    inner = padded[1:-1, 1:-1, 1:-1]
+    with pytest.raises(cairn.NotFound, match="no box of the array"):
+        array.read(out=inner)
+    with pytest.raises(cairn.NotFound, match="no box of the array"):
+        array.read_many([array.bounds], [inner])
+    _, uncovered = array.read(out=inner, allow_gaps=True)
     assert_same(padded, np.pad(np.nan_to_num(whole, nan=7), 1, constant_values=7))
     assert sum(np.prod(box.count) for box in uncovered) == np.prod(HOLE.count)
 
@@ -117,7 +122,7 @@ def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
         tx.put_box(name, [2], [3, 4])
     with run.begin(2, step=20, base=1) as tx:
         tx.erase_box(name, Box([2], [2]))
-    with run.begin(3, step=30, base=2) as tx:
+    with run.begin(3, step=30, base=2, allow_empty=True) as tx:
         tx.erase_array(name)
     samples = run.history(name, [1])
     assert [one.version.step for one in samples] == [10, 20, 30]

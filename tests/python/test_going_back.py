@@ -36,7 +36,7 @@ def test_a_rank_that_skips_a_checkpoint_does_not_fill_it_in(run: cairn.Run) -> N
         run.begin_next(RANKS[0])
     skipped = run.begin_next(RANKS[0], step=10)
     ahead = run.begin_next(RANKS[1], step=20)
-    skipped.abort()
+    pytest.raises(cairn.Aborted, skipped.commit).match("rank 1 skipped step 10")
     late = run.begin_next(RANKS[0], step=20)
     assert (skipped.id, ahead.id, late.id) == (1, 2, 2)
     ahead.commit_async()
@@ -57,5 +57,5 @@ def test_unfit_versions_are_never_taken_for_none(run: cairn.Run) -> None:
     pytest.raises(cairn.Refused, run.restart).match("unfit")
     pytest.raises(cairn.Refused, run.newest_fit).match("unfit")
     pytest.raises(cairn.Refused, run.begin_next, base=1).match("unfit")
-    with pytest.warns(RuntimeWarning, match="unfit"):
-        run.open()
+    pytest.raises(cairn.Refused, run.open).match("unfit")
+    assert run.open(1).info.unfit

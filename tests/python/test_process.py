@@ -1,8 +1,12 @@
 """The interpreter's exit, and fork."""
 
+import pytest
+
 import cairn
 
 from .support import script
+
+DOOMED = "run.begin(1, cairn.Participant(0, 2, 'job'), deadline=0.2).commit_async()"
 
 
 def test_exit_finishes_a_commit_and_aborts_the_rest(run: cairn.Run) -> None:
@@ -18,9 +22,54 @@ def test_exit_finishes_a_commit_and_aborts_the_rest(run: cairn.Run) -> None:
     assert [info.state == "aborted" for info in run.versions()] == [False, True]
 
 
-def test_exit_reports_a_commit_that_failed(run: cairn.Run) -> None:
-    result = script(run, "commit = run.begin(1, cairn.Participant(0, 2, 'job'), deadline=0.2).commit_async()")
-    assert "nobody waited for the commit of version 1" in result.stderr
+@pytest.mark.parametrize("code", [f"commit = {DOOMED}", DOOMED, f"{DOOMED}.ready(None)",
+                                  f"with cairn.connect() as store: run = store.run(run.name); {DOOMED}"],
+                         ids=["kept", "dropped", "only-ready", "closed"])
+def test_exit_fails_for_a_commit_that_failed(run: cairn.Run, code: str) -> None:
+    result = script(run, f"print('buffered')\n{code}", status=1)
+    assert "nobody waited for the commit of version 1" in result.stderr and result.stdout == "buffered\n"
+
+
+def test_exit_fails_for_a_commit_of_an_exit_handler(run: cairn.Run) -> None:
+    script(run, f"import atexit; atexit.register(lambda: {DOOMED})", status=1)
+
+
+def test_exit_keeps_the_programs_own_failure(run: cairn.Run) -> None:
+    script(run, f"{DOOMED}; sys.exit(9)", status=9)
+
+
+def test_a_failure_that_was_waited_for_is_the_programs_own(run: cairn.Run) -> None:
+    result = script(run, f"""
+        with cairn.connect() as store:
+            run = store.run(run.name)
+            commit = {DOOMED}
+        for _ in range(2):
+            try:
+                commit.wait()
+            except cairn.Aborted:
+                print("aborted")
+        """)
+    assert (result.stdout, result.stderr) == ("aborted\n" * 2, "")
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_forked_worker_fails_for_a_commit_that_failed(run: cairn.Run, waits: bool) -> None:
+    result = script(run, f"""
+        import contextlib, multiprocessing
+
+        def work(name):
+            print("buffered")
+            run = cairn.connect().run(name)
+            commit = {DOOMED}
+            with contextlib.suppress(cairn.Aborted):
+                {waits} and commit.wait()
+
+        worker = multiprocessing.get_context("fork").Process(target=work, args=(run.name,))
+        worker.start()
+        worker.join()
+        print(worker.exitcode)
+        """)
+    assert result.stdout.split() == ["buffered", "0" if waits else "1"]
 
 
 def test_exit_while_daemon_threads_are_in_calls(run: cairn.Run) -> None:

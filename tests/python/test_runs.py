@@ -109,7 +109,7 @@ def test_following_a_run(run: cairn.Run) -> None:
         first = pool.submit(lambda: next(follower))
         save(run, 5, key=b"5")
         assert first.result().read("key") == b"5"
-    save(run, 9)
+    save(run, 9, key=b"9")
     assert [version.id for version in run.follow(5, timeout=0.1)] == [9]
 
 
@@ -118,6 +118,8 @@ def test_bases(run: cairn.Run) -> None:
     with run.begin(2, base=1) as tx:
         tx.put("replaced", b"2")
         tx.erase("erased")
+        with pytest.raises(cairn.NotFound, match="erazed"):
+            tx.erase("erazed")
     version = run.open(2)
     assert version.info.base == 1
     assert {key: version.read(key) for key in version} == {"kept": b"1", "replaced": b"2"}
@@ -179,14 +181,14 @@ def test_closing(store: cairn.Store, run: cairn.Run) -> None:
     version = save(run, key=b"1")
     other = cairn.connect().run(run.name)
     pytest.raises(cairn.Refused, other.begin, 2)
-    committing, unfinished = run.begin(2), run.begin(3)
+    committing, unfinished = run.begin(2, allow_empty=True), run.begin(3)
     commit = committing.commit_async()
     store.close()
     assert commit.wait().bytes == 0
     assert [info.state == "aborted" for info in other.versions()] == [False, False, True]
     for call in (store.runs, run.newest, unfinished.commit, lambda: version.get("key")):
         pytest.raises(cairn.Invalid, call).match("closed")
-    assert save(other, 4).id == 4
+    assert save(other, 4, key=b"4").id == 4
 
 
 @pytest.mark.parametrize("arguments, error, message", [
@@ -229,3 +231,12 @@ def test_mpi_ranks_write_and_a_new_launch_restarts(run: cairn.Run) -> None:
         assert [version.get(key).tolist() for key in version] == [[0, 0], [1, 1], [2, 2]]
         """, mpirun(2))
     assert run.open().info.ranks == 3
+
+
+def test_an_empty_version_does_not_displace_data(run: cairn.Run) -> None:
+    with run.begin_next(step=1) as tx:
+        tx.put("state", b"1")
+    pytest.raises(cairn.Aborted, run.begin_next(step=2).commit).match("allow_empty")
+    assert run.newest() == 1
+    run.begin_next(step=2, allow_empty=True).commit()
+    assert run.open().info.step == 2

@@ -66,9 +66,10 @@ void Faults::bounce(Node& node) {
 
 void Faults::restore(Node& node, const Snapshot& snapshot) {
   bounce(node);
-  ++world_.oracle.disasters;
   world_.tiers.replace(node.id, snapshot.disk);
   node.catalog.replace_disk(snapshot.catalog);
+  const auto bad = [](const auto& other) { return other->catalog.bad(); };
+  world_.oracle.beyond_one_failure |= std::ranges::count_if(world_.nodes, bad) > 1;
 }
 
 void Faults::crash() { bounce(victim()); }
@@ -141,8 +142,11 @@ void Faults::rot() {
   const auto held = std::next(disk.txns.begin(), world_.random.below(disk.txns.size()));
   world_.trace("FAULT: node {} finds a shard of {} damaged", node, label(held->first));
   held->second.shards.erase(held->second.shards.begin());
+  if (!held->second.evictable) {
+    ++disk.damage;
+    disk.committed_damage += disk.testimonies.count(held->first);
+  }
   if (held->second.shards.empty()) disk.txns.erase(held);
-  ++disk.damage;
   world_.tiers.replace(node, std::move(disk));
 }
 
@@ -244,7 +248,7 @@ void Faults::archive_taken() {
   std::vector<LogEntry>& log = world_.tiers.log;
   if (log.back().incarnation != world_.oracle.incarnation() || log.size() == 1) return;
   world_.trace("FAULT: another cluster is recovered from the archive");
-  world_.oracle.disasters += 2;
+  world_.oracle.beyond_one_failure = true;
   log.push_back({++world_.tiers.reserved, encode_stored(commit::LogPayload{world_.random.next()})});
 }
 
@@ -252,7 +256,7 @@ void Faults::archive_taken() {
 void Faults::rival_recoveries() {
   if (world_.file.size() < 2 * catalog::quorum || world_.oracle.incarnation() == 0) return;
   world_.trace("FAULT: a recovery on each side of a partition");
-  world_.oracle.disasters += 2;
+  world_.oracle.beyond_one_failure = true;
   for (const auto& node : world_.nodes) node->process.side = static_cast<int>(node->id % 2);
   undo([this] { mend_network(); });
   for (const NodeId id : {0, 1}) {

@@ -111,6 +111,7 @@ void Job::begin(VersionId version, std::uint32_t number) {
     options = {random.one_of({1s, 4s}), random.percent(15) ? WhenFull::refuse : WhenFull::wait,
                random.one_of({2s, 6s})};
   }
+  options.allow_empty = true;
   // With one failure nothing may be refused, and any other base could be pruned before the ranks begin.
   if (const commit::Record newest = world_.oracle.newest(claim_.run);
       !script_.probe && newest.version > 0 && random.percent(world_.plan.based)) {

@@ -162,6 +162,8 @@ commit::NodeFacts Node::facts() const {
     if (!held.evictable && !disk.testimonies.contains(txn)) facts.unsettled.push_back(txn);
   }
   for (const auto& [txn, testimony] : disk.testimonies) facts.unsettled.push_back(txn);
+  facts.committed_damage = disk.committed_damage;
+  facts.noted = commit::notes_to_check(disk.testimonies);
   facts.sent_bytes = facts.archived_bytes = sent_bytes;
   facts.catalog_seats = catalog.status().seats;
   return facts;

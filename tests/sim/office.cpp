@@ -41,7 +41,7 @@ bool Office::step_down() {
 
 void Office::hold(const catalog::Claim& claim) {
   held_.emplace(Held{claim});
-  node_.catalog.load([this, cold_start = node_.relay().term() == 0](const catalog::Records& records) {
+  node_.catalog.load([this, cold_start = !node_.relay().was_served()](const catalog::Records& records) {
     held_->ledger.emplace(records);
     held_->ledger->cluster().founded ? serve(cold_start) : found();
   });
@@ -77,6 +77,7 @@ void Office::found() {
   }
   world_.oracle.founding(incarnation, remains.testimonies);
   remains.groups = tiers.disks[node_.id].map->groups;
+  remains.allow_for(ledger.survivors());
   commit::restore_versions(ledger, remains);
   if (auto restored = ledger.take_changes(); !restored.empty())
     return flush(std::move(restored), [this] { found(); });

@@ -29,6 +29,7 @@ void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& h
     if (!change.key.starts_with("txn/") || !change.value) continue;
     const auto record = decode_stored<Record>(*change.value);
     if (record.state != State::committed || record.revision != 1) continue;
+    decided_[record.txn].push_back(record.root);
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       // A failure that the coordinator cannot have noticed yet is the one that P1 covers.
       const Segment& segment = world_.tiers.segment(number);
@@ -56,8 +57,11 @@ void Oracle::acknowledged(Incarnation incarnation, const std::vector<catalog::Ch
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
-  if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/")) return;
+  if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
+      change.key.starts_with("survivors/") || change.key.starts_with("starts/"))
+    return;
   const std::string& value = *change.value;
+  demand(!book.halted || change.key == "cluster", "a halted catalog changes {}", change.key);
   if (change.key.starts_with("txn/")) {
     take_record(book, decode_stored<Record>(value));
   } else if (change.key.starts_with("run/")) {
@@ -73,9 +77,12 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
     world_.trace("catalog {}: halted: {}", incarnation, cluster.halted);
     ++world_.counts["halts"];
     book.halted = true;
-    demand(disasters > 1, "the cluster halted for no reason: {}", cluster.halted);
-  } else if (cluster.founded && !book.founded) {
-    take_founding(book, incarnation);
+    const bool superseded = cluster.halted == commit::superseded_message;
+    demand(superseded ? world_.tiers.log.back().incarnation > incarnation : beyond_one_failure,
+           "the cluster halted for no reason: {}", cluster.halted);
+  } else {
+    demand(!book.halted, "a halted catalog goes on");
+    if (cluster.founded && !book.founded) take_founding(book, incarnation);
   }
 }
 
@@ -85,10 +92,12 @@ void Oracle::take_record(Book& book, const Record& record) {
                record.unfit ? ", unfit" : "", record.ending.message);
   const auto [place, fresh] = book.records.try_emplace(record.txn, record);
   const Record before = place->second;
+  if (record.unfit) once_unfit_.emplace(record.run, record.version);
   if (!book.founded) {
-    const auto& origin = books_[incarnation_of(record.txn)].records;
-    demand(origin.contains(record.txn) && origin.at(record.txn).root == record.root && record.root.valid(),
+    // Like an election, it may adopt a write that was not yet acknowledged.
+    demand(std::ranges::count(decided_[record.txn], record.root) > 0,
            "P2: a recovery takes in {}, which never committed", name_of(record));
+    for (const auto& [rank, party] : world_.tiers.index(record.root).authors) authors_.insert(party);
     return;
   }
   const bool reserves = before.state == State::open && record.state == State::open;
@@ -107,7 +116,6 @@ void Oracle::take_record(Book& book, const Record& record) {
   if (before.state == State::open && record.readable()) take_commit(book, record);
   if (before.state != State::pruned && record.state == State::pruned) take_prune(book, before);
   place->second = record;
-  if (record.unfit) once_unfit_.emplace(record.run, record.version);
   note_choice(book, record.run);
   if (before.state == record.state) return;
 
@@ -259,7 +267,8 @@ void Oracle::take_owner(Book& book, const std::string& run, const std::string& o
   if (before == owner) return;
   world_.trace("catalog: run {} belongs to {}", run, owner);
   demand(before.empty() || book.fenced.contains({run, before}), "job {} loses run {} unfenced", before, run);
-  demand(!book.fenced.contains({run, owner}), "job {} gets run {} back", owner, run);
+  // A recovery may adopt the state between a job's fence and its successor's claim. The fence still holds.
+  demand(!book.founded || !book.fenced.contains({run, owner}), "job {} gets run {} back", owner, run);
   for (const auto& [txn, record] : book.records) {
     demand(record.run != run || record.state != State::open, "{} outlives its job", name_of(record));
   }
@@ -276,7 +285,7 @@ void Oracle::note_choice(Book& book, const std::string& run) {
 }
 
 void Oracle::recovering() const {
-  demand(disasters > 1, "P6: the catalog needs a recovery after {} lost disks", disasters);
+  demand(beyond_one_failure, "P6: the catalog needs a recovery, though it had one bad disk at a time");
 }
 
 void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {
@@ -287,13 +296,14 @@ void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimo
 void Oracle::take_founding(Book& book, Incarnation incarnation) {
   world_.trace("catalog {} is founded", incarnation);
   book.founded = true;
+  for (const auto& [run, owner] : book.owners) note_choice(book, run);
   if (incarnation < current_) return;
   if (current_ != 0) ++world_.counts["recoveries"];
   const Book& old = books_[std::exchange(current_, incarnation)];
   for (const auto& [txn, record] : old.records) {
     const bool kept = book.records.contains(txn);
     if (!kept) given_up_.insert(txn);
-    if (old.groups != book.groups) regrouped_.insert(txn);
+    if (old.groups != book.groups && record.state == State::committed) regrouped_.insert(txn);
     demand(record.state != State::persisted || readable(incarnation, txn) || gone_for_good(txn),
            "P1: a recovery drops {}, which was persisted", name_of(record));
     demand(kept || !record.readable() || !book.attested.contains(txn),
@@ -399,9 +409,11 @@ bool Oracle::exists(const Record& record) {
 
 void Oracle::check_data() {
   for (const auto& [txn, record] : records()) {
-    if (!record.readable() || given_up_.contains(txn) || regrouped_.contains(txn)) continue;
+    if (!record.readable()) continue;
+    if (record.state == State::committed && (given_up_.contains(txn) || regrouped_.contains(txn))) continue;
     if (record.state == State::committed) check_racks(record);
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
+      if (world_.tiers.whole(books_[current_].groups, number)) world_.tiers.segment(number).blows.clear();
       demand(world_.tiers.exists(books_[current_].groups, number) ||
                  (record.state == State::committed && world_.tiers.segment(number).blows.size() > 1),
              "P1: {} cannot be read, though at most one failure hit it", name_of(record));

@@ -65,8 +65,9 @@ class Oracle {
   bool exists(const commit::Record& record);
   bool gone_for_good(TxnId txn);
 
-  /// Disks wiped or rolled back, and archives taken by another cluster. One alone may not need a recovery.
-  std::uint32_t disasters = 0;
+  /// Two nodes have had bad disks at once, or another catalog has taken the archive. Nothing less may halt
+  /// the catalog, or need a recovery.
+  bool beyond_one_failure = false;
 
  private:
   struct Book {
@@ -102,6 +103,7 @@ class Oracle {
   std::map<TxnId, std::set<NodeId>> shunned_;  ///< The nodes that were leaving or retired when it opened.
   std::set<std::pair<Term, NodeId>> offices_;
   std::set<TxnId> given_up_;
+  std::map<TxnId, std::vector<format::FrameRef>> decided_;  ///< The roots that coordinators tried to commit.
   std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;

@@ -61,6 +61,9 @@ class Scenario {
       world_.tiers.archive_up |= status.incarnation == 0 || status.needs_recovery ||
                                  !node.relay().halted().empty() ||
                                  status.incarnation != world_.oracle.incarnation();
+      // So does the rejoin of a node that has promised a recovery, but the others must serve without it.
+      world_.tiers.archive_up |=
+          node.relay().in_touch() && node.catalog.disk().state.promised.recovery > status.incarnation;
     }
     if (!world_.calm || (node.process.alive && node.relay().in_touch())) served_at_ = world_.now();
     const bool in_vain = !world_.plan.single_failure && world_.now() - served_at_ > 20s;
@@ -204,8 +207,8 @@ Outcome run_seed(std::uint64_t seed, std::string* trace) {
   return world.play([&world] {
     try {
       Scenario(world).run();
-    } catch (const Divergence&) {
-      if (!world.catalog.beyond_limit()) throw;
+    } catch (const Divergence& divergence) {
+      if (!world.catalog.beyond_limit(divergence)) throw;
       ++world.counts["seeds ended by a loss after two bad disks in one election"];
     }
   });

@@ -1,6 +1,9 @@
 #include "sim/tasks.hpp"
 
 #include "commit/drain_share.hpp"
+#include "commit/holding_set.hpp"
+#include "commit/segment_share.hpp"
+#include "format/slot_table.hpp"
 #include "sim/flight.hpp"
 #include "sim/node.hpp"
 
@@ -14,6 +17,11 @@ using Step = std::optional<TaskResult>;
 
 TaskResult failed(Errc code, std::string why) { return {.status = {code, std::move(why)}}; }
 
+// Every segment is a pack here, so a stretch may be any of them.
+bool in_stretch(const commit::Portion& portion, SegmentNumber number) {
+  return number % portion.stretch.count == portion.stretch.number;
+}
+
 class Work : public std::enable_shared_from_this<Work> {
  public:
   Work(World& world, Node& node, commit::Task task, std::shared_ptr<const bool> cancelled,
@@ -25,7 +33,9 @@ class Work : public std::enable_shared_from_this<Work> {
         done_(std::move(done)) {}
 
   void go_on() {
-    const Millis longest = std::holds_alternative<commit::DrainTask>(task_) ? world_.plan.drain_time : 30ms;
+    const auto* drain = std::get_if<commit::DrainTask>(&task_);
+    const Millis longest =
+        drain != nullptr && drain->portion.stretch.count == 1 ? world_.plan.drain_time : 30ms;
     world_.schedule.after(node_.process, world_.random.between(1ms, longest), [self = shared_from_this()] {
       if (*self->cancelled_ && self->world_.random.percent(50)) return;
       Step step = std::visit([&](const auto& task) { return self->step(task); }, self->task_);
@@ -51,6 +61,9 @@ class Work : public std::enable_shared_from_this<Work> {
         index_.authors[keys->second.rank] = party;
         std::ranges::copy(keys->second.segments, std::back_inserter(index_.segments));
       }
+      auto holdings = attempt([&] { return world_.node(source.home).relay().holdings_of(source.writers); });
+      if (!holdings.ok()) return holdings.failure();
+      holdings_.add(holdings.value());
     }
     if (!task.base) return {};
     const Index& base = world_.tiers.index(*task.base);
@@ -73,9 +86,12 @@ class Work : public std::enable_shared_from_this<Work> {
     }
     if (const auto holding = flight_->advance(map())) {
       if (overlap_) return failed(Errc::invalid, reason_for(Flaw::overlap));
-      const commit::Totals totals{.stored_bytes = 4 * KiB,
-                                  .footprint = tiers.footprint(index_.segments.back())};
-      return TaskResult{.holdings = {*holding}, .root = tiers.add_index(index_), .totals = totals};
+      const commit::Totals totals{
+          .stored_bytes = 4 * KiB,
+          .footprint = tiers.footprint(index_.segments.back()),
+          .segments = world_.random.percent(3) ? format::small_table_segments + 1 : 0};
+      holdings_.add(*holding);
+      return TaskResult{.holdings = holdings_.joined(), .root = tiers.add_index(index_), .totals = totals};
     }
     return flight_->stalled() > 2s ? Step(failed(Errc::unavailable, "too few nodes took the index")) : Step();
   }
@@ -91,9 +107,9 @@ class Work : public std::enable_shared_from_this<Work> {
     }
     if (map().groups.empty()) return failed(Errc::unavailable, "no map");
     result_.emplace();
-    for (std::uint64_t place = 0; const SegmentNumber number : index.segments) {
+    for (commit::SegmentShare share(task.portion); const SegmentNumber number : index.segments) {
       const Segment& segment = tiers.segment(number);
-      if (!task.portion.covers_segment(place++)) continue;
+      if (!in_stretch(task.portion, number) || !share.takes(segment.ref)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
       for (const std::uint8_t slot : segment.slots()) {
         const auto holders = segment.holders(map().groups, slot);
@@ -116,7 +132,9 @@ class Work : public std::enable_shared_from_this<Work> {
     const Index& index = tiers.index(task.portion.root);
     if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
     commit::DrainShare share(task);
-    for (const SegmentNumber number : index.segments) share.add(tiers.segment(number).ref);
+    for (const SegmentNumber number : index.segments) {
+      if (in_stretch(task.portion, number)) share.add(tiers.segment(number).ref);
+    }
     for (const commit::Pack& pack : share.finish()) {
       const SegmentNumber number = pack.front().id.pack.number;  // Here each segment is a pack.
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
@@ -151,7 +169,7 @@ class Work : public std::enable_shared_from_this<Work> {
       return {};  // Reading it back may fail.
     }
     const LogEntry& there = log[result_->position];
-    if (there == own) return ++result_->position, result_;
+    if (task.appends && there == own) return ++result_->position, result_;
     commit::LogPayload payload = commit::parse_log_payload(there.payload);
     result_->superseded = payload.founding != task.payload.founding;
     if (result_->superseded) return result_;
@@ -162,6 +180,27 @@ class Work : public std::enable_shared_from_this<Work> {
 
   // Nothing purges the simulated log.
   static Step step(const commit::AuditTask&) { return TaskResult{}; }
+
+  // Nothing purges the simulated packs either, so a check that finds one lacking came before its upload or
+  // after its sweep.
+  Step step(const commit::CheckTask& task) {
+    using Scope = commit::CheckTask::Scope;
+    if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+    const Index& index = world_.tiers.index(task.portion.root);
+    const Errc code = read(index.segments.back());
+    if (code != Errc::ok && (code != Errc::lost || task.scope == Scope::borrowed))
+      return failed(code, "no index");
+    demand(!task.mends, "a version is drained again, though the archive has lost nothing");
+    ++world_.counts["checks of packs"];
+    TaskResult result;
+    for (const SegmentNumber number : task.scope == Scope::borrowed ? index.borrowed : index.needed()) {
+      const Segment& segment = world_.tiers.segment(number);
+      if (!in_stretch(task.portion, number) || !task.portion.covers(segment.ref.id.pack)) continue;
+      ++result.packs.requests;
+      if (!segment.archived) result.packs.lacking.push_back(segment.ref.id.pack);
+    }
+    return result;
+  }
 
   // The first step decides, and each later one deletes a pack, so it can be cut short or run very late.
   Step step(const commit::SweepTask& task) {
@@ -206,7 +245,7 @@ class Work : public std::enable_shared_from_this<Work> {
       const format::PackId& pack = world_.tiers.segment(number).ref.id.pack;
       const bool data = number != index.segments.back();
       if (data == (task.stage == Stage::data) && (own == Errc::ok || !data) && task.portion.covers(pack) &&
-          world_.oracle.gone_for_good(pack.txn)) {
+          in_stretch(task.portion, number) && world_.oracle.gone_for_good(pack.txn)) {
         doomed_.insert(number);
       }
     }
@@ -234,6 +273,7 @@ class Work : public std::enable_shared_from_this<Work> {
   std::shared_ptr<const bool> cancelled_;
   std::function<void(TaskResult)> done_;
   Index index_;
+  commit::HoldingSet holdings_;
   bool overlap_ = false;
   std::shared_ptr<Flight> flight_;
   Step result_;

@@ -137,6 +137,13 @@ Errc Tiers::read(const Process& reader, const commit::ClusterMap& map, SegmentNu
   return archive_up && got + unknown < needed ? Errc::lost : Errc::unavailable;
 }
 
+bool Tiers::whole(const std::vector<commit::Group>& groups, SegmentNumber number) const {
+  return std::ranges::all_of(segments_[number].slots(), [&](std::uint8_t slot) {
+    const auto holders = segments_[number].holders(groups, slot);
+    return !holders.empty() && holds(holders.front(), {number, slot});
+  });
+}
+
 bool Tiers::exists(const std::vector<commit::Group>& groups, SegmentNumber number) const {
   const Segment& segment = segments_[number];
   if (segment.archived) return true;

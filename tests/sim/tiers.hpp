@@ -21,7 +21,7 @@ struct Segment {
   bool archived = false;
   /// Every slot that a node has held, with each life of the node in which it did.
   std::set<std::tuple<std::uint8_t, NodeId, std::uint32_t>> copies;
-  std::set<std::uint32_t> blows;  ///< The faults that destroyed one of its shards.
+  std::set<std::uint32_t> blows;  ///< The faults that have destroyed a shard since it was last whole.
 
   std::vector<std::uint8_t> slots() const;
   std::span<const NodeId> holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const;
@@ -65,6 +65,7 @@ struct Disk {
   std::map<TxnId, Held> txns;
   std::map<TxnId, commit::Testimony> testimonies;
   std::uint64_t damage = 0;
+  std::uint64_t committed_damage = 0;
   bool failed = false;
   std::shared_ptr<const commit::ClusterMap> map = std::make_shared<commit::ClusterMap>();
 };
@@ -107,6 +108,9 @@ class Tiers {
   Errc read(const Process& reader, const commit::ClusterMap& map, SegmentNumber number) const;
   /// Whether it could be read with every node and the archive up.
   bool exists(const std::vector<commit::Group>& groups, SegmentNumber number) const;
+
+  /// Whether each of its shards is on the node that has the slot.
+  bool whole(const std::vector<commit::Group>& groups, SegmentNumber number) const;
 
   std::vector<Disk> disks;
   std::vector<LogEntry> log{1};

@@ -1,5 +1,6 @@
 #include "sim/user.hpp"
 
+#include "commit/survivors.hpp"
 #include "sim/node.hpp"
 #include "sim/rank.hpp"
 
@@ -158,15 +159,12 @@ void recover_catalog(World& world, Node& node, bool in_vain) {
   if (node.book().at(node.id).retired()) return;
   const catalog::CatalogStatus status = node.catalog.status();
   const bool halted = !node.relay().halted().empty() && node.relay().term() >> 32 == status.incarnation;
-  if ((!status.needs_recovery && !halted && !in_vain) || node.catalog.proposer().awaits_founders()) return;
+  if ((!status.needs_recovery && !halted && !in_vain) || node.catalog.recovering()) return;
   world.trace("recover on node {}: {}{}", node.id, status.problem, node.relay().halted());
   world.oracle.recovering();
-  const Incarnation next = ++world.tiers.reserved;
-  node.catalog.feed([next](catalog::Proposer& proposer) { proposer.found(next); });
-  world.schedule.after(node.process, 2 * catalog::timing::call, [&world, &node, next] {
-    if (world.tiers.reserved == next)
-      node.catalog.feed([](catalog::Proposer& proposer) { proposer.cancel_founding(); });
-  });
+  node.catalog.recover({.reserve = [&world] { return ++world.tiers.reserved; },
+                        .names_every_node = true,
+                        .carry_over = commit::carry_over});
 }
 
 void give_up_unreadable(World& world) {

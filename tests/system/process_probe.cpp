@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <iostream>
 #include <random>
+#include <thread>
 
 namespace {
 
@@ -67,6 +69,28 @@ int fork_in_a_transaction(const std::string& name) {
   return status == 0 ? 0 : 1;
 }
 
+/// Children connect while the parent's threads are making connections of their own.
+int fork_among_threads(const std::string& name) {
+  const auto ask = [&] { cairn::Store::connect().run(name).newest(); };
+  const auto keep_asking = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ask();
+  };
+  const std::jthread threads[] = {std::jthread(keep_asking), std::jthread(keep_asking)};
+  for (int round = 0; round < 60; ++round) {
+    for (int child = 0; child < 8; ++child) {
+      std::this_thread::sleep_for(1ms);
+      if (fork() != 0) continue;
+      alarm(60);
+      ask();
+      _exit(0);
+    }
+    for (int status = 0; wait(&status) > 0;) {
+      if (status != 0) return 1;
+    }
+  }
+  return 0;
+}
+
 int begin_in_c(const std::string& name, const cairn_participant* me) {
   // Never closed, as in most C and Fortran programs.
   static cairn_store* store = nullptr;
@@ -84,6 +108,7 @@ int begin_in_c(const std::string& name, const cairn_participant* me) {
 
 int act(const std::string& name, std::string_view what) {
   if (what == "fork") return fork_in_a_transaction(name);
+  if (what == "fork-among-threads") return fork_among_threads(name);
   const cairn_participant in_c{sizeof in_c, 0, what == "c-alone" ? 1U : 0U};
   if (what.starts_with("c")) return begin_in_c(name, what == "c" ? nullptr : &in_c);
   const cairn::Run run = cairn::Store::connect().run(name);
@@ -93,7 +118,12 @@ int act(const std::string& name, std::string_view what) {
   if (what == "alone") start_commit(run, {0, 1});
   // The put must end before the deadline does, also on a slow machine.
   if (what.starts_with("failure")) start_commit(run, {0, 2, "job"}, 10s);
-  if (what == "borrowed") {
+  if (what.starts_with("failure") || what.starts_with("borrowed")) {
+    std::ios::sync_with_stdio(false);
+    std::cout << "iostream\n";
+    std::puts("stdio");
+  }
+  if (what.starts_with("borrowed")) {
     static const auto words = noise();
     auto transaction = run.begin(1, {0, 2, "job"}, {.deadline = 1h});
     transaction.put_borrowed("key", words.data(), words.size() * 8);
@@ -103,7 +133,7 @@ int act(const std::string& name, std::string_view what) {
     static const cairn::Run* const kept = new cairn::Run(run);  // Reachable, and never destroyed.
     std::exit(kept->name().empty() ? 1 : 0);
   }
-  return 0;
+  return what.ends_with("9") ? 9 : 0;
 }
 
 }  // namespace

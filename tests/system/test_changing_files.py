@@ -6,11 +6,12 @@ import os
 import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
+from faults.cluster import BIN, Cluster, Command, wait_for
 from support import ABORTED, INVALID, NOT_FOUND, MiB, wait_state
 from trees import cairn, spawn, write
 
@@ -33,14 +34,24 @@ def mapped(file: Path) -> Iterator[Callable[[int], None]]:
         yield step
 
 
-def aborts_if_changed(cluster: Cluster, run: str, command: str, file: Path,
-                      change: Callable[[], object]) -> None:
-    stop = {"LD_PRELOAD": str(BIN.parent / "lib/libstop_at_read.so"), "STOP_AT_FILE": str(file)}
-    writer = spawn(cluster, command, run, 1, file.parent if command == "save" else f"k={file}", env=stop)
+def preloading(*names: str) -> dict[str, str]:
+    return {"LD_PRELOAD": " ".join(str(BIN.parent / f"lib/lib{name}.so") for name in names)}
+
+
+def change_while_reading(cluster: Cluster, args: list[object], file: Path, change: Callable[[], object],
+                         env: dict[str, str] | None = None) -> Command:
+    writer = spawn(cluster, *args, env=preloading("stop_at_read") | {"STOP_AT_FILE": str(file)} | (env or {}))
     status = Path(f"/proc/{writer.process.pid}/status")
     wait_for("the reading to stop", lambda: "T (stopped)" in status.read_text())
     change()
     writer.process.send_signal(signal.SIGCONT)
+    return writer
+
+
+def aborts_if_changed(cluster: Cluster, run: str, command: str, file: Path, change: Callable[[], object],
+                      env: dict[str, str] | None = None) -> None:
+    args: list[object] = [command, run, 1, file.parent if command == "save" else f"k={file}"]
+    writer = change_while_reading(cluster, args, file, change, env)
     assert "changed while it was being" in writer.finish(ABORTED).err
     cluster.run("newest", run, code=NOT_FOUND)
 
@@ -69,6 +80,51 @@ def test_a_change_while_reading(shared: Cluster, run: str, file: Path, command: 
 def test_a_change_through_a_mapping(shared: Cluster, run: str, file: Path, command: str) -> None:
     with mapped(file) as step:
         aborts_if_changed(shared, run, command, file, lambda: step(2))
+
+
+@pytest.mark.parametrize("command, seconds", [("put", 1), ("save", 1), ("save", 2)])
+def test_time_stamps_of_whole_seconds(shared: Cluster, run: str, tmp_path: Path, command: str,
+                                      seconds: int) -> None:
+    coarse = {"COARSE_TIMES_SECONDS": str(seconds)}
+    time.sleep(seconds - time.time() % seconds + 0.02)
+    file = write(tmp_path / "tree", {"state": SIZE}) / "state"
+    aborts_if_changed(shared, run, command, file, lambda: rewrite(file),
+                      coarse | preloading("stop_at_read", "coarse_times"))
+    spawn(shared, command, run, 1, file.parent if command == "save" else f"state={file}",
+          env=coarse | preloading("coarse_times")).finish()
+    assert shared.run("get", run, 1, "state").out == bytes(SIZE)
+
+
+def replace(file: Path) -> None:
+    write(file.parent, {"progress.tmp": 4}).joinpath("progress.tmp").rename(file)
+
+
+def test_excluded_names_may_come_and_go(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"state": SIZE, "progress": 4, "sub/progress-1": 4, "sub/kept": 1})
+
+    def churn() -> None:
+        replace(tree / "progress")
+        (tree / "sub/progress-1").rename(tree / "sub/progress-2")
+
+    change_while_reading(shared, ["save", run, 1, tree, "--exclude", "progress*"], tree / "state",
+                         churn).finish()
+    job = ["save", run, 2, tree, "--exclude", "progress*", "--ranks", 2, "--job", "j"]
+    first = spawn(shared, *job, "--rank", 0)
+    wait_state(shared, run, 2, "open")
+    replace(tree / "progress")
+    cairn(shared, *job, "--rank", 1)
+    first.finish()
+    for version in (1, 2):
+        assert [entry["key"] for entry in shared.json("ls", run, version)] == ["state", "sub/kept"]
+
+
+@pytest.mark.parametrize("change", [replace, Path.unlink, lambda file: file.with_name("new").touch(),
+                                    lambda file: file.parent.chmod(0o700)],
+                         ids=["replaced", "removed", "added", "closed"])
+def test_other_names_may_not(shared: Cluster, run: str, tmp_path: Path,
+                             change: Callable[[Path], object]) -> None:
+    tree = write(tmp_path / "tree", {"read/first": 2 * MiB, "state": SIZE})
+    aborts_if_changed(shared, run, "save", tree / "state", lambda: change(tree / "read/first"))
 
 
 def test_a_mapping_that_comes_and_goes(shared: Cluster, run: str, file: Path) -> None:

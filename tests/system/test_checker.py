@@ -55,12 +55,13 @@ GOOD = [
     call(45, "read", 3, {"grid/0": [8, 1, 1, 7], **blocks(3)}, run="h"),
     call(46, "history", 2, row=0, run="h",
          result=[{**HEIRS[version], "cell": cell} for version, cell in ((2, 7), (3, 7), (4, None))]),
-    call(50, "prune", result=[1], keep_last=1, keep_every=10, run="h"), call(51, "next", 0, 2, run="h"),
+    call(50, "prune", result=[1], keep_last=1, keep_every=100, run="h"), call(51, "next", 0, 2, run="h"),
     call(52, "advise", result=True, bytes=1, run="h"),
     call(1000, "read", 2, {"grid/0": [8, 1, 1, 7], **blocks(2)}, final=True, run="h"),
     call(1000, "read", 3, {"grid/0": [8, 1, 1, 7], **blocks(3)}, final=True, run="h"),
     call(1000, "read", 4, blocks(4), final=True, run="h"),
     call(47, "archive_open", 1, info(1, "persisted")), call(47, "archive_open", 3, error="not_found"),
+    call(53, "intrude", error="refused", message="a second history"),
     call(53, "forbidden_open", 1, error="refused"),
     call(1001, "versions", 1, [info(1, "persisted")], settled=True),
     call(1002, "read", 1, blocks(1), final_alone=True),
@@ -95,6 +96,7 @@ BAD = {
     "a follower skips": ("visible_in_order", [call(60, "next", 0, 3)]),
     "ranks disagree": ("restart_agrees_and_fences", [call(60, "restart", result=info(3), rank=2)]),
     "a fenced job commits": ("restart_agrees_and_fences", saved(60, 5)),
+    "a fresh job begins": ("a_fresh_job_is_stopped", [call(60, "intrude")]),
     "evicted unpersisted": ("only_persisted_is_evicted", [call(60, "versions", 1, [info(1)])]),
     "nothing inherited": ("exact_bytes", [call(60, "read", 3, blocks(3), run="h")]),
     "a wrong sample": ("history_is_exact",
@@ -185,12 +187,20 @@ def test_outages_excuse_errors_but_not_wrong_answers() -> None:
     assert check(GOOD + BAD["a committed version denied"][1], outages=True)
 
 
-def test_a_purge_excuses_the_archives_errors_until_the_mend_but_no_denial() -> None:
-    failed = [call(60, "archive_open", 1, error="corrupt")]
-    purged = GOOD + [call(60, "fault", kind="purge-log")]
-    assert not check(purged + failed)
-    assert check(GOOD + [call(59, "fault", kind="purge-log")] + failed)
-    assert check(purged + BAD["denied by archive"][1])
+def test_a_purge_excuses_only_errors_that_name_the_gap_and_the_listing_of_old_versions() -> None:
+    def purged(start: float = 60, before: float = 55) -> list[Call]:
+        return GOOD + [call(start, "purge", before=before)]
+
+    failed = [call(60, "archive_open", 1, error="corrupt", message="the log has a gap from entry 1")]
+    omitted = BAD["the archive omits a version"][1]
+    assert not check(purged() + failed + omitted)
+    assert check(purged(start=59) + failed) and check(purged(start=59) + omitted)
+    assert check(purged(before=5) + omitted)
+    for wrong in (call(60, "archive_open", 1, error="corrupt", message="a frame fails its checksum"),
+                  call(60, "archive_open", 1, error="refused"), call(60, "archive_open", 1, error="lost"),
+                  call(60, "archive_open", 3, info(3)), *BAD["denied by archive"][1],
+                  *BAD["the archive shows an aborted one"][1]):
+        assert check(purged() + [wrong]), wrong
 
 
 def test_a_history_cut_short_still_loads(tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ import os
 import shutil
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from faults.cluster import Cluster, wait_for
@@ -26,6 +27,25 @@ def step(name: str) -> Iterator[None]:
     began = time.monotonic()
     yield
     print(f"{name}: {time.monotonic() - began:.1f} s", flush=True)
+
+
+def use_of(cluster: Cluster, node: int) -> tuple[float, int]:
+    """The CPU seconds that the node has had, and its peak memory in MiB since the last call."""
+    process = Path(f"/proc/{cluster.group(node)}")
+    ticks = sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13]))
+    peak_kib = int((process / "status").read_text().partition("VmHWM:")[2].split()[0])
+    (process / "clear_refs").write_text("5")
+    return ticks / os.sysconf("SC_CLK_TCK"), peak_kib // 1024
+
+
+@contextlib.contextmanager
+def metered_step(cluster: Cluster, name: str) -> Iterator[None]:
+    before = [use_of(cluster, node)[0] for node in range(NODES)]
+    with step(name):
+        yield
+    after = [use_of(cluster, node) for node in range(NODES)]
+    used = (f"{cpu - was:.0f} CPU s {mib} MiB" for was, (cpu, mib) in zip(before, after))
+    print("   ", ", ".join(used), flush=True)
 
 
 def bench(cluster: Cluster, command: str, *flags: object) -> None:
@@ -87,6 +107,33 @@ def test_many_shards(start: Start) -> None:
     cluster.kill(0)
     with step("census with a node down"):
         assert info(cluster, "shards", 1)["buffered"]
+
+
+def test_a_version_of_many_stretches_from_commit_to_prune(start: Start) -> None:
+    cluster = start("--nodes", NODES, "--capacity", "40GiB" if LAB else "1GiB")
+    segments = 1_800_000 if LAB else 34_000
+    counts = ("--segments", segments, "--ranks", 8000 if LAB else 100)
+    with drain_held(cluster):
+        with metered_step(cluster, "write and commit"):
+            bench(cluster, "shards", *counts)
+        cluster.wipe(3)
+        cluster.up()
+        with metered_step(cluster, "repair"):
+            wait_repaired(cluster, segments)
+    with metered_step(cluster, "drain"):
+        cluster.spawn("persist", "shards", 1, "--timeout", f"{LIMIT_S}s").finish(limit_s=LIMIT_S)
+    [packs] = (cluster.dir / "archive/cairn/data").iterdir()
+    with metered_step(cluster, "evict"):
+        cluster.spawn("evict", "shards", 1, "--timeout", f"{LIMIT_S}s").finish(limit_s=LIMIT_S)
+    assert not info(cluster, "shards", 1)["buffered"]
+    with metered_step(cluster, "restart"):
+        bench(cluster, "shards", *counts, "--check", "--all")
+
+    cluster.run("put", "shards", 2, f"data={__file__}", "--take-over")
+    cluster.run("persist", "shards", 2)
+    with metered_step(cluster, "prune"):
+        cluster.run("prune", "shards", "--keep-last", 1)
+        wait_for("the sweep", lambda: not any(files for _, _, files in os.walk(packs)), LIMIT_S)
 
 
 def test_many_unpersisted_versions(start: Start) -> None:

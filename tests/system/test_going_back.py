@@ -50,7 +50,7 @@ def test_next_is_above_every_committed_id(shared: Cluster, run: str) -> None:
     shared.run("mark", run, 40, "unfit")
     assert shared.run("put", run, "next").text == "41\n"
     put(shared, run, 2 ** 64 - 1, 100)
-    assert "highest ID" in shared.run("put", run, "next", code=REFUSED).err
+    assert "highest ID" in shared.run("put", run, "next", "--allow-empty", code=REFUSED).err
 
 
 def test_ranks_get_one_id_across_failovers(cluster: Cluster) -> None:
@@ -75,8 +75,7 @@ def test_a_rank_that_missed_a_version_does_not_fill_it_in(shared: Cluster, run: 
     wait_state(shared, run, 1, "open")
     ahead = start_next(shared, run, 1, 20)
     wait_state(shared, run, 2, "open")
-    shared.run("abort", run, 1)
-    waiting.finish(ABORTED)
+    assert "rank 1 skipped step 10" in waiting.finish(ABORTED).err
     assert finish_next(shared, run, 20, ahead, start_next(shared, run, 0, 20)) == 2
 
 
@@ -131,7 +130,8 @@ def test_an_unfit_newest_is_refused_or_told(shared: Cluster, run: str, tmp_path:
     assert "unfit" in shared.run("restore", run, "newest", tmp_path / "out", code=REFUSED).err
     assert not (tmp_path / "out").exists()
     assert "unfit" in shared.run("restore", run, 2, tmp_path / "out").err
-    assert "unfit" in shared.run("get", run, "newest", "data").err
+    assert "unfit" in shared.run("get", run, "newest", "data", code=REFUSED).err
+    assert "unfit" in shared.run("get", run, 2, "data").err
     for base in ("newest", 2):
         assert "unfit" in shared.run("put", run, "next", "--base", base, code=REFUSED).err
     assert "unfit" in shared.run("save", run, "next", tmp_path / "out", "--base", "newest").err
@@ -193,11 +193,10 @@ def test_looking_leaves_the_run_to_its_job_and_gives_one_version(cluster: Cluste
 
     put(cluster, "r", 1, 100, "--job", "job")
     save(b"first")
-    assert look(0) == b"first"
+    assert look(0) == look(1) == b"first"
     save(b"second")
     cluster.kill(cluster.coordinator())
-    assert look(1) == b"first"
-    look(0, code=REFUSED)
+    assert look(1, code=REFUSED) == look(0, code=REFUSED) == b"first"
     with job_of(cluster, "r", 1) as live:
         succeed(live.step("restart"))
         assert look(0, "--attempt", 1) == b"second"

@@ -64,7 +64,7 @@ def test_restart_skips_an_unfit_version_which_stays_readable(shared: Cluster, ru
     put(shared, run, 2, 100)
     shared.run("mark", run, 2, "--unfit")
     assert shared.run("get", run, "restart", "data").out == content(run, 1, 100)
-    assert shared.run("get", run, "newest", "data").out == content(run, 2, 100)
+    assert shared.run("get", run, 2, "data").out == content(run, 2, 100)
     with job_of(shared, run, 1) as job:
         assert succeed(job.step("restart"))[0]["version"] == 1
 

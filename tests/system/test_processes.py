@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command
-from support import ABORTED, NOT_FOUND, UNAVAILABLE
+from support import ABORTED, NOT_FOUND, UNAVAILABLE, Start
 
 BAD_USAGE = 2
 MPIRUN_RANK = {"OMPI_COMM_WORLD_RANK": "0", "OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "41"}
@@ -75,15 +75,22 @@ def test_the_end_of_a_program_waits_for_its_commit(shared: Cluster, run: str, ca
     assert keys(shared, run) == ["key"]
 
 
-@pytest.mark.parametrize("case, cause", [("failure", "never arrived"), ("failure-exit", "never arrived"),
-                                         ("borrowed", "borrowed memory")])
-def test_a_failed_commit_that_nobody_waited_for_is_told(shared: Cluster, run: str, case: str,
-                                                        cause: str) -> None:
-    err = shared.run(run, case, program="process_probe").err
-    assert err.count("nobody waited for the commit of version 1") == 1 and cause in err
+@pytest.mark.parametrize("case, cause, code", [
+    ("failure", "never arrived", 1), ("failure-exit", "never arrived", 1), ("borrowed", "borrowed memory", 1),
+    ("borrowed-and-9", "borrowed memory", 9)])
+def test_a_failed_commit_that_nobody_waited_for_fails_the_program(shared: Cluster, run: str, case: str,
+                                                                  cause: str, code: int) -> None:
+    ended = shared.run(run, case, program="process_probe", code=code)
+    assert ended.err.count("nobody waited for the commit of version 1") == 1 and cause in ended.err
+    assert sorted(ended.text.split()) == ["iostream", "stdio"]
     shared.run("newest", run, code=NOT_FOUND)
 
 
 def test_a_forked_child_gets_errors_and_leaves_the_parent_alone(shared: Cluster, run: str) -> None:
     assert shared.run(run, "fork", program="process_probe").err == ""
     assert keys(shared, run, 2) == ["after", "before"]
+
+
+@pytest.mark.skipif("san" in BIN.parent.name, reason="the sanitizers' own locks are not safe across a fork")
+def test_a_child_connects_whatever_its_parents_threads_were_doing(start: Start, run: str) -> None:
+    start("--nodes", 4, "--tls", "always").run(run, "fork-among-threads", program="process_probe")

@@ -58,6 +58,11 @@ def wait_mended(cluster: Cluster) -> None:
         "has been mended" in problem for problem in status["problems"]))
 
 
+def wait_mended_with_a_run_lost(cluster: Cluster) -> None:
+    cluster.wait_status("the mend and the loss", lambda status: not status["healthy"] and all(
+        text in "".join(status["problems"]) for text in ("has been mended", "restart point of 1 run")))
+
+
 @pytest.mark.parametrize("kind", ["directory", "s3"])
 def test_recent_versions_outlive_a_purge_and_the_buffer(start: Start, archive: Path, kind: str) -> None:
     cluster = start(*FLAGS, *(("--archive", archive) if kind == "directory" else ()))
@@ -72,7 +77,8 @@ def test_recent_versions_outlive_a_purge_and_the_buffer(start: Start, archive: P
     purge(old)
 
     alone = ("--archive", cluster.dir / "cluster.toml")
-    assert cluster.run("get", "r", "newest", "data", *alone).out == content("r", 4, SIZE)
+    assert cluster.run("newest", "r", *alone).text == "4\n"
+    assert cluster.run("get", "r", 4, "data", *alone).out == content("r", 4, SIZE)
     assert cluster.run("get", "r", "restart", "data", *alone).out == content("r", 3, SIZE)
     cluster.run("get", "r", 5, "data", *alone, code=NOT_FOUND)
     for command in (["get", "r", "1", "data"], ["newest", "ended"], ["verify", "r", "4"]):
@@ -122,7 +128,7 @@ def test_a_cluster_that_was_down_mends_the_log_and_reports_purged_versions(clust
     cluster.down()
     purge(old)
     cluster.up()
-    wait_mended(cluster)
+    wait_mended_with_a_run_lost(cluster)
     persist(cluster, "r", 3)
 
     recover_from_archive(cluster)
@@ -212,7 +218,7 @@ def test_an_idle_cluster_keeps_its_records_through_a_purge(cluster: Cluster, arc
     old = ages(archive)
     persist(cluster, "r", 1)
     purge(old)
-    wait_mended(cluster)
+    wait_mended_with_a_run_lost(cluster)
     assert cluster.run("newest", "ended", "--archive", archive).text == "1\n"
     cluster.run("verify", "r", 1, "--archive", archive)
 

@@ -43,7 +43,7 @@ def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> Non
     tree = write(tmp_path / "tree", {name: b"new" for name in (
         "soft", "hard", "dangling", "folder/file", "merged/folder/file", "was a file/file", "was a folder")})
     (tree / "escape").symlink_to(outside)
-    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "save", run, 1, tree, "--keep-link", "escape")
 
     target = write(tmp_path / "target", {"was a file": 1, "merged/own": b"stays"})
     (target / "was a folder").mkdir()
@@ -154,6 +154,8 @@ def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_pat
     cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--take-over")
     writer.finish(ABORTED)
     shared.run("mark", run, 3, "fit")
+    cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1, code=REFUSED)
+    shared.run("mark", run, 3, "unfit")
     cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1)
     assert (tmp_path / "0/state").read_bytes() == (tmp_path / "1/state").read_bytes() == b"2"
 

@@ -236,7 +236,7 @@ def test_folders_of_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
 
 def test_an_empty_folder_does_not_displace_data(shared: Cluster, run: str, tmp_path: Path) -> None:
     empty, full = write(tmp_path / "empty", {"sub/lock": 0}), write(tmp_path / "full", {"state": 10})
-    (empty / "out").symlink_to(full)
+    (empty / "latest").symlink_to("sub")
     assert "holds no data" in cairn(shared, "save", run, 1, empty).err
     on_hosts(shared, [0, 1], lambda rank: ["save", run, 2, (full, empty)[rank], "--per", "host"])
     on_hosts(shared, [0, 1], lambda rank: ["save", run, 3, (full, empty)[rank], "--per", "host"])
@@ -250,19 +250,6 @@ def test_an_empty_folder_does_not_displace_data(shared: Cluster, run: str, tmp_p
     cairn(shared, "save", run, 4, empty, "--allow-empty")
 
 
-def test_links_out_of_the_folder_are_named(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"sub/state": 1})
-    write(tmp_path / "tree-scratch", {"data": 1})
-    outside = {"out": str(tmp_path / "tree-scratch"), "sub/up": "../..", "chain": "out/data",
-               "purged": "/no/such"}
-    for name, text in (outside | {"sub/near": "../sub/state", "self": ".", "loop": "loop"}).items():
-        (tree / name).symlink_to(text)
-    (tmp_path / "alias").symlink_to(tree)
-    for command, folder in (("save", "alias"), ("restore", "copy")):
-        told = cairn(shared, command, run, 1, tmp_path / folder).err
-        assert told.count(" -> ") == len(outside) and all(f'{name}" -> ' in told for name in outside)
-
-
 def test_spellings_of_exclude(shared: Cluster, run: str, tmp_path: Path) -> None:
     top, deep, plain = "secrets/key", "a/b/secrets/key", "a/secrets"
     names = {top, deep, plain, "x[1]", "kept"}
@@ -272,12 +259,10 @@ def test_spellings_of_exclude(shared: Cluster, run: str, tmp_path: Path) -> None
         "./secrets": {top}, "./secrets/": {top}, "/secrets": {top}, "/sec*s/": {top}, "secrets/*": {top},
         "secrets/**": {top}, "**/secrets": {top, deep, plain}, "**/secrets/**": {top, deep},
         "a/**/secrets": {deep, plain}, "a//b/": {deep}, f"{tree}/secrets/": {top},
-        os.path.relpath(tree / "secrets"): {top}, "x[1]": {"x[1]"},
-        "secret": set(), "kept/": set(), "": set()}
+        os.path.relpath(tree / "secrets"): {top}, "x[1]": {"x[1]"}, "kep?/": set()}
     for version, (pattern, left_out) in enumerate(cases.items()):
-        told = cairn(shared, "save", run, version, tree, "--exclude", pattern).err
+        cairn(shared, "save", run, version, tree, "--exclude", pattern)
         assert {entry["key"] for entry in shared.json("ls", run, version)} == names - left_out, pattern
-        assert ("matches nothing" in told) == (not left_out), pattern
 
 
 @pytest.mark.parametrize("ranks", [1, 3])

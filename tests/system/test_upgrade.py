@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -104,6 +105,22 @@ def test_one_bad_disk_and_a_dead_node(old: Open, disk: str) -> None:
     assert not notices(cluster)
     cluster.start_node(3)
     cluster.wait_healthy()
+    check_everything(cluster)
+
+
+@pytest.mark.parametrize("field, wrong", [("swept", "10 00 01 02 02 00 00 00 01 24"),
+                                          ("revision and pin", "10 00 00 03 02 00 00 00 00 24")],
+                         ids=["swept", "pin"])
+def test_a_damaged_member_does_not_beat_the_whole_ones(old: Open, field: str, wrong: str) -> None:
+    cluster = old("0.2.0-killed")
+    database = next(cluster.node_dir(3).glob("catalog/member-*/member/snap/db"))
+    sound = bytes.fromhex("10 00 01 02 02 00 00 00 00 24")
+    assert sound in database.read_bytes()
+    database.write_bytes(database.read_bytes().replace(sound, bytes.fromhex(wrong)))
+    packs = set(cluster.dir.glob("archive/data/*/*"))
+    start_nodes(cluster, 1, 2, 3, 4, 5)
+    time.sleep(8 if field == "swept" else 0)  # Until a search for strays would have ended.
+    assert packs <= set(cluster.dir.glob("archive/data/*/*"))
     check_everything(cluster)
 
 

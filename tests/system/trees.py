@@ -36,7 +36,8 @@ def awkward(root: Path) -> Path:
     with (root / "holes").open("wb") as file:
         file.truncate(6 * MiB)
     (root / "hollow/nested").mkdir(parents=True)
-    for name, text in {"link": "a/b", "dangling": "/no/such", "loop": "loop", "up": "..", "n": "\n"}.items():
+    links = {"link": "a/b", "dangling": "/no/such", "loop": "loop", "a/up": "..", "n": "\n"}
+    for name, text in links.items():
         (root / name).symlink_to(text)
     os.link(root / "large", root / "a/second name")
     os.link(root / "plain", root / "locked/in/plain")

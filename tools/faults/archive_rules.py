@@ -3,25 +3,35 @@
 from collections import defaultdict
 from typing import Any
 
-from .facts import SAVED, Facts, Findings, described
+from .facts import SAVED, Facts, Findings, described, keeps_its_step
 from .history import Call, Txn
 
 
-def without_gaps(calls: list[Call]) -> list[Call]:
-    """Until a purged log is mended, a reader of the archive alone may fail, list less, and add marks.
-    It must still deny nothing, and give the right bytes."""
-    purges = [call for call in calls if call.op == "fault" and call.args["kind"] == "purge-log"]
-    return [call for call in calls if not (
-        call.op.startswith("archive_") and call.error not in ("not_found", "hung", "crashed")
-        and any(purge.start < call.end and call.start < purge.end for purge in purges))]
+def purges_during(calls: list[Call], call: Call) -> list[Call]:
+    """A purge lasts from its first deletion until the log is mended."""
+    return [purge for purge in calls if purge.start < call.end and call.start < purge.end]
+
+
+def without_gap_errors(calls: list[Call]) -> list[Call]:
+    """Until a purged log is mended, a reader of the archive alone may fail, if it names the gap."""
+    purges = [call for call in calls if call.op == "purge"]
+    return [call for call in calls if not (call.op.startswith("archive_") and call.error == "corrupt"
+                                           and "has a gap" in call.message and purges_during(purges, call))]
+
+
+def may_be_in_gap(facts: Facts, purges: list[Call], txn: Txn, call: Call) -> bool:
+    """A listing may lack what can have been logged before the purge's age limit."""
+    return call.op == "archive_versions" and call.ok and any(
+        facts.earliest_commit(txn) < purge.args["before"] for purge in purges_during(purges, call))
 
 
 def archive_shows_the_persisted(facts: Facts) -> Findings:
-    persisted: dict[str, dict[int, Call]] = defaultdict(dict)
+    persisted: dict[str, dict[int, tuple[Txn, Call]]] = defaultdict(dict)
+    purges = list(facts.of("purge"))
     for call in sorted(facts.calls, key=lambda call: call.end):
         for txn, state in described(call, archive_too=True):
             if state == "persisted":
-                persisted[txn.run].setdefault(txn.version, call)
+                persisted[txn.run].setdefault(txn.version, (txn, call))
     for call in facts.of("archive_versions", "archive_open"):
         shown = {txn.version: state for txn, state in described(call, archive_too=True)}
         if set(shown.values()) - {"persisted"}:
@@ -29,9 +39,9 @@ def archive_shows_the_persisted(facts: Facts) -> Findings:
         if not call.ok and call.error != "not_found":
             continue
         told = call.op == "archive_versions" or "pruned" in call.message
-        for version, known in persisted[call.run].items():
+        for version, (txn, known) in persisted[call.run].items():
             if (call.args.get("version", version) == version and version not in shown
-                    and facts.before(known, call)
+                    and facts.before(known, call) and not may_be_in_gap(facts, purges, txn, call)
                     and not (told and facts.is_pruned(call.run, version, call))):
                 yield f"version {version} had been persisted, yet the archive lacks it", call
 
@@ -60,7 +70,7 @@ def prunes_take_what_they_should(facts: Facts) -> Findings:
         oldest = last[0] if len(last) == prune.args["keep_last"] else 0
         spared = {*(version for version in ids if version >= oldest), *picks[-1:]}
         for txn, call in kept.items():
-            if (txn.run == run and txn.version not in spared and txn.version % prune.args["keep_every"]
+            if (txn.run == run and txn.version not in spared and not keeps_its_step(prune, txn.version)
                     and (run, txn.version, "pinned") not in facts.marks):
                 yield f"nothing keeps version {txn.version}", call
 

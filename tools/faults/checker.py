@@ -111,6 +111,12 @@ def credentials_hold(facts: Facts) -> Findings:
             yield "its credential does not allow this", call
 
 
+def a_fresh_job_is_stopped(facts: Facts) -> Findings:
+    for call in facts.of("intrude"):
+        if call.ok or call.error == "refused" and "second history" not in call.message:
+            yield "this job had not read the run's restart point", call
+
+
 def advice_knows_what_fits(facts: Facts) -> Findings:
     for call in facts.of("advise"):
         if call.ok and call.result != (call.args["bytes"] == 1):
@@ -218,7 +224,7 @@ def absence_is_true(facts: Facts) -> Findings:
 
 
 def excused(facts: Facts, call: Call) -> bool:
-    if call.op.startswith("forbidden_"):
+    if call.op.startswith("forbidden_") or call.op == "intrude":
         return call.error == "refused"
     if call.op.startswith("archive_"):  # archive_shows_the_persisted judges these.
         return call.error == "not_found"
@@ -251,6 +257,7 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("P3", newest_never_goes_back),
     ("P3", visible_in_order),
     ("P3", restart_agrees_and_fences),
+    ("P3", a_fresh_job_is_stopped),
     ("P4", only_persisted_is_evicted),
     ("P4", advice_knows_what_fits),
     ("P5", every_call_ends),
@@ -266,7 +273,7 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
 
 def check(calls: list[Call], skew_s: float = 0, outages: bool = False) -> list[Violation]:
     """With `outages`, several nodes were down at once: calls may fail, but answers must be right."""
-    facts = Facts(archive_rules.without_gaps(calls), skew_s)
+    facts = Facts(archive_rules.without_gap_errors(calls), skew_s)
     outages = outages or any(facts.of("outage"))
     found = [Violation(promise, rule.__name__, text, call) for promise, rule in RULES
              if not (outages and rule is one_failure_costs_only_time) for text, call in rule(facts)]
@@ -283,6 +290,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
             "pruned": len(facts.pruned), "opened_alone": done["archive_open"],
             "folders": sum(txn.run.endswith("-folders") for txn in facts.acknowledged),
             "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
+            "intruders": sum(call.error == "refused" for call in facts.of("intrude")),
             "stores_compared": catalog_rules.stores_compared(facts),
             "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
 

@@ -7,6 +7,8 @@
 #include <iostream>
 #include <random>
 
+#include "base/result.hpp"
+
 namespace {
 
 using Json = nlohmann::json;
@@ -75,6 +77,13 @@ class Client {
       : store_(cairn::Store::connect(
             {.timeout = timeout, .memory_bytes = std::size_t{128} << 20, .archive = archive})) {}
 
+  /// The checker judges the commits that it did not ask about, so their failures are not this program's.
+  void wait_for_the_rest() {
+    open_.clear();
+    for (const auto& [id, commit] : commits_) replaced_.push_back(commit);
+    for (const cairn::Commit& commit : replaced_) (void)cairn::attempt([&] { return commit.wait(); });
+  }
+
   Json call(const Json& request) {
     const std::string op = request.at("op");
     const std::string name = request.at("run");
@@ -99,8 +108,11 @@ class Client {
 
     if (op == "begin") {
       open_.insert_or_assign(id, run.begin(version, participant(request), write_options(request)));
+    } else if (op == "intrude") {
+      run.begin_next({0, 1, "intruder", 0, true}, {.step = request.at("step").get<std::int64_t>()});
     } else if (op == "finish") {
-      commits_.insert_or_assign(id, open_.at(id).commit_async());
+      if (const auto old = commits_.extract(id)) replaced_.push_back(old.mapped());
+      commits_.emplace(id, open_.at(id).commit_async());
     } else if (op == "abort") {
       open_.at(id).abort();
     } else if (op == "mark") {
@@ -129,7 +141,7 @@ class Client {
   }
 
   static cairn::WriteOptions write_options(const Json& request) {
-    cairn::WriteOptions options;
+    cairn::WriteOptions options{.allow_empty = true};
     options.deadline = cairn::Millis(request.value("deadline_ms", options.deadline.count()));
     options.room_wait = cairn::Millis(request.value("room_wait_ms", options.room_wait.count()));
     if (request.contains("base")) options.base = request.at("base");
@@ -179,8 +191,16 @@ class Client {
   /// Returns the keys, of blocks and of rows.
   Json erase(const Id& id, const Json& request) {
     const cairn::Box box = box_of(request.at("box"));
-    open_.at(id).erase(request.at("key").get<std::string>());
-    open_.at(id).erase_box("grid", box);
+    // The base may lack either. If it has one after all, the checker finds that in the version.
+    const auto if_there = [](const auto& erase) {
+      try {
+        erase();
+      } catch (const cairn::NotFound&) {
+        return;
+      }
+    };
+    if_there([&] { open_.at(id).erase(request.at("key").get<std::string>()); });
+    if_there([&] { open_.at(id).erase_box("grid", box); });
     Json keys = Json::array({request.at("key")});
     for (std::int64_t row = 0; row < box_rows; ++row) keys.push_back(row_key(box.start[0] + row));
     return keys;
@@ -211,7 +231,7 @@ class Client {
     for (const auto& [key, block] : blocks) got[key] = describe(block);
     held_->arrays("", [&](const cairn::ArrayInfo& array) {
       std::string cells(array.bounds.count[0] * row_bytes, '?');
-      const auto gaps = held_->array(array.name).read(array.bounds, {cells.data(), array.type});
+      const auto gaps = held_->array(array.name).read_with_gaps(array.bounds, {cells.data(), array.type});
       describe_rows(array.bounds, cells, got);
       for (const cairn::Box& gap : gaps) {
         for (std::int64_t row = 0; row < gap.count[0]; ++row) got.erase(row_key(gap.start[0] + row));
@@ -234,6 +254,7 @@ class Client {
   std::map<std::string, cairn::Run> runs_;
   std::map<Id, cairn::Transaction> open_;
   std::map<Id, cairn::Commit> commits_;
+  std::vector<cairn::Commit> replaced_;
   std::optional<cairn::Version> held_;
 };
 
@@ -254,4 +275,5 @@ int main(int argc, char** argv) {
     }
     std::cout << reply.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush;
   }
+  client.wait_for_the_rest();
 }

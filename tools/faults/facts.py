@@ -40,6 +40,10 @@ def version_given(call: Call) -> int:
     return int(call.result["version"] if call.op == "restart" and call.result else call.result or 0)
 
 
+def keeps_its_step(prune: Call, version: int) -> bool:
+    return bool(10 * version % prune.args["keep_every"] == 0)
+
+
 class Facts:
     """One call is before another only if it ended more than `skew_s` before the other started."""
 
@@ -131,7 +135,7 @@ class Facts:
     def may_be_pruned(self, run: str, version: int, by: Call) -> bool:
         """Whether the rule allowed that before the call ended. Only the newest version is ever pinned."""
         prune, pin = self.first_prune.get(run), self.marks.get((run, version, "pinned"))
-        if not prune or self.before(by, prune) or version % prune.args["keep_every"] == 0 or pin and pin.ok:
+        if not prune or self.before(by, prune) or keeps_its_step(prune, version) or pin and pin.ok:
             return False
         ids = self.ids.get(run, [])
         in_time = (later for later in ids[bisect.bisect_right(ids, version):]

@@ -6,7 +6,7 @@ from .client import Client
 from .readers import Reader
 from .writers import KEYS, Writers
 
-KEEP = {"keep_last": 3, "keep_every": 5}
+KEEP = {"keep_last": 3, "keep_every": 50}  # A step is ten times its ID.
 
 
 class Heirs(Writers):

@@ -18,7 +18,8 @@ from .tiers import browse
 from .writers import Writers
 
 RUNS_EACH = 3
-LOOKS = (Reader.watch, Reader.watch, Reader.follow, Reader.analyse, Reader.analyse, Reader.move)
+LOOKS = (Reader.watch, Reader.watch, Reader.follow, Reader.analyse, Reader.analyse, Reader.move,
+         Reader.intrude)
 LINEAGE_LOOKS = (tend, Reader.follow, Reader.analyse, Reader.move)
 
 Worker = Callable[[threading.Event], None]

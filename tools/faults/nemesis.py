@@ -132,11 +132,13 @@ class Nemesis:
         version = int(self.cluster.run("newest", run).text)
         self.cluster.run("persist", run, version)
         limit = time.time() - seconds
+        purge = self.recorder.sent("purge", {"before": limit})
         for folder in ("log", "incarnations"):
             for file in (self.cluster.bucket / folder).rglob("*"):
                 if file.is_file() and file.stat().st_mtime < limit:
                     file.unlink()
         wait_for("the log's mend", lambda: self.cluster.run("verify", run, version, code=None).code == 0)
+        self.recorder.got(*purge, {})
 
     def inflict_in_rack(self, kind: str, node: int, seconds: float) -> None:
         rack = (node, node ^ 1)

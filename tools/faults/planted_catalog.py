@@ -11,6 +11,7 @@ from .planted import Edit, build, configured_copy, edited
 
 REPLICA, ELECTION = "catalog/replica.cpp", "catalog/election.cpp"
 LEADER, PROPOSER = "catalog/leader.cpp", "catalog/proposer.cpp"
+RECOVERY = "catalog/recovery.cpp"
 SEATED = "std::ranges::count_if(followers_, [&](auto& f) { return head_.seats.contains(f.first) && "
 # A coordinator also resigns when it sees a later stamp, which hides the loss of two other rules.
 UNSEEN_DEFEAT = (LEADER, "return reply.state.head.stamp > head_.stamp ||", "return false &&")
@@ -23,7 +24,36 @@ class Rule:
     caught_by: str = SEEDS  # Or the name of a test in tests/sim/catalog/races_test.cpp.
 
 
-RULES = {
+# CI removes each of these too, in tests/system/test_planted_recovery.py.
+RECOVERY_RULES = {
+    "a-candidate-makes-recoveries-void": Rule([(PROPOSER, "votes >= Votes::cold};", "false};")],
+                                              "MembersThatReturnUnheardMakeARecoveryVoid"),
+    "a-witness-has-promised-nobody-else": Rule(
+        [(RECOVERY, "before->second.state.promised == promised", "true")],
+        "MembersThatReturnInSightEndARecovery"),
+    "a-disturbed-recovery-must-lose-nothing": Rule([(RECOVERY, "|| would_elect(replies)", "|| true")],
+                                                   "MembersThatReturnInSightEndARecovery"),
+    "at-most-two-may-be-running-unheard": Rule(
+        [(RECOVERY, "silent.size() < quorum", "true"), (RECOVERY, " && unknown.size() < quorum", "")],
+        "ThreeNodesThatMayBeRunningStopARecovery"),
+    "a-promise-to-a-recovery-takes-the-archive": Rule(
+        [(ELECTION, "if (answer.granted) highest =", "if (false) highest =")], "ARecoveryThatHasWonIsFinal"),
+    "a-rejoin-asks-the-archive": Rule(
+        [(PROPOSER, "if (needs_archive(leader_->head(), votes))", "if (false)"),
+         (PROPOSER, "(archive_ || election_->unheard()", "(leader_ || archive_ || election_->unheard()")],
+        "ACoordinatorThatSleptThroughARecoveryDoesNotRejoin"),
+    "a-recovery-confirms-its-promises": Rule([(RECOVERY, "promises_.erase(node);", "{}")],
+                                             "APromiseThatWasLostDoesNotCount"),
+    "a-recovery-adopts-the-latest-records": Rule(
+        [(RECOVERY, "*std::ranges::max_element(", "*std::ranges::min_element(")],
+        "AFirstStateThatNeverServedDoesNotOutrankWholeMembers"),
+    "a-first-state-ranks-as-its-origin": Rule([(RECOVERY, "head.is_first() ? head.adopted : ", "")],
+                                              "AFirstStateThatNeverServedDoesNotOutrankWholeMembers"),
+    "a-recovery-sends-heartbeats": Rule([(RECOVERY, "if (!holds_nodes()) return;", "return;")],
+                                        "NodesDoNotStandWhileTheyHearTheirRecovery"),
+}
+
+RULES = RECOVERY_RULES | {
     # Poll and promise.
     "talk-only-to-polled-lives": Rule([(REPLICA, "request.life == life_", "true")]),
     "ballot-above-every-promise": Rule([
@@ -54,7 +84,8 @@ RULES = {
         [(PROPOSER, "archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt", "true")],
         "NodesThatMissedARecoveryAndOneOldDiskElectNobody"),
     "wait-for-the-archive": Rule(
-        [(PROPOSER, ": !in_doubt", ": true"), (PROPOSER, "(leader_ || archive_ ||", "(true ||")],
+        [(PROPOSER, ": !in_doubt", ": true"),
+         (PROPOSER, "(archive_ || election_->unheard()", "(true || election_->unheard()")],
         "NodesThatMissedARecoveryAndOneOldDiskElectNobody"),
     "write-once-before-serving": Rule([(PROPOSER, " || !leader_->acknowledged().exists()", "")]),
     "a-claim-raises-the-term": Rule([(LEADER, "++head_.term;", "head_.term |= 1;")]),
@@ -114,10 +145,12 @@ RULES = {
         [(REPLICA, "incarnation() >= found.first", "incarnation() > found.first")],
         "ARepeatedFirstStateDoesNotOverwriteAWrite"),
     "first-state-makes-no-node-steady": Rule(
-        [(REPLICA, "steady_ = proven_ = false;", "steady_ = proven_ = true;")],
+        [(REPLICA, "proven_ = !head.is_first();", "proven_ = true;")],
         "AFirstStateMakesNoNodeSteady"),
-    "first-state-ends-steadiness": Rule([(REPLICA, "steady_ = proven_ = false;", "")]),
-    "found-only-on-an-unused-archive": Rule([(PROPOSER, "archive_->unused && ", "")],
+    "first-state-ends-steadiness": Rule(
+        [(REPLICA, "steady_ = proven_ = !head.is_first();",
+          "if (!head.is_first()) steady_ = proven_ = true;")]),
+    "found-only-on-an-unused-archive": Rule([(PROPOSER, "archive_->unused &&", "")],
                                             "AClusterWithNoDisksLeftIsNotFoundedAgain"),
     # Progress.
     "three-steady-suffice": Rule([(ELECTION, "among(set, steady) >= quorum", "among(set, steady) > 5")]),

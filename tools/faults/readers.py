@@ -62,6 +62,11 @@ class Reader:
     def watch(self, client: Client, run: str) -> None:
         client.call("newest", run=run)
 
+    def intrude(self, client: Client, run: str) -> None:
+        """Starts afresh on a run that has a checkpoint, and would take it over."""
+        if client.call("newest", run=run).result:
+            client.call("intrude", run=run, step=self.random.choice([1, 1 << 40]))
+
     def follow(self, client: Client, run: str) -> None:
         call = client.call("next", run=run, version=self.followed[run], limit_ms=200)
         if call.result:

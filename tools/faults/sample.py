@@ -30,7 +30,7 @@ def sample_addresses() -> Iterator[None]:
 def codecs_in(archive: Path) -> set[int]:
     """Of the frames that writers made."""
     codecs = set()
-    for pack in archive.glob("data/*/[0-9]*"):
+    for pack in archive.glob("data/**/[0-9]*-*"):
         data, at = pack.read_bytes(), 0
         while at < len(data):
             codecs.add(data[at + 13])

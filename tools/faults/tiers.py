@@ -21,17 +21,22 @@ def browse(reader: Reader, client: Client, run: str) -> None:
     time.sleep(0.5)
 
 
+def packs_in(bucket: Path) -> list[tuple[Path, Path]]:
+    """Each with its version's folder."""
+    return [(version, pack) for version in bucket.glob("data/*") for pack in version.rglob("[!.]*-*")]
+
+
 def census(bucket: Path) -> dict[str, Any]:
     """How many versions have an index in the folder, and the ranks whose packs the others have left."""
     writers: dict[str, set[str]] = defaultdict(set)
-    for pack in bucket.glob("data/*/*"):
-        writers[pack.parent.name].add(pack.name.partition("-")[0])
+    for version, pack in packs_in(bucket):
+        writers[version.name].add(pack.name.partition("-")[0])
     return {"indexes": sum("index" in ranks for ranks in writers.values()),
             "remains": sorted(sorted(map(int, ranks)) for ranks in writers.values() if "index" not in ranks)}
 
 
 def record_census(bucket: Path, recorder: Recorder) -> None:
     """The reply also says when each pack without an index was written, to trace one that should be gone."""
-    written = {f"{pack.parent.name}/{pack.name}": pack.stat().st_mtime for pack in bucket.glob("data/*/*")
-               if not any(pack.parent.glob("index-*"))}
+    written = {f"{version.name}/{pack.name}": pack.stat().st_mtime for version, pack in packs_in(bucket)
+               if not any(version.glob("index-*"))}
     recorder.got(*recorder.sent("census", {}), {"result": census(bucket), "written": written})

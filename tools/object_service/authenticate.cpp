@@ -9,8 +9,6 @@
 namespace cairn::object_service {
 namespace {
 
-constexpr auto largest_skew = 15min;
-
 /// The parts of "NAME=part/part/part," in an Authorization header.
 std::vector<std::string> field_of(const std::string& header, const std::string& name, char separator) {
   std::vector<std::string> parts;
@@ -39,7 +37,8 @@ archive::RequestHead signed_part(const Request& request, const std::vector<std::
 
 }  // namespace
 
-void authenticate(const Request& request, const archive::Credentials& credentials) {
+void authenticate(const Request& request, const archive::Credentials& credentials,
+                  std::chrono::seconds largest_skew) {
   std::string given = request.header("authorization");
   const auto scope = field_of(given, "Credential", '/');  // The key, day, region, service and a constant.
   if (!given.starts_with(archive::signing_algorithm) || scope.size() != 5) {
@@ -60,7 +59,7 @@ void authenticate(const Request& request, const archive::Credentials& credential
   const std::string time = request.header(archive::date_header);
   const auto now = std::chrono::system_clock::now();
   if (time < archive::timestamp(now - largest_skew) || time > archive::timestamp(now + largest_skew)) {
-    throw S3Error(403, "RequestTimeTooSkewed", "The request's time is over 15 minutes from the server's.");
+    throw S3Error(403, "RequestTimeTooSkewed", "The request's time is too far from the server's.");
   }
 }
 

@@ -39,6 +39,7 @@ void Conditions::change(const archive::Query& settings) {
   std::uint64_t stream = stream_rate;
   std::uint64_t reads = prefix_reads.per_second;
   std::uint64_t writes = prefix_writes.per_second;
+  std::uint32_t skew = skew_limit_s;
   for (const auto& [name, text] : settings) {
     if (const auto* fault = std::ranges::find(fault_names, name); fault != fault_names.end()) {
       chances[fault - fault_names.begin()] = parse_chance(name, text);
@@ -51,18 +52,22 @@ void Conditions::change(const archive::Query& settings) {
       stream = parse_rate(text);
     } else if (name == "prefix_reads" || name == "prefix_writes") {
       (name == "prefix_reads" ? reads : writes) = parse_unsigned(text, name);
+    } else if (name == "skew_limit_s") {
+      skew = std::min<std::uint64_t>(parse_unsigned(text, name), UINT32_MAX);
     } else if (name == "latency_ms") {
       latency = parse_unsigned(text, name);
     } else {
       fail(Errc::invalid,
-           "\"{}\" is not one of clear, rate, latency_ms, stream_rate, prefix_reads, prefix_writes, {}", name,
-           fmt::join(fault_names, ", "));
+           "\"{}\" is not one of clear, rate, latency_ms, stream_rate, prefix_reads, prefix_writes, "
+           "skew_limit_s, {}",
+           name, fmt::join(fault_names, ", "));
     }
   }
   for (const auto& [index, chance] : chances) chances_[index] = chance;
   link.set_rate(rate);
   latency_ms = latency;
   stream_rate = stream;
+  skew_limit_s = skew;
   prefix_reads.per_second = reads;
   prefix_writes.per_second = writes;
 }
@@ -79,6 +84,7 @@ std::string Conditions::json() const {
                                 {"connections", counters.connections.load()},
                                 {"denied", counters.denied.load()},
                                 {"throttled", counters.throttled.load()},
+                                {"continues", counters.continues.load()},
                                 {"rate", link.rate()},
                                 {"stream_rate", stream_rate.load()},
                                 {"prefix_reads", prefix_reads.per_second.load()},

@@ -30,18 +30,19 @@ enum class Fault : std::uint8_t {
   unmarked_range,
   cold_storage,
   reject_chunks,
+  reject_batches,
 };
 constexpr std::array fault_names = {
     "outage",           "error",           "error_in_200",    "proxy_404",       "lost_reply",
     "lost_write",       "damage_upload",   "short_body",      "omit_listing",    "ignore_range",
     "ignore_condition", "ignore_checksum", "reject_checksum", "demand_checksum", "other_region",
-    "range_as_200",     "unmarked_range",  "cold_storage",    "reject_chunks"};
+    "range_as_200",     "unmarked_range",  "cold_storage",    "reject_chunks",   "reject_batches"};
 
 struct Counters {
   using Counter = std::atomic<std::uint64_t>;
   Counter bytes_read, bytes_written;  ///< Of objects, whether or not the transfer was completed.
   Counter requests, gets, puts, heads, lists, deletes;
-  Counter connections, denied, throttled;
+  Counter connections, denied, throttled, continues;
 };
 
 class Conditions {
@@ -57,7 +58,8 @@ class Conditions {
 
   Link link;
   std::atomic<std::uint64_t> latency_ms = 0;
-  std::atomic<std::uint64_t> stream_rate = 0;  ///< For each transfer, in bytes a second; 0 for no cap.
+  std::atomic<std::uint64_t> stream_rate = 0;         ///< For each transfer, in bytes a second; 0 for no cap.
+  std::atomic<std::uint32_t> skew_limit_s = 15 * 60;  ///< The greatest age of a signature.
   PrefixLimit prefix_reads, prefix_writes;
   Counters counters;
 

@@ -1,9 +1,6 @@
 #include "connection.hpp"
 
 #include <fmt/core.h>
-#include <poll.h>
-#include <sys/sendfile.h>
-#include <sys/socket.h>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string.hpp>
 #include <boost/beast/http/empty_body.hpp>
@@ -18,7 +15,6 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr Millis silence_limit = 120s;
 constexpr Millis linger_limit = 2s;
 constexpr std::size_t head_bytes = 16 * KiB;
 constexpr std::uint64_t object_bytes = 5 * GiB;
@@ -59,8 +55,6 @@ std::string value_in(const std::map<std::string, std::string>& values, const std
   return found == values.end() ? "" : found->second;
 }
 
-bool would_block(ssize_t result) { return result < 0 && (errno == EAGAIN || errno == EINTR); }
-
 }  // namespace
 
 std::string Request::header(const std::string& name) const { return value_in(headers, name); }
@@ -76,7 +70,7 @@ Request Connection::read_request(Millis limit) {
     if (!read_ahead_.empty()) read_ahead_.erase(0, parser.put(boost::asio::buffer(read_ahead_), error));
     if (error == http::error::need_more) {
       std::array<std::byte, 4 * KiB> bytes{};
-      read_ahead_ += text_of({bytes.data(), receive(bytes, deadline)});
+      read_ahead_ += text_of({bytes.data(), socket_.receive(bytes, deadline)});
     } else if (error) {
       throw S3Error(400, "BadRequest", error.message());
     }
@@ -101,7 +95,8 @@ void Connection::read_body(ByteSpan into) {
   unread_bytes_ -= into.size();
   const std::size_t early = read_ahead_.copy(reinterpret_cast<char*>(into.data()), into.size());
   read_ahead_.erase(0, early);
-  for (into = into.subspan(early); !into.empty();) into = into.subspan(receive(into, after(silence_limit)));
+  for (into = into.subspan(early); !into.empty();)
+    into = into.subspan(socket_.receive(into, after(Socket::silence_limit)));
 }
 
 void Connection::send(const Reply& reply) {
@@ -119,47 +114,14 @@ void Connection::send_head(const Reply& reply, std::uint64_t body_bytes) {
 }
 
 void Connection::send_body(const archive::ObjectFile& object, std::uint64_t offset, std::size_t size) {
-  for (auto position = static_cast<off_t>(offset); size > 0;) {
-    const ssize_t sent = ::sendfile(socket_.get(), object.file.get(), &position, size);
-    if (would_block(sent)) {
-      wait_for(POLLOUT, after(silence_limit));
-      continue;
-    }
-    if (sent <= 0) throw HangUp();
-    size -= sent;
-  }
+  socket_.send(object, offset, size);
 }
 
 void Connection::linger() {
-  ::shutdown(socket_.get(), SHUT_WR);
+  socket_.end_sending();
   std::array<std::byte, 16 * KiB> discarded{};
-  for (const Instant deadline = after(linger_limit); Clock::now() < deadline;) receive(discarded, deadline);
-}
-
-std::size_t Connection::receive(ByteSpan into, Instant deadline) {
-  for (;;) {
-    const ssize_t received = ::recv(socket_.get(), into.data(), into.size(), 0);
-    if (received > 0) return received;
-    if (!would_block(received)) throw HangUp();
-    wait_for(POLLIN, deadline);
-  }
-}
-
-void Connection::write(std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t sent = ::send(socket_.get(), bytes.data(), bytes.size(), 0);
-    if (would_block(sent)) {
-      wait_for(POLLOUT, after(silence_limit));
-      continue;
-    }
-    if (sent <= 0) throw HangUp();
-    bytes.remove_prefix(sent);
-  }
-}
-
-void Connection::wait_for(short event, Instant deadline) {
-  pollfd watched{socket_.get(), event, 0};
-  if (::poll(&watched, 1, static_cast<int>(until(deadline).count())) == 0) throw HangUp();
+  for (const Instant deadline = after(linger_limit); Clock::now() < deadline;)
+    socket_.receive(discarded, deadline);
 }
 
 }  // namespace cairn::object_service

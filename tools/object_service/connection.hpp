@@ -4,16 +4,12 @@
 #include <optional>
 #include <stdexcept>
 
-#include "archive/file_tree.hpp"
 #include "archive/sigv4.hpp"
-#include "base/clock.hpp"
+#include "socket.hpp"
 
 namespace cairn::object_service {
 
 using archive::Headers;
-
-/// Ends the connection with no further word: the client has gone, or a fault pretends that we have.
-struct HangUp : std::exception {};
 
 /// Is answered as an S3 error.
 struct S3Error : std::runtime_error {
@@ -40,7 +36,7 @@ struct Reply {
 /// Every method throws HangUp if the client goes away or is silent for too long.
 class Connection {
  public:
-  explicit Connection(Descriptor socket) : socket_(std::move(socket)) {}
+  explicit Connection(Socket socket) : socket_(std::move(socket)) {}
 
   /// Reads a request's head, which must be complete within `limit`. Throws S3Error if it is malformed.
   Request read_request(Millis limit);
@@ -58,11 +54,9 @@ class Connection {
   void linger();
 
  private:
-  std::size_t receive(ByteSpan into, Instant deadline);
-  void write(std::string_view bytes);
-  void wait_for(short event, Instant deadline);
+  void write(std::string_view text) { socket_.send(bytes_of(text)); }
 
-  Descriptor socket_;
+  Socket socket_;
   std::string read_ahead_;
   std::uint64_t unread_bytes_ = 0;
   bool awaits_continue_ = false;

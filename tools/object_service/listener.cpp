@@ -67,7 +67,7 @@ void tune(const Descriptor& socket, std::uint64_t rate) {
 
 }  // namespace
 
-void serve_for_ever(Service& service, const std::string& address) {
+void serve_for_ever(Service& service, const std::string& address, const TlsContext& tls) {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -80,7 +80,7 @@ void serve_for_ever(Service& service, const std::string& address) {
   Budget unproven_places(most_connections / 2);
   const auto serve = [&](Descriptor socket, const Budget::Share& /*place*/, Budget::Share unproven) {
     const auto seat = seats.enter([number = socket.get()] { ::shutdown(number, SHUT_RDWR); });
-    Connection connection(std::move(socket));
+    Connection connection(Socket(std::move(socket), tls));
     service.serve(connection, [&] {
       seats.prove(seat, Owner::none);
       unproven.reset();

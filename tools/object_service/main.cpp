@@ -51,6 +51,7 @@ int run(int argc, char** argv) {
   std::string address;
   std::string rate = "0";
   std::string latency_ms = "0";
+  std::string certificate;
   std::string endpoint;
   std::vector<std::string> settings;
 
@@ -60,6 +61,8 @@ int run(int argc, char** argv) {
   app.add_option("--rate", rate, "For all clients and both directions; 0 is no cap")
       ->type_name("BYTES_PER_S");
   app.add_option("--latency-ms", latency_ms, "Added to each request")->type_name("N");
+  app.add_option("--certificate", certificate, "Serve HTTPS with this certificate and private key")
+      ->type_name("FILE");
   CLI::App* stats = app.add_subcommand("stats", "Print a running service's counters as JSON");
   CLI::App* fault = app.add_subcommand("fault", "Change a running service's faults, rate or latency");
   for (CLI::App* command : {stats, fault})
@@ -67,7 +70,7 @@ int run(int argc, char** argv) {
   fault
       ->add_option("settings", settings,
                    fmt::format("clear=1, rate=N, latency_ms=N, stream_rate=N, prefix_reads=N, "
-                               "prefix_writes=N, or a chance from 0 to 1 for {}",
+                               "prefix_writes=N, skew_limit_s=N, or a chance from 0 to 1 for {}",
                                fmt::join(fault_names, ", ")))
       ->type_name("NAME=VALUE")
       ->required();
@@ -89,7 +92,7 @@ int run(int argc, char** argv) {
     std::signal(SIGPIPE, SIG_IGN);
     Service service(folder, credentials_from_environment());
     service.conditions.change({{"rate", rate}, {"latency_ms", latency_ms}});
-    serve_for_ever(service, address);
+    serve_for_ever(service, address, certificate.empty() ? nullptr : load_certificate(certificate));
   }
   return 0;
 }

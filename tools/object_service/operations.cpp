@@ -137,7 +137,7 @@ class Body {
 };
 
 /// Receives the body and checks it. Returns its CRC32C header if that was checked, else nothing.
-std::string receive_object(const Call& call, FileTree::Upload& upload) {
+std::string receive_body(const Call& call, const std::function<void(ByteView)>& take) {
   const std::string hash = call.request.header(archive::payload_hash_header);
   const bool chunked = hash == archive::unsigned_chunks && !call.conditions.strikes(Fault::reject_chunks);
   if (hash.starts_with("STREAMING-") && !chunked)
@@ -157,7 +157,7 @@ std::string receive_object(const Call& call, FileTree::Upload& upload) {
     if (damage && done == 0) piece[0] ^= std::byte{1};
     if (hashed) sha256.add(piece);
     crc = crc32c(piece, crc);
-    upload.write(piece);
+    take(piece);
   });
 
   if (hashed && sha256.hex() != hash)
@@ -222,7 +222,7 @@ void put_object(const Call& call) {
       call.conditions.strikes(Fault::demand_checksum))
     throw S3Error(400, "InvalidRequest", "A bucket with Object Lock needs a checksum.");
   FileTree::Upload upload(call.bucket);
-  const std::string checksum = receive_object(call, upload);
+  const std::string checksum = receive_body(call, [&](ByteView piece) { upload.write(piece); });
   Reply reply{.headers = {{"etag", "\"gone\""}}};
   if (!call.conditions.strikes(Fault::lost_write)) {
     if (call.request.header("if-none-match") != "*" || call.conditions.strikes(Fault::ignore_condition)) {
@@ -271,8 +271,44 @@ void get_object(const Call& call) {
 
 void delete_object(const Call& call) {
   ++call.conditions.counters.deletes;
-  call.bucket.remove(call.key);
+  call.bucket.remove({call.key});
   call.answer({.status = 204});
+}
+
+void delete_objects(const Call& call) {
+  if (call.conditions.strikes(Fault::reject_batches))
+    throw S3Error(501, "NotImplemented", "Delete the objects one by one.");
+  ++call.conditions.counters.deletes;
+  if (call.request.body_bytes > 2 * MiB) throw S3Error(400, "MalformedXML", "The list is too long.");
+  if (!call.request.headers.contains(archive::checksum_header) &&
+      !call.request.headers.contains("content-md5"))
+    throw S3Error(400, "InvalidRequest", "The list needs a checksum.");
+  std::string text;
+  receive_body(call, [&](ByteView piece) { text += text_of(piece); });
+  pugi::xml_document list;
+  list.load_buffer(text.data(), text.size());
+  const auto objects = list.child("Delete").children("Object");
+  if (objects.empty() || std::cmp_greater(std::distance(objects.begin(), objects.end()), keys_in_page))
+    throw S3Error(400, "MalformedXML", "List from 1 to 1,000 objects.");
+
+  pugi::xml_document document;
+  pugi::xml_node result = document.append_child("DeleteResult");
+  std::vector<std::string> keys;
+  for (const pugi::xml_node object : objects) {
+    const std::string key = object.child_value("Key");
+    if (!FileTree::can_hold(key)) throw S3Error(400, "InvalidArgument", "No file can have that key.");
+    const bool admitted = call.conditions.prefix_writes.admits(call.request.path + "/" + key);
+    const pugi::xml_node outcome = result.append_child(admitted ? "Deleted" : "Error");
+    add_text(outcome, "Key", key);
+    if (admitted) {
+      keys.push_back(key);
+    } else {
+      ++call.conditions.counters.throttled;
+      add_text(outcome, "Code", "SlowDown");
+    }
+  }
+  call.bucket.remove(keys);
+  call.answer(xml_reply(200, document));
 }
 
 void list_objects(const Call& call) {

@@ -21,6 +21,7 @@ void put_object(const Call& call);
 /// GET and HEAD.
 void get_object(const Call& call);
 void delete_object(const Call& call);
+void delete_objects(const Call& call);
 void list_objects(const Call& call);
 
 Reply error_reply(const S3Error& error);

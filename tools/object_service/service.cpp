@@ -19,6 +19,8 @@ constexpr Millis idle_limit = 300s;
 void dispatch(const Call& call) {
   const std::string& method = call.request.method;
   if (call.key.empty() && method == "GET") return list_objects(call);
+  if (call.key.empty() && method == "POST" && call.request.query.contains("delete"))
+    return delete_objects(call);
   // A query or a source would make it another operation, such as a part of an upload or a copy.
   const bool plain = call.request.query.size() == call.request.query.count("x-id") &&
                      !call.request.headers.contains("x-amz-copy-source");
@@ -57,7 +59,7 @@ void Service::serve(Connection& connection, const std::function<void()>& proved)
     for (bool trusted = false;;) {
       try {
         const Request request = connection.read_request(trusted ? idle_limit : first_request_limit);
-        authenticate(request, credentials_);
+        authenticate(request, credentials_, std::chrono::seconds(conditions.skew_limit_s));
         if (!std::exchange(trusted, true)) proved();
         handle(connection, request);
       } catch (const S3Error& error) {
@@ -80,6 +82,7 @@ void Service::handle(Connection& connection, const Request& request) {
   if (name == control_bucket) return control(connection, request, key);
 
   ++conditions.counters.requests;
+  if (request.headers.contains("expect")) ++conditions.counters.continues;
   std::this_thread::sleep_for(Millis(conditions.latency_ms));
   if (intercept(connection, request)) return;
   const auto bucket = archive::is_plain_path(name) ? FileTree::open(folder_ / name) : std::nullopt;

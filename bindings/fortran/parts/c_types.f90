@@ -83,6 +83,7 @@ module cairn_c_types
     integer(c_int64_t) :: deadline_ms = 0, room_wait_ms = 0, refuse_when_full = 0
     integer(c_size_t) :: agreed_count = 0
     type(c_ptr) :: agreed = c_null_ptr
+    integer(c_int64_t) :: history = 0, allow_empty = 0
   end type
 
   type, bind(c) :: c_write_stats

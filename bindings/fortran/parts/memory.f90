@@ -10,6 +10,7 @@ module cairn_memory
 
   integer, parameter, public :: most_ranks = 15
   integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4
+  integer, parameter :: other_numbers = -1  ! CAIRN_OTHER
 
   !> An element that is none of Cairn's types counts as several, along an added first dimension: a complex
   !> number as two reals, anything else as bytes.
@@ -37,13 +38,13 @@ contains
     else if ((family == of_reals .or. family == of_complex) .and. (part == 4 .or. part == 8)) then
       place%type = merge(cairn_f32, cairn_f64, part == 4)
     else
-      place%type = cairn_bytes
+      place%type = merge(cairn_bytes, other_numbers, family == of_bytes)
       part = 1
     end if
     place%data = c_null_ptr
     place%misplaced = .false.
     place%element_bytes = bytes
-    place%added = merge(1, 0, family == of_complex .or. place%type == cairn_bytes)
+    place%added = merge(1, 0, family == of_complex .or. place%type <= cairn_bytes)
     place%dimensions = place%added
     place%shape(1) = bytes / part
     place%strides(1) = part

@@ -101,7 +101,6 @@ contains
     do i = 1, regions%count
       requests(i) = regions%items(i)%request
       requests(i)%into%strides = c_loc(regions%items(i)%strides)
-      if (requests(i)%into%type == signed(array%info%type)) requests(i)%into%type = array%info%type
     end do
     regions%count = 0
     code = c_read_many(array%handle, requests, size(requests, kind=c_size_t), &

@@ -35,7 +35,7 @@ contains
 
   !> Begins the job's next version, under an ID that the store gives to all its ranks.
   subroutine cairn_begin_next(run, transaction, me, step, time, base, attributes, agreed, deadline_ms, &
-    room_wait_ms, refuse_when_full, stat, errmsg)
+    room_wait_ms, refuse_when_full, stat, errmsg, history, allow_empty)
     type(cairn_run), intent(in) :: run
     type(cairn_transaction), intent(inout) :: transaction
     type(cairn_participant), intent(in), optional :: me
@@ -45,10 +45,13 @@ contains
     logical, intent(in), optional :: refuse_when_full
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
+    integer, intent(in), optional :: history  !< How a step follows the run's restart point.
+    logical, intent(in), optional :: allow_empty
 
     call cairn_begin(run, transaction=transaction, me=me, step=step, time=time, base=base, &
       attributes=attributes, deadline_ms=deadline_ms, room_wait_ms=room_wait_ms, &
-      refuse_when_full=refuse_when_full, stat=stat, errmsg=errmsg, agreed=agreed)
+      refuse_when_full=refuse_when_full, stat=stat, errmsg=errmsg, agreed=agreed, history=history, &
+      allow_empty=allow_empty)
   end subroutine
 
   subroutine cairn_transaction_id(transaction, id, stat, errmsg)
@@ -62,7 +65,7 @@ contains
 
   !> Without an ID, this is cairn_begin_next.
   subroutine cairn_begin(run, id, transaction, me, step, time, base, attributes, deadline_ms, room_wait_ms, &
-    refuse_when_full, stat, errmsg, agreed)
+    refuse_when_full, stat, errmsg, agreed, history, allow_empty)
     type(cairn_run), intent(in) :: run
     class(*), intent(in), optional :: id
     type(cairn_transaction), intent(inout) :: transaction
@@ -76,6 +79,8 @@ contains
     !> Two ranks that give one name different values abort the version. It is last, so that a call which
     !> gives `stat` by position keeps its meaning.
     type(cairn_attribute), intent(in), optional :: agreed(:)
+    integer, intent(in), optional :: history
+    logical, intent(in), optional :: allow_empty  !< A version with no bytes may follow one that has some.
     character(:), allocatable, target :: job
     type(attribute_holder), target :: held_attributes, held_agreed
     integer(int64), target :: version, step_number, base_id
@@ -101,6 +106,8 @@ contains
     options%deadline_ms = natural_from(deadline_ms, 'deadline_ms', code)
     options%room_wait_ms = natural_from(room_wait_ms, 'room_wait_ms', code)
     if (present(refuse_when_full)) options%refuse_when_full = merge(1, 0, refuse_when_full)
+    if (present(history)) options%history = history
+    if (present(allow_empty)) options%allow_empty = merge(1, 0, allow_empty)
     if (code == cairn_ok .and. present(id)) then
       code = c_begin(run%handle, version, participant, options, transaction%handle)
     else if (code == cairn_ok) then

@@ -14,11 +14,12 @@ from typing import NoReturn
 if sys.hexversion < 0x030B0000:
     sys.exit("Cairn needs Python 3.11 or later.")
 
-from cairn_wheel import DIST_INFO, NAME, ROOT, isolate, metadata, write_wheel  # noqa: E402
+from cairn_wheel import DIST_INFO, NAME, ROOT, metadata, write_wheel  # noqa: E402
 
-PROGRAMS = ("clang-19", "clang++-19", "cmake", "ninja", "pkg-config", "patchelf", "strip")
-# The first paragraph of that list is what the client needs.
-PACKAGES = (ROOT / "scripts/packages.txt").read_text().split("\n\n")[0].split()
+PROGRAMS = ("clang-19", "clang++-19", "cmake", "ninja", "pkg-config", "strip")
+# The first paragraph of that list is what the client needs. NAME:MACHINE is for one kind of processor.
+LISTED = (ROOT / "scripts/packages.txt").read_text().split("\n\n")[0].replace(f":{os.uname().machine}", "")
+PACKAGES = [name for name in LISTED.split() if ":" not in name]
 
 
 def give_up(cause: str) -> NoReturn:
@@ -51,8 +52,7 @@ def build_wheel(wheel_directory: str, config_settings: object = None,
                 metadata_directory: str | None = None) -> str:
     with tempfile.TemporaryDirectory() as build:
         platform = sysconfig.get_platform().replace("-", "_")
-        module, libraries, _ = isolate(compile_module(Path(build)), Path(build))
-        return write_wheel(Path(wheel_directory), platform, module, libraries).name
+        return write_wheel(Path(wheel_directory), platform, compile_module(Path(build)), {}).name
 
 
 def build_sdist(sdist_directory: str, config_settings: object = None) -> str:

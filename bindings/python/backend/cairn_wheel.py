@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import sysconfig
+import tempfile
 import tomllib
 import zipfile
 from pathlib import Path
@@ -26,15 +27,9 @@ def metadata() -> bytes:
     return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/python.md").read_bytes()
 
 
-def isolate(built: Path, stage: Path) -> tuple[Path, dict[str, Path], list[Path]]:
-    """Returns the module to pack, its private libraries by their names in the wheel, and their originals."""
-    module, folder = stage / "cairn/_native.so", stage / "cairn.libs"
-    module.parent.mkdir()
-    subprocess.run(["strip", "-o", module, built], check=True)
-    originals = subprocess.check_output([sys.executable, ROOT / "packaging/isolate.py", module, folder],
-                                        text=True).splitlines()
-    copies = {f"{folder.name}/{copy.name}": copy for copy in sorted(folder.iterdir())}
-    return module, copies, [*map(Path, originals)]
+def private_libraries(module: Path) -> list[Path]:
+    """The copies that the build has made for the module."""
+    return sorted(module.with_suffix(".libs").iterdir())
 
 
 def record_line(name: str, content: bytes) -> str:
@@ -48,8 +43,12 @@ def write_wheel(folder: Path, platform: str, module: Path, extras: dict[str, Pat
     tag = f"{python}-{python}{sys.abiflags}-{platform}"
     sources = {f"cairn/{file.name}": file for file in sorted(PACKAGE.iterdir())
                if file.suffix in (".py", ".pyi", ".typed")}
-    sources[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = module
+    sources |= {f"cairn/{file.relative_to(module.parent)}": file for file in private_libraries(module)}
     files = {name: file.read_bytes() for name, file in (sources | extras).items()}
+    with tempfile.TemporaryDirectory() as stage:
+        stripped = Path(stage, module.name)
+        subprocess.run(["strip", "-o", stripped, module], check=True)
+        files[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = stripped.read_bytes()
     files[f"{DIST_INFO}/METADATA"] = metadata()
     files[f"{DIST_INFO}/WHEEL"] = (
         f"Wheel-Version: 1.0\nGenerator: cairn\nRoot-Is-Purelib: false\nTag: {tag}\n".encode())

@@ -57,14 +57,19 @@ class Array:
     def cell(self, at: Iterable[int]) -> int | float | None:
         """None if no box covers the cell."""
         value = np.empty((1,) * self.ndim, self.dtype)
-        uncovered, = self._native.read_into(((at, value),))
+        uncovered, = self._native.read_into(((at, value),), True)
         return None if uncovered else value.item()
 
-    def read(self, region: Box | None = None, out: Values | None = None) -> Region:
-        """A region, by default the bounds. `out` must have its type and shape, and may have any strides."""
-        return self.read_many([self.bounds if region is None else region], [out])[0]
+    def read(self, region: Box | None = None, out: Values | None = None, *,
+             allow_gaps: bool = False) -> Region:
+        """A region, by default the bounds. `out` must have its type and shape, and may have any strides.
 
-    def read_many(self, regions: Iterable[Box], out: Iterable[Values | None] | None = None) -> list[Region]:
+        With an `out`, a cell that no box covers raises NotFound, unless `allow_gaps` is set.
+        """
+        return self.read_many([self.bounds if region is None else region], [out], allow_gaps=allow_gaps)[0]
+
+    def read_many(self, regions: Iterable[Box], out: Iterable[Values | None] | None = None, *,
+                  allow_gaps: bool = False) -> list[Region]:
         """Does all reads at once, fetching each frame one time."""
         regions = list(regions)
         outs: Sequence[Values | None] = [None] * len(regions) if out is None else list(out)
@@ -74,7 +79,8 @@ class Array:
             raise Invalid(f"there are {len(regions)} regions, but out has {len(outs)} arrays")
         targets = [np.empty(region.count, self.dtype, self.order) if given is None
                    else check_out(given, region.count, self.dtype) for region, given in zip(regions, outs)]
-        gaps = self._native.read_into(zip((region.start for region in regions), targets))
+        gaps = self._native.read_into(zip((region.start for region in regions), targets),
+                                      allow_gaps or all(given is None for given in outs))
         results = [Region(values, [Box(*box) for box in boxes]) for values, boxes in zip(targets, gaps)]
         for region, given, (values, uncovered) in zip(regions, outs, results):
             for box in uncovered if given is None else ():
@@ -100,7 +106,7 @@ class Array:
         """Returns whether any cell is uncovered."""
         if all(axis.step == 1 for axis in axes):
             start = [axis.start for axis in axes]
-            uncovered, = self._native.read_into(((start, out),))
+            uncovered, = self._native.read_into(((start, out),), True)
             for box in uncovered:
                 mask[Box(*box).slices(start)] = True
             return bool(uncovered)
@@ -121,7 +127,8 @@ class Array:
         gaps = np.zeros(values.shape, bool)
         starts = list(product(*outer, *(axis[:1] for axis in inner)))
         order = range(self.ndim)[flip]
-        found = self._native.read_into((at[flip], span.transpose(order)) for at, span in zip(starts, values))
+        reads = ((at[flip], span.transpose(order)) for at, span in zip(starts, values))
+        found = self._native.read_into(reads, True)
         for at, span, uncovered in zip(starts, gaps, found):
             for box in uncovered:
                 span[Box(*box).slices(at[flip])[flip]] = True

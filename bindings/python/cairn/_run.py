@@ -1,13 +1,12 @@
 """One simulation's series of versions."""
 
-import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, Self
 
 import numpy as np
 
 from . import _native, mpi
-from ._errors import NotFound
+from ._errors import NotFound, Refused
 from ._family import Family
 from ._transaction import Transaction
 from ._values import (DTYPES, Advice, Name, Participant, PruneReport, Retention, Sample, VerifyReport,
@@ -31,31 +30,37 @@ class Run:
                    step: int | None = None, time: float | None = None, base: int | None = None,
                    attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
                    deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
-                   room_wait: float | None = 3600) -> Transaction:
+                   room_wait: float | None = 3600, allow_empty: bool = False,
+                   history: Literal["check", "trust", "branch"] = "check") -> Transaction:
         """As begin, under an ID that the store gives to all ranks of the job. It is the transaction's `id`.
 
-        Several ranks must give the step, and those that differ never share a version.
+        Several ranks must give the step, and those that differ never share a version. Raises Refused if a
+        step is below the restart point's, or the job has neither saved nor read that version. `history` is
+        "trust" if it has that state by other means, and "branch" to go back or start afresh on purpose.
         """
         native = self._native.begin(None, _participant(me), deadline, when_full, room_wait,
-                                    dict(attributes or {}), step, time, base, dict(agreed or {}))
+                                    dict(attributes or {}), step, time, base, dict(agreed or {}), history,
+                                    bool(allow_empty))
         return Transaction(native, self._family, self.name)
 
     def begin(self, version: int, me: Participant | mpi.Communicator = Participant(), *,
               step: int | None = None, time: float | None = None, base: int | None = None,
               attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
               deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
-              room_wait: float | None = 3600) -> Transaction:
+              room_wait: float | None = 3600, allow_empty: bool = False) -> Transaction:
         """Opens this rank's part of a version. With a communicator as `me`, the call is collective.
 
         The version has the blocks and boxes of `base` unless it puts or erases them. Rank 0's step, time and
         attributes are kept. Ranks that give different values for a name in `agreed` abort the version.
         `deadline` is how long any rank may go without progress, and `room_wait` how long the version may wait
         for room in all. Raises Refused if the ID is not above the newest, or another job has the run.
+        A version with no bytes is aborted if the newest fit one has some, unless `allow_empty` is true.
         """
         if version is None:
             raise TypeError("the version must be an integer; begin_next has the store choose it")
         native = self._native.begin(version, _participant(me), deadline, when_full, room_wait,
-                                    dict(attributes or {}), step, time, base, dict(agreed or {}))
+                                    dict(attributes or {}), step, time, base, dict(agreed or {}), "check",
+                                    bool(allow_empty))
         return Transaction(native, self._family, self.name)
 
     def restart(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:
@@ -77,7 +82,7 @@ class Run:
     def open(self, version: int | None = None) -> Version:
         """A committed version. Raises NotFound if there is none such.
 
-        By default it is the newest, with a warning if that is unfit.
+        By default it is the newest, which raises Refused if it is unfit.
         """
         if version is not None:
             return Version(self._native.open(version), self._family, self.name)
@@ -86,7 +91,9 @@ class Run:
             raise NotFound(f"run {self.name!r} has no committed version")
         newest = self.open(version)
         if newest.info.unfit:
-            warnings.warn(f"version {version}, the newest of run {self.name!r}, is unfit", RuntimeWarning, 2)
+            newest.close()
+            raise Refused(f"version {version}, the newest of run {self.name!r}, is unfit; "
+                          "open newest_fit(), or name its ID")
         return newest
 
     def wait_next(self, after: int | None = None, timeout: float | None = None) -> int | None:

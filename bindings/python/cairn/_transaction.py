@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _native
 from ._errors import Error, Invalid
 from ._family import Family
+from ._unawaited import guard_forked_worker
 from ._values import Box, Key, Name, Values, WriteStats, check_storable
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
@@ -36,13 +37,16 @@ def _checked(chunks: Iterable[Buffer], dtype: DTypeLike) -> Iterator[Buffer]:
 
 
 class Commit:
-    """A commit in progress. It goes on if this is dropped, and the interpreter's exit waits for it."""
+    """A commit in progress. It goes on if this is dropped, and the interpreter's exit waits for it.
+
+    If it fails and nobody has called wait, the process does not exit with status 0.
+    """
 
     def __init__(self, native: _native.Transaction, family: Family, name: str):
         self._family = family
         self._name = name
         self._outcome: WriteStats | Error | None = None
-        self._seen = False
+        self._seen = threading.Lock()  # Is taken once, by the first to hear the outcome.
         self._ended = threading.Event()
         # Python joins such a thread at exit, in multiprocessing's workers too, where atexit does not run.
         thread = threading.Thread(target=self._watch, args=(native,), name="cairn-commit", daemon=False)
@@ -51,9 +55,10 @@ class Commit:
 
     def _watch(self, native: _native.Transaction) -> None:
         try:
-            self._outcome = WriteStats(**native.wait())
+            self._outcome = WriteStats(**native.wait(True))
         except Error as error:
             self._outcome = error.with_traceback(None)
+            guard_forked_worker()
         finally:
             self._ended.set()
 
@@ -65,15 +70,19 @@ class Commit:
 
     def wait(self) -> WriteStats:
         """Returns when the version is committed, or raises Aborted, BufferFull or OutcomeUnknown."""
-        self.ready(None)
-        self._seen = True
+        self._hear()
         assert self._outcome is not None
         if isinstance(self._outcome, Error):
             raise self._outcome
         return self._outcome
 
+    def _hear(self) -> None:
+        self.ready(None)
+        if self._seen.acquire(blocking=False) and isinstance(self._outcome, Error):
+            _native.count_unawaited_failure(-1)
+
     def __del__(self) -> None:
-        if isinstance(self._outcome, Error) and not self._seen and not self._family.forked:
+        if isinstance(self._outcome, Error) and not self._seen.locked() and not self._family.forked:
             warnings.warn(f"nobody waited for the commit of {self._name}, which failed: {self._outcome}",
                           RuntimeWarning)
 
@@ -130,7 +139,7 @@ class Transaction:
         self._native.put_box(array, start, values)
 
     def erase(self, key: Name) -> None:
-        """Leaves out a block of the base, if it has one."""
+        """Leaves out a block of the base. This and the next two raise NotFound if it lacks what they name."""
         self._native.erase(key)
 
     def erase_box(self, array: Name, box: Box) -> None:
@@ -155,7 +164,7 @@ class Transaction:
         self._settled = True
         try:
             self._native.start_commit()
-            return WriteStats(**self._native.wait())
+            return WriteStats(**self._native.wait(False))
         except BaseException as error:
             if not isinstance(error, Error):
                 self._native.abandon(_reason(error))
@@ -174,7 +183,7 @@ class Transaction:
         self._native.abort(reason)
         self._settled = True
         if self._commit is not None:
-            self._commit._seen = True
+            self._commit._hear()
 
     def stats(self) -> WriteStats:
         return WriteStats(**self._native.stats())

@@ -46,7 +46,8 @@ class Participant:
     ranks: int = 0
     """Left at 0, it is 1 for a process that is alone. One of several that a launcher started gets Invalid."""
     job: Name = ""
-    """Required with several ranks, and new for each launch. If empty, the Store's own random token."""
+    """Required with several ranks, and new for each launch. If empty, the Store's own random token; or
+    for rank 0 of 1, the token by which the Run is held, if it is."""
     attempt: int = 0
     """Raise it to write an aborted ID again."""
     take_over: bool = False

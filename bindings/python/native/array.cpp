@@ -19,7 +19,7 @@ py::object boxes(const Self& self, py::handle given) {
 }
 
 // Each read is a start and a target, whose shape is the region's count.
-py::object read_into(const Self& self, const py::iterable& reads) {
+py::object read_into(const Self& self, const py::iterable& reads, bool gaps) {
   std::deque<View> views;
   std::vector<RegionRequest> requests;
   for (const py::handle given : reads) {
@@ -32,7 +32,9 @@ py::object read_into(const Self& self, const py::iterable& reads) {
     for (RegionRequest& request : requests) {
       if (request.into.type == Type::u8 && array.info().type == Type::bytes) request.into.type = Type::bytes;
     }
-    return array.read_many(requests);
+    if (gaps) return array.read_many_with_gaps(requests);
+    array.read_many(requests);
+    return std::vector<std::vector<Box>>(requests.size());
   }));
 }
 

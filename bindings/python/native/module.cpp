@@ -1,6 +1,7 @@
 #include <openssl/crypto.h>
 
 #include "classes.hpp"
+#include "client/at_exit.hpp"
 #include "client/launcher.hpp"
 
 PYBIND11_MODULE(_native, module) {
@@ -10,6 +11,8 @@ PYBIND11_MODULE(_native, module) {
   prepare_calls();
   module.attr("VERSION") = CAIRN_VERSION;
   module.def("check_world_of_one", &cairn::client::check_world_of_one);
+  module.def("count_unawaited_failure", &cairn::client::count_unawaited_failure);
+  module.def("tell_unawaited_failures", &cairn::client::tell_unawaited_failures);
   define_array(module);
   define_version(module);
   define_transaction(module);

@@ -11,6 +11,14 @@ WhenFull to_when_full(py::handle given) {
   return name == "wait" ? WhenFull::wait : WhenFull::refuse;
 }
 
+History to_history(py::handle given) {
+  const std::string name = to_text(given, "history");
+  if (name == "check") return History::check;
+  if (name == "trust") return History::trust;
+  if (name == "branch") return History::branch;
+  fail(Errc::invalid, "history must be 'check', 'trust' or 'branch'");
+}
+
 Attributes to_attributes(const py::dict& given) {
   Attributes attributes;
   for (const auto& [name, value] : given)
@@ -24,13 +32,15 @@ std::optional<bool> to_mark(py::handle given) {
 
 py::object begin(const Self& self, py::handle id, py::handle who, py::handle deadline, py::handle when_full,
                  py::handle room_wait, const py::dict& attributes, py::handle step, py::handle time,
-                 py::handle base, const py::dict& agreed) {
+                 py::handle base, const py::dict& agreed, py::handle history, bool allow_empty) {
   const auto version = id.is_none() ? std::nullopt : std::optional(to_version(id));
   const Participant me = to_participant(who);
   WriteOptions options{to_millis(deadline, "the deadline"), to_when_full(when_full),
                        to_millis(room_wait, "room_wait")};
   options.attributes = to_attributes(attributes);
   options.agreed = to_attributes(agreed);
+  options.history = to_history(history);
+  options.allow_empty = allow_empty;
   options.step = to_optional<std::int64_t>(step, "the step");
   if (!time.is_none()) options.time = to_real(time, "the time");
   options.base = to_optional<VersionId>(base, "the base");

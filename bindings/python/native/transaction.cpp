@@ -5,6 +5,7 @@
 
 #include "classes.hpp"
 #include "client/array/cell_map.hpp"
+#include "client/at_exit.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -189,12 +190,21 @@ class Writing {
     if (!commit_) commit_.emplace(std::move(*commit));
   }
 
-  py::object wait() {
+  /// With `unawaited`, the caller is not the program but waits in its place.
+  py::object wait(bool unawaited) {
     if (!commit_) fail(Errc::invalid, "no commit is in progress");
     const Handle<Commit> commit = *commit_;
     commit.use([](const Commit& one) { return one.ready(Millis::max()); });
     ended();
-    return to_python(commit.use([](const Commit& one) { return one.wait(); }));
+    return to_python(commit.use([unawaited](const Commit& one) {
+      try {
+        return one.wait();
+      } catch (const Error&) {
+        // Counted here, as an interpreter that is ending may never run this thread again.
+        if (unawaited) client::count_unawaited_failure();
+        throw;
+      }
+    }));
   }
 
   void abort(py::handle why) {

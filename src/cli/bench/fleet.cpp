@@ -36,7 +36,7 @@ void Fleet::listen_on(const Address& address, const ClientConfig& config) {
 
   net::ServerHooks hooks;
   hooks.on_message = std::bind_front(&Fleet::route, this);
-  hooks.on_close = [this](std::uint64_t peer) {
+  hooks.on_close = [this](std::uint64_t peer, bool) {
     const std::lock_guard lock(mutex_);
     if (remotes_.contains(peer)) remotes_[peer].closed = true;
     changed_.notify_all();

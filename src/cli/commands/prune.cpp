@@ -2,12 +2,14 @@
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
+#include "client/api/run_handle.hpp"
 
 namespace cairn::cli {
 namespace {
 
 const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions"};
-const Parameter keep_every{"--keep-every K", "Keep the versions whose ID is a multiple of K"};
+const Parameter keep_every{"--keep-every K",
+                           "Keep the versions whose step, or ID if they have none, is a multiple of K"};
 
 std::optional<Retention> rule_of(const Arguments& arguments) {
   for (const std::string flag : {"--keep-last", "--keep-every"}) {
@@ -60,8 +62,15 @@ void retain(const Arguments& arguments) {
   if (arguments.has("--json"))
     return print_json(rule ? Json{{"keep_last", rule->keep_last}, {"keep_every", rule->keep_every}} : Json());
   if (!rule) return print_line("keeps every version");
-  if (rule->keep_last > 0) print_line("keeps the last {}", rule->keep_last);
-  if (rule->keep_every > 0) print_line("keeps the multiples of {}", rule->keep_every);
+  if (rule->keep_last > 0) print_line("keeps the last {} fit versions", rule->keep_last);
+  if (rule->keep_every == 0) return;
+  if (client::RunHandle::of(run).context->ask(commit::query::GetRule{run.name()}).rule.counts_steps) {
+    print_line("keeps the steps that are multiples of {}; a version with no step counts by its ID",
+               rule->keep_every);
+  } else {
+    print_line("keeps the steps and the IDs that are multiples of {}, as an earlier release set the rule",
+               rule->keep_every);
+  }
 }
 
 }  // namespace

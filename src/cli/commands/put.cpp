@@ -15,7 +15,7 @@ std::vector<Input> inputs_of(const Arguments& arguments) {
   for (const std::string& word : arguments.all("BLOCK")) {
     const auto [key, file] = split_pair(word, "KEY=FILE");
     if (file == "-" && std::exchange(stdin_taken, true)) fail(Errc::invalid, "only one key can read from -");
-    inputs.push_back(Input::from_file(key, file));
+    inputs.push_back(Input::from_file(key, file, arguments.has("--allow-pipe")));
   }
   for (const std::string& word : arguments.all("--command")) {
     const auto [key, command] = split_pair(word, "KEY=COMMAND");
@@ -48,6 +48,18 @@ std::vector<std::string> erasures_of(const Arguments& arguments) {
   return keys;
 }
 
+/// A lone rank can tell before it opens a version. The rest falls to the coordinator.
+void check_not_empty(const Run& run) {
+  auto before = attempt([&] { return run.newest_fit(); });
+  // If every version is unfit, there is no restart point to displace.
+  if (!before.ok() && before.code() == Errc::refused) return;
+  if (!before.value() || run.open(*before.value()).info().bytes == 0) return;
+  fail(Errc::invalid,
+       "there is no data to put, which would displace version {} as the restart point; give --allow-empty if "
+       "that is meant",
+       *before.value());
+}
+
 void put(const Arguments& arguments) {
   const std::optional<VersionId> version = new_version_of(arguments);
   const Participant me = participant_of(arguments);
@@ -56,12 +68,14 @@ void put(const Arguments& arguments) {
   const std::vector<std::string> erasures = erasures_of(arguments);
   const Run run = connect(arguments, me.ranks == 1).run(*arguments.text("RUN"));
   if (const auto base = arguments.text("--base")) options.base = existing_version(run, *base, "--base");
-  if (!erasures.empty()) files::check_erasable(run.open(*options.base), erasures);
+  if (!options.allow_empty && me.ranks == 1 && !options.base && total_size(inputs) == 0) check_not_empty(run);
+  std::set<std::string> erased_keys;
+  if (!erasures.empty()) erased_keys = files::keys_to_erase(run.open(*options.base), erasures);
   std::vector<std::string> changed = erasures;
   for (const Input& input : inputs) changed.push_back(input.key());
   const auto fill = [&](Transaction& transaction, Progress& progress) {
     if (options.base && !changed.empty()) files::erase_pieces(transaction, run.open(*options.base), changed);
-    for (const std::string& key : erasures) transaction.erase(key);
+    for (const std::string& key : erased_keys) transaction.erase(key);
     for (Input& input : inputs) input.send(transaction, [&](std::uint64_t bytes) { progress.add(bytes); });
     for (const Input& input : inputs) input.check_contents(transaction);
   };
@@ -78,6 +92,8 @@ Command put_command() {
                new_version_parameter,
                {"[BLOCK]...", "KEY=FILE. The key ends at the first =, and - is standard input"},
                {"--command KEY=COMMAND...", "Put what this bash command prints, and abort if it fails"},
+               {"--allow-empty", "Commit a version with no data even after one that has some"},
+               {"--allow-pipe", "Read pipes and devices, and commit even if their producer failed"},
                {"--base VERSION", "Also have the blocks of this ID, newest or restart"},
                {"--erase KEY...", "Leave out a block of the base; may be repeated"}}),
           {"cairn put supernova next density=rho.bin --step 7000 --time 0.35",

@@ -69,6 +69,7 @@ void read(const Arguments& arguments) {
   const Target target = find_target(arguments);
   const Array array = with_progress("opening " + target.label(),
                                     [&] { return target.open().array(*arguments.text("ARRAY")); });
+  note_start(target.run, target.version);
   const auto& [name, type, bounds, order] = array.info();
   const Box wanted = arguments.has("REGION") ? parse_region(*arguments.text("REGION"), bounds) : bounds;
   const Region region = format::region_of(wanted);
@@ -89,8 +90,9 @@ void read(const Arguments& arguments) {
     cells.resize(*bytes_in(piece, size_of(type)));
     for (std::size_t at = 0; !fill.empty() && at < cells.size(); at += fill.size())
       std::ranges::copy(fill, &cells[at]);
-    std::vector<Box> gaps = with_progress("reading " + target.label(),
-                                          [&] { return array.read(box_of(piece), {cells.data(), type}); });
+    std::vector<Box> gaps = with_progress("reading " + target.label(), [&] {
+      return array.read_with_gaps(box_of(piece), {cells.data(), type});
+    });
     if (!fill.empty()) gaps.clear();
     if (form == "text") {
       printed += print_cells(piece, type, cells.data(), gaps);

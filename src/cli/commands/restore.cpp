@@ -3,6 +3,7 @@
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "cli/writing.hpp"
+#include "client/launcher.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -13,13 +14,8 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   if (word != "restart") {
-    const Target target{run, existing_version(run, word, "VERSION")};
-    Version version = me.participant.rank == 0 && word != "newest" ? target.open() : run.open(target.version);
-    if (word == "newest" && version.info().unfit) {
-      fail(Errc::refused, "the newest, {}, is unfit; use restart for the newest fit one, or name its ID",
-           target.label());
-    }
-    return version;
+    const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
+    return me.participant.rank == 0 || !target.named ? target.open() : run.open(target.version);
   }
   // An archive alone cannot hold ranks to one version, but those with one folder agree on it there.
   if (arguments.has("--archive") && me.per == files::Per::job) return run.open(find_newest(run, true));
@@ -35,7 +31,7 @@ files::RestoreOptions restore_options(const Arguments& arguments) {
   const std::string extra = arguments.text("--extra").value_or("refuse");
   if (!choices.contains(extra)) fail(Errc::invalid, "--extra must be refuse, move or keep, not '{}'", extra);
   return {arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline), choices.at(extra),
-          arguments.all("--keep")};
+          arguments.all("--keep"), arguments.has("--skip-arrays")};
 }
 
 void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
@@ -45,19 +41,31 @@ void restore_from(const Run& run, const Arguments& arguments, const files::Membe
   const Version version = files::restore(
       run, pick(arguments, run, me), folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); },
       tell);
+  const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
+  note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
   progress.reset();
   if (me.participant.rank != 0) return;
-  std::size_t arrays = 0;
-  version.arrays("", [&](const ArrayInfo&) { ++arrays; });
-  if (arrays > 0) tell(fmt::format("the version's {} arrays are not files, and were left out", arrays));
   if (!arguments.has("--json")) return print_line("{}", version.id());
   Json json = json_of(version.info());
   json.erase("buffered");
   print_json(json);
 }
 
+// Ranks do not meet in a restore, so nothing would show that several have taken one rank's folder.
+void check_rank_is_sure(const Arguments& arguments, const files::Member& me) {
+  if (me.per == files::Per::job || me.participant.ranks == 1 || arguments.has("--rank")) return;
+  const auto launch = client::find_launch();
+  if (!launch || launch->rival.empty()) return;
+  fail(Errc::invalid,
+       "nothing shows whose folder this process is to get, as its environment has {}, but also {}: unset "
+       "those "
+       "that do not describe it, or give --rank R --ranks N",
+       launch->sign, launch->rival);
+}
+
 void restore(const Arguments& arguments) {
   const files::Member me = member_of(arguments);
+  check_rank_is_sure(arguments, me);
   const files::RestoreOptions options = restore_options(arguments);
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
@@ -81,6 +89,7 @@ Command restore_command() {
                {"DIR", "Created if need be"},
                {"--extra refuse|move|keep", "What to do if DIR has names that the version lacks [refuse]"},
                {"--keep PATTERN...", "Such names stay if they match; may be repeated"},
+               {"--skip-arrays", "Restore the files of a version that has arrays too"},
                per_parameter,
                {"--json", "Print the version's step, time and attributes too"},
                archive_parameter}),

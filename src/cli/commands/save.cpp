@@ -1,10 +1,14 @@
 #include "files/save.hpp"
 
+#include "base/limits.hpp"
 #include "cli/output.hpp"
 #include "cli/writing.hpp"
 
 namespace cairn::cli {
 namespace {
+
+// Checking a larger base would add to the stall, so what the store has found by itself must do.
+constexpr std::uint64_t most_checked_bytes = 32 * GiB;
 
 // The folder decides what the version holds, so it is better saved whole than not at all.
 std::optional<Version> open_base(const Arguments& arguments, const Run& run, const Participant& me) {
@@ -16,13 +20,21 @@ std::optional<Version> open_base(const Arguments& arguments, const Run& run, con
   const auto found = id.ok() ? id.value() : run.newest();
   if (!found) return std::nullopt;
   Version base = run.open(*found);
-  if (!base.info().unfit) return base;
+  if (base.info().state == State::persisted && base.info().bytes <= most_checked_bytes) {
+    // This has the archive checked, and a loss then shows as the version's reason.
+    if (auto whole = attempt([&] { return run.persist(*found, 0ms); }); !whole.ok() || !whole.value())
+      base = run.open(*found);
+  }
+  const std::string flaw = base.info().unfit ? "it is unfit" : base.info().reason;
+  if (flaw.empty()) return base;
   if (me.rank == 0)
-    tell(Target{run, *found}.label() + " is unfit, so it is not used as a base, and everything is sent");
+    tell(fmt::format("{} is not used as a base, and everything is sent: {}", Target{run, *found}.label(),
+                     flaw));
   return std::nullopt;
 }
 
-void check_not_empty(const Arguments& arguments, const Run& run, const files::Save& share) {
+void check_complete(const Arguments& arguments, const Run& run, const files::Save& share) {
+  share.check_request();
   if (!share.empty() || arguments.has("--allow-empty")) return;
   const auto before = run.newest_fit();
   if (!before || !share.has_data_in(run.open(*before))) return;
@@ -42,16 +54,17 @@ void save(const Arguments& arguments) {
   files::Save share = with_progress("scanning " + printable(folder), [&] {
     const std::optional<Version> base = open_base(arguments, run, me.participant);
     if (base) options.base = base->id();
-    return files::Save(folder, arguments.all("--exclude"), me, base, tell);
+    return files::Save(folder, {arguments.all("--exclude"), arguments.all("--keep-link")}, me, base);
   });
   // Ranks with folders of their own can stop the others only once the version is open.
   const bool same_for_all = me.per == files::Per::job;
-  if (same_for_all) check_not_empty(arguments, run, share);
+  if (same_for_all) check_complete(arguments, run, share);
+  if (share.empty() && (!same_for_all || me.participant.rank == 0)) tell(quote(folder) + " holds no data");
   options.agreed = share.agreed();
   write_version(
       arguments, run,
       {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
-         if (!same_for_all) check_not_empty(arguments, run, share);
+         if (!same_for_all) check_complete(arguments, run, share);
          share.write(transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); });
        }});
 }
@@ -59,21 +72,22 @@ void save(const Arguments& arguments) {
 }  // namespace
 
 Command save_command() {
-  return {
-      "save",
-      "Write a tree of files as a version, and wait for its commit",
-      with_write_flags({run_parameter,
-                        new_version_parameter,
-                        {"DIR", "The folder to save. The ranks of mpirun or srun divide it among themselves"},
-                        {"--base VERSION", "Send only what differs from this ID, newest or restart"},
-                        {"--exclude PATTERN...", "Leave out the names or paths that match; may be repeated"},
-                        {"--allow-empty", "Save a folder with no data even after a version that has some"},
-                        per_parameter}),
-      {"cairn save supernova next checkpoint/ --step 7000",
-       "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",
-       "srun cairn save supernova next /lustre/me/checkpoint --step 7000",
-       "srun cairn save supernova next /local/scratch/checkpoint --step 7000 --per host"},
-      save};
+  return {"save",
+          "Write a tree of files as a version, and wait for its commit",
+          with_write_flags(
+              {run_parameter,
+               new_version_parameter,
+               {"DIR", "The folder to save. The ranks of mpirun or srun divide it among themselves"},
+               {"--base VERSION", "Send only what differs from this ID, newest or restart"},
+               {"--exclude PATTERN...", "Leave out the names or paths that match; may be repeated"},
+               {"--keep-link PATTERN...", "Save these links as they are, without their data outside DIR"},
+               {"--allow-empty", "Save a folder with no data even after a version that has some"},
+               per_parameter}),
+          {"cairn save supernova next checkpoint/ --step 7000",
+           "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",
+           "srun cairn save supernova next /lustre/me/checkpoint --step 7000",
+           "srun cairn save supernova next /local/scratch/checkpoint --step 7000 --per host"},
+          save};
 }
 
 }  // namespace cairn::cli

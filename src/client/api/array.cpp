@@ -1,11 +1,13 @@
+#include <fmt/ranges.h>
+
 #include "base/text.hpp"
 #include "client/array/array_reader.hpp"
 
 namespace cairn {
 namespace {
 
-template <class Pointer, class Byte>
-Cells<Pointer> within(const Box& box, const Box& held, Byte* data, Type type, Order order) {
+template <class Address, class Byte>
+Cells<Address> within(const Box& box, const Box& held, Byte* data, Type type, Order order) {
   const format::Region inner = format::region_of(box);
   const format::Region outer = format::region_of(held);
   if (inner.dimensions != outer.dimensions || (!inner.empty() && !outer.holds(inner)))
@@ -49,12 +51,21 @@ void Array::boxes(const Box& region, const std::function<void(const Box&)>& visi
   reader_->boxes(region, visit);
 }
 
-std::vector<Box> Array::read(const Box& region, const Target& into) const {
+void Array::read(const Box& region, const Target& into) const { read_many({{region, into}}); }
+
+void Array::read_many(const std::vector<RegionRequest>& requests) const {
+  for (const std::vector<Box>& gaps : read_many_with_gaps(requests)) {
+    if (!gaps.empty())
+      fail(Errc::not_found, "no box of the array {} has the cell {}", quote(info().name), gaps.front().start);
+  }
+}
+
+std::vector<Box> Array::read_with_gaps(const Box& region, const Target& into) const {
   const RegionRequest request{region, into};
   return std::move(reader_->read({&request, 1}).front());
 }
 
-std::vector<std::vector<Box>> Array::read_many(const std::vector<RegionRequest>& requests) const {
+std::vector<std::vector<Box>> Array::read_many_with_gaps(const std::vector<RegionRequest>& requests) const {
   return reader_->read(requests);
 }
 

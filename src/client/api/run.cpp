@@ -1,27 +1,16 @@
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/launcher.hpp"
+#include "client/poll.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
-#include "client/write/writer.hpp"
 
 namespace cairn {
 namespace {
 
 namespace query = commit::query;
+using client::poll;
 using client::RunHandle;
-
-Participant completed(const client::Context& context, const Participant& given) {
-  context.session.owner.check();
-  Participant me = client::with_rank_count(given);
-  if (me.job.empty() && me.ranks > 1) {
-    fail(Errc::invalid,
-         "a job with several ranks needs a job token, the same in all ranks and new for each launch");
-  }
-  if (me.job.empty()) me.job = context.token;
-  return me;
-}
 
 std::optional<commit::Record> find(const RunHandle& run, const commit::Query& query) {
   commit::Answer answer = run.context->ask(query);
@@ -37,73 +26,15 @@ std::optional<VersionId> id_of(const std::optional<commit::Record>& record) {
   return record ? std::optional(record->version) : std::nullopt;
 }
 
-void take_run(RunHandle& run, const Participant& me) try {
-  run.claim(me)->admission(run.context->options.timeout);
-} catch (const Error&) {
-  run.withdraw(me.job);
-  throw;
-}
-
-// A version that was aborted before this rank came counts as begun, as it does for the other ranks.
-std::shared_ptr<client::Writer> admit(const RunHandle& run, VersionId version, const Participant& me,
-                                      const WriteOptions& options) try {
-  auto writer = std::make_shared<client::Writer>(*run.context, run.name, version, me, options);
-  run.context->note_begun(run.name, me, version);
-  return writer;
-} catch (const Error& error) {
-  if (error.code() == Errc::aborted || error.code() == Errc::buffer_full)
-    run.context->note_begun(run.name, me, version);
-  throw;
-}
-
-// Asks until `done`, more rarely the longer it takes. Returns false if `limit` passed first.
-bool poll(Millis limit, const std::function<bool()>& done) {
-  const Instant began = Clock::now();
-  const Instant end = after(limit);
-  while (!done()) {
-    if (until(end) == 0ms) return false;
-    const Millis pause = std::clamp(std::chrono::ceil<Millis>(Clock::now() - began) / 20, 2ms, 200ms);
-    std::this_thread::sleep_for(std::min(pause, until(end)));
-  }
-  return true;
+std::shared_ptr<client::VersionReader> reader_of(const RunHandle& run, const commit::Record& record,
+                                                 bool restarting) {
+  run.context->note_opened(run.name, record.version);
+  return make_process_owned<client::VersionReader>(run.context, record, restarting);
 }
 
 }  // namespace
 
 const std::string& Run::name() const { return handle_->name; }
-
-Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
-  const auto& context = handle_->context;
-  context->session.require_cluster("writing a version");
-  const Participant me = completed(*context, given);
-  auto writer = admit(*handle_, version, me, options);
-  context->keep(writer);
-  handle_->claim(me);
-  // The writer refers to the context, so a handle owns both and lets the writer go first.
-  const auto both =
-      make_process_owned<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(context, writer);
-  return Transaction({both, writer.get()});
-}
-
-Transaction Run::begin_next(const Participant& given, WriteOptions options) const {
-  client::Context& context = *handle_->context;
-  context.session.require_cluster("writing a version");
-  const Participant me = completed(context, given);
-  // Only the step tells one checkpoint from another: a rank that skipped one would fill it in with its next.
-  if (me.ranks > 1 && !options.step) {
-    fail(Errc::invalid,
-         "several ranks must give the step (--step in a command) when the store chooses the ID, so that it "
-         "cannot mix two checkpoints");
-  }
-  if (options.step) options.agreed["the step"] = std::to_string(*options.step);
-  std::unique_lock lone(handle_->lone_begin, std::defer_lock);
-  if (me.ranks == 1) lone.lock();
-  const VersionId highest = context.highest_begun(name(), me);
-  take_run(*handle_, me);
-  return begin(
-      context.ask(query::NextId{name(), me.job, me.attempt, me.ranks, options.step, highest}).next_id, me,
-      options);
-}
 
 std::optional<Version> Run::peek(const Participant& given) const {
   const auto& context = handle_->context;
@@ -113,24 +44,24 @@ std::optional<Version> Run::peek(const Participant& given) const {
          "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
          "newest fit version, and open that on all");
   }
-  const Participant me = completed(*context, given);
-  const auto record = me.ranks == 1
-                          ? find(*handle_, query::Newest{name(), true})
-                          : find(*handle_, query::Peek{name(), me.job, me.attempt, me.rank, random_u128()});
+  const Participant me = handle_->completed(given);
+  const auto record = me.ranks == 1 ? find(*handle_, query::Newest{name(), true})
+                                    : find(*handle_, query::Peek{name(), me.job, me.attempt});
   if (!record) return std::nullopt;
   // A lone reader may only be looking, which is no reason to fill the buffer.
-  return Version(make_process_owned<client::VersionReader>(context, *record, me.ranks > 1));
+  return Version(reader_of(*handle_, *record, me.ranks > 1));
 }
 
 std::optional<Version> Run::restart(const Participant& given) const {
   const auto& context = handle_->context;
   if (context->session.archive) return peek(given);
-  const Participant me = completed(*context, given);
-  take_run(*handle_, me);
-  const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job)});
+  const Participant me = handle_->completed(given);
+  handle_->take_run(handle_->report_of(me));
+  const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job),
+                                                    handle_->origin_of(me)});
   context->count_restart(name(), me.job);
   if (!record) return std::nullopt;
-  return Version(make_process_owned<client::VersionReader>(context, *record, true));
+  return Version(reader_of(*handle_, *record, true));
 }
 
 std::optional<VersionId> Run::newest() const { return id_of(find(*handle_, query::Newest{name(), false})); }
@@ -140,8 +71,7 @@ std::optional<VersionId> Run::newest_fit() const {
 }
 
 Version Run::open(VersionId version) const {
-  return Version(
-      make_process_owned<client::VersionReader>(handle_->context, readable(*handle_, version), false));
+  return Version(reader_of(*handle_, readable(*handle_, version), false));
 }
 
 std::optional<VersionId> Run::wait_next(std::optional<VersionId> seen, Millis limit) const {
@@ -175,7 +105,7 @@ std::vector<VersionInfo> Run::versions() const {
 VersionInfo Run::outcome(VersionId version, const std::string& job,
                          std::optional<std::uint32_t> attempt) const {
   return commit::describe(
-      find(*handle_, query::Outcome{name(), version, job.empty() ? handle_->context->token : job, attempt})
+      find(*handle_, query::Outcome{name(), version, job.empty() ? handle_->default_token() : job, attempt})
           .value());
 }
 
@@ -200,14 +130,7 @@ void Run::mark(VersionId version, const Marks& marks) const {
 }
 
 bool Run::persist(VersionId version, Millis limit) const {
-  const TxnId txn = readable(*handle_, version).txn;
-  return poll(limit, [&] {
-    const auto record = find(*handle_, query::ByTxn{txn});
-    if (!record)
-      fail(Errc::lost, "version {} of run {} was lost before it was persisted", version, quote(name()));
-    if (!record->ending.ok()) raise(record->ending);
-    return record->state != State::committed;
-  });
+  return client::persist(*handle_->context, readable(*handle_, version), limit);
 }
 
 Advice Run::advise(std::uint64_t bytes) const {

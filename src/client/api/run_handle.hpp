@@ -10,22 +10,21 @@ class RunHandle {
   RunHandle(std::shared_ptr<Context> shared, std::string run)
       : context(std::move(shared)), name(std::move(run)) {}
 
-  /// Keeps the job present as a writer of the run, between its versions too.
-  std::shared_ptr<Home::Seat> claim(const Participant& me) {
-    const std::lock_guard lock(mutex_);
-    auto& seat = claims_[me.job];
-    if (!seat || seat->standing().decided()) {
-      seat = std::make_shared<Home::Seat>(
-          context->home, commit::Report{.run = name, .job = me.job, .take_over = me.take_over});
-    }
-    return seat;
-  }
+  static RunHandle& of(const Run& run) { return *run.handle_; }
 
-  /// Withdraws a claim that was not granted, which could otherwise take the run long after its call failed.
-  void withdraw(const std::string& job) {
-    const std::lock_guard lock(mutex_);
-    claims_.erase(job);
-  }
+  /// With its count of ranks and its token filled in. Throws Invalid if they cannot be.
+  Participant completed(const Participant& given);
+  /// The token by which this handle holds the run, or the Store's.
+  std::string default_token();
+  /// See commit::Record::origin.
+  std::string origin_of(const Participant& me) const;
+  /// What each party of that job says of itself.
+  commit::Report report_of(const Participant& me) const;
+
+  /// Keeps the job present as a writer of the run, between its versions too.
+  std::shared_ptr<Home::Seat> claim(const commit::Report& report);
+  /// The same, and waits until the job owns the run.
+  void take_run(const commit::Report& report);
 
   const std::shared_ptr<Context> context;
   const std::string name;

@@ -1,3 +1,5 @@
+#include "base/text.hpp"
+#include "client/read/expectation.hpp"
 #include "client/tree/tree.hpp"
 #include "client/write/writer.hpp"
 #include "commit/validate.hpp"
@@ -15,6 +17,10 @@ client::Writer& usable(const std::shared_ptr<client::Writer>& writer) {
 ByteView view(const void* data, std::size_t size) {
   if (data == nullptr && size > 0) fail(Errc::invalid, "a block's data is a null pointer");
   return {static_cast<const std::byte*>(data), size};
+}
+
+Layout typed(Pointer<const void> data, const Layout& layout) {
+  return {client::memory_type(data, layout.type), layout.shape};
 }
 
 }  // namespace
@@ -38,13 +44,14 @@ Transaction::~Transaction() {
 
 VersionId Transaction::id() const { return usable(writer_).version(); }
 
-void Transaction::put(std::string_view key, const void* data, std::size_t size, const Layout& layout) {
-  usable(writer_).put(key, view(data, size), layout, false);
+void Transaction::put(std::string_view key, Pointer<const void> data, std::size_t size,
+                      const Layout& layout) {
+  usable(writer_).put(key, view(data, size), typed(data, layout), false);
 }
 
-void Transaction::put_borrowed(std::string_view key, const void* data, std::size_t size,
+void Transaction::put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
                                const Layout& layout) {
-  usable(writer_).put(key, view(data, size), layout, true);
+  usable(writer_).put(key, view(data, size), typed(data, layout), true);
 }
 
 void Transaction::put_stream(std::string_view key,
@@ -60,20 +67,33 @@ void Transaction::put_box(std::string_view array, const Box& box, const Source& 
 void Transaction::erase_box(std::string_view array, const Box& box) {
   commit::check_array_name(array);
   const format::Region region = format::region_of(box);
-  if (!region.empty()) usable(writer_).erase_entry(format::box_key(array, region));
+  if (region.empty()) return;
+  std::string key = format::box_key(array, region);
+  if (client::BaseIndex* base = usable(writer_).base(); base != nullptr && !base->has(key))
+    base->fail_lacks(fmt::format("box {} of the array {}", describe(region), quote(array)));
+  writer_->erase_entry(std::move(key));
 }
 
 void Transaction::erase_array(std::string_view array) {
   commit::check_array_name(array);
-  usable(writer_).erase_entry(format::prefix_erasure_key(format::array_prefix(array)));
+  const std::string prefix = format::array_prefix(array);
+  if (client::BaseIndex* base = usable(writer_).base(); base != nullptr && !base->has_any_below(prefix))
+    base->fail_lacks("array " + quote(array));
+  writer_->erase_entry(format::prefix_erasure_key(prefix));
 }
 
 void Transaction::erase(std::string_view key) {
   commit::check_key(key);
-  usable(writer_).erase_entry(format::block_key(key));
-  writer_->erase_entry(format::extent_key(key, 0));
+  std::vector<std::string> blocks{std::string(key)};
   // It may be a saved file in pieces, which is gone without its first.
-  if (!files::is_reserved(key)) erase(files::pieces_of(key) + '0');
+  if (!files::is_reserved(key)) blocks.push_back(files::pieces_of(key) + '0');
+  client::BaseIndex* base = usable(writer_).base();
+  const auto in_base = [&](const std::string& block) { return base->has(format::block_key(block)); };
+  if (base != nullptr && std::ranges::none_of(blocks, in_base)) base->fail_lacks("block " + quote(key));
+  for (const std::string& block : blocks) {
+    writer_->erase_entry(format::block_key(block));
+    writer_->erase_entry(format::extent_key(block, 0));
+  }
 }
 
 void Transaction::advance() { usable(writer_).advance(); }

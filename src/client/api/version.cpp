@@ -85,7 +85,7 @@ std::vector<BlockInfo> Version::list_page(std::string_view prefix, std::string_v
   return page;
 }
 
-void Version::get(std::string_view key, std::uint64_t offset, void* into, std::size_t size) const {
+void Version::get(std::string_view key, std::uint64_t offset, Pointer<void> into, std::size_t size) const {
   get_many({{std::string(key), offset, into, size}});
 }
 

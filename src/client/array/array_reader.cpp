@@ -1,6 +1,7 @@
 #include "client/array/array_reader.hpp"
 
 #include "base/text.hpp"
+#include "client/read/expectation.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::client {
@@ -54,7 +55,7 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
   for (const auto& [region, into] : requests) {
     strides.push_back(
         checked_strides(regions.emplace_back(checked(region)), into.data, into.type, into.strides));
-    if (into.type != info_.type) {
+    if (into.type != info_.type && !differ_in_sign(into.type, info_.type)) {
       fail(Errc::invalid, "the array {} in {} has cells of type {}, not {}", quote(info_.name),
            version_->name(), name_of(info_.type), name_of(into.type));
     }
@@ -64,6 +65,7 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
   std::vector<std::uint64_t> missing;
   missing.reserve(regions.size());
   for (const Region& region : regions) missing.push_back(*bytes_in(region, 1));
+  std::vector<BlockRequest> of_other_sign;
   tree_.search(root_, regions, [&](const format::StoredBox& box, std::span<const std::size_t> meeting) {
     const format::BlockEntry entry = format::parse_block(box.value);
     const Order order = order_in(entry.layout, box.region);
@@ -77,9 +79,14 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
         place += (part.low[axis] - regions[i].low[axis]) * strides[i][axis];
       plan(box.region, entry, CellMap(box.region, order, cell_bytes, part, place, strides[i]), reads);
       missing[i] -= *bytes_in(part, 1);
+      if (const Type type = requests[i].into.type; type != info_.type) {
+        const Point steps(strides[i].begin(), strides[i].begin() + part.dimensions);
+        of_other_sign.push_back({info_.name, box_of(part).count, {place, type, steps}});
+      }
     }
   });
   reads.fill();
+  for (const BlockRequest& part : of_other_sign) check_values(part, info_.type);
 
   // Gaps are rare, so the boxes are kept only when a second search is known to find some.
   std::vector<std::vector<Box>> gaps(requests.size());

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/result.hpp"
+#include "client/read/expectation.hpp"
 
 namespace cairn::client {
 namespace {
@@ -45,8 +46,10 @@ void copy_sheet(Sheet<const std::byte> from, Sheet<std::byte> to, std::int64_t r
 
 }  // namespace
 
-Strides checked_strides(const format::Region& region, const void* data, Type type, const Point& strides) {
+Strides checked_strides(const format::Region& region, Pointer<const void> data, Type type,
+                        const Point& strides) {
   if (type > Type::f64) fail(Errc::invalid, "the cells of {} have an unknown type", describe(region));
+  check_cell_type(data, type);
   if (!strides.empty() && strides.size() != region.dimensions)
     fail(Errc::invalid, "the box {} and its strides {} differ in dimensions", describe(region), strides);
   if (!bytes_in(region, size_of(type)))

@@ -13,7 +13,8 @@ namespace cairn::client {
 using Strides = format::Region::Corner;
 
 /// The caller's strides, or the dense ones if it gave none. Throws Invalid if the cells cannot be in memory.
-Strides checked_strides(const format::Region& region, const void* data, Type type, const Point& strides);
+Strides checked_strides(const format::Region& region, Pointer<const void> data, Type type,
+                        const Point& strides);
 /// The order in which cells with those strides are copied with the least jumping about.
 Order order_of(const format::Region& region, const Strides& strides);
 

@@ -1,8 +1,5 @@
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
-#include "base/text.hpp"
 #include "client/c/handles.hpp"
 
 using namespace cairn;
@@ -31,7 +28,7 @@ cairn_array_info view(const ArrayInfo& info) {
 
 Target cells_from(const cairn_cells* cells, const Box& box) {
   const auto& [data, their_type, order, held, strides] = given(cells, "the cairn_cells");
-  const Type type = type_from(their_type);
+  const Type type = memory_type_from(their_type).value_or(Type::bytes);
   if (held != nullptr && strides != nullptr) fail(Errc::invalid, "cells have either `held` or `strides`");
   if (strides != nullptr) return {data, type, {strides, strides + box.start.size()}};
   if (order != CAIRN_ORDER_C && order != CAIRN_ORDER_FORTRAN)
@@ -40,18 +37,17 @@ Target cells_from(const cairn_cells* cells, const Box& box) {
   return {data, type, order == CAIRN_ORDER_C ? Point() : strides_of(box.count, type, Order::fortran)};
 }
 
-void report_gaps(const Array& array, std::span<const std::vector<Box>> uncovered, const cairn_gaps** gaps) {
+void read(const Array& array, const std::vector<RegionRequest>& regions, const cairn_gaps** gaps) {
+  if (gaps == nullptr) return array.read_many(regions);
+  const auto uncovered = array.read_many_with_gaps(regions);
   std::vector<cairn_box> boxes;
   std::vector<std::size_t> requests;
   for (std::size_t request = 0; request < uncovered.size(); ++request) {
     for (const Box& box : uncovered[request]) {
-      if (gaps == nullptr)
-        fail(Errc::not_found, "no box of the array {} has the cell {}", quote(array.info().name), box.start);
       boxes.push_back(view(box));
       requests.push_back(request);
     }
   }
-  if (gaps == nullptr) return;
   *gaps = publish([&](Arena& arena) {
     return cairn_gaps{boxes.size(), arena.keep(std::move(boxes)).data(),
                       arena.keep(std::move(requests)).data()};
@@ -120,8 +116,7 @@ cairn_code cairn_read(const cairn_array* array, const cairn_box* region, const c
   return guarded([&] {
     if (gaps != nullptr) *gaps = nullptr;
     const Box ours = box_from(region);
-    const std::vector<Box> uncovered = of(array).read(ours, cells_from(into, ours));
-    report_gaps(of(array), {&uncovered, 1}, gaps);
+    read(of(array), {{ours, cells_from(into, ours)}}, gaps);
   });
 }
 
@@ -135,7 +130,7 @@ cairn_code cairn_read_many(const cairn_array* array, const cairn_region_request*
       RegionRequest& added = ours.emplace_back(RegionRequest{box_from(&request.region)});
       added.into = cells_from(&request.into, added.region);
     }
-    report_gaps(of(array), of(array).read_many(ours), gaps);
+    read(of(array), ours, gaps);
   });
 }
 

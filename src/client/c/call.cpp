@@ -74,6 +74,10 @@ Type type_from(cairn_type type) {
   return static_cast<Type>(type);
 }
 
+std::optional<Type> memory_type_from(cairn_type type) {
+  return type == CAIRN_OTHER ? std::nullopt : std::optional(type_from(type));
+}
+
 void set_duration(Millis& duration, std::int64_t ms, const char* name) {
   if (ms < 0) fail(Errc::invalid, "{} is {}, but must not be negative", name, ms);
   if (ms > 0) duration = Millis(ms);

@@ -81,6 +81,8 @@ void write_sized(const T& ours, T* theirs, const char* name) {
 }
 
 Type type_from(cairn_type type);
+/// As for Pointer::type.
+std::optional<Type> memory_type_from(cairn_type type);
 /// A negative limit is none.
 inline Millis limit_from(std::int64_t limit_ms) { return limit_ms < 0 ? Millis::max() : Millis(limit_ms); }
 /// Sets a duration of an options struct, where zero keeps the default.

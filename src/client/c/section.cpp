@@ -6,7 +6,8 @@
 namespace cairn::c {
 
 Section::Section(const cairn_section& section, std::string_view key)
-    : cells{section.data, type_from(section.type)} {
+    : cells{{section.data, memory_type_from(section.type)},
+            memory_type_from(section.type).value_or(Type::bytes)} {
   const auto counts = given(section.shape, section.dimensions, "a section's shape");
   auto bytes = static_cast<std::int64_t>(size_of(cells.type));
   bool adjacent = true;

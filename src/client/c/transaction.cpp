@@ -26,6 +26,10 @@ WriteOptions options_from(const cairn_write_options* options) {
   ours.step = optional_from(theirs.step);
   ours.time = optional_from(theirs.time);
   ours.base = optional_from(theirs.base);
+  if (theirs.history < CAIRN_HISTORY_CHECK || theirs.history > CAIRN_HISTORY_BRANCH)
+    fail(Errc::invalid, "history is {}, which is none of the CAIRN_HISTORY_ values", theirs.history);
+  ours.history = static_cast<History>(theirs.history);
+  ours.allow_empty = theirs.allow_empty != 0;
   return ours;
 }
 
@@ -65,15 +69,25 @@ cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64_t* id) {
 
 void cairn_close_transaction(cairn_transaction* transaction) { delete transaction; }
 
-cairn_code cairn_put(cairn_transaction* transaction, const char* key, const void* data, size_t size,
-                     const cairn_layout* layout) {
-  return guarded([&] { of(transaction).put(text(key, "the key"), data, size, layout_from(layout)); });
+cairn_code cairn_put_as(cairn_transaction* transaction, const char* key, cairn_type type, const void* data,
+                        size_t size, const cairn_layout* layout, bool borrow) {
+  return guarded([&] {
+    Transaction& ours = of(transaction);
+    const std::string_view name = text(key, "the key");
+    const Pointer<const void> memory(data, memory_type_from(type));
+    borrow ? ours.put_borrowed(name, memory, size, layout_from(layout))
+           : ours.put(name, memory, size, layout_from(layout));
+  });
 }
 
-cairn_code cairn_put_borrowed(cairn_transaction* transaction, const char* key, const void* data, size_t size,
-                              const cairn_layout* layout) {
-  return guarded(
-      [&] { of(transaction).put_borrowed(text(key, "the key"), data, size, layout_from(layout)); });
+cairn_code(cairn_put)(cairn_transaction* transaction, const char* key, const void* data, size_t size,
+                      const cairn_layout* layout) {
+  return cairn_put(transaction, key, data, size, layout);
+}
+
+cairn_code(cairn_put_borrowed)(cairn_transaction* transaction, const char* key, const void* data, size_t size,
+                               const cairn_layout* layout) {
+  return cairn_put_borrowed(transaction, key, data, size, layout);
 }
 
 cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, const cairn_section* section,
@@ -81,7 +95,7 @@ cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, co
   return guarded([&] {
     const std::string_view name = text(key, "the key");
     const Section elements(given(section, "the section"), name);
-    Layout layout{type_from(section->type)};
+    Layout layout{elements.cells.type};
     if (section->dimensions <= CAIRN_DIMENSIONS)
       layout.shape.assign(section->shape, section->shape + section->dimensions);
     if (!elements.dense()) {

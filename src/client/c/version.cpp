@@ -60,19 +60,30 @@ cairn_code cairn_list_blocks(const cairn_version* version, const char* prefix, c
   });
 }
 
-cairn_code cairn_get(const cairn_version* version, const char* key, uint64_t offset, void* into,
-                     size_t size) {
-  return guarded([&] { of(version).get(text(key, "the key"), offset, into, size); });
-}
-
-cairn_code cairn_get_many(const cairn_version* version, const cairn_read_request* requests, size_t count) {
+cairn_code cairn_get_many_as(const cairn_version* version, cairn_type type,
+                             const cairn_read_request* requests, size_t count) {
   return guarded([&] {
     std::vector<ReadRequest> ours;
     ours.reserve(count);
-    for (const cairn_read_request& request : given(requests, count, "the list of requests"))
-      ours.push_back({std::string(text(request.key, "a key")), request.offset, request.into, request.size});
+    for (const auto& [key, offset, into, size] : given(requests, count, "the list of requests"))
+      ours.push_back({std::string(text(key, "the key")), offset, {into, memory_type_from(type)}, size});
     of(version).get_many(ours);
   });
+}
+
+cairn_code cairn_get_many(const cairn_version* version, const cairn_read_request* requests, size_t count) {
+  return cairn_get_many_as(version, CAIRN_OTHER, requests, count);
+}
+
+cairn_code cairn_get_as(const cairn_version* version, const char* key, uint64_t offset, cairn_type type,
+                        void* into, size_t size) {
+  const cairn_read_request request{key, offset, into, size};
+  return cairn_get_many_as(version, type, &request, 1);
+}
+
+cairn_code(cairn_get)(const cairn_version* version, const char* key, uint64_t offset, void* into,
+                      size_t size) {
+  return cairn_get(version, key, offset, into, size);
 }
 
 cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,
@@ -84,7 +95,7 @@ cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_
     for (const auto& [key, offset, into, whole] : given(requests, count, "the list of requests")) {
       Section section(into, text(key, "a key"));
       if (section.dense()) {
-        dense.push_back({key, offset, into.data, section.size, section.cells.type, whole});
+        dense.push_back({key, offset, section.cells.data, section.size, section.cells.type, whole});
       } else {
         strided.push_back({key, std::move(section.shape), std::move(section.cells),
                            whole ? BlockRequest::Match::size : BlockRequest::Match::part, offset});

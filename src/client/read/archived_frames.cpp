@@ -2,6 +2,7 @@
 
 #include "base/result.hpp"
 #include "format/frame.hpp"
+#include "format/pack_numbers.hpp"
 
 namespace cairn::client {
 
@@ -9,16 +10,26 @@ std::string folder_name(TxnId txn) { return fmt::format("{}{:016x}/", packs_fold
 
 std::string object_name(const format::PackId& pack) {
   const std::string writer = pack.rank == format::index_rank ? "index" : std::to_string(pack.rank);
-  return fmt::format("{}{}-{:08x}-{}", folder_name(pack.txn), writer, pack.nonce, pack.number);
+  const bool spread = (pack.number & format::spread_bit) != 0;
+  const std::string subfolder =
+      spread ? fmt::format("{:02x}/", format::hash_of(pack) % format::pack_subfolders) : "";
+  return fmt::format("{}{}{}-{:08x}-{}", folder_name(pack.txn), subfolder, writer, pack.nonce,
+                     format::ordinal_of(pack));
 }
 
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience) {
+  const Buffer bytes = Buffer::allocate(range.length);
+  download(archive, range, [&] { return bytes.span(); }, patience);
+  return bytes;
+}
+
+void download(archive::Archive& archive, const format::FrameRef& range,
+              const std::function<ByteSpan()>& memory, const archive::Patience& patience) {
   const format::SegmentId& id = range.segment.id;
   const std::string name = object_name(id.pack);
-  auto bytes = archive.get_range(name, id.offset + range.offset, range.length, patience);
-  if (!bytes) fail(Errc::not_found, "the archive has no object {}", name);
-  format::check_frames(*bytes, id, range.offset);
-  return *bytes;
+  if (!archive.read_range(name, {id.offset + range.offset, range.length, memory}, patience))
+    fail(Errc::not_found, "the archive has no object {}", name);
+  format::check_frames(memory(), id, range.offset);
 }
 
 }  // namespace cairn::client

@@ -16,5 +16,8 @@ std::string object_name(const format::PackId& pack);
 
 /// Whole frames that have passed their checksums. Throws NotFound or Corrupt if the archive lacks them.
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience);
+/// The same into memory that is asked for as archive::Range says.
+void download(archive::Archive& archive, const format::FrameRef& range,
+              const std::function<ByteSpan()>& memory, const archive::Patience& patience);
 
 }  // namespace cairn::client

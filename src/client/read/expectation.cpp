@@ -31,24 +31,51 @@ std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_
       fail(Errc::invalid, "the place for {} cannot have the shape {}", quote(request.key), request.shape);
   }
   const bool whole = request.match == BlockRequest::Match::size;
-  check_expectation({request.key, request.offset, nullptr, wanted, request.into.type, whole}, type, size);
+  check_expectation({request.key, request.offset, request.into.data, wanted, request.into.type, whole}, type,
+                    size);
   return wanted;
 }
 
-bool differ_in_sign(Type one, Type other) {
-  return one != other && one != Type::bytes && other != Type::bytes;
+[[noreturn]] void fail_type(Pointer<const void> memory, Type stated) {
+  fail(Errc::invalid, "the memory holds {}, but the call says {}; for raw memory, pass a void pointer",
+       memory.type() ? name_of(*memory.type()) : "numbers of another type", name_of(stated));
 }
 
 }  // namespace
 
+Type memory_type(Pointer<const void> memory, Type stated) {
+  if (stated == Type::bytes) return memory.type().value_or(Type::bytes);
+  check_cell_type(memory, stated);
+  return stated;
+}
+
+void check_cell_type(Pointer<const void> memory, Type stated) {
+  if (memory.type() != Type::bytes && memory.type().value_or(Type::bytes) != stated)
+    fail_type(memory, stated);
+}
+
+bool differ_in_sign(Type one, Type other) {
+  const auto is_integer = [](Type type) { return type != Type::bytes && type < Type::f32; };
+  return one != other && is_integer(one) && is_integer(other) && size_of(one) == size_of(other);
+}
+
 void check_expectation(const ReadRequest& request, Type type, std::uint64_t size) {
-  if (request.type != Type::bytes && type != Type::bytes &&
-      (size_of(type) != size_of(request.type) || is_real(type) != is_real(request.type))) {
-    fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
-         elements(request.type));
+  const Type wanted = memory_type(request.into, request.type);
+  if (type != Type::bytes && !request.into.type()) {
+    fail(Errc::invalid,
+         "the block {} holds {}, but the memory for it has another type or one that the call cannot see; in "
+         "C, "
+         "state it with cairn_get_many_as",
+         quote(request.key), elements(type));
   }
-  if (request.type != Type::bytes && request.offset % size_of(type) != 0)
+  if (wanted != Type::bytes && type != Type::bytes && wanted != type && !differ_in_sign(wanted, type))
+    fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
+         elements(wanted));
+  if (wanted != Type::bytes && request.offset % size_of(type) != 0)
     fail(Errc::invalid, "the offset {} in {} falls inside an element", request.offset, quote(request.key));
+  if (wanted != Type::bytes && request.size % size_of(type) != 0)
+    fail(Errc::invalid, "the {} bytes to read from {} end inside an element", request.size,
+         quote(request.key));
   if (request.whole && request.offset + request.size != size) {
     fail(Errc::invalid, "the block {} has {} bytes, but the read is of {}", quote(request.key), size,
          request.offset + request.size);
@@ -56,6 +83,7 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
 }
 
 std::uint64_t check_expectation(const BlockRequest& request, const Layout& layout, std::uint64_t size) {
+  check_cell_type(request.into.data, request.into.type);
   if (request.match != BlockRequest::Match::shape) return check_loosely(request, layout.type, size);
   const std::uint64_t flat = size / size_of(layout.type);
   const auto shape = layout.shape.empty() ? std::span(&flat, 1) : std::span(layout.shape);
@@ -69,12 +97,13 @@ std::uint64_t check_expectation(const BlockRequest& request, const Layout& layou
 }
 
 void check_values(const ReadRequest& request, Type type) {
-  if (!differ_in_sign(request.type, type)) return;
+  const Type wanted = memory_type(request.into, request.type);
+  if (!differ_in_sign(wanted, type)) return;
   const std::span bytes(static_cast<const signed char*>(request.into), request.size);
   for (std::size_t highest = size_of(type) - 1; highest < bytes.size(); highest += size_of(type)) {
     if (bytes[highest] < 0) {
-      fail(Errc::invalid, "the block {} holds {}, and one of its values does not fit in {}",
-           quote(request.key), name_of(type), name_of(request.type));
+      fail(Errc::invalid, "{} holds {}, and one of its values does not fit in {}", quote(request.key),
+           name_of(type), name_of(wanted));
     }
   }
 }

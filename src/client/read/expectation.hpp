@@ -5,6 +5,13 @@
 
 namespace cairn::client {
 
+/// The stated type or, if that is bytes, the pointer's. Throws Invalid if they contradict each other.
+Type memory_type(Pointer<const void> memory, Type stated);
+/// Throws Invalid unless the stated type is the pointer's, or the memory may hold anything.
+void check_cell_type(Pointer<const void> memory, Type stated);
+/// Whether they are integers of one width, of which one is signed.
+bool differ_in_sign(Type one, Type other);
+
 /// Throws Invalid unless a block of this type and size meets the request's `type` and `whole`.
 void check_expectation(const ReadRequest& request, Type type, std::uint64_t size);
 /// Throws Invalid unless the block matches as the request asks. Returns the bytes to read.

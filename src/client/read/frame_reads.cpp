@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t small_read_bytes = 2 * (limits::frame_bytes + format::frame_overhead_bytes);
 constexpr std::size_t most_outstanding = 64;
 constexpr std::size_t most_ahead = 128;
+constexpr std::size_t least_ahead_bytes = 64 * MiB;
 
 }  // namespace
 
@@ -92,7 +93,7 @@ bool FrameReads::stages(const format::FrameRef& frames) const {
 }
 
 // The reader's memory cannot cover the delay of a distant archive, so the nodes stage the ranges that follow
-// those in its window: twice as many as it has lately consumed.
+// those in its window: 64 MiB, and twice as many as it has lately consumed.
 void FrameReads::run() {
   const bool small = is_small();
   std::span<const Want> rest = wants_;
@@ -105,7 +106,10 @@ void FrameReads::run() {
     const Range next = coalesce(rest);
     rest = rest.subspan(next.wants.size());
     ahead_bytes += next.frames.segment.length;
-    return ahead.emplace_back(next).frames;
+    return ahead.emplace_back(next);
+  };
+  const auto hint = [&](const Range& range) {
+    if (stages(range.frames)) setup_.reader.read_ahead(range.frames.segment);
   };
   while (!rest.empty() || !ahead.empty() || !pending.empty()) {
     while ((!rest.empty() || !ahead.empty()) && outstanding < setup_.window_bytes &&
@@ -118,15 +122,15 @@ void FrameReads::run() {
       ahead_bytes -= next.frames.segment.length;
       ahead.pop_front();
     }
-    while (!rest.empty() && ahead.size() < most_ahead && ahead_bytes < 2 * consumed.sum(Clock::now())) {
-      if (const format::FrameRef frames = take(); stages(frames)) setup_.reader.read_ahead(frames.segment);
+    if (setup_.reader.finds_evicted(pending.front().second)) {
+      for (auto& [range, read] : pending) setup_.reader.redirect(read);
+      std::ranges::for_each(ahead, hint);
     }
+    while (!rest.empty() && ahead.size() < most_ahead &&
+           ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now()))
+      hint(take());
     auto& [range, read] = pending.front();
-    const bool asked_buffer = read.from_buffer.has_value();
     const Buffer stored = setup_.reader.finish(std::move(read));
-    if (asked_buffer) {
-      for (auto& later : pending | std::views::drop(1)) setup_.reader.redirect(later.second);
-    }
     deliver(range, stored, small);
     consumed.add(range.frames.length, Clock::now());
     outstanding -= range.frames.length;

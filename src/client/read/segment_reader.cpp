@@ -67,9 +67,18 @@ void SegmentReader::start_archived(Pending& pending) {
                                                   mode.sharing == Sharing::if_hot, mode.priority});
 }
 
+bool SegmentReader::finds_evicted(Pending& pending) {
+  if (!pending.from_buffer) return false;
+  const bool lacking = pending.buffered.emplace(pending.from_buffer->finish()).code() == Errc::not_found;
+  if (!lacking || pending.from_buffer->found_any()) return false;
+  set_evicted(pending.range.segment.id.pack.txn, true);
+  return true;
+}
+
 void SegmentReader::redirect(Pending& pending) {
   if (!pending.from_buffer || !evicted(pending.range.segment.id.pack.txn)) return;
   pending.from_buffer.reset();
+  pending.buffered.reset();
   start_archived(pending);
 }
 
@@ -99,7 +108,9 @@ void SegmentReader::start_shared(Pending& pending) {
 }
 
 Result<Buffer> SegmentReader::first_try(Pending& pending) {
-  Result<Buffer> read = pending.from_buffer ? pending.from_buffer->finish() : await(pending.from_node);
+  Result<Buffer> read = pending.buffered      ? std::move(*pending.buffered)
+                        : pending.from_buffer ? pending.from_buffer->finish()
+                                              : await(pending.from_node);
   if (read.ok() && read.value().empty()) {
     start_shared(pending);
     read = await(pending.from_node);
@@ -188,6 +199,12 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
   const commit::Record& record = read.front();
   // A recovery keeps an heir whose base's record was purged.
   if (owner.empty() || owner.front().state == State::persisted || owner.front().state == State::pruned) {
+    if (!session_.archive && record.archived()) {
+      // The cluster then looks for itself. All who fail in the same way ask for the same check.
+      const bool reads = from_archive.code == Errc::corrupt;
+      const commit::query::CheckArchived check{record.txn, reads ? 1U : 0U, reads};
+      (void)attempt([&] { return session_.ask(check, {0ms, patience_.stop}); });
+    }
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
                    from_archive.message);
   }

@@ -28,6 +28,7 @@ class SegmentReader {
     std::optional<ShardFetch> from_buffer;
     std::future<Result<Buffer>> from_node;
     NodeId node = 0;
+    std::optional<Result<Buffer>> buffered;  ///< What `from_buffer` gave, if it has been waited for.
   };
 
   SegmentReader(Session& session, Patience patience) : session_(session), patience_(std::move(patience)) {}
@@ -43,6 +44,8 @@ class SegmentReader {
   /// Throws Unavailable, Lost or Corrupt.
   Buffer finish(Pending pending);
   Buffer read(const format::FrameRef& range, const ReadMode& mode) { return finish(start(range, mode)); }
+  /// Waits for a read that asked the buffer, and returns true if that shows its version to be evicted.
+  bool finds_evicted(Pending& pending);
   /// Starts the read anew if it asked the buffer for a version that has since proved to be evicted.
   void redirect(Pending& pending);
   /// Has the owner of an evicted segment stage it, if there is room. Waits for nothing.

@@ -37,6 +37,8 @@ ShardFetch::ShardFetch(Links& links, const format::FrameRef& range, const FetchO
       shard.avoided = !links.usable(holders.front());
     }
   }
+  if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.wanted.empty(); }) > 1)
+    whole_ = Buffer::allocate(range.length);
   plan();
 }
 
@@ -71,6 +73,10 @@ bool ShardFetch::plan() {
 
 void ShardFetch::ask(std::uint32_t index, Span span) {
   Shard& shard = shards_[index];
+  // A reply that was given up may still be arriving in its place, so no place is used twice.
+  const bool placed =
+      !whole_.empty() && shard.asked.empty() && shard.wanted.covers(span) && !shard.wanted.empty();
+  const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
   shard.asked = span;
   shard.bytes = {};
   const protocol::ReadShard request{{range_.segment.id, static_cast<std::uint8_t>(index)},
@@ -81,9 +87,10 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
                                     options_.may_redirect};
   const NodeId node = map_->holders(range_.segment, index)[shard.holder];
   const Wait wait{.silence = options_.silence};
+  const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
   shard.reply = options_.priority == Priority::background
-                    ? links_.pull(node, request, request.length, wait)
-                    : links_.start(node, lane_for(options_.priority), request, wait);
+                    ? links_.pull(node, request, request.length, wait, place)
+                    : links_.start(node, lane_for(options_.priority), request, wait, {}, place);
 }
 
 // A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
@@ -166,8 +173,13 @@ Buffer ShardFetch::assemble() const {
                                 : cut(shard.bytes, shard.asked, shard.wanted));
   }
   if (parts.size() == 1) return parts.front();
+  std::byte* next = whole_.data();
+  const auto in_place = [&](const Buffer& part) {
+    return std::exchange(next, next + part.size()) == part.data();
+  };
+  if (std::ranges::all_of(parts, in_place)) return whole_;
   const Buffer whole = Buffer::allocate(range_.length);
-  std::byte* next = whole.data();
+  next = whole.data();
   for (const Buffer& part : parts) next = std::copy_n(part.data(), part.size(), next);
   return whole;
 }

@@ -70,6 +70,7 @@ class ShardFetch {
   const FetchOptions options_;
   const std::shared_ptr<const commit::ClusterMap> map_;
   std::vector<Shard> shards_;
+  Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
   bool redirected_ = false;
   bool hedged_ = false;  ///< Only one straggler is given up, so a busy cluster is not read twice.
 };

@@ -16,6 +16,7 @@ constexpr std::uint64_t most_planned_bytes = 2 * GiB;
 
 CellMap whole_as_bytes(Point shape, Target cells) {
   shape.push_back(static_cast<std::int64_t>(size_of(std::exchange(cells.type, Type::bytes))));
+  cells.data = cells.data.get();
   cells.strides.push_back(1);
   return whole_in_c_order(shape, cells);
 }
@@ -109,7 +110,7 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
   check_range(key, entry.size, offset, wanted);
   if (wanted == 0) return;
   if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
-  if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data, wanted}, entry, reads);
+  if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data.get(), wanted}, entry, reads);
 
   // The frames of a block of bytes hold whole rows, so they may end inside one of the caller's elements.
   const bool bytewise = format::plan_frames(entry.layout).frame_bytes % cairn::size_of(into.type) != 0;

@@ -7,10 +7,7 @@ namespace cairn::client {
 
 void evict(Context& context, const commit::Record& record) {
   context.session.require_cluster("evicting");
-  if (record.state != State::persisted) {
-    fail(Errc::refused, "{} is not persisted yet, so it cannot be evicted; persist it first",
-         commit::name_of(record));
-  }
+  demand_persisted(context, record);
   // A node that is down keeps its shards, which it may evict like any others.
   Links& links = context.session.links;
   for (Retry retry(context.patience());;) {

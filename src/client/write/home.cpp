@@ -41,8 +41,9 @@ Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decide
   report.host = host_name();
   commit::check_report(report);
   const std::lock_guard lock(home_.mutex_);
+  if (!home_.home_.channel) home_.home_ = home_.contact(home_.session_.contact());
   Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided), &news_};
-  party.standing = {.home = home_.node_, .moves = home_.moves_};
+  party.standing = {.home = home_.home_.node, .moves = home_.moves_};
   home_.send(party);
   if (!std::exchange(home_.ticking_, true))
     home_.session_.network.schedule(tick_period, [&home] { home.tick(); });
@@ -111,6 +112,16 @@ commit::Verdict Home::Seat::admission(Millis timeout) {
   raise(verdict.ending);
 }
 
+Home::Contact Home::contact(NodeId node) {
+  const std::uint64_t number = ++contacts_;
+  net::ChannelHooks hooks{.on_notice = [=, this](const net::Incoming& message) { hear(number, message); },
+                          .on_broken = [=, this](const Status& why) { broken(number, node, why); },
+                          .on_connected = [=, this] { move_to(number); },
+                          .waits_forever = true};
+  return {node, number, session_.network.connect(session_.links.address(node), std::move(hooks)),
+          after(lease_)};
+}
+
 void Home::send(Party& party) {
   if (auto& writing = party.report.writing) {
     const std::uint64_t progress = party.gauge->progress;
@@ -119,18 +130,12 @@ void Home::send(Party& party) {
     party.changed |= std::exchange(writing->held, held) != held;
   }
   if (std::exchange(party.changed, false)) ++party.report.serial;
-  if (!channel_) {
-    channel_ = session_.network.connect(
-        session_.links.address(node_),
-        {[this, moves = moves_](const net::Incoming& message) { hear(moves, message); },
-         [this, moves = moves_](const Status& why) { broken(moves, why); }});
-  }
-  channel_->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));
+  home_.channel->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));
   party.sent = Clock::now();
   if (!unanswered_ && !party.report.gone) unanswered_ = 0ms;
 }
 
-void Home::hear(std::uint64_t moves, const net::Incoming& message) {
+void Home::hear(std::uint64_t number, const net::Incoming& message) {
   auto decoded = attempt([&] { return serial::decode<commit::VerdictNotice>(message.head); });
   if (message.type != commit::VerdictNotice::type || !decoded.ok()) return;
   commit::VerdictNotice& notice = decoded.value();
@@ -139,15 +144,18 @@ void Home::hear(std::uint64_t moves, const net::Incoming& message) {
   if (notice.map) session_.links.adopt(std::move(*notice.map));
 
   const std::lock_guard lock(mutex_);
-  if (moves != moves_) return;
-  unanswered_.reset();
+  if (number != home_.number) return;
+  slowest_answer_ = std::max(slowest_answer_ * 15 / 16, std::exchange(unanswered_, {}).value_or(0ms));
   lease_ = notice.lease;
+  home_in_touch_ = notice.in_touch;
   if (notice.in_touch) {
     in_touch_ = Clock::now();
     search_.end();
+    candidates_.clear();
+    for (Contact& former : former_homes_) former.expires = std::min(former.expires, after(lease_));
     trouble_ = {Errc::unavailable, "the coordinator has not decided"};
   } else {
-    trouble_ = failure(Errc::unavailable, "node {} says: {}", node_, notice.problem);
+    trouble_ = failure(Errc::unavailable, "node {} says: {}", home_.node, notice.problem);
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     Party& party = found->second;
@@ -158,34 +166,51 @@ void Home::hear(std::uint64_t moves, const net::Incoming& message) {
     }
     party.news->notify_all();
   }
-  if (!notice.in_touch && Clock::now() - moved_ > commit::timing::home_silence) move();
 }
 
-void Home::broken(std::uint64_t moves, const Status& why) {
+void Home::broken(std::uint64_t number, NodeId node, const Status& why) {
   const std::lock_guard lock(mutex_);
-  if (moves != moves_) return;
+  const auto is_broken = [number](const Contact& contact) { return contact.number == number; };
+  if (std::erase_if(candidates_, is_broken) == 0 && !is_broken(home_)) return;
   trouble_ = why;
   wake_all();
-  session_.links.suspect(node_);
+  session_.links.suspect(node);
   // When as many tries as there are nodes were in vain, the ticks set the pace.
-  if (search_.moves() < session_.links.size()) move();
+  if (search_.moves() < session_.links.size()) try_another();
 }
 
-void Home::move() {
-  const NodeId failed = std::exchange(node_, session_.links.next_in(search_, node_));
-  session_.move_contact(failed, node_);
+void Home::try_another() {
+  since_try_ = 0ms;
+  const NodeId failed = candidates_.empty() ? home_.node : candidates_.back().node;
+  candidates_.emplace_back(contact(session_.links.next_in(search_, failed))).channel->open();
+}
+
+void Home::move_to(std::uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  const auto chosen = std::ranges::find(candidates_, number, &Contact::number);
+  if (chosen == candidates_.end()) return;
+  session_.links.suspect(home_.node);
+  session_.move_contact(home_.node, chosen->node);
+  former_homes_.emplace_back(std::exchange(home_, std::move(*chosen))).expires = Instant::max();
+  // The oldest is the last that is known to have had the reports.
+  if (former_homes_.size() > session_.links.size()) former_homes_.erase(former_homes_.begin() + 1);
+  candidates_.clear();
   ++moves_;
-  moved_ = Clock::now();
+  since_try_ = 0ms;
   unanswered_.reset();
-  former_channels_.emplace_back(after(lease_), std::exchange(channel_, nullptr));
+  home_in_touch_ = true;
   for (auto& [id, party] : parties_) {
-    party.standing.home = node_;
+    party.standing.home = home_.node;
     party.standing.moves = moves_;
     party.standing.home_has_keys = false;
     party.changed = true;
     if (!party.standing.decided()) send(party);
   }
   wake_all();
+}
+
+Millis Home::patience() const {
+  return std::max(commit::timing::home_silence, std::min(2 * slowest_answer_, lease_ / 4));
 }
 
 void Home::wake_all() {
@@ -195,12 +220,11 @@ void Home::wake_all() {
 void Home::tick() {
   const std::lock_guard lock(mutex_);
   const Instant now = Clock::now();
-  while (!former_channels_.empty() && former_channels_.front().first < now) former_channels_.pop_front();
+  for (auto* contacts : {&candidates_, &former_homes_})
+    std::erase_if(*contacts, [now](const Contact& contact) { return contact.expires < now; });
   if (unanswered_) *unanswered_ += tick_period;
-  if (unanswered_ && *unanswered_ > commit::timing::home_silence) {
-    session_.links.suspect(node_);
-    move();
-  }
+  since_try_ += tick_period;
+  if (since_try_ > patience() && (unanswered_ > patience() || !home_in_touch_)) try_another();
   // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
   bool watched = false;
   for (auto& [id, party] : parties_) {
@@ -208,13 +232,15 @@ void Home::tick() {
     const auto& writing = party.report.writing;
     const bool busy =
         writing ? !std::exchange(watched, true) || !party.standing.home_has_keys : !party.standing.verdict;
-    const Millis beat = busy ? commit::timing::writer_beat : lease_ / 5;
+    const Millis beat = std::clamp(busy ? slowest_answer_ : lease_, commit::timing::writer_beat,
+                                   std::max(commit::timing::writer_beat, lease_ / 5));
     if (now - party.sent >= beat - tick_period / 2) send(party);
   }
   ticking_ = !parties_.empty();
   if (ticking_) {
     session_.network.schedule(tick_period, [this] { tick(); });
   } else {
+    candidates_.clear();
     unanswered_.reset();
   }
 }

@@ -1,4 +1,5 @@
-// Keeps this process's writers and claims in touch with a home node, and moves them when it fails.
+// Keeps this process's writers and claims in touch with a home node. While the home is late, it goes on
+// getting the heartbeats, and other nodes are tried beside it. Whichever answers first is the home.
 #pragma once
 
 #include "client/session.hpp"
@@ -55,7 +56,7 @@ class Home {
   };
 
   /// The session's network must stop before this is destroyed.
-  explicit Home(Session& session) : session_(session), node_(session.contact()) {}
+  explicit Home(Session& session) : session_(session) {}
 
  private:
   struct Party {
@@ -68,10 +69,22 @@ class Home {
     Instant sent;
   };
 
+  /// A channel to a node that is, was or may become the home.
+  struct Contact {
+    NodeId node = 0;
+    std::uint64_t number = 0;
+    std::shared_ptr<net::Channel> channel;
+    Instant expires;  ///< Unless it is the home.
+  };
+
+  Contact contact(NodeId node);
   void send(Party& party);
-  void hear(std::uint64_t moves, const net::Incoming& message);
-  void broken(std::uint64_t moves, const Status& why);
-  void move();
+  void hear(std::uint64_t number, const net::Incoming& message);
+  void broken(std::uint64_t number, NodeId node, const Status& why);
+  void try_another();
+  void move_to(std::uint64_t number);
+  /// How long the home may leave a report unanswered before another node is tried.
+  Millis patience() const;
   void wake_all();
   void tick();
 
@@ -80,17 +93,20 @@ class Home {
   std::map<commit::PartyId, Party> parties_;
   bool ticking_ = false;
 
-  NodeId node_;
-  std::shared_ptr<net::Channel> channel_;
-  /// Closing one at once would tell the old home that its writers have died.
-  std::deque<std::pair<Instant, std::shared_ptr<net::Channel>>> former_channels_;
+  Contact home_;
+  std::deque<Contact> candidates_;
+  /// Closing one tells it that its writers have died, so that waits until a later home has long had them.
+  std::deque<Contact> former_homes_;
+  std::uint64_t contacts_ = 0;
   std::uint64_t moves_ = 0;
   NodeSearch search_;
-  std::optional<Millis>
-      unanswered_;  ///< Counted in ticks, so that our own pause is not held against the home.
-  Instant moved_;
+  /// Both are counted in ticks, so that our own pause is not held against the home.
+  std::optional<Millis> unanswered_;
+  Millis since_try_{0};
+  Millis slowest_answer_{0};  ///< Of late.
+  bool home_in_touch_ = true;
   Instant in_touch_;
-  Millis lease_ = 2s;
+  Millis lease_ = ClusterConfig().lease;
   Status trouble_{Errc::unavailable, "no node has answered"};
 };
 

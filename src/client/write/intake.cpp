@@ -11,8 +11,7 @@ namespace cairn::client {
 namespace {
 
 constexpr std::size_t batch_pieces = 1024;
-// Behind this many batches, a copy has left the CPU's caches before it is packed.
-constexpr std::size_t cached_batches = 8;
+constexpr std::size_t shared_bytes = 256 * KiB;
 
 /// Writing around the caches spares reading the old bytes first, as memcpy does for much larger copies.
 void copy_far(ByteView from, std::byte* to) {
@@ -58,24 +57,20 @@ void Intake::add_copy(Piece piece, std::size_t total, const Fill& fill) {
   const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
   std::size_t done = 0;
   do {
-    const std::size_t left = total - done;
-    const ByteSpan free = room(std::min(left, frame));
-    const std::size_t size = left <= free.size() ? left : free.size() / frame * frame;
-    fill(done, free.first(size));
-    copied_ += size;
-    done += size;
-    piece.bytes = free.first(size);
-    piece.whole = size == total;
+    piece.bytes = room(std::min(total - done, frame));
+    fill(done, piece.bytes.span());
+    done += piece.bytes.size();
+    piece.whole = piece.bytes.size() == total;
     add(std::exchange(piece, {}));
   } while (done < total);
 }
 
 void Intake::copy_dense(Piece piece, ByteView bytes) {
   add_copy(std::move(piece), bytes.size(), [&](std::size_t offset, ByteSpan into) {
-    if (queued_ > cached_batches) {
+    if (into.size() >= least_uncopied_bytes) {
       copy_far(bytes.subspan(offset, into.size()), into.data());
     } else {
-      std::ranges::copy(bytes.subspan(offset, into.size()), into.begin());
+      std::copy_n(bytes.data() + offset, into.size(), into.data());
     }
   });
 }
@@ -92,42 +87,52 @@ void Intake::copy_box(std::string index_key, const CellMap& cells, Layout layout
 
 void Intake::borrow(std::string_view key, ByteView bytes, const Layout& layout) {
   check_stop(stop_);
-  add({std::string(key), layout, bytes, true});
+  add({std::string(key), layout, Buffer::borrow(bytes), true});
 }
 
 std::uint64_t Intake::stream(std::string_view key, const Source& source, const Layout& layout) {
   const std::size_t frame = format::plan_frames(layout).frame_bytes;
   Piece piece{std::string(key), layout};
   std::uint64_t total = 0;
-  for (bool ended = false; !ended;) {
-    ByteSpan free = room(frame);
-    free = free.first(free.size() / frame * frame);
+  for (;;) {
+    if (streamed_.empty()) streamed_ = Buffer::allocate(limits::frame_bytes);
     std::size_t size = 0;
-    while (!ended && size < free.size()) {
-      const std::size_t got = source(free.data() + size, free.size() - size);
-      if (got > free.size() - size)
+    for (std::size_t got = 1; got > 0 && size < frame; size += got) {
+      got = source(streamed_.data() + size, frame - size);
+      if (got > frame - size)
         fail(Errc::invalid, "the source of {} gave more than it was asked for", quote(key));
-      size += got;
-      ended = got == 0;
       check_stop(stop_);
     }
-    copied_ += size;
     total += size;
-    piece.bytes = free.first(size);
-    piece.whole = !piece.key.empty() && ended;
+    if (size < frame) {
+      copy_dense(std::move(piece), streamed_.span().first(size));
+      return total;
+    }
+    charge(streamed_.size());
+    piece.bytes = std::exchange(streamed_, {}).slice(0, size);
     add(std::exchange(piece, {}));
   }
-  return total;
 }
 
-ByteSpan Intake::room(std::size_t bytes) {
+Buffer Intake::room(std::size_t bytes) {
   check_stop(stop_);
-  if (open_.copies.size() - copied_ < bytes) {
+  if (bytes >= least_uncopied_bytes) {
+    charge(round_up(bytes, page_bytes));
+    return Buffer::allocate(bytes);
+  }
+  if (spare_.size() < bytes) {
+    charge(shared_bytes);
+    spare_ = Buffer::allocate(shared_bytes);
+  }
+  return std::exchange(spare_, spare_.slice(bytes, spare_.size() - bytes)).slice(0, bytes);
+}
+
+void Intake::charge(std::size_t bytes) {
+  if (!open_.memory || charged_ + bytes > batch_bytes_) {
     hand_over();
     open_.memory = memory_.take(batch_bytes_, account_, stop_);
-    open_.copies = Buffer::allocate(batch_bytes_);
   }
-  return open_.copies.span().subspan(copied_);
+  charged_ += bytes;
 }
 
 void Intake::add(Piece piece) {
@@ -138,11 +143,11 @@ void Intake::add(Piece piece) {
 
 void Intake::hand_over() {
   Batch full = std::exchange(open_, {});
-  copied_ = open_bytes_ = 0;
+  spare_ = {};
+  charged_ = open_bytes_ = 0;
   const std::lock_guard lock(mutex_);
   if (full.pieces.empty() || closed_) return;
   queue_.push_back(std::move(full));
-  queued_ = queue_.size();
   filled_.notify_one();
 }
 

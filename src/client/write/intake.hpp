@@ -12,7 +12,6 @@ class Intake {
  public:
   struct Batch {
     MemoryPool::Piece memory;
-    Buffer copies;
     std::vector<Piece> pieces;
   };
   using Source = std::function<std::size_t(void* into, std::size_t capacity)>;
@@ -41,8 +40,10 @@ class Intake {
   template <class Fill>
   void add_copy(Piece piece, std::size_t total, const Fill& fill);
   void copy_dense(Piece piece, ByteView bytes);
-  /// The unused part of the open batch's memory, which is at least `bytes`.
-  ByteSpan room(std::size_t bytes);
+  /// Memory for a piece of up to a frame.
+  Buffer room(std::size_t bytes);
+  /// Counts that much memory as the open batch's, or as a new one's.
+  void charge(std::size_t bytes);
   void add(Piece piece);
   void hand_over();
 
@@ -51,10 +52,11 @@ class Intake {
   const MemoryPool::Account account_ = MemoryPool::open_account();
   const std::stop_token stop_;
 
+  Buffer streamed_;  ///< For a source to fill. Only a full one is handed on.
   Batch open_;
-  std::size_t copied_ = 0;
+  Buffer spare_;  ///< What is left of the buffer that the batch's small pieces share.
+  std::size_t charged_ = 0;
   std::size_t open_bytes_ = 0;  ///< Borrowed ones too.
-  std::size_t queued_ = 0;      ///< The length of the queue at the last hand-over.
 
   std::mutex mutex_;
   std::condition_variable_any filled_;

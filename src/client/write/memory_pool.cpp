@@ -24,9 +24,4 @@ MemoryPool::Piece MemoryPool::take(std::size_t bytes, const Account& account, co
           }};
 }
 
-bool MemoryPool::more_than_half_used() const {
-  const std::lock_guard lock(shared_->mutex);
-  return shared_->used > shared_->total / 2;
-}
-
 }  // namespace cairn::client

@@ -21,7 +21,6 @@ class MemoryPool {
   static Account open_account() { return std::make_shared<std::size_t>(0); }
   /// Blocks. Throws Unavailable if a stop is requested.
   Piece take(std::size_t bytes, const Account& account, const std::stop_token& stop);
-  bool more_than_half_used() const;
 
  private:
   struct Shared {

@@ -9,8 +9,17 @@ namespace {
 constexpr std::size_t own_frame_bytes = 4 * KiB;
 constexpr std::size_t shared_frame_bytes = 64 * KiB;
 constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
+// In a block that will not shrink, the look for repeats costs as much as the checksum. So it skips frames.
+constexpr std::size_t frames_per_full_look = 8;
 
 }  // namespace
+
+Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading)
+    : context_(context),
+      segments_(segments),
+      reading_(std::move(reading)),
+      encoders_(context.crew.size()),
+      scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)) {}
 
 void Packer::add(std::span<const Piece> pieces) {
   for (const Piece& piece : pieces) add_piece(piece);
@@ -22,11 +31,12 @@ void Packer::add_piece(const Piece& piece) {
     block_ = keys_.add_block(piece.key, piece.layout, piece.box);
     if (piece.whole && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
     plan_ = format::plan_frames(piece.layout);
+    block_frames_ = 0;
   }
-  for (ByteView rest = piece.bytes; !rest.empty();) {
-    const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), plan_.frame_bytes));
-    add_frame({raw, plan_.hint, block_});
-    rest = rest.subspan(raw.size());
+  for (std::size_t at = 0; at < piece.bytes.size(); at += plan_.frame_bytes) {
+    plan_.hint.follows_noise = block_frames_++ % frames_per_full_look != 0 && !last_shrank_;
+    const std::size_t size = std::min<std::size_t>(piece.bytes.size() - at, plan_.frame_bytes);
+    add_frame({piece.bytes.slice(at, size), plan_.hint, block_});
   }
 }
 
@@ -37,80 +47,65 @@ void Packer::share_frame(const Piece& piece) {
   type = sharers.empty() || type == piece.layout.type ? piece.layout.type : Type::bytes;
   sharers.push_back(
       {block_, static_cast<std::uint32_t>(bytes.size()), static_cast<std::uint32_t>(piece.bytes.size())});
-  bytes.insert(bytes.end(), piece.bytes.begin(), piece.bytes.end());
+  bytes.insert(bytes.end(), piece.bytes.data(), piece.bytes.data() + piece.bytes.size());
   if (bytes.size() >= shared_frame_bytes) flush_shared();
 }
 
 void Packer::flush_shared() {
   if (shared_.sharers.empty()) return;
   Waiting frame{.shared = std::exchange(shared_, {})};
-  frame.raw = frame.shared.bytes;
+  frame.raw = Buffer::borrow(frame.shared.bytes);
   frame.hint = {frame.shared.type};
   add_frame(std::move(frame));
 }
 
 // Frames are stored in the order of these calls, so no shared frame comes between the frames of one block.
 void Packer::add_frame(Waiting frame) {
-  const std::size_t most = frame.raw.size() + format::frame_overhead_bytes;
-  if (waiting_bytes_ + most > context_.crew.helping() * largest_frame) flush_waiting();
-  frame.place = std::exchange(waiting_bytes_, waiting_bytes_ + most);
+  if (waiting_bytes_ + frame.raw.size() > scratch_.size()) flush_waiting();
+  frame.place = std::exchange(waiting_bytes_, waiting_bytes_ + frame.raw.size());
   waiting_.push_back(std::move(frame));
   if (context_.crew.size() == 1) flush_waiting();
 }
 
-// A frame's place depends on the lengths of those before it, so each is first encoded elsewhere.
 void Packer::flush_waiting() {
-  if (waiting_.size() == 1) {
-    const Waiting& only = waiting_.front();
-    const ByteSpan out = room(only.raw.size());
-    accept(only, encoders_.front().encode(only.raw, only.hint, effort(), seed(), out));
-  } else if (!waiting_.empty()) {
-    const Buffer scratch = Buffer::allocate(context_.crew.helping() * largest_frame);
-    std::vector<ByteView> frames(waiting_.size());
-    const format::Effort chosen = effort();
-    context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
-      const Waiting& one = waiting_[i];
-      const ByteSpan out = scratch.span().subspan(one.place, one.raw.size() + format::frame_overhead_bytes);
-      frames[i] = out.first(encoders_[member].encode(one.raw, one.hint, chosen, 0, out));
-    });
-    for (std::size_t i = 0; i < frames.size(); ++i) {
-      const Waiting& one = waiting_[i];
-      const ByteSpan out = room(one.raw.size());
-      format::move_frame(frames[i], seed(), out);
-      accept(one, frames[i].size());
-    }
-  }
+  if (waiting_.empty()) return;
+  const auto effort = context_.options.compress ? context_.effort_budget.effort() : format::Effort::none;
+  const Instant began = Clock::now();
+  context_.crew.for_each(waiting_.size(), [&](std::size_t i, unsigned member) {
+    Waiting& frame = waiting_[i];
+    frame.body = encoders_[member].compress(frame.raw, frame.hint, effort,
+                                            scratch_.span().subspan(frame.place, frame.raw.size()));
+  });
+  context_.effort_budget.compressed(Clock::now() - began);
+  for (const Waiting& frame : waiting_) store(frame);
   waiting_.clear();
   waiting_bytes_ = 0;
 }
 
-// A backlog means that the links or disks are the limit, so there is time to compress harder. If the CPU
-// becomes the limit, the backlog shrinks again, well before they fall idle.
-format::Effort Packer::effort() const {
-  if (!context_.options.compress) return format::Effort::none;
-  return context_.segment_memory.more_than_half_used() ? format::Effort::best : format::Effort::fast;
-}
-
-ByteSpan Packer::room(std::size_t raw_bytes) {
-  if (filled_ + raw_bytes + format::frame_overhead_bytes > segment_.size()) {
-    seal();
+void Packer::store(const Waiting& frame) {
+  const std::uint32_t stored = format::frame_header_bytes + frame.body.bytes.size();
+  if (segment_ != nullptr && segment_->size() + stored > capacity_) seal();
+  if (segment_ == nullptr) {
     const std::size_t striped = segments_.data_shards() * (context_.shard_bytes - format::shard_header_bytes);
-    segment_ = segments_.open(std::max(striped, 2 * largest_frame));
+    capacity_ = std::max(striped, 2 * largest_frame);
+    const Instant began = Clock::now();
+    segment_ = &segments_.open(capacity_);
+    context_.effort_budget.waited(Clock::now() - began);
   }
-  return segment_.subspan(filled_);
-}
-
-void Packer::accept(const Waiting& frame, std::uint32_t stored) {
-  const std::size_t number = keys_.add_frame(std::exchange(filled_, filled_ + stored), stored);
+  const std::size_t number = keys_.add_frame(segment_->size(), stored);
+  last_shrank_ = frame.body.codec != format::Codec::raw;
+  if (last_shrank_ || frame.raw.size() < least_uncopied_bytes || !frame.shared.sharers.empty()) {
+    segment_->add_copy(frame.body);
+  } else {
+    segment_->add_raw(frame.raw.holding(reading_));
+  }
   if (frame.shared.sharers.empty()) keys_.extend(frame.block, number, 0, frame.raw.size());
   for (const Sharer& sharer : frame.shared.sharers)
     keys_.extend(sharer.block, number, sharer.skip, sharer.length);
 }
 
 void Packer::seal() {
-  if (filled_ > 0) keys_.add_segment(segments_.seal(filled_));
-  filled_ = 0;
-  segment_ = {};
+  if (std::exchange(segment_, nullptr) != nullptr) keys_.add_segment(segments_.seal());
 }
 
 const KeyList& Packer::finish() {

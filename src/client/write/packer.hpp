@@ -8,21 +8,24 @@
 
 namespace cairn::client {
 
+/// A segment refers to a frame of this size that will not shrink, and copies a smaller one. So a piece this
+/// large must not share its buffer with others, which the segment would keep alive.
+constexpr std::size_t least_uncopied_bytes = 32 * KiB;
+
 /// A block, or a part of one. Every part but the last is a whole number of its layout's frames.
 struct Piece {
   std::string key;  ///< Empty if it continues a block.
   Layout layout;
-  ByteView bytes;
+  Buffer bytes;
   bool whole = false;
   bool box = false;  ///< The key is then that of an index entry.
 };
 
 class Packer {
  public:
-  Packer(Context& context, SegmentWriter& segments)
-      : context_(context), segments_(segments), encoders_(context.crew.size()) {}
+  /// Whatever refers to a piece's bytes, here or on its way to a node, holds `reading`.
+  Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading);
 
-  /// Their bytes are not needed afterwards.
   void add(std::span<const Piece> pieces);
   /// Sends what is left.
   const KeyList& finish();
@@ -42,11 +45,12 @@ class Packer {
 
   /// A frame that is yet to be compressed. It is a part of `block`, unless it is `shared`.
   struct Waiting {
-    ByteView raw;
+    Buffer raw;
     format::FrameHint hint;
     std::size_t block = 0;
     Shared shared;
     std::size_t place = 0;  ///< In the scratch memory.
+    format::FrameBody body;
   };
 
   void add_piece(const Piece& piece);
@@ -55,26 +59,26 @@ class Packer {
   void add_frame(Waiting frame);
   /// Has the crew compress the waiting frames, of one block or of many, at once.
   void flush_waiting();
-  format::Effort effort() const;
-  /// The rest of a segment that has room for a frame of that many raw bytes.
-  ByteSpan room(std::size_t raw_bytes);
-  std::uint32_t seed() const { return format::frame_seed(segments_.open_id(), filled_); }
-  /// Takes the frame that has been written into the room.
-  void accept(const Waiting& frame, std::uint32_t stored);
+  /// Adds a compressed frame to the segment.
+  void store(const Waiting& frame);
   void seal();
 
   Context& context_;
   SegmentWriter& segments_;
+  const std::shared_ptr<void> reading_;
   std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
+  const Buffer scratch_;
   KeyList keys_;
 
   std::size_t block_ = 0;
   format::FramePlan plan_;
+  std::size_t block_frames_ = 0;
+  bool last_shrank_ = false;
   std::vector<Waiting> waiting_;
   std::size_t waiting_bytes_ = 0;
 
-  ByteSpan segment_;
-  std::uint32_t filled_ = 0;
+  format::SegmentBuilder* segment_ = nullptr;
+  std::size_t capacity_ = 0;
 
   Shared shared_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/pack_numbers.hpp"
+
 namespace cairn::client {
 namespace {
 
@@ -46,7 +48,7 @@ std::uint32_t Placer::data_shards() {
 std::optional<format::Placement> Placer::place(const format::SegmentId& id, std::uint32_t length) {
   const auto map = links_.map();
   const std::uint64_t random = mix(format::hash_of(id));
-  if (id.offset > 0 || id.pack.number > 0) consider_another_group(*map, random);
+  if (id.offset > 0 || format::ordinal_of(id.pack) > 0) consider_another_group(*map, random);
   const auto choice = open_slots(*map);
   if (!choice) return std::nullopt;
 

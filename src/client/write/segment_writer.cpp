@@ -1,6 +1,6 @@
 #include "client/write/segment_writer.hpp"
 
-#include "format/parity.hpp"
+#include "format/pack_numbers.hpp"
 #include "format/shard.hpp"
 
 namespace cairn::client {
@@ -18,7 +18,7 @@ SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
       sender_(std::make_shared<ShardSender>(links,
                                             ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
                                             setup_.gauge, setup_.failed)),
-      id_{{setup_.txn, setup_.rank, setup_.nonce}} {
+      id_{{setup_.txn, setup_.rank, setup_.nonce, format::pack_number(setup_.rank, 0)}} {
   require(setup_.nonce != 0, "a writer of segments has been given a nonce");
 }
 
@@ -35,25 +35,26 @@ std::uint32_t SegmentWriter::data_shards() {
   return await_nodes([this] { return placer_.data_shards(); });
 }
 
-ByteSpan SegmentWriter::open(std::size_t capacity) {
+format::SegmentBuilder& SegmentWriter::open(std::size_t capacity) {
   const std::size_t parity = capacity / data_shards() * limits::parity_shards;
   piece_ = memory_.take(capacity + parity, account_, setup_.patience.stop);
-  bytes_ = Buffer::allocate(capacity + format::cut_padding_bytes);
-  return bytes_.span().first(capacity);
+  return open_.emplace(id_);
 }
 
-format::SegmentRef SegmentWriter::seal(std::uint32_t length) {
+format::SegmentRef SegmentWriter::seal() {
+  const std::uint32_t length = open_.value().size();
   const format::SegmentRef segment{id_, length, *await_nodes([&] { return placer_.place(id_, length); })};
   totals_ += {.stored_bytes = length,
               .footprint = format::footprint_of(segment),
               .shard_sum = format::shard_sum_of(segment),
               .staged_sum = format::hash_of(format::ShardId{id_, format::staged_copy})};
   setup_.await_room(totals_.footprint);
-  sender_->send(segment, std::exchange(bytes_, {}), std::move(piece_));
+  sender_->send(segment, std::move(*open_).cut(segment), std::move(piece_));
+  open_.reset();
 
   id_.offset += length;
   if (id_.offset >= pack_target_bytes) {
-    ++id_.pack.number;
+    id_.pack.number = format::pack_number(setup_.rank, format::ordinal_of(id_.pack) + 1);
     id_.offset = 0;
   }
   return segment;

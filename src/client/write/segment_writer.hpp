@@ -3,6 +3,7 @@
 
 #include "client/write/placement.hpp"
 #include "client/write/shard_sender.hpp"
+#include "format/segment_builder.hpp"
 
 namespace cairn::client {
 
@@ -29,11 +30,10 @@ class SegmentWriter {
 
   /// How many data shards the next segment would get.
   std::uint32_t data_shards();
-  /// Starts a segment, and returns room for `capacity` bytes of it.
-  ByteSpan open(std::size_t capacity);
-  const format::SegmentId& open_id() const { return id_; }
-  /// Sends the first `length` bytes of the open segment, without waiting for them to be stored.
-  format::SegmentRef seal(std::uint32_t length);
+  /// Starts a segment, once there is memory for `capacity` bytes of it.
+  format::SegmentBuilder& open(std::size_t capacity);
+  /// Sends the open segment, without waiting for it to be stored.
+  format::SegmentRef seal();
 
   const commit::Totals& totals() const { return totals_; }
   std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
@@ -51,8 +51,8 @@ class SegmentWriter {
   const std::shared_ptr<ShardSender> sender_;
 
   format::SegmentId id_;
-  Buffer bytes_;
   MemoryPool::Piece piece_;
+  std::optional<format::SegmentBuilder> open_;
   commit::Totals totals_;
 };
 

@@ -1,9 +1,5 @@
 #include "client/write/shard_sender.hpp"
 
-#include "format/parity.hpp"
-#include "format/shard.hpp"
-#include "net/tuning.hpp"
-
 namespace cairn::client {
 namespace {
 
@@ -15,7 +11,7 @@ constexpr Millis slow_penalty = 5s;
 
 }  // namespace
 
-std::vector<Buffer> shard_record(const format::ShardId& id, const Buffer& bytes) {
+format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes) {
   const Buffer header = Buffer::allocate(format::shard_header_bytes);
   format::write_shard_header(id, bytes, header.span());
   return {header, bytes};
@@ -25,12 +21,10 @@ ShardSender::ShardSender(Links& links, Limits limits, std::shared_ptr<Gauge> gau
                          std::function<void()> failed)
     : links_(links), limits_(limits), gauge_(std::move(gauge)), failed_(std::move(failed)) {}
 
-void ShardSender::send(const format::SegmentRef& segment, const Buffer& bytes, MemoryPool::Piece memory) {
+void ShardSender::send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
+                       MemoryPool::Piece memory) {
   const auto flight = std::make_shared<Flight>(Flight{.segment = segment, .memory = std::move(memory)});
-  for (const Buffer& shard : format::cut(segment, bytes)) {
-    flight->shards.push_back(
-        {shard_record({segment.id, static_cast<std::uint8_t>(flight->shards.size())}, shard)});
-  }
+  for (format::ShardRecord& record : records) flight->shards.push_back({std::move(record)});
   flight->began = flight->last_synced = Clock::now();
 
   const std::lock_guard lock(mutex_);
@@ -92,6 +86,8 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     ++flight->synced;
     flight->last_synced = Clock::now();
     ++gauge_->progress;
+  } else if (shard.failure.code == Errc::corrupt && !format::is_unchanged(shard.record)) {
+    if (failure_.ok()) failure_ = {Errc::invalid, "borrowed memory was changed before the commit had ended"};
   } else if (shard.failure.code == Errc::invalid) {
     // The node has other bytes under this name. Left out, it would still be counted as holding the shard.
     if (failure_.ok()) failure_ = shard.failure;
@@ -99,13 +95,6 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     links_.suspect(shard.node);
   }
   settle_if_ready(flight);
-}
-
-// A node gives signs of life less often to a writer that has long been waiting for its turn.
-bool ShardSender::silent(const Shard& shard) const {
-  const Millis silence = shard.channel->silence();
-  const auto waited = std::chrono::floor<Millis>(Clock::now() - flights_.front()->began) - silence;
-  return silence >= silence_grace + net::tuning::pulse_delay(waited);
 }
 
 bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
@@ -116,7 +105,7 @@ bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
   if (shard.awaits_drain) return false;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
   if (!shard.failure.ok()) return true;
-  if (silent(shard)) {
+  if (shard.silent()) {
     links_.suspect(shard.node);
     return true;
   }
@@ -157,7 +146,7 @@ bool ShardSender::held_up(const Flight& flight) {
   std::uint32_t stuck = 0;
   for (const Shard& shard : flight.shards) {
     Status trouble = shard.failure;
-    if (shard.channel && silent(shard)) trouble = {Errc::unavailable, "it is silent"};
+    if (shard.silent()) trouble = {Errc::unavailable, "it is silent"};
     if (trouble.ok()) continue;
     stuck += shard.awaits_drain ? 2 : 1;
     if (worst.code == Errc::buffer_full) continue;

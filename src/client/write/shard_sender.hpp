@@ -8,11 +8,12 @@
 #include "client/write/home.hpp"
 #include "client/write/memory_pool.hpp"
 #include "commit/holding_set.hpp"
+#include "format/shard.hpp"
 
 namespace cairn::client {
 
 /// A shard's header and bytes, as the body of a PutShard.
-std::vector<Buffer> shard_record(const format::ShardId& id, const Buffer& bytes);
+format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes);
 
 class ShardSender : public std::enable_shared_from_this<ShardSender> {
  public:
@@ -24,8 +25,9 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   /// `failed` is called once, on a network thread, if a segment cannot be stored.
   ShardSender(Links& links, Limits limits, std::shared_ptr<Gauge> gauge, std::function<void()> failed);
 
-  /// `bytes` starts with the segment and has room for format::cut. `memory` is kept until it is settled.
-  void send(const format::SegmentRef& segment, const Buffer& bytes, MemoryPool::Piece memory);
+  /// `memory` is kept until the segment is settled.
+  void send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
+            MemoryPool::Piece memory);
   /// Waits until every segment is settled, and says who holds them.
   std::vector<commit::Holding> finish(const std::stop_token& stop);
   /// Gives up what is in flight. Returns why a segment could not be stored, if one could not.
@@ -33,13 +35,15 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
 
  private:
   struct Shard {
-    std::vector<Buffer> record;
+    format::ShardRecord record;
     NodeId node = 0;
     std::shared_ptr<net::Channel> channel;  ///< While a call is under way.
     std::uint64_t ticket = 0;
     std::optional<BootId> synced_by;
     Status failure;
     bool awaits_drain = false;
+
+    bool silent() const { return channel && channel->silence() >= silence_grace; }
   };
   struct Flight {
     format::SegmentRef segment;
@@ -54,7 +58,6 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
 
   void put(const FlightPtr& flight, std::uint32_t index);
   void answered(const FlightPtr& flight, std::uint32_t index, Result<protocol::Stored> result);
-  bool silent(const Shard& shard) const;
   bool may_leave_out(const Flight& flight, const Shard& shard);
   void settle_if_ready(const FlightPtr& flight);
   void end(const FlightPtr& flight);

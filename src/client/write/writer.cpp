@@ -4,6 +4,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
+#include "client/at_exit.hpp"
 #include "client/read/open_index.hpp"
 #include "commit/validate.hpp"
 #include "format/array/box_key.hpp"
@@ -18,32 +19,39 @@ constexpr Millis abort_wait = 2s;
 
 bool decided(const Standing& standing) { return standing.decided(); }
 
-void send_keys(Links& links, NodeId home, commit::PartyId party, const SortedKeys& keys,
-               const std::stop_token& stop) {
+/// Goes on for as long as the home is the same, however slow it is.
+void send_keys(Links& links, const Home::Seat& seat, const SortedKeys& keys, const std::stop_token& stop) {
+  const Standing began = seat.standing();
   const auto total = static_cast<std::uint32_t>(keys.chunks.size());
   for (std::uint32_t next = 0; next < total && !stop.stop_requested();) {
-    protocol::PutKeys message{party, next, total};
+    protocol::PutKeys message{seat.party(), next, total};
     for (std::size_t bytes = 0; next < total && bytes < key_message_bytes; ++next) {
       const protocol::KeyChunk& chunk = message.chunks.emplace_back(keys.chunks[next]);
       bytes += chunk.first_key.size() + chunk.run.size();
     }
-    if (!links.start(home, Lane::bulk_write, message).get().ok()) return;
+    auto reply = links.start(began.home, Lane::bulk_write, message, {.silence = net::tuning::patience});
+    while (!ready_within(reply, 20ms)) {
+      if (stop.stop_requested() || seat.standing().moves != began.moves) return;
+    }
+    if (!reply.get().ok()) return;
   }
 }
 
 }  // namespace
 
-Writer::Writer(Context& context, const std::string& run, VersionId version, const Participant& me,
+Writer::Writer(Context& context, commit::Report report, VersionId version, const Participant& me,
                const WriteOptions& options)
     : context_(context),
       version_(version),
       me_(me),
       options_(options),
-      name_(fmt::format("version {} of run {}", version, quote(run))),
+      name_(fmt::format("version {} of run {}", version, quote(report.run))),
       intake_(context, stop_.get_token()) {
-  commit::Report report{.run = run, .job = me.job, .take_over = me.take_over};
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
-  if (options.base) erasures_.emplace();
+  if (options.base) {
+    base_.emplace(context, report.run, *options.base);
+    erasures_.emplace();
+  }
   if (me.rank != 0) report.writing->options.attributes.clear();
   seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
   gauge_ = seat_->gauge();
@@ -92,7 +100,7 @@ void Writer::put_box(std::string_view array, const Box& box, const Source& cells
   const Order order = order_of(region, strides);
   // The map is only gathered from.
   const CellMap map(region, order, size_of(cells.type), region,
-                    static_cast<std::byte*>(const_cast<void*>(cells.data)), strides);
+                    static_cast<std::byte*>(const_cast<void*>(cells.data.get())), strides);
   try {
     intake_.copy_box(format::box_key(array, region), map, format::box_layout(region, cells.type, order));
   } catch (...) {
@@ -120,6 +128,11 @@ void Writer::put_stream(std::string_view key, const Intake::Source& source, cons
   } catch (...) {
     fail_put(key);
   }
+}
+
+BaseIndex* Writer::base() {
+  check_open();
+  return base_ ? &*base_ : nullptr;
 }
 
 void Writer::erase_entry(std::string index_key) {
@@ -184,6 +197,7 @@ void Writer::finish_unawaited() {
     if (!ending.ok()) {
       std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
                    ending.message.c_str());
+      count_unawaited_failure();
     }
   }
   // At the program's exit, no destructor may come to do this.
@@ -193,7 +207,11 @@ void Writer::finish_unawaited() {
 
 void Writer::run() {
   Status trouble;
+  std::promise<void> unread;
+  const std::future<void> nothing_is_read = unread.get_future();
   {
+    // Dropping the promise makes the future ready.
+    const auto reading = std::make_shared<std::promise<void>>(std::move(unread));
     SegmentWriter segments(context_.session.links, context_.segment_memory,
                            {txn_,
                             me_.rank,
@@ -205,7 +223,7 @@ void Writer::run() {
                             [stop = stop_] { stop.request_stop(); },
                             (std::hash<std::string>()(me_.job) >> 1) + me_.rank});
     try {
-      write(segments);
+      write(segments, reading);
     } catch (...) {
       trouble = stop_.stop_requested() ? segments.close() : current_failure();
     }
@@ -214,16 +232,18 @@ void Writer::run() {
   intake_.discard();
   Status outcome = conclude(std::move(trouble));
   seat_.reset();
+  // The outcome frees the program to reuse what it lent, and a connection may still be letting go of that.
+  if (borrows_) nothing_is_read.wait();
   const std::lock_guard lock(mutex_);
   outcome_ = std::move(outcome);
   ended_.notify_all();
 }
 
-void Writer::write(SegmentWriter& segments) {
+void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   // The keys come last. A packet that is lost while connecting takes a second, which all ranks would wait
   // for.
   context_.session.links.channel(seat_->standing().home, Lane::bulk_write)->open();
-  Packer packer(context_, segments);
+  Packer packer(context_, segments, std::move(reading));
   while (const auto batch = intake_.take()) {
     packer.add(batch->pieces);
     ++gauge_->progress;
@@ -233,7 +253,9 @@ void Writer::write(SegmentWriter& segments) {
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 
+  const Instant sealed = Clock::now();
   commit::Receipt receipt{segments.totals(), keys.entries, segments.finish()};
+  context_.effort_budget.waited(Clock::now() - sealed);
   receipt.totals.blocks = list.blocks();
   {
     const std::lock_guard lock(mutex_);
@@ -277,8 +299,7 @@ void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
   const Instant began = Clock::now();
   for (Standing standing = seat_->standing(); !standing.decided();) {
     const std::uint64_t moves = standing.moves;
-    if (!standing.home_has_keys)
-      send_keys(context_.session.links, standing.home, seat_->party(), keys, patience.stop);
+    if (!standing.home_has_keys) send_keys(context_.session.links, *seat_, keys, patience.stop);
     standing = seat_->wait([&](const Standing& now) { return now.decided() || now.moves != moves; }, patience,
                            key_resend, began);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/context.hpp"
+#include "client/write/base_index.hpp"
 #include "client/write/intake.hpp"
 
 namespace cairn::client {
@@ -9,7 +10,7 @@ namespace cairn::client {
 class Writer {
  public:
   /// Returns once the rank is admitted.
-  Writer(Context& context, const std::string& run, VersionId version, const Participant& me,
+  Writer(Context& context, commit::Report report, VersionId version, const Participant& me,
          const WriteOptions& options);
   /// Leaves without waiting for an outcome.
   ~Writer();
@@ -18,6 +19,8 @@ class Writer {
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);
+  /// Null if there is none. Throws once commit has been called.
+  BaseIndex* base();
   /// Leaves an entry of the base out of the index, if there is a base.
   void erase_entry(std::string index_key);
   void advance();
@@ -46,7 +49,7 @@ class Writer {
   void count_put(std::uint64_t bytes);
 
   void run();
-  void write(SegmentWriter& segments);
+  void write(SegmentWriter& segments, std::shared_ptr<void> reading);
   void await_room(std::uint64_t wanted);
   void hand_in(const SortedKeys& keys, const commit::Receipt& receipt);
   Status conclude(Status trouble);
@@ -65,6 +68,7 @@ class Writer {
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
   Intake intake_;
+  std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;
   std::atomic<bool> borrows_ = false;

@@ -203,16 +203,18 @@ std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa) 
   });
 }
 
+/// Made at load: a child that was forked during a first use would wait for it for ever.
+const auto entropy_terms = [] {
+  constexpr double total = min_survey_bytes;
+  std::array<float, min_survey_bytes + 1> all{};
+  // The second part makes up for the bytes that a small sample misses.
+  for (std::size_t seen = 1; seen < all.size(); ++seen)
+    all[seen] = seen / total * std::log2(total / seen) + 0.72 / total;
+  return all;
+}();
+
 double entropy_share(ByteView raw) {
   constexpr std::size_t window = min_survey_bytes / places;
-  constexpr double total = min_survey_bytes;
-  static const auto terms = [] {
-    std::array<float, min_survey_bytes + 1> all{};
-    // The second part makes up for the bytes that a small sample misses.
-    for (std::size_t seen = 1; seen < all.size(); ++seen)
-      all[seen] = seen / total * std::log2(total / seen) + 0.72 / total;
-    return all;
-  }();
   std::array<std::uint16_t, 256> counts{};
   const std::size_t step = (raw.size() - window) / (places - 1);
   for (std::size_t i = 0; i < window; ++i) {
@@ -220,7 +222,7 @@ double entropy_share(ByteView raw) {
       ++counts[static_cast<std::size_t>(raw[place * step + i])];
   }
   float entropy = 0;
-  for (const std::uint16_t count : counts) entropy += terms[count];
+  for (const std::uint16_t count : counts) entropy += entropy_terms[count];
   return entropy / 8;
 }
 

@@ -15,9 +15,12 @@ using client::Lane;
 constexpr Millis patience = 2s;
 }  // namespace
 
-Indexer::Indexer(Resources& node, KeyShelf& shelf, net::Router& router) : node_(node) {
+Indexer::Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::Router& router)
+    : node_(node), holdings_of_(std::move(holdings_of)) {
   serve_on<MergeKeys>(ranges_, router, [this, &shelf](const MergeKeys& request) {
-    return shelf.merge(request, node_.stop());
+    MergedKeys merged = shelf.merge(request, node_.stop());
+    merged.holdings = holdings_of_(request.writers);
+    return merged;
   });
   serve_on<FetchKeys>(key_pages_, router,
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
@@ -60,7 +63,8 @@ void Indexer::check_boxes(TxnId txn, const format::FrameRef& root, std::vector<f
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
   client::SegmentReader reader(node_.session, {base_patience, stop});
-  const std::vector<BuildRange> ranges = plan_ranges(node_, task, reader);
+  commit::HoldingSet holdings;
+  const std::vector<BuildRange> ranges = plan_ranges(node_, task, reader, holdings);
   PageWriter pages(node_.links(), memory_, task.txn, task.nonces, stop);
   BuiltRange all;
   if (ranges.size() == 1) {
@@ -78,6 +82,7 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
       std::ranges::move(built.holdings, std::back_inserter(all.holdings));
       std::ranges::move(built.borrowed, std::back_inserter(all.borrowed));
       std::ranges::move(built.arrays, std::back_inserter(all.arrays));
+      all.slots.add(built.slots);
       all.totals += built.totals;
       all.entries += built.entries;
     }
@@ -90,12 +95,12 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
   add_borrowed_table(all.borrowed, reader, tables);
   auto suspects =
       write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
+  if (all.totals.segments > format::small_table_segments) all.slots.write(tables);
   std::ranges::move(tables.finish(), std::back_inserter(all.links));
   const format::FrameRef root = format::join_index(all.links, pages.sink());
   pages.finish(all);
   check_boxes(task.txn, root, std::move(suspects));
-  commit::HoldingSet holdings;
-  for (const commit::Holding& holding : all.holdings) holdings.add(holding);
+  holdings.add(all.holdings);
   return {.holdings = holdings.joined(), .root = root, .totals = all.totals};
 }
 

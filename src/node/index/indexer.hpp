@@ -9,7 +9,10 @@ namespace cairn::node {
 
 class Indexer {
  public:
-  Indexer(Resources& node, KeyShelf& shelf, net::Router& router);
+  /// See Relay::holdings_of.
+  using HoldingsOf = std::function<std::vector<commit::Holding>(const std::vector<commit::PartyId>&)>;
+
+  Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::Router& router);
 
   /// Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
   commit::TaskResult build(const commit::BuildTask& task, const std::stop_token& stop);
@@ -20,6 +23,7 @@ class Indexer {
   void check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects);
 
   Resources& node_;
+  const HoldingsOf holdings_of_;
   client::MemoryPool memory_{node_.memory.index_pages};
   // A range waits for pages of keys, which wait for nothing.
   Pool key_pages_{4};

@@ -49,6 +49,10 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
       value = entries.value();
       trees.add(key, value);
       if (entries.inherited()) inheritance.add(key, value);
+      if (const auto segment = format::segment_named_by(key, value)) {
+        built.slots.add(*segment);
+        ++built.totals.segments;
+      }
     } else if (const auto block = format::block_named_by(key)) {
       // A repeated extent belongs to a repeated block, which some range reports here.
       const auto [first, second] =

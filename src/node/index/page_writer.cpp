@@ -28,16 +28,15 @@ void PageWriter::finish_scratch(protocol::BuiltRange& built) {
 std::vector<format::FrameRef> PageWriter::store(const std::vector<std::string>& pages) {
   std::size_t capacity = 0;
   for (const std::string& page : pages) capacity += page.size() + format::frame_overhead_bytes;
-  const ByteSpan room = segments_.open(capacity);
+  format::SegmentBuilder& builder = segments_.open(capacity);
   std::vector<format::FrameRef> places;
-  std::uint32_t filled = 0;
   for (const std::string& page : pages) {
-    const std::uint32_t seed = format::frame_seed(segments_.open_id(), filled);
-    const std::uint32_t length =
-        encoder_.encode(bytes_of(page), {}, format::Effort::best, seed, room.subspan(filled));
-    places.push_back({{}, std::exchange(filled, filled + length), length});
+    const Buffer scratch = Buffer::allocate(page.size());
+    const std::uint32_t offset = builder.size();
+    builder.add_copy(encoder_.compress(bytes_of(page), {}, format::Effort::best, scratch.span()));
+    places.push_back({{}, offset, builder.size() - offset});
   }
-  const format::SegmentRef segment = segments_.seal(filled);
+  const format::SegmentRef segment = segments_.seal();
   for (format::FrameRef& place : places) place.segment = segment;
   return places;
 }

@@ -55,7 +55,7 @@ std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
 }
 
 std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
-                                    client::SegmentReader& reader) {
+                                    client::SegmentReader& reader, commit::HoldingSet& holdings) {
   const std::uint64_t entries = task.entries + task.base_entries;
   const std::size_t wanted = ranges_for(entries, node.links().size());
   const std::uint64_t stride = wanted == 1 ? 0 : entries / (wanted * samples_per_range);
@@ -69,6 +69,7 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
   for (std::size_t source = 0; source < replies.size(); ++source) {
     MergedKeys merged = std::move(replies[source].get().value());
     whole.lists.emplace_back(task.sources[source].home, merged.list);
+    holdings.add(merged.holdings);
     std::ranges::move(merged.samples, std::back_inserter(samples));
   }
   whole.base = task.base;

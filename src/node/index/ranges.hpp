@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/read/segment_reader.hpp"
+#include "commit/holding_set.hpp"
 #include "node/peer_protocol.hpp"
 #include "node/resources.hpp"
 
@@ -14,7 +15,7 @@ std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
 
 /// Has each home merge its writers' keys, and cuts those lists and the base's index into ranges.
 std::vector<protocol::BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
-                                              client::SegmentReader& reader);
+                                              client::SegmentReader& reader, commit::HoldingSet& holdings);
 
 /// The writers' entries in a range, from their homes.
 std::unique_ptr<format::Cursor> written_in(Resources& node, const protocol::BuildRange& range);

@@ -2,6 +2,13 @@
 // agrees, and the library must export exactly these functions. Add to it; never change what is here.
 #include <cairn/cairn.h>
 
+// These are functions too.
+#undef cairn_put
+#undef cairn_put_borrowed
+#undef cairn_get
+
+_Static_assert(CAIRN_OTHER == -1, "");
+
 #define AT(member, offset, size) (offsetof(T, member) == (offset) && sizeof(((T*)0)->member) == (size))
 
 // NOLINTBEGIN(bugprone-sizeof-expression)
@@ -52,8 +59,9 @@ _Static_assert(AT(struct_size, 0, 8) && AT(rank, 8, 4) && AT(ranks, 12, 4) && AT
 _Static_assert(AT(struct_size, 0, 8) && AT(step, 8, 8) && AT(time, 16, 8) && AT(base, 24, 8) &&
                    AT(attribute_count, 32, 8) && AT(attributes, 40, 8) && AT(deadline_ms, 48, 8) &&
                    AT(room_wait_ms, 56, 8) && AT(refuse_when_full, 64, 8) && AT(agreed_count, 72, 8) &&
-                   AT(agreed, 80, 8),
+                   AT(agreed, 80, 8) && AT(history, 88, 8) && AT(allow_empty, 96, 8),
                "");
+_Static_assert(CAIRN_HISTORY_CHECK == 0 && CAIRN_HISTORY_TRUST == 1 && CAIRN_HISTORY_BRANCH == 2, "");
 #undef T
 #define T cairn_write_stats
 _Static_assert(AT(struct_size, 0, 8) && AT(bytes, 8, 8) && AT(stored_bytes, 16, 8) &&
@@ -190,6 +198,10 @@ const cairn_version_info* cairn_describe_version(const cairn_version*);
 cairn_code cairn_stat(const cairn_version*, const char*, uint64_t*, cairn_layout*, bool*);
 cairn_code cairn_list_blocks(const cairn_version*, const char*, cairn_block_visitor*, void*);
 cairn_code cairn_get(const cairn_version*, const char*, uint64_t, void*, size_t);
+cairn_code cairn_put_as(cairn_transaction*, const char*, cairn_type, const void*, size_t, const cairn_layout*,
+                        bool);
+cairn_code cairn_get_as(const cairn_version*, const char*, uint64_t, cairn_type, void*, size_t);
+cairn_code cairn_get_many_as(const cairn_version*, cairn_type, const cairn_read_request*, size_t);
 cairn_code cairn_get_many(const cairn_version*, const cairn_read_request*, size_t);
 cairn_code cairn_get_sections(const cairn_version*, const cairn_section_request*, size_t);
 cairn_code cairn_stream(const cairn_version*, const char*, uint64_t, const uint64_t*, cairn_sink*, void*);

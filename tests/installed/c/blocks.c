@@ -51,7 +51,7 @@ static void plain_blocks(const cairn_run* run) {
 
   char text[4] = "";
   const cairn_read_request requests[] = {{"b/text", 2, text, 3}, {"a/grid", 0, grid, sizeof grid}};
-  OK(cairn_get_many(version, requests, 2));
+  OK(cairn_get_many_as(version, CAIRN_BYTES, requests, 2));
   CHECK(same(text, "rro") && grid[0][0] == 1 && grid[1][2] == 6);
   FAILS(cairn_get(version, "b/text", 6, text, 3), CAIRN_INVALID, "pass the end");
 
@@ -131,7 +131,7 @@ static void bytes_into_a_section(const cairn_run* run) {
   static uint64_t saved[count], back[count];
   for (size_t i = 0; i < count; ++i) saved[i] = i * UINT64_C(0x0101010101010101);
   cairn_transaction* transaction = begin(run, 20);
-  OK(cairn_put(transaction, "k", saved, sizeof saved,
+  OK(cairn_put(transaction, "k", (void*)saved, sizeof saved,
                &(cairn_layout){CAIRN_BYTES, 2, {sizeof saved / 3, 3}}));
   commit(transaction);
 

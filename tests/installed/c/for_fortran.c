@@ -26,14 +26,17 @@ int main(void) {
   const cairn_participant me = {sizeof me, .take_over = true};
   cairn_transaction* transaction;
   OK(cairn_begin(run, 2, &me, NULL, &transaction));
-  OK(cairn_put(transaction, "unsigned", block, sizeof block, &(cairn_layout){CAIRN_U32, 2, {2, 3}}));
-  OK(cairn_put(transaction, "untyped", block, sizeof block, NULL));
+  OK(cairn_put(transaction, "unsigned", (uint32_t*)block, sizeof block,
+               &(cairn_layout){CAIRN_U32, 2, {2, 3}}));
+  OK(cairn_put(transaction, "untyped", (void*)block, sizeof block, NULL));
   OK(cairn_put_box(transaction, "array", &(cairn_box){2, {1, 1}, {3, 2}}, &(cairn_cells){cells, CAIRN_U32}));
+  OK(cairn_put_box(transaction, "high", &(cairn_box){1, {1}, {1}},
+                   &(cairn_cells){&(uint32_t){UINT32_MAX}, CAIRN_U32}));
   commit(transaction);
 
   // An ID that Fortran's integers cannot hold.
   OK(cairn_begin(run, (UINT64_C(1) << 63) + 5, &me, NULL, &transaction));
-  OK(cairn_put(transaction, "untyped", block, sizeof block, NULL));
+  OK(cairn_put(transaction, "untyped", (void*)block, sizeof block, NULL));
   commit(transaction);
   cairn_close_run(run);
 }

@@ -14,7 +14,7 @@ int main(void) {
   const cairn_recover_report* report;
   OK(cairn_recover(store, &report));
   CHECK(report->rebuilt_catalog && report->lost_count == 0);
-  CHECK(strstr(report->unknown, "not known") && !*report->log_gap);
+  CHECK(strstr(report->unknown, "may be missing") && !*report->log_gap);
   cairn_free(report);
   cairn_close_store(store);
 }

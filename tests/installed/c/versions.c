@@ -28,7 +28,8 @@ static void two_ranks(const cairn_run* run) {
   CHECK(ready);
   FAILS(cairn_abort(first, NULL), CAIRN_REFUSED, "already committed");
   commit(first);
-  FAILS(cairn_begin(other, 2, NULL, NULL, &second), CAIRN_REFUSED, "job-1");
+  const cairn_participant stranger = {sizeof stranger, 0, 1, "job-2"};
+  FAILS(cairn_begin(other, 2, &stranger, NULL, &second), CAIRN_REFUSED, "job-1");
   cairn_close_run(other);
 
   const cairn_participant heir = {sizeof heir, .take_over = true};
@@ -61,6 +62,12 @@ static void aborts(const cairn_run* run) {
 
   me.attempt = 2;
   OK(cairn_begin(run, 2, &me, NULL, &transaction));
+  FAILS(cairn_commit(transaction), CAIRN_ABORTED, "no data");
+  cairn_close_transaction(transaction);
+
+  me.attempt = 3;
+  const cairn_write_options options = {sizeof options, .allow_empty = 1};
+  OK(cairn_begin(run, 2, &me, &options, &transaction));
   commit(transaction);
 }
 
@@ -75,6 +82,7 @@ static cairn_code commit_two(const cairn_run* run, uint64_t id, const char* seco
     if (code == CAIRN_OK) code = cairn_commit_async(ranks[rank]);
   }
   if (code == CAIRN_OK) code = cairn_commit(ranks[1]);
+  CHECK(cairn_commit(ranks[0]) == code);
   cairn_close_transaction(ranks[0]);
   cairn_close_transaction(ranks[1]);
   return code;
@@ -122,7 +130,10 @@ static void marks_and_tiers(const cairn_run* run) {
 }
 
 static void pruning(const cairn_run* run) {
-  commit(begin(run, 3));
+  const cairn_write_options options = {sizeof options, .allow_empty = 1};
+  cairn_transaction* empty;
+  OK(cairn_begin(run, 3, NULL, &options, &empty));
+  commit(empty);
   OK(cairn_persist(run, 2, CAIRN_FOREVER, NULL));
   OK(cairn_persist(run, 3, CAIRN_FOREVER, NULL));
   cairn_retention rule = {sizeof rule, .keep_last = 1};

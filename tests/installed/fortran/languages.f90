@@ -6,6 +6,7 @@ program languages
   type(cairn_array) :: array
   integer :: unsigned(3, 2), untyped(3, 2), cells(3, 2)
   integer(int64) :: id
+  real(real128) :: wide
   logical :: found
 
   call start('fortran-and-c')
@@ -22,6 +23,11 @@ program languages
   call cairn_open_array(version, 'array', array)
   call cairn_read(array, cells, [1, 1])
   call check(all(unsigned == a) .and. all(untyped(3:1:-1, :) == a) .and. all(cells == a), 'from C')
+  call cairn_open_array(version, 'high', array)
+  call cairn_read(array, cells(1:1, 1), [1], stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'does not fit')
+  call cairn_get(version, 'unsigned', wide, first=1, stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'another type')
 
   call cairn_newest(run, id)
   call check(id == -huge(id) + 4, 'the ID 2**63 + 5 comes back less 2**64')

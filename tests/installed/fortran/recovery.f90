@@ -11,5 +11,5 @@ program recovery
   call check(.not. any(status%nodes%leaving), 'nodes that stay')
   call cairn_recover(store, report)
   call check(report%rebuilt_catalog .and. size(report%lost_versions) == 0, 'a new catalog')
-  call check(index(report%unknown, 'not known') > 0 .and. len(report%log_gap) == 0, 'what it cannot know')
+  call check(index(report%unknown, 'may be missing') > 0 .and. len(report%log_gap) == 0, 'what is unknown')
 end program

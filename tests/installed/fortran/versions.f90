@@ -105,9 +105,12 @@ contains
     call cairn_commit(tx, stat=stat, errmsg=message)
     call failed(cairn_aborted, 'by the operator')
     call cairn_begin(run, 2, tx, cairn_participant(attempt=2))
+    call cairn_commit(tx, stat=stat, errmsg=message)
+    call failed(cairn_aborted, 'no data')
+    call cairn_begin(run, 2, tx, cairn_participant(attempt=3), allow_empty=.true.)
     call cairn_commit(tx)
-    call cairn_outcome(run, 2, info, attempt=2)
-    call check(info%attempt == 2 .and. info%blocks == 0, 'a third attempt, with nothing in it')
+    call cairn_outcome(run, 2, info, attempt=3)
+    call check(info%attempt == 3 .and. info%blocks == 0, 'a fourth attempt, with nothing in it')
   end subroutine
 
   subroutine put_assumed_size(values)
@@ -147,7 +150,7 @@ contains
     type(cairn_advice) :: advice
     integer(int64) :: last, every
 
-    call cairn_begin(run, 3, tx)
+    call cairn_begin(run, 3, tx, allow_empty=.true.)
     call cairn_commit(tx)
     call cairn_persist(run, 2)
     call cairn_persist(run, 3)
@@ -184,6 +187,8 @@ contains
         agreed=[cairn_attribute('grid', grids(next))], stat=stat, errmsg=message)
       if (stat == cairn_ok) call cairn_commit(second, stat=stat, errmsg=message)
     end do
+    call failed(cairn_aborted, 'grid')
+    call cairn_commit(tx, stat=stat, errmsg=message)
     call failed(cairn_aborted, 'grid')
     call cairn_open_version(run, 4, version)
     call check(size(version%info%attributes) == 1, 'agreed facts are not stored')

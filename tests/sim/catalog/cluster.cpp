@@ -14,7 +14,7 @@ BareCluster::BareCluster(Simulation& simulation, std::uint32_t count, std::uint3
   }
   set_tenure(0, Tenure::active);
   catalog.ask_archive = [this] {
-    return archive_up ? std::optional(ArchiveState{reserved == 1 && entered == 0, entered}) : std::nullopt;
+    return archive_up ? std::optional(ArchiveState{entered == 0, entered}) : std::nullopt;
   };
 }
 
@@ -68,10 +68,10 @@ void BareCluster::set_tenure(NodeId id, Tenure tenure) {
   for (Node& node : nodes) node.members = shared;
 }
 
-void BareCluster::recover(NodeId id) {
-  simulation_.trace("recover on node {}, as incarnation {}", id, reserved + 1);
+void BareCluster::recover(NodeId id, Millis wait) {
+  simulation_.trace("recover on node {}", id);
   ++simulation_.counts["recoveries"];
-  nodes[id].host.feed([this](Proposer& proposer) { proposer.found(++reserved); });
+  nodes[id].host.recover({[this] { return ++reserved_; }, wait});
 }
 
 void BareCluster::submit(NodeId id, std::vector<Change> changes) {
@@ -86,7 +86,7 @@ void BareCluster::submit(NodeId id, std::vector<Change> changes) {
 
 bool BareCluster::filled_but_for(NodeId id) const {
   const Seats& seats = catalog.oracle.latest().seats;
-  return entered == reserved && std::ranges::none_of(nodes, [&](const Node& node) {
+  return entered > 0 && entered == incarnation() && std::ranges::none_of(nodes, [&](const Node& node) {
            return node.host.id != id && seats.contains(node.host.id) &&
                   node.host.disk().state.head.incarnation() != entered;
          });

@@ -31,7 +31,9 @@ class BareCluster {
   /// Every node learns of it at once.
   void set_tenure(NodeId id, Tenure tenure);
   /// Begins `cairn recover` on that node.
-  void recover(NodeId id);
+  void recover(NodeId id, Millis wait = 0ms);
+  /// The latest that has served, or that a recovery has won.
+  Incarnation incarnation() const { return std::max(entered, catalog.verdicts.last_to_win()); }
 
   /// The node must be idle. No changes make a confirmation.
   void submit(NodeId id, std::vector<catalog::Change> changes);
@@ -46,7 +48,6 @@ class BareCluster {
   Membership members;
   bool archive_up = true;
   Incarnation entered = 0;  ///< The highest in the archive's log.
-  Incarnation reserved = 1;
   /// If set, it is called whenever a node becomes idle.
   std::function<void(NodeId)> on_idle;
 
@@ -55,6 +56,7 @@ class BareCluster {
   void become_idle(NodeId id);
 
   Simulation& simulation_;
+  Incarnation reserved_ = 1;
   std::pair<Term, NodeId> last_loaded_;
 };
 

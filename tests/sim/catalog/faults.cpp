@@ -16,6 +16,7 @@ CatalogFaults::CatalogFaults(Simulation& simulation, BareCluster& cluster)
       fatal_syncs_(random_.one_of({0, 0, 1, 5})),
       held_requests_(random_.one_of({0, 0, 5, 30})),
       split_changes_(random_.one_of({0, 70})),
+      has_recoveries_(random_.percent(30)),
       past_disks_(cluster.nodes.size(), {CatalogDisk{}}) {
   using F = CatalogFaults;
   for (const auto kind :
@@ -26,7 +27,10 @@ CatalogFaults::CatalogFaults(Simulation& simulation, BareCluster& cluster)
   for (const auto kind : {&F::power_cut, &F::leave, &F::long_outage, &F::archive_outage}) {
     if (random_.percent(40)) kinds_.push_back(kind);
   }
-  if (random_.percent(15)) kinds_.push_back(&F::recover);
+  if (has_recoveries_) {
+    kinds_.insert(kinds_.end(), 2 + kinds_.size() / 3, &F::recover_without_members);
+    kinds_.insert(kinds_.end(), {&F::recover, &F::end_recovery});
+  }
   cluster.catalog.failing_syncs = random_.one_of({0, 0, 3, 20});
   cluster.catalog.failing_calls = random_.one_of({0, 0, 10, 100});
   cluster.catalog.on_stored = [this](NodeId id) { stored(id); };
@@ -49,7 +53,7 @@ void CatalogFaults::calm() {
   cluster_.archive_up = true;
   for (auto& node : cluster_.nodes) {
     node.host.clock_rate = 1;
-    if (node.process.alive) node.host.feed([](Proposer& proposer) { proposer.cancel_founding(); });
+    if (node.process.alive) node.host.end_recovery();
   }
   cluster_.set_tenure(0, cluster_.members[0].tenure);
 }
@@ -67,8 +71,8 @@ void CatalogFaults::spoil(NodeId id) {
                         random_.percent(20) ? CatalogDisk{} : past[past.size() - 1 - random_.below(reach)]);
 }
 
-void CatalogFaults::undo(Schedule::Action action) {
-  const Millis longest = random_.percent(5) ? 6s : longest_fault_;
+void CatalogFaults::undo(Schedule::Action action, Millis longest) {
+  if (longest == 0ms) longest = random_.percent(5) ? 6s : longest_fault_;
   simulation_.schedule.after(simulation_.outside, random_.between(1ms, longest),
                              [this, action = std::move(action)] {
                                if (!calm_) action();
@@ -157,7 +161,7 @@ void CatalogFaults::pause() {
   simulation_.trace("FAULT: node {} pauses until {}", id, process.paused_until.count());
 }
 
-void CatalogFaults::split(std::uint64_t side) {
+void CatalogFaults::split(std::uint64_t side, Millis longest) {
   const bool both_ways = random_.percent(60);
   const auto inside = [&](const auto& node) { return (side >> node.host.id & 1) != 0; };
   for (auto& one : cluster_.nodes) {
@@ -169,7 +173,7 @@ void CatalogFaults::split(std::uint64_t side) {
   }
   simulation_.trace("FAULT: nodes {:08b} hear no others{}", side & 0xff,
                     both_ways ? ", nor are they heard" : "");
-  undo([this] { mend_network(); });
+  undo([this] { mend_network(); }, longest);
 }
 
 void CatalogFaults::isolate() {
@@ -261,7 +265,45 @@ void CatalogFaults::archive_outage() {
 
 void CatalogFaults::recover() {
   const NodeId id = any_node();
-  if (cluster_.archive_up && simulation_.schedule.awake(cluster_[id].process)) cluster_.recover(id);
+  if (simulation_.schedule.awake(cluster_[id].process))
+    cluster_.recover(id, random_.between(0ms, longest_fault_));
+}
+
+// The members return at some point of the recovery, perhaps behind a partition, and it may pause or have a
+// rival.
+void CatalogFaults::recover_without_members() {
+  if (!absent_.empty()) return;
+  std::vector<NodeId> others = present_nodes(cluster_.members);
+  std::uint64_t side = 0;
+  const Millis wait = random_.one_of({0ms, 300ms, 3000ms});
+  for (const NodeId id : cluster_.catalog.oracle.latest().seats.current) {
+    if (others.size() <= quorum || random_.percent(15)) continue;
+    std::erase(others, id);
+    side |= 1U << id;
+    if (random_.percent(15)) continue;
+    cluster_.crash(id);
+    absent_.insert(id);
+  }
+  simulation_.trace("FAULT: nodes {:08b} are given up", side);
+  for (int commands = random_.one_of({1, 1, 2}); commands > 0; --commands) {
+    const NodeId id = others[random_.below(others.size())];
+    if (simulation_.schedule.awake(cluster_[id].process)) cluster_.recover(id, wait);
+  }
+  simulation_.schedule.after(simulation_.outside, random_.between(1ms, 5000ms), [this, side] {
+    if (calm_) return;
+    if (random_.percent(70)) split(side, 6s);
+    for (NodeId id = 0; id < cluster_.nodes.size(); ++id) {
+      if ((side >> id & 1) != 0 && absent_.erase(id) > 0) start(id);
+    }
+  });
+}
+
+void CatalogFaults::end_recovery() {
+  for (auto& node : cluster_.nodes) {
+    if (!node.process.alive || !node.host.recovering()) continue;
+    simulation_.trace("FAULT: the recovery on node {} dies", node.host.id);
+    return random_.percent(50) ? node.host.end_recovery() : bounce(node.host.id);
+  }
 }
 
 }  // namespace cairn::sim

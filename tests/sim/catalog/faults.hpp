@@ -10,6 +10,8 @@ class CatalogFaults {
   /// Each seed has its own mix: about half the kinds are left out, so that the rest come often.
   CatalogFaults(Simulation& simulation, BareCluster& cluster);
 
+  /// A recovery takes some seconds.
+  bool has_recoveries() const { return has_recoveries_; }
   void strike();
   /// Ends every fault, but starts no node.
   void calm();
@@ -19,7 +21,7 @@ class CatalogFaults {
   void spoil(NodeId id);
 
  private:
-  void undo(Schedule::Action action);
+  void undo(Schedule::Action action, Millis longest = 0ms);
   NodeId any_node() { return random_.below(cluster_.nodes.size()); }
   NodeId victim();
   bool may_spoil(NodeId id) const;
@@ -27,7 +29,7 @@ class CatalogFaults {
   void stored(NodeId id);
   void intercept(const catalog::Request& request, const Schedule::Action& deliver);
   /// `side` has a bit for each node.
-  void split(std::uint64_t side);
+  void split(std::uint64_t side, Millis longest = 0ms);
   void mend_network();
 
   void crash() { bounce(victim()); }
@@ -47,6 +49,8 @@ class CatalogFaults {
   void long_outage();
   void archive_outage();
   void recover();
+  void recover_without_members();
+  void end_recovery();
 
   Simulation& simulation_;
   Random& random_;
@@ -58,6 +62,7 @@ class CatalogFaults {
   const unsigned fatal_syncs_;       ///< The percent of syncs that the node's crash follows at once.
   const unsigned held_requests_;     ///< The percent of promises and writes that are held up.
   const unsigned split_changes_;     ///< The percent of changes of members that a partition divides.
+  const bool has_recoveries_;
   catalog::Seats last_split_;
   std::vector<std::vector<CatalogDisk>> past_disks_;
   std::vector<Schedule::Action> past_requests_;

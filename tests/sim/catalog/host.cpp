@@ -24,11 +24,10 @@ std::size_t CatalogCluster::bad_nodes() const {
                                [](const CatalogHost* host) { return host->process.alive && host->bad(); });
 }
 
-bool CatalogCluster::beyond_limit() const {
-  return std::ranges::any_of(bad_promises, [](const auto& ballot) {
-    return ballot.second.size() > 1 &&
-           std::ranges::any_of(ballot.second, [](const auto& node) { return node.second; });
-  });
+bool CatalogCluster::beyond_limit(const Divergence& divergence) const {
+  const auto bad = bad_promises.find(divergence.ballot);
+  return bad != bad_promises.end() && bad->second.size() > 1 &&
+         std::ranges::any_of(bad->second, [](const auto& node) { return node.second; });
 }
 
 CatalogHost::CatalogHost(CatalogCluster& cluster, Process& in)
@@ -62,19 +61,32 @@ void CatalogHost::tick(Millis last) {
   }
   for (const Ticket ticket : overdue) end_call(ticket, std::nullopt);
   running_->proposer.tick(elapsed, running_->owner.members());
+  if (recovering() && !running_->recovery->advance(running_->proposer)) end_recovery();
   ask_archive();
   carry_out();
+}
+
+void CatalogHost::recover(RecoveryOrder order) {
+  if (recovering()) return;
+  running_->recovery.emplace(cluster_, std::move(order));
+  running_->proposer.begin_recovery();
+}
+
+void CatalogHost::end_recovery() {
+  running_->recovery.reset();
+  feed([](Proposer& proposer) { proposer.end_recovery(); });
 }
 
 void CatalogHost::ask_archive() {
   const auto question = running_->asking_archive ? std::nullopt : running_->proposer.take_archive_question();
   if (!question) return;
   running_->asking_archive = true;
-  const auto state = cluster_.ask_archive();
+  auto state = cluster_.ask_archive();
+  if (state) state->incarnation = cluster_.verdicts.settle(state->incarnation, question->second);
   const Millis delay = simulation_.random.between(1ms, state ? 60ms : 2s);
   simulation_.schedule.after(process, delay, [this, question, state] {
     running_->asking_archive = false;
-    feed([&](Proposer& proposer) { proposer.hear_archive(*question, state); });
+    feed([&](Proposer& proposer) { proposer.hear_archive(question->first, state); });
   });
 }
 
@@ -217,8 +229,9 @@ void CatalogHost::sync(CatalogDisk disk) {
   const bool wrote = state.head != disk_.state.head || disk.records != disk_.records;
   if (wrote) cluster_.oracle.stored(id, disk);
   if (simulation_.traced != nullptr) {
-    simulation_.trace("node {} has promised {}.{}, holds {}, note {}", id, state.promised.incarnation,
-                      state.promised.number, text_of(state.head), text_of(state.note.stamp));
+    simulation_.trace("node {} has promised {}.{}+{}, holds {}, note {}", id, state.promised.incarnation,
+                      state.promised.number, state.promised.recovery, text_of(state.head),
+                      text_of(state.note.stamp));
   }
   if (bad_ && !wrote && state.promised != disk_.state.promised)
     cluster_.bad_promises[state.promised][id] |= state.latest().exists();

@@ -4,6 +4,7 @@
 
 #include "catalog/replica.hpp"
 #include "sim/catalog/oracle.hpp"
+#include "sim/catalog/recovery_command.hpp"
 
 namespace cairn::sim {
 
@@ -16,8 +17,8 @@ struct CatalogCluster {
 
   /// How many running nodes have an old or empty disk that has yet to be repaired.
   std::size_t bad_nodes() const;
-  /// Whether two bad nodes have promised one ballot, and one of them had records. Then a write may be lost.
-  bool beyond_limit() const;
+  /// Whether two bad nodes, not both empty, have promised the ballot that is to blame.
+  bool beyond_limit(const Divergence& divergence) const;
 
   Simulation& simulation;
   CatalogOracle oracle{simulation};
@@ -32,7 +33,8 @@ struct CatalogCluster {
   /// For each ballot, the bad nodes that promised it, and whether they had records.
   std::map<catalog::Ballot, std::map<NodeId, bool>> bad_promises;
 
-  /// Empty while the archive is down.
+  Verdicts verdicts;
+  /// What the log says. Empty while the archive is down.
   std::function<std::optional<catalog::ArchiveState>()> ask_archive;
   /// If set, it gets each request that has arrived, and may deliver it at any time and any number of times.
   std::function<void(const catalog::Request&, const Schedule::Action& deliver)> intercept;
@@ -71,6 +73,11 @@ class CatalogHost {
   /// One at a time, while it has a claim. `done` runs only if that still stands.
   void load(std::function<void(catalog::Records)> done);
   void submit(std::vector<catalog::Change> changes, Schedule::Action done);
+  /// Does nothing while a recovery runs here.
+  void recover(RecoveryOrder order);
+  bool recovering() const { return running_->recovery.has_value(); }
+  /// Its command dies.
+  void end_recovery();
   /// The replica's life ends, as after an error of its store.
   void fail_store();
 
@@ -90,6 +97,7 @@ class CatalogHost {
     bool asking_archive = false;
     std::optional<catalog::Claim> claim;
     Schedule::Action on_success;
+    std::optional<RecoveryCommand> recovery;
 
     std::optional<MemoryStore> store;
     std::optional<catalog::Replica> replica;

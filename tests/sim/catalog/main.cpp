@@ -60,8 +60,9 @@ class Scenario {
   void storm() {
     for (NodeId id = 0; id < cluster_.nodes.size(); ++id) faults_.start(id);
     if (random_.percent(70)) simulation_.schedule.run_until(600ms);
-    const Millis gap = random_.one_of({30ms, 100ms, 300ms, 1000ms});
-    for (const Millis end = random_.between(1500ms, 7000ms); simulation_.now() < end;) {
+    const Millis gap = random_.one_of({30ms, 100ms, 300ms, 1000ms}) * (faults_.has_recoveries() ? 3 : 1);
+    for (const Millis end = random_.between(1500ms, faults_.has_recoveries() ? 15s : 7s);
+         simulation_.now() < end;) {
       advance(random_.between(0ms, 2 * gap));
       faults_.strike();
     }
@@ -72,10 +73,9 @@ class Scenario {
     for (auto& node : cluster_.nodes) {
       if (!node.process.alive) continue;
       const CatalogStatus status = node.host.status();
-      demand(!status.needs_recovery || cluster_.reserved > 1, "node {} asks for a recovery: {}", node.host.id,
-             status.problem);
-      demand(!status.proven || !node.host.bad() || cluster_.reserved > 1,
-             "node {} shows as proven, and has a bad disk", node.host.id);
+      demand(!status.needs_recovery || cluster_.incarnation() > 1, "node {} asks for a recovery: {}",
+             node.host.id, status.problem);
+      demand(!status.proven || !node.host.bad(), "node {} shows as proven, and has a bad disk", node.host.id);
       if (node.host.id == cluster_.coordinator() && node.idle) retire_unseated(node, status);
     }
   }
@@ -88,7 +88,7 @@ class Scenario {
           ordered_at_.try_emplace({coordinator.host.claim()->term, id}, coordinator.writes).first;
       if (coordinator.writes < ordered->second + 2 || status.seats.empty() ||
           cluster_.catalog.oracle.latest().seats.contains(id) || std::ranges::count(status.seats, id) > 0 ||
-          cluster_.entered != cluster_.reserved)
+          cluster_.entered != cluster_.incarnation())
         continue;
       simulation_.trace("node {} retires", id);
       ++simulation_.counts["nodes retired"];
@@ -99,13 +99,12 @@ class Scenario {
       coordinator.host.feed([](Proposer& proposer) { proposer.hand_over(); });
   }
 
-  /// Only a seed that has had a recovery may need another.
+  /// Only a seed in which a recovery has won may need another.
   void recover_if_needed() {
-    if (cluster_.reserved == 1 || simulation_.now() < recovered_ + 8s) return;
+    if (cluster_.incarnation() <= 1 || simulation_.now() < recovered_ + 8s) return;
     for (auto& node : cluster_.nodes) {
       if (!simulation_.schedule.awake(node.process)) continue;
-      const auto& claim = node.host.claim();
-      if (!node.host.status().needs_recovery && !(claim && claim->incarnation < cluster_.entered)) continue;
+      if (!node.host.status().needs_recovery) continue;
       recovered_ = simulation_.now();
       return cluster_.recover(node.host.id);
     }
@@ -156,7 +155,7 @@ class Scenario {
     for (const NodeId id : present_nodes(cluster_.members)) {
       const BareCluster::Node& node = cluster_[id];
       if (!simulation_.schedule.awake(node.process)) return "a node waits for another's repair";
-      if (!cluster_.members[id].active() && cluster_.entered == cluster_.reserved)
+      if (!cluster_.members[id].active() && cluster_.entered == cluster_.incarnation())
         return "a node has yet to leave";
       const CatalogStatus status = node.host.status();
       if (status.leader != coordinator || !status.problem.empty())

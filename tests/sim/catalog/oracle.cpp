@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace cairn::sim {
 
@@ -16,7 +17,8 @@ bool same(const std::vector<Change>& one, const std::vector<Change>& other) {
 }
 
 [[noreturn]] void diverge(NodeId node, const Stamp& stamp) {
-  throw Divergence{{fmt::format("P6: one stamp names two states: {} on node {}", text_of(stamp), node)}};
+  throw Divergence{{fmt::format("P6: one stamp names two states: {} on node {}", text_of(stamp), node)},
+                   stamp.ballot};
 }
 
 }  // namespace
@@ -36,6 +38,8 @@ void CatalogOracle::sent(const Request& request) {
     if (!append->writes.empty()) writers_[request.from].proposed = append->writes.back().head.stamp;
   } else if (const auto* found = std::get_if<Found>(&request.body)) {
     propose(request.from, {.head = found->first});
+  } else if (const auto* copy = std::get_if<Copy>(&request.body); copy != nullptr && copy->head.is_first()) {
+    propose(request.from, {copy->head.adopted, copy->head});
   } else if (const auto* check = std::get_if<Check>(&request.body);
              check != nullptr && check->note.exists()) {
     acknowledge(check->note.stamp, check->note.stamp);
@@ -52,7 +56,15 @@ void CatalogOracle::propose(NodeId node, const Write& write) {
   }
   if (simulation_.traced != nullptr)
     simulation_.trace("node {} proposes {} after {}", node, text_of(write.head), text_of(write.previous));
-  if (write.head.is_first()) return void(states_[stamp] = {write, std::make_shared<Records>()});
+  if (write.head.is_first()) {
+    states_[stamp] = {write, std::make_shared<Records>(first_records_[stamp.ballot.incarnation])};
+    for (const auto& [acknowledged, as_of] : acknowledged_) demand_kept(stamp, acknowledged);
+    // Owners before fences, since it may be of the moment between a fence and the next owner.
+    for (const auto& [key, value] : std::views::reverse(*states_[stamp].records)) {
+      if (on_acknowledged) on_acknowledged(stamp.ballot.incarnation, {{key, value}});
+    }
+    return;
+  }
 
   demand(write.previous < stamp, "P6: a ballot is won below the state that it adopts");
   const State& previous = states_.at(write.previous);
@@ -62,7 +74,7 @@ void CatalogOracle::propose(NodeId node, const Write& write) {
     apply_changes(write.changes, changed);
     records = std::make_shared<Records>(std::move(changed));
   }
-  states_[stamp] = {write, std::move(records)};
+  states_[stamp] = {write, std::move(records), reserved_};
   if (previous.write.head.seats.current != write.head.seats.current) ++simulation_.counts["changes of seats"];
   if (stamp.ballot == write.previous.ballot) return;
 
@@ -76,10 +88,23 @@ void CatalogOracle::propose(NodeId node, const Write& write) {
 
 void CatalogOracle::demand_within(const Stamp& later, const Stamp& acknowledged) const {
   Stamp stamp = later;
-  while (stamp > acknowledged) stamp = write_of(stamp).previous;
+  Ballot skipping;
+  for (; stamp > acknowledged; stamp = write_of(stamp).previous) skipping = stamp.ballot;
   if (stamp == acknowledged) return;
   throw Divergence{
-      {fmt::format("P6: an acknowledged write is lost: {} lacks {}", text_of(later), text_of(acknowledged))}};
+      {fmt::format("P6: an acknowledged write is lost: {} lacks {}", text_of(later), text_of(acknowledged))},
+      skipping};
+}
+
+void CatalogOracle::reserved(Incarnation incarnation, bool truthful) {
+  reserved_ = incarnation;
+  if (truthful) truthful_.insert(incarnation);
+}
+
+void CatalogOracle::demand_kept(const Stamp& first, const Stamp& acknowledged) const {
+  const Incarnation recovery = first.ballot.incarnation;
+  if (truthful_.contains(recovery) && acknowledged < first && states_.at(acknowledged).reserved >= recovery)
+    demand_within(first, acknowledged);
 }
 
 const Stamp* CatalogOracle::last_acknowledged(Incarnation incarnation) const {
@@ -96,6 +121,10 @@ void CatalogOracle::acknowledge(const Stamp& stamp, const Stamp& as_of) {
     demand_within(std::max(stamp, *last), std::min(stamp, *last));
   for (auto later = states_.upper_bound(as_of); later != states_.lower_bound({{incarnation + 1}}); ++later)
     demand_within(later->first, stamp);
+
+  for (const Incarnation recovery : truthful_) {
+    if (const Stamp first{{recovery}}; states_.contains(first)) demand_kept(first, stamp);
+  }
 
   std::vector<const Write*> fresh;
   for (const Write* write = &write_of(stamp);
@@ -143,7 +172,8 @@ void CatalogOracle::submitted(NodeId node, const Claim& claim, const std::vector
   Writer& writer = writers_[node];
   writer.before = writer.proposed;
   writer.changes = changes;
-  writer.deposed = write_of(*last_acknowledged(claim.incarnation)).head.term != claim.term;
+  writer.deposed = write_of(*last_acknowledged(claim.incarnation)).head.term != claim.term ||
+                   (latest().incarnation() > claim.incarnation && truthful_.contains(latest().incarnation()));
 }
 
 void CatalogOracle::succeeded(NodeId node) {

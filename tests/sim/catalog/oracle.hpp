@@ -9,7 +9,9 @@
 namespace cairn::sim {
 
 /// A write was lost, or a stamp names two states.
-struct Divergence : Violation {};
+struct Divergence : Violation {
+  catalog::Ballot ballot;  ///< The election that is to blame, if one is.
+};
 
 std::string text_of(const catalog::Stamp& stamp);
 std::string text_of(const catalog::Head& head);
@@ -24,6 +26,13 @@ class CatalogOracle {
   /// `born_after` was the latest acknowledged state when the replica's life began. What it calls steady or
   /// proven must lie above that, or it may lack what an earlier life stored.
   static void replied(NodeId node, const catalog::Reply& reply, const catalog::Stamp& born_after);
+
+  /// If every node that is called stopped is off now, no write from now on may be lost to this recovery.
+  void reserved(Incarnation incarnation, bool truthful);
+  /// The records of its first state.
+  void installs(Incarnation incarnation, const catalog::Records& records) {
+    first_records_[incarnation] = records;
+  }
 
   // What a proposer tells its own node.
   void claimed(NodeId node, const catalog::Claim& claim);
@@ -44,6 +53,7 @@ class CatalogOracle {
   struct State {
     catalog::Write write;
     std::shared_ptr<const catalog::Records> records;
+    Incarnation reserved = 0;  ///< The last that was, when it was proposed.
   };
 
   struct Writer {
@@ -58,6 +68,7 @@ class CatalogOracle {
   /// disks in its own ballot is acknowledged only with the first write of a later one.
   void acknowledge(const catalog::Stamp& stamp, const catalog::Stamp& as_of);
   void demand_within(const catalog::Stamp& later, const catalog::Stamp& acknowledged) const;
+  void demand_kept(const catalog::Stamp& first, const catalog::Stamp& acknowledged) const;
   const catalog::Stamp* last_acknowledged(Incarnation incarnation) const;
   const catalog::Write& write_of(const catalog::Stamp& stamp) const { return states_.at(stamp).write; }
 
@@ -67,6 +78,9 @@ class CatalogOracle {
   std::map<Term, catalog::Stamp> claims_;
   std::map<NodeId, Writer> writers_;
   std::size_t ballots_won_ = 0;
+  Incarnation reserved_ = 0;
+  std::set<Incarnation> truthful_;
+  std::map<Incarnation, catalog::Records> first_records_;
 };
 
 }  // namespace cairn::sim

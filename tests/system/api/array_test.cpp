@@ -6,6 +6,7 @@
 #include <set>
 
 #include "api.hpp"
+#include "base/result.hpp"
 #include "unit/format/boxes.hpp"
 
 namespace {
@@ -64,7 +65,7 @@ void expect_reads(const Array& array, const Model& model, const std::vector<Regi
   for (const Region& region : regions)
     requests.push_back(
         {box_of(region), patches.emplace_back(region, any_order(dice), roll(dice, 0, 1)).cells});
-  const auto gaps = array.read_many(requests);
+  const auto gaps = array.read_many_with_gaps(requests);
   for (std::size_t i = 0; i < regions.size(); ++i) {
     const Patch& patch = patches[i];
     std::uint64_t covered = 0;
@@ -116,12 +117,14 @@ class Arrays : public Api {
     parts.reserve(ranks);
     for (std::uint32_t rank = 0; rank < ranks; ++rank)
       parts.push_back(run.begin(version, {rank, ranks, "job"}, options));
-    std::optional<Commit> last;
+    std::vector<Commit> commits;
     for (std::uint32_t rank = 0; rank < ranks; ++rank) {
       work(parts[rank], rank);
-      last = parts[rank].commit_async();
+      commits.push_back(parts[rank].commit_async());
     }
-    last->wait();
+    // Every rank hears the outcome, and the last one's is thrown.
+    for (const Commit& commit : commits) (void)attempt([&] { return commit.wait(); });
+    commits.back().wait();
   }
 };
 
@@ -172,7 +175,7 @@ TEST_F(Arrays, ManyBoxesSpanRangesAndStillNoOverlapGetsBy) {
 }
 
 TEST_F(Arrays, BoxesThatClashAbortTheVersionAndAreNamed) {
-  const Words words(64);
+  const std::vector<std::byte> words(512);
   VersionId id = 0;
   const auto expect_abort = [&](std::uint32_t ranks, const Box& second, Type type,
                                 const std::string& message) {
@@ -214,7 +217,7 @@ TEST_F(Arrays, BoxesAreInheritedReplacedAndErased) {
               for (const Region& part : shatter(dice, box, 1 + fate))
                 put(tx, next.emplace_back(part, id).first, id, any_order(dice));
             }
-            tx.erase_box("field", {{0, 0}, {1, 1}});
+            EXPECT_THROW(tx.erase_box("field", {{0, 0}, {1, 1}}), NotFound);
           },
           {.base = id - 1});
     model = next;
@@ -239,6 +242,8 @@ TEST_F(Arrays, ErasingAnArrayLetsItsMeshAndTypeChange) {
           put(tx, region_of({{rank, 0}, {1, 3}}), 2);
           if (rank == 0) return;
           tx.erase_array("field");
+          EXPECT_THROW(tx.erase_array("fie"), NotFound);
+          EXPECT_THROW(tx.erase_box("gone", {{0}, {7}}), NotFound);
           tx.erase_box("gone", {{0}, {8}});
         },
         {.base = 1});
@@ -274,12 +279,12 @@ TEST_F(Arrays, BadArgumentsAreInvalidAndAbortNothing) {
   EXPECT_EQ(array.cell<double>({2, 2}), std::nullopt);
   EXPECT_THROW(array.cell<float>({0, 0}), Invalid);
   EXPECT_THROW(array.cell<double>({0}), Invalid);
-  EXPECT_TRUE(array.read({{0, 0}, {0, 9}}, {nullptr, Type::f64}).empty());
+  EXPECT_TRUE(array.read_with_gaps({{0, 0}, {0, 9}}, {nullptr, Type::f64}).empty());
 }
 
 TEST_F(Arrays, HistoryFollowsACellThroughChangesOfMesh) {
   for (std::int32_t id = 0; id < 40; ++id) {
-    auto tx = run.begin(id, {}, {.step = 10 * id});
+    auto tx = run.begin(id, {}, {.step = 10 * id, .allow_empty = true});
     const std::vector<std::int32_t> cells(id + 1, -id);
     if (id != 20) tx.put_box("T", {{0}, {id + 1}}, {cells.data(), Type::i32});
     id == 30 ? tx.abort() : void(tx.commit());

@@ -51,7 +51,7 @@ TEST_F(Base, InheritsReplacesAndErasesWithoutStoringAgain) {
   auto tx = run.begin(2, {}, {.step = -3, .time = 0.1, .base = 1});
   tx.put("shrunk", Words{7});
   tx.erase("erased");
-  tx.erase("never there");
+  EXPECT_THROW(tx.erase("never there"), cairn::NotFound);
   tx.erase("again");
   tx.put("again", Words{2});
   tx.commit();
@@ -103,7 +103,11 @@ TEST_F(Base, ARandomHistoryOfBasesAndPrunesMatchesTheModel) {
     std::array ranks{run.begin(version, {0, 2, "job"}, options), run.begin(version, {1, 2, "job"}, options)};
     for (int i = 0; i < 2000; ++i) {
       const std::string key = any_key();
-      ranks[i % 2].erase(key);
+      if (options.base && !model[*options.base].contains(key)) {
+        ASSERT_THROW(ranks[i % 2].erase(key), cairn::NotFound);
+      } else {
+        ranks[i % 2].erase(key);
+      }
       blocks.erase(key);
     }
     for (const auto& [key, words] : put) ranks[random() % 2].put(key, blocks[key] = words);
@@ -150,7 +154,7 @@ TEST_F(Base, ARuleKeepsPruningUntilItIsEnded) {
   ASSERT_TRUE(run.persist(8));
   EXPECT_THAT(listed(), ElementsAre(3, 6, 7, 8));
   run.set_retention({});
-  write(9, {}, {});
+  write(9, {.allow_empty = true}, {});
   ASSERT_TRUE(run.persist(9));
   EXPECT_THAT(listed(), ElementsAre(3, 6, 7, 8, 9));
 }
@@ -160,7 +164,8 @@ TEST_F(Base, AReaderThatAPruneOvertakesIsToldSo) {
   for (int i = 0; i < 500; ++i) blocks[std::to_string(i)] = noise(i, 1024);
   write(1, {}, blocks);
   write(2, on(1), {});
-  write(3, {}, {});
+  EXPECT_THROW(run.begin(3).commit(), cairn::Aborted);
+  run.begin(3, {.attempt = 1}, {.allow_empty = true}).commit();
   for (const cairn::VersionId version : {3, 2, 1}) evict(version);
   const cairn::Version overtaken = run.open(2);
   EXPECT_THAT(run.prune({.keep_last = 1}).pruned, ElementsAre(1, 2));

@@ -63,3 +63,69 @@ TEST_F(Api, APutRefusesALayoutOfAnotherType) {
   tx.commit();
   EXPECT_EQ(keys(run.open(1), ""), std::vector<std::string>{"right"});
 }
+
+TEST_F(Api, EveryPutRecordsTheTypeOfItsNumbers) {
+  const std::vector<double> reals(64, 1.5);
+  auto tx = run.begin(1);
+  tx.put("pointer", reals.data(), 512);
+  tx.put_borrowed("borrowed", reals.data(), 512);
+  tx.put("complex", std::vector<std::complex<double>>(32, {1.5, 1.5}));
+  tx.put("vectors", std::vector<std::array<double, 2>>(32, {1.5, 1.5}));
+  tx.put("raw", static_cast<const void*>(reals.data()), 512);
+  tx.commit();
+  const auto version = run.open(1);
+  EXPECT_EQ(version.stat("raw")->layout.type, cairn::Type::bytes);
+  for (const char* key : {"pointer", "borrowed", "complex", "vectors"}) {
+    float wrong[64];
+    EXPECT_THROW(version.get(key, 0, wrong, sizeof wrong), Invalid) << key;
+    std::vector<double> right(64);
+    version.get_many({{key, 0, right.data(), 512}});
+    EXPECT_EQ(right, reals);
+  }
+}
+
+TEST_F(Api, EveryCallSeesTheTypeOfItsMemory) {
+  using cairn::Type;
+  const std::vector<double> reals(64, 1.5);
+  const cairn::Box box{{0}, {8}};
+  float floats[64] = {};
+  long double wide[32];
+  auto tx = run.begin(1);
+  tx.put("u", reals);
+  EXPECT_THROW(tx.put_box("u", box, {floats, Type::f64}), Invalid);
+  EXPECT_THROW(tx.put_box("untyped", box, {floats}), Invalid);
+  tx.put_box("u", box, {reals.data(), Type::f64});
+  tx.commit();
+
+  const auto version = run.open(1);
+  EXPECT_THROW(version.get_many({{"u", 0, floats, sizeof floats}}), Invalid);
+  EXPECT_THROW(version.get_many({{"u", 0, floats, sizeof floats, Type::f64}}), Invalid);
+  cairn::ReadRequest assigned{.key = "u", .size = sizeof floats};
+  assigned.into = floats;
+  EXPECT_THROW(version.get_many({assigned}), Invalid);
+  EXPECT_THROW(version.get("u", 0, wide, sizeof wide), Invalid);
+  double cells[2];
+  EXPECT_THROW(version.get("u", 0, cells, 12), Invalid);
+  for (const Type stated : {Type::bytes, Type::f64}) {
+    EXPECT_THROW(version.get_blocks({{"u", {8}, {floats, stated}, cairn::BlockRequest::Match::part}}),
+                 Invalid);
+  }
+  const cairn::Array array = version.array("u");
+  EXPECT_THROW(array.read(box, {floats, Type::f64}), Invalid);
+  EXPECT_THROW(array.read(box, cairn::cells_within(box, box, floats, Type::f64, cairn::Order::c)), Invalid);
+}
+
+TEST_F(Api, AReadOfAnArrayFillsAllItsMemoryOrFails) {
+  const std::vector<std::uint32_t> cells{1, 2, 3, 4, 5, 6, 7, UINT32_MAX};
+  auto tx = run.begin(1);
+  tx.put_box("u", {{0}, {8}}, {cells.data(), cairn::Type::u32});
+  tx.commit();
+  const cairn::Array array = run.open(1).array("u");
+  std::vector<std::int32_t> memory(12, -7);
+  const cairn::RegionRequest request{{{-5}, {12}}, {memory.data(), cairn::Type::i32}};
+  EXPECT_THROW(array.read(request.region, request.into), cairn::NotFound);
+  EXPECT_THROW(array.read_many({request}), cairn::NotFound);
+  EXPECT_EQ(array.read_with_gaps(request.region, request.into).at(0).count, cairn::Point{5});
+  EXPECT_EQ(memory, (std::vector<std::int32_t>{-7, -7, -7, -7, -7, 1, 2, 3, 4, 5, 6, 7}));
+  EXPECT_THROW(array.read({{0}, {8}}, request.into), Invalid);
+}

@@ -52,6 +52,49 @@ TEST_F(Directory, ObjectsArePlainFilesAndLeaveNothingBehind) {
   EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
 }
 
+/// Calls `meanwhile` between its two parts.
+Content in_two_parts(const std::function<void()>& meanwhile) {
+  return {2, [=] {
+            return [=, first = true]() mutable {
+              if (!std::exchange(first, false)) meanwhile();
+              return one_part("x").front();
+            };
+          }};
+}
+
+std::vector<fs::path> entries_of(const fs::path& folder) { return {fs::directory_iterator(folder), {}}; }
+
+TEST_F(Directory, AnObjectIsWrittenInItsOwnFolderAndUnlistedMeanwhile) {
+  std::vector<fs::path> seen;
+  const auto look = [&] {
+    seen = entries_of(root / "data/2");
+    EXPECT_THAT(archive->list("data/", patient), testing::ElementsAre("data/1/a"));
+  };
+  archive->put_stream("data/2/b", in_two_parts(look), patient);
+  EXPECT_THAT(seen, testing::SizeIs(1));
+  EXPECT_THAT(entries_of(root / "data/2"), testing::ElementsAre(root / "data/2/b"));
+
+  EXPECT_THROW(archive->put_stream("data/3/c", in_two_parts([] { fail(Errc::lost, "gone"); }), patient),
+               Lost);
+  EXPECT_FALSE(fs::exists(root / "data/3"));
+  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+}
+
+TEST_F(Directory, WhatADeadWriterLeftInAnotherFolderIsSwept) {
+  EXPECT_EXIT(archive->put_stream("data/2/b", in_two_parts([] { std::_Exit(0); }), patient),
+              testing::ExitedWithCode(0), "");
+  open(site.config)->put("b", {}, patient);
+  ASSERT_THAT(entries_of(root / "data/2"), testing::SizeIs(1));
+  fs::last_write_time(entries_of(root / "data/2").front(), fs::file_time_type::clock::now() - 2h);
+  // A link can have only an upload deleted.
+  fs::create_symlink("../data/1/a", root / ".Uploads/a");
+  fs::last_write_time(root / "data/1/a", fs::file_time_type::clock::now() - 2h);
+  open(site.config)->put("b", {}, patient);
+  EXPECT_THAT(entries_of(root / "data"), testing::ElementsAre(root / "data/1"));
+  EXPECT_EQ(archive->get("data/1/a", patient), "stored");
+  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+}
+
 TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {
   write_file_durably(root / ".Uploads/old", "part");
   write_file_durably(root / ".Uploads/live", "part");

@@ -9,6 +9,7 @@
 #include "archive/log_format.hpp"
 #include "archive/log_volume.hpp"
 #include "archive/names.hpp"
+#include "archive/verdicts.hpp"
 #include "base/crc32c.hpp"
 #include "servers.hpp"
 
@@ -25,7 +26,9 @@ std::string with_checksum(std::string bytes) {
 
 TEST(LogFormat, IsAsDocumented) {
   EXPECT_EQ(encode_log_entry(0x0102, {7, "hi"}),
-            with_checksum("CAIRNLOG\1\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
+            with_checksum("CAIRNLOG\2\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
+  EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\1\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
+            (LogEntry{7, "hi"}));
 }
 
 TEST(LogFormat, AnyFlippedBitCutOrMoveIsCorrupt) {
@@ -41,7 +44,7 @@ TEST(LogFormat, AnyFlippedBitCutOrMoveIsCorrupt) {
 }
 
 TEST(LogFormat, ANewerFormatIsRefused) {
-  EXPECT_THROW(decode_log_entry(0, with_checksum("CAIRNLOG\2\0\0\0"s)), Refused);
+  EXPECT_THROW(decode_log_entry(0, with_checksum("CAIRNLOG\3\0\0\0"s)), Refused);
 }
 
 class Log : public testing::Test {
@@ -83,7 +86,7 @@ TEST_F(Log, TheHighestIncarnationIsTheLastToAppend) {
   EXPECT_EQ(reserve_incarnation(*archive, 6, patient), 7U);
   EXPECT_EQ(highest_incarnation(*archive, patient), 1U);
   append_log(*archive, 3, {7, "entered"}, patient);
-  archive->remove(head_name(7), patient);
+  archive->remove(head_name(7, 3), patient);
   for (const char* fault : {"clear=1", "omit_listing=1"}) {
     service.fault({fault});
     EXPECT_EQ(highest_incarnation(*archive, patient), 7U);
@@ -93,13 +96,40 @@ TEST_F(Log, TheHighestIncarnationIsTheLastToAppend) {
 TEST_F(Log, APurgeFreesNoIncarnation) {
   append_log(*archive, 0, {5, "served"}, patient);
   EXPECT_EQ(highest_incarnation(*archive, patient), 5U);
-  archive->remove(head_name(5), patient);
+  archive->remove(head_name(5, 0), patient);
   EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 6U);
 
   const auto old = archive->list("", patient);
-  renew_reservation(*archive, 6, patient);
+  renew_reservation(*archive, 6, 1, patient);
   for (const std::string& name : old) archive->remove(name, patient);
   EXPECT_EQ(reserve_incarnation(*archive, 0, patient), 7U);
+}
+
+TEST_F(Log, ARecoveryWinsItsVerdictOrIsVoid) {
+  append(0, 3);
+  for (const char* fault : {"clear=1", "omit_listing=1"}) {
+    service.fault({fault});
+    const Incarnation overruled = reserve_incarnation(*archive, 0, patient);
+    EXPECT_EQ(settle_recoveries(*archive, 1, 0, true, patient), 1U);
+    EXPECT_FALSE(win_verdict(*archive, overruled, patient));
+  }
+  const Incarnation winner = reserve_incarnation(*archive, 0, patient);
+  EXPECT_EQ(settle_recoveries(*archive, 1, 0, false, patient), 1U);
+  EXPECT_TRUE(win_verdict(*archive, winner, patient));
+
+  // A catalog that has been replaced does not hinder the next recovery.
+  const Incarnation next = reserve_incarnation(*archive, 0, patient);
+  EXPECT_EQ(settle_recoveries(*archive, 1, 0, true, patient), winner);
+  EXPECT_TRUE(win_verdict(*archive, next, patient));
+}
+
+TEST_F(Log, AVerdictThatIsGoneDecidesNothingAnew) {
+  append(0, 3);
+  const Incarnation purged = reserve_incarnation(*archive, 0, patient);
+  archive->remove(reservation_name(purged), patient);
+  EXPECT_FALSE(win_verdict(*archive, purged, patient));
+  append_log(*archive, 3, {reserve_incarnation(*archive, 0, patient), "of an older release"}, patient);
+  EXPECT_EQ(settle_recoveries(*archive, 1, 0, true, patient), 3U);
 }
 
 TEST_F(Log, AScanDoesNotRelyOnListings) {
@@ -115,7 +145,7 @@ TEST_F(Log, AWideGapIsCorruptAndNoFreshStart) {
   append(0, 50);
   for (int i = 1; i < 49; ++i) archive->remove(log_name(i), patient);
   EXPECT_THROW(scan(0), Corrupt);
-  for (const std::string& name : {head_name(1), log_name(49)}) {
+  for (const std::string& name : {head_name(1, 40), head_name(1, 49), log_name(49)}) {
     EXPECT_FALSE(awaits_first_cluster(*archive, patient));
     EXPECT_FALSE(initialise_log(*archive, patient));
     archive->remove(name, patient);

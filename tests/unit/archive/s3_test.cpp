@@ -135,7 +135,7 @@ struct CountedContent {
 TEST_F(S3, AStreamIsReadOnceOnlyIfTheServerChecksTrailers) {
   for (const auto& [fault, passes] : {std::pair{"clear=1", 1},
                                       {"reject_chunks=1", 2},
-                                      {"ignore_checksum=1", 4},
+                                      {"ignore_checksum=1", 2},
                                       {"reject_checksum=1", 4}}) {
     SCOPED_TRACE(fault);
     service.fault({"clear=1", fault});
@@ -167,6 +167,51 @@ TEST_F(S3, WaitingForTheContentTakesNoPatience) {
                      }};
   archive->put_stream("b", late, {3s});
   EXPECT_EQ(archive->get("b", patient), "bytes");
+}
+
+TEST_F(S3, ARequestIsSignedAfterItsContentHasCome) {
+  archive->check_server(patient);
+  const Content late{5, [] {
+                       std::this_thread::sleep_for(6s);
+                       return content_of(one_part("bytes")).open();
+                     }};
+  service.fault({"skew_limit_s=4"});
+  archive->put_stream("b", late, patient);
+  EXPECT_EQ(archive->get("b", patient), "bytes");
+}
+
+TEST_F(S3, OnlyALargeUploadAsksBeforeItSendsItsBody) {
+  archive->put("b", one_part(random_text(1000)), patient);
+  archive->create("c", "bytes", patient);
+  EXPECT_EQ(service.stats()["continues"], 0);
+  archive->put("b", one_part(random_text(2 * MiB)), patient);
+  EXPECT_EQ(service.stats()["continues"], 1);
+}
+
+TEST_F(S3, AnUploadThatTheSocketsHaveSwallowedIsNotCut) {
+  service.fault({"rate=60000"});
+  open(service.config)->put("b", one_part(random_text(150'000)), {1s});
+  EXPECT_EQ(service.stats()["puts"], 2);
+}
+
+TEST_F(S3, ARangeTakesNoMemoryUnlessItsBytesCome) {
+  const Range range{0, 3, []() -> ByteSpan { fail(Errc::io, "there is no memory"); }};
+  EXPECT_FALSE(archive->read_range("b", range, patient));
+  EXPECT_THAT([&] { archive->read_range("a", range, patient); },
+              ThrowsMessage<Error>(HasSubstr("no memory")));
+}
+
+TEST_F(S3, ManyAreRemovedInOneRequestOrElseSingly) {
+  for (const auto& [setting, requests] :
+       {std::pair{"clear=1", 1}, {"reject_batches=1", 4}, {"prefix_writes=3", 2}}) {
+    SCOPED_TRACE(setting);
+    for (const char* name : {"x/1", "x/2", "x/3"}) archive->put(name, one_part("bytes"), patient);
+    const int before = service.stats()["deletes"];
+    service.fault({"clear=1", setting});
+    archive->remove_all({"x/1", "x/2", "x/3", "x/absent"}, patient);
+    EXPECT_LE(service.stats()["deletes"], before + requests);
+    EXPECT_THAT(archive->list("", patient), testing::ElementsAre("a"));
+  }
 }
 
 TEST_F(S3, ALookForAnObjectCostsOneRequest) {
@@ -297,6 +342,25 @@ TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
   const std::uint32_t crc = crc32c(bytes_of("123456789"));
   EXPECT_EQ(put_with(crc).header(checksum_header), crc32c_header(crc));
   EXPECT_EQ(error_code(put_with(crc + 1)), "XAmzContentChecksumMismatch");
+}
+
+TEST(RealS3, TakesABatchOfRemovals) {
+  const Minio minio(false);
+  const auto archive = open(minio.config);
+  for (const char* name : {"a", "b", "c"}) archive->put(name, one_part("bytes"), patient);
+  archive->remove_all({"a", "c", "d"}, patient);
+  EXPECT_THAT(archive->list("", patient), testing::ElementsAre("b"));
+}
+
+TEST(RealS3, TheAuthoritiesAreParsedOnceAndAgainWhenTheirFileChanges) {
+  const Minio minio(true);
+  const fs::path file = minio.config.ca_file;
+  const auto changed = fs::last_write_time(file);
+  write_file_durably(file, "Whoever reads this finds no authority.");
+  fs::last_write_time(file, changed);
+  EXPECT_EQ(open(minio.config)->get("a", patient), std::nullopt);
+  fs::last_write_time(file, changed + 1s);
+  EXPECT_THAT([&] { open(minio.config)->get("a", patient); }, ThrowsMessage<Refused>(HasSubstr("ca_file")));
 }
 
 TEST(RealS3, AnUnknownAuthorityIsRefused) {

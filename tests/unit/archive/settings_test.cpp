@@ -1,7 +1,7 @@
 // How settings are found and URLs are made. Nothing here sends a request.
 #include <gmock/gmock.h>
 
-#include "archive/http.hpp"
+#include "archive/authorities.hpp"
 #include "archive/s3_settings.hpp"
 #include "servers.hpp"
 

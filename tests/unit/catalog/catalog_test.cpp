@@ -134,6 +134,12 @@ TEST(Catalog, FoundingWaitsForEveryFounder) {
   EXPECT_EQ(cluster.status(5).incarnation, 1U);
 }
 
+void recover(Catalog& catalog, Incarnation incarnation, const Nodes& stopped) {
+  catalog.begin_recovery(stopped, {});
+  catalog.install(catalog.adopt(incarnation, stopped, {}).records, {});
+  catalog.end_recovery();
+}
+
 TEST(Catalog, ThreeLostDisksNeedARecoveryWhichThreeNodesCanMake) {
   Cluster cluster(5);
   cluster.found();
@@ -141,13 +147,14 @@ TEST(Catalog, ThreeLostDisksNeedARecoveryWhichThreeNodesCanMake) {
   cluster.stop_all();
   for (const NodeId node : {0, 1, 2}) cluster.wipe(node);
   cluster.start({0, 1});
-  EXPECT_THROW(cluster.at(0).refound(2, {}), Unavailable);
+  EXPECT_THROW(cluster.at(0).begin_recovery({}, {}), Unavailable);
+  cluster.at(0).end_recovery();
   cluster.start_all();
   await([&] { return cluster.status(0).needs_recovery; });
 
   cluster.stop({1, 4});
-  cluster.at(0).refound(3, {});
-  EXPECT_EQ(cluster.records(), Records{});
+  recover(cluster.at(0), 3, {});
+  EXPECT_EQ(cluster.records(), (Records{{"a", "1"}}));
   cluster.start_all();
   cluster.await_full_strength();
   EXPECT_EQ(cluster.status(4).incarnation, 3U);
@@ -158,7 +165,7 @@ TEST(Catalog, MembersThatMissedARecoveryDoNotServe) {
   Cluster cluster(8);
   cluster.found();
   cluster.stop({0, 1, 2, 3, 4});
-  cluster.at(5).refound(2, {});
+  recover(cluster.at(5), 2, {0, 1, 2, 3, 4});
   cluster.write({{"a", "1"}, {"b", "2"}});
   cluster.stop_all();
 

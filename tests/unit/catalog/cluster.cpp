@@ -17,7 +17,7 @@ Scratch::Scratch() : path(fs::temp_directory_path() / ("cairn-catalog-" + random
 }
 
 struct Cluster::Node {
-  Node(const ClusterConfig& config, NodeId self, std::function<ArchiveState()> ask_archive)
+  Node(const ClusterConfig& config, NodeId self, AskArchive ask_archive)
       : book(membership_of(config.nodes)),
         server(config.secret, 2, config.tls),
         client(config.secret, 2, config.tls),
@@ -51,7 +51,7 @@ Cluster::~Cluster() { stop_all(); }
 
 void Cluster::start(std::initializer_list<NodeId> nodes) {
   for (const NodeId node : nodes) {
-    nodes_[node] = std::make_unique<Node>(config, node, [this] {
+    nodes_[node] = std::make_unique<Node>(config, node, [this](const ArchiveQuestion&) {
       const std::lock_guard lock(mutex_);
       if (!archive_) fail(Errc::unavailable, "the archive is down");
       return *archive_;

@@ -14,12 +14,17 @@ namespace {
 
 using Variables = std::vector<std::string>;
 
-std::optional<Launch> find_with(Variables variables) {
+template <class Function>
+auto call_with(Variables variables, Function function) {
   std::vector<char*> pointers(variables.size() + 1);
   std::ranges::transform(variables, pointers.begin(), [](std::string& text) { return text.data(); });
   const std::unique_ptr<char*, void (*)(char**)> restore(std::exchange(environ, pointers.data()),
                                                          [](char** own) { environ = own; });
-  return find_launch();
+  return function();
+}
+
+std::optional<Launch> find_with(Variables variables) {
+  return call_with(std::move(variables), [] { return find_launch(); });
 }
 
 /// The count of ranks is 0 if it is not known.
@@ -136,6 +141,107 @@ TEST(Launcher, ScriptsShellsAndLoneRanksAreAlone) {
            one_of_open_mpi, one_of_open_mpi + batch, "PMI_RANK=0 PMI_SIZE=1 PMI_FD=9 MPI_LOCALRANKID=0",
            "RANK=0 WORLD_SIZE=1 LOCAL_RANK=0 GROUP_RANK=0 ROLE_RANK=0 TORCHELASTIC_RUN_ID=none"})
     EXPECT_FALSE(find_with(words(line))) << line;
+}
+
+/// What a process is taken for, given the variables that each generation added, the oldest first. The oldest
+/// is process 100, and `starter` started it.
+std::string verdict(const std::vector<std::string>& generations, const std::string& starter = "",
+                    const std::string& oldest_program = "") {
+  std::vector<Process> lineage{{.program = starter}};
+  for (const std::string& line : generations) {
+    Process child{lineage.front().variables, lineage.size() == 1 ? oldest_program : "",
+                  static_cast<pid_t>(99 + lineage.size())};
+    for (const std::string& word : words(line))
+      child.variables[word.substr(0, word.find('='))] = word.substr(word.find('=') + 1);
+    lineage.insert(lineage.begin(), child);
+  }
+  const auto launch = find_launch(lineage);
+  if (!launch) return "alone";
+  if (!launch->rank) return launch->disputed ? "disputed" : "unknown";
+  return std::to_string(*launch->rank) + " of " + std::to_string(launch->ranks.value_or(0));
+}
+
+std::string task(int rank, int ranks) {
+  return " SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_PROCID=" + std::to_string(rank) +
+         " SLURM_STEP_NUM_TASKS=" + std::to_string(ranks);
+}
+
+std::string open_mpi(int rank, int ranks) {
+  return " OMPI_COMM_WORLD_RANK=" + std::to_string(rank) + " PMIX_RANK=" + std::to_string(rank) +
+         " OMPI_COMM_WORLD_SIZE=" + std::to_string(ranks) + " PMIX_NAMESPACE=5";
+}
+
+const std::string from_slurm = " SLURM_TASK_PID=100";
+
+TEST(Launcher, TheVariablesThatWereSetLastCount) {
+  EXPECT_EQ(verdict({task(1, 4), open_mpi(0, 4)}), "0 of 4");
+  EXPECT_EQ(verdict({open_mpi(0, 4) + task(1, 4) + from_slurm, ""}), "1 of 4");
+  EXPECT_EQ(verdict({open_mpi(0, 1) + task(1, 4) + from_slurm}), "1 of 4");
+  EXPECT_EQ(verdict({task(1, 2) + from_slurm, "RANK=0 WORLD_SIZE=4"}), "0 of 4");
+  EXPECT_EQ(verdict({"RANK=0 WORLD_SIZE=2", open_mpi(5, 8)}), "5 of 8");
+  EXPECT_EQ(verdict({open_mpi(0, 2), "PMI_RANK=1 PMI_SIZE=2"}), "1 of 2");
+  EXPECT_EQ(verdict({task(0, 2), open_mpi(1, 2), "RANK=2 WORLD_SIZE=8"}), "2 of 8");
+}
+
+TEST(Launcher, ASignOfMoreProcessesIsNeverIgnored) {
+  EXPECT_EQ(verdict({task(0, 4), open_mpi(0, 2)}), "disputed");
+  EXPECT_EQ(verdict({open_mpi(5, 8) + task(1, 4) + from_slurm}), "disputed");
+  EXPECT_EQ(verdict({"RANK=0 WORLD_SIZE=4" + task(0, 1) + from_slurm}), "disputed");
+  EXPECT_EQ(verdict({open_mpi(0, 4) + batch + from_slurm}), "disputed");
+  EXPECT_EQ(verdict({"PALS_RANKID=1", open_mpi(0, 1)}), "disputed");
+  EXPECT_EQ(verdict({task(0, 2), "LOCAL_RANK=0 WORLD_SIZE=4"}), "disputed");
+  EXPECT_EQ(verdict({task(0, 2) + " HOROVOD_RANK=0 HOROVOD_SIZE=4"}), "disputed");
+}
+
+TEST(Launcher, WithoutAncestorsOnlyTheOrdinaryNestingsPass) {
+  EXPECT_EQ(verdict({task(1, 2) + " PMI_RANK=3 PMI_SIZE=4"}), "3 of 4");
+  EXPECT_EQ(verdict({task(1, 2) + open_mpi(1, 2) + " RANK=3 WORLD_SIZE=4"}), "3 of 4");
+  EXPECT_EQ(verdict({"PBS_TASKNUM=2 PBS_VNODENUM=32 PBS_NODENUM=1" + open_mpi(1, 2)}), "1 of 2");
+  for (const std::string& line :
+       {task(1, 4) + open_mpi(0, 4), task(1, 4) + open_mpi(2, 4), task(1, 4) + open_mpi(0, 8),
+        open_mpi(0, 2) + " PMI_RANK=1 PMI_SIZE=4", task(1, 4) + " PALS_RANKID=2"})
+    EXPECT_EQ(verdict({line}), "disputed") << line;
+}
+
+TEST(Launcher, AStepOfOpenMpisDaemonsHasNoRanks) {
+  EXPECT_EQ(verdict({task(3, 4), open_mpi(1, 2)}, "", "/usr/bin/orted"), "1 of 2");
+  EXPECT_EQ(verdict({task(3, 4), open_mpi(0, 1)}, "", "prted"), "alone");
+  EXPECT_EQ(verdict({task(3, 4), open_mpi(1, 2)}, "", "/usr/bin/mpirun"), "disputed");
+}
+
+TEST(Launcher, ABatchScriptIsNotTheStepThatSubmittedIt) {
+  EXPECT_EQ(verdict({task(0, 4), ""}, "slurmstepd: [7.batch]"), "alone");
+  EXPECT_EQ(verdict({task(0, 4), ""}, "slurmstepd: [7.0]"), "0 of 4");
+  EXPECT_EQ(verdict({task(0, 4), ""}, "slurmstepd: [6.batch]"), "0 of 4");
+}
+
+TEST(Launcher, SettingsAndCopiesOfTheRankAreNoOtherLauncher) {
+  EXPECT_EQ(verdict({"TENSOR_RANK=16" + task(1, 4) + from_slurm}), "1 of 4");
+  EXPECT_EQ(verdict({task(3, 4) + " SLURM_LOCALID=1", "MY_RANK=3 LOCAL_RANK=1 NODE_RANK=2"}), "3 of 4");
+  EXPECT_EQ(verdict({task(3, 4), "MY_RANK=2"}), "disputed");
+  EXPECT_EQ(verdict({task(3, 4) + " MY_RANK=4"}), "disputed");
+}
+
+TEST(Launcher, ASlurmThatBeginsAgainGivesOtherTokens) {
+  const auto token = [](const std::string& more) { return launched_with(words(task(0, 2) + more)).job; };
+  EXPECT_NE(token(" SLURM_SRUN_COMM_PORT=1"), token(" SLURM_SRUN_COMM_PORT=2"));
+  EXPECT_NE(token(" SLURM_JOB_START_TIME=1"), token(" SLURM_JOB_START_TIME=2"));
+  EXPECT_EQ(token(" SLURM_HET_SIZE=2 SLURM_SRUN_COMM_PORT=1"),
+            token(" SLURM_HET_SIZE=2 SLURM_SRUN_COMM_PORT=2"));
+}
+
+TEST(Launcher, AWorldOfOneIsRefusedWhereLaunchersDisagree) {
+  EXPECT_THROW(call_with(words(task(1, 4) + open_mpi(0, 4)), check_world_of_one), Invalid);
+}
+
+TEST(Launcher, AScriptAndItsStepsShareTheirBatchJob) {
+  const auto job = [](const std::string& line) { return call_with(words(line), batch_job); };
+  EXPECT_EQ(job(batch), "SLURM_JOB_ID=7");
+  EXPECT_EQ(job(step + "4 " + one_of_open_mpi), job(batch));
+  EXPECT_NE(job(batch + " SLURM_RESTART_COUNT=1"), job(batch));
+  EXPECT_NE(job(batch + " SLURM_JOB_START_TIME=1"), job(batch + " SLURM_JOB_START_TIME=2"));
+  EXPECT_EQ(job("AWS_BATCH_JOB_ID=a#0"), job("AWS_BATCH_JOB_ID=a#1"));
+  EXPECT_EQ(job(one_of_open_mpi + " SLURM_CLUSTER_NAME=lab"), "");
 }
 
 TEST(Launcher, NonsenseIsBadInput) { EXPECT_THROW(slurm("0", "many"), Invalid); }

@@ -53,7 +53,8 @@ TEST_F(FailedShare, GoesOnOnceARepairHasEndedThoughAShardIsStillMissing) {
   commit(800 * MiB, 3);
   rig.repairs_end = false;
   rig.pass(timing::repair_retry + 1s);
-  ASSERT_EQ(rig.repairs, 2 * Rig::nodes);
+  // The eight rounds of the first repair, and the two with which the second starts.
+  ASSERT_EQ(rig.repairs, (8 + 2) * Rig::nodes);
   waste_an_upload();
   EXPECT_GT(tries_in(1s), 0);
 }

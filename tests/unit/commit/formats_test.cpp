@@ -45,7 +45,10 @@ TEST(GoldenBytes, LaterFieldsOfAManifest) {
 
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
-  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9})), "010701020364040109");
+  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true})), "01080102036404010901");
+  const auto by_id = decode_stored<Rule>(format::unhex("010701020364040109"));
+  EXPECT_TRUE(by_id.keep == Retention(3, 100) && by_id.spared_up_to == 9U && !by_id.counts_steps);
+  EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7}})), "010108036a6f6202627907");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms})),

@@ -134,6 +134,21 @@ TEST_F(PurgedLog, ACopyOfALostAttemptDoesNotReplaceTheLaterOne) {
   EXPECT_EQ(newest(true), 3U);
 }
 
+TEST_F(PurgedLog, APrunedAttemptDoesNotReplaceThatOfALaterCatalog) {
+  Record pruned = persisted(3, 2);
+  pruned.state = State::pruned;
+  Record again = persisted(3);
+  again.txn = make_txn(2, 1 << 16);
+  Record noted = again;
+  noted.state = State::committed;
+  for (const Remains& read : {Remains{.archived = {again, pruned}}, Remains{.archived = {pruned, again}},
+                              Remains{.archived = {pruned}, .testimonies = {{2, noted}}}}) {
+    Ledger ledger({});
+    restore_versions(ledger, read);
+    EXPECT_THAT(ledger.run("run").readable, testing::ElementsAre(testing::Pair(3, again.txn)));
+  }
+}
+
 TEST_F(PurgedLog, AnOldTestimonyBringsNoPurgedVersionBack) {
   log[5] = {7, {persisted(3)}};
   Remains read = remains();

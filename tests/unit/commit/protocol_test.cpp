@@ -470,10 +470,13 @@ TEST(Founding, ACatalogThatHaltsAtOnceLeavesNoSignOfHavingServed) {
     Rig rig;
     const Term term = (Term{2} << 32) + 1;
     rig.coordinator.emplace(Settings{0, term, 2, 0, false, Rig::lease, 600s, term}, std::move(ledger));
-    rig.relays[0].follow(term);
-    rig.upward(0);
-    rig.downward();
-    return rig.relays[0].take(std::nullopt).committed.size();
+    std::size_t given = 0;
+    rig.watch = [&](NodeId node, const Relay::Effects& effects) {
+      if (node == 0) given += effects.committed.size();
+    };
+    for (Relay& relay : rig.relays) relay.follow(term);
+    rig.settle();
+    return given;
   };
   EXPECT_EQ(testimonies_given(false), 1U);
   EXPECT_EQ(testimonies_given(true), 0U);

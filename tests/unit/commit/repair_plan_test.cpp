@@ -1,20 +1,21 @@
 #include <gtest/gtest.h>
 
+#include "commit/segment_share.hpp"
 #include "commit/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {
 namespace {
 
-/// A version of many portions is unpersisted, and each node holds 100 MiB of it.
+/// A version with a portion for each node is unpersisted, and each node holds 100 MiB of it.
 struct Gatherers : testing::Test, Rig {
-  Gatherers() {
+  explicit Gatherers(std::uint64_t stored_bytes = 70 * MiB) {
     for (NodeFacts& node : facts) node.pinned_bytes = 100 * MiB;
     Report writer = writer_of(1, 1);
     report(0, writer);
     settle();
     writer = finished(writer);
-    writer.writing->receipt->totals.stored_bytes = 200 * MiB;
+    writer.writing->receipt->totals.stored_bytes = stored_bytes;
     report(0, writer);
     settle();
     repairs_end = false;
@@ -65,19 +66,40 @@ TEST_F(Gatherers, APortionThatKeepsFailingReachesEveryNode) {
   EXPECT_EQ(tried.size(), nodes);
 }
 
-TEST(Portions, TakeEverySegmentOnceAndEqualNumbersOfThem) {
+struct ManyRounds : Gatherers {
+  ManyRounds() : Gatherers(GiB) {}
+};
+
+TEST_F(ManyRounds, LetAFastNodeTakeTheRest) {
+  lose_shards(2, 0);
+  int ended = 0;
+  for (; given.contains(0); ++ended) {
+    const auto [id, portion] = given.extract(0).mapped();
+    EXPECT_EQ(portion.parts, 24);
+    relays[0].finished(id, {});
+    settle();
+  }
+  // Each of three nodes has two at once.
+  EXPECT_EQ(ended, 24 - 5);
+}
+
+TEST(Portions, TakeEverySegmentOnceAndNearlyEqualBytes) {
   for (const std::uint32_t parts : {1, 7, 64}) {
     std::vector<int> takers(std::size_t{parts} * 30);
+    std::set<std::uint64_t> loads;
     for (std::uint32_t part = 0; part < parts; ++part) {
-      int taken = 0;
+      SegmentShare share({{}, part, parts});
+      std::uint64_t bytes = 0;
       for (std::size_t place = 0; place < takers.size(); ++place) {
-        if (!Portion{{}, part, parts}.covers_segment(place)) continue;
+        const auto length = static_cast<std::uint32_t>(1 + mix(place) % 1000);
+        if (!share.takes({.length = length})) continue;
         ++takers[place];
-        ++taken;
+        bytes += length;
       }
-      EXPECT_EQ(taken, 30);
+      loads.insert(bytes);
     }
     EXPECT_EQ(takers, std::vector(takers.size(), 1));
+    EXPECT_LE(*loads.rbegin() - *loads.begin(), 1000);
   }
 }
 

@@ -148,7 +148,13 @@ class Rig {
   /// No drain ever succeeds.
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
-      return TaskResult{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
+      TaskResult built{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
+      for (const KeySource& source : build->sources) {
+        auto holdings = attempt([&] { return relays[source.home].holdings_of(source.writers); });
+        if (!holdings.ok()) return TaskResult{holdings.failure()};
+        std::ranges::copy(holdings.value(), std::back_inserter(built.holdings));
+      }
+      return built;
     }
     if (const auto* order = std::get_if<SweepTask>(&task); order != nullptr && sweep) return sweep(*order);
     if (log && (std::holds_alternative<PublishTask>(task) || std::holds_alternative<AuditTask>(task)))

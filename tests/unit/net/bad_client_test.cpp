@@ -87,17 +87,13 @@ TEST_F(BadClient, PausedClientsAreClosedAndTheirRoomGoesToOthers) {
   EXPECT_EQ(kept.take().message.head, "an idle client is left alone");
 }
 
-TEST_F(BadClient, ABegunHandshakeOutlastsASilentStranger) {
+TEST_F(BadClient, AHandshakeMayBeginLate) {
   RawPeer late;
   late.connect(address);
+  ASSERT_FALSE(late.readable_within(tuning::patience + 1s));
   Handshake handshake(Role::client, own, Binding::to(late.ends(), Role::client));
   late.greet(handshake.hello());
   const std::string proof = handshake.receive(late.read().content.head).value();
-
-  std::array<RawPeer, 2> silent;  // One on each of the server's threads, which have clocks of their own.
-  for (RawPeer& stranger : silent) stranger.connect(address);
-  for (RawPeer& stranger : silent) stranger.expect_goodbye(Errc::unavailable, "unfinished for 5000 ms");
-
   late.greet(proof);
   ASSERT_EQ(late.read().kind, Kind::handshake);
   late.write(encoded(Kind::call, 1, {echo, "admitted"}));

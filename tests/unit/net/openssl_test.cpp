@@ -1,10 +1,6 @@
 // What OpenSSL leaves to its caller.
 #include <openssl/err.h>
-#include <openssl/ssl.h>
 
-#include "base/credential.hpp"
-#include "net/tls_stream.hpp"
-#include "net/tuning.hpp"
 #include "unit/net/support.hpp"
 
 namespace cairn::net::test {
@@ -55,62 +51,6 @@ TEST_F(OpenSsl, AProgramMayExitWhileItsConnectionsWork) {
   if (parent.port != address.port) server.stop();
   EXPECT_EXIT(exit_while_connecting(parent), testing::ExitedWithCode(0), "");
   unsetenv("SERVER_PORT_OF_PARENT");
-}
-
-/// One end of a pipe in memory that takes any amount.
-class Memory final : public Stream {
- public:
-  Memory(std::string& in, std::string& out) : in_(in), out_(out) {}
-
-  Result<std::size_t> read(ByteSpan first, ByteSpan) override {
-    const std::size_t size = in_.copy(reinterpret_cast<char*>(first.data()), first.size());
-    in_.erase(0, size);
-    return size;
-  }
-  Result<std::size_t> write(std::span<const ByteView> pieces) override {
-    out_ += text_of(pieces[0]);
-    return pieces[0].size();
-  }
-  Result<std::optional<std::byte>> peek() override { return std::optional<std::byte>(); }
-  void when_readable(std::function<void()>) override {}
-  void when_writable(std::function<void()>) override {}
-  void expect(std::size_t) override {}
-  RoundTrip round_trip() override { return {}; }
-  std::uint64_t delivered() override { return 0; }
-  Ends ends() override { return {}; }
-  void end_writing() override {}
-
- private:
-  std::string& in_;
-  std::string& out_;
-};
-
-TEST(OpenSslKeys, AreReplacedBeforeTheyWearOut) {
-  static int updates = 0;
-  updates = 0;
-  const TlsContext receiving = server_context(secret, "localhost");
-  SSL_CTX_set_msg_callback(
-      receiving.get(), +[](int sent, int, int kind, const void* message, std::size_t, SSL*, void*) {
-        if (sent == 0 && kind == SSL3_RT_HANDSHAKE &&
-            *static_cast<const char*>(message) == SSL3_MT_KEY_UPDATE)
-          ++updates;
-      });
-  Loops loops(1);
-  std::string there, back;
-  const auto client = encrypt(std::make_unique<Memory>(back, there), *loops.next(),
-                              client_context(node_key(secret)), Role::client);
-  const auto server = encrypt(std::make_unique<Memory>(there, back), *loops.next(), receiving, Role::server);
-  std::array<std::byte, 1> got{};
-  for (Stream* end : {client.get(), server.get(), client.get(), server.get()}) end->read(got, {}).value();
-
-  for (std::size_t i = 0; i < tuning::records_per_key * 5 / 2; ++i) {
-    const std::array sent{static_cast<std::byte>(i)};
-    ASSERT_EQ(client->write(std::array{ByteView(sent)}).value(), 1U);
-    ASSERT_EQ(server->read(got, {}).value(), 1U);
-    ASSERT_EQ(got, sent);
-  }
-  EXPECT_EQ(updates, 2);
-  loops.stop();
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ class NetworkTest : public ::testing::Test {
                   if (in.type != echo) return kept.put({peer, std::move(in), std::move(respond)});
                   respond(Outgoing{in.type, std::move(in.head), {std::move(in.body)}});
                 },
-            .on_close = [this](std::uint64_t peer) { closed.put(peer); },
+            .on_close = [this](std::uint64_t peer, bool) { closed.put(peer); },
             .body_budget_bytes = budget_bytes,
             .inflow = inflow,
             .short_of_memory = [this] { return short_of_memory.load(); }};

@@ -31,10 +31,11 @@ class Windows : public testing::Test {
     return oldest.priority;
   }
 
-  void pass_round(std::chrono::microseconds least_delay, std::chrono::microseconds other_delays) {
-    now += tuning::queue_target;
-    window->note_delay(least_delay, now);
-    for (std::size_t i = 1; i < tuning::round_samples; ++i) window->note_delay(other_delays, now);
+  void pass_round(std::chrono::microseconds least_delay, std::chrono::microseconds other_delays,
+                  Owner client = Owner::none) {
+    now += tuning::shortest_queue + least_delay;
+    window->note({least_delay}, client, now);
+    for (std::size_t i = 1; i < tuning::round_samples; ++i) window->note({other_delays}, client, now);
   }
 
   const std::shared_ptr<Window> window = std::make_shared<Window>(least);
@@ -84,7 +85,7 @@ TEST_F(Windows, ATurnLargerThanTheWindowGoesAlone) {
   EXPECT_EQ(granted.size(), 1U);
 }
 
-TEST_F(Windows, EachWaiterThatHasGoneIsPassedOnceWithoutRecursionAndTheFirstInOrder) {
+TEST_F(Windows, EachWaiterThatHasGoneIsPassedOnceWithoutRecursionAndInOrder) {
   constexpr std::size_t waiters = 200'000;
   ask_for(1, least);
   std::vector<std::size_t> passed;
@@ -93,8 +94,6 @@ TEST_F(Windows, EachWaiterThatHasGoneIsPassedOnceWithoutRecursionAndTheFirstInOr
   EXPECT_TRUE(passed.empty());
   end_oldest();
   ASSERT_EQ(passed.size(), waiters);
-  EXPECT_FALSE(std::ranges::is_sorted(passed));
-  std::sort(passed.begin() + tuning::orderly_waiters, passed.end());
   for (std::size_t i = 0; i < waiters; ++i) ASSERT_EQ(passed[i], i);
 }
 
@@ -146,24 +145,67 @@ TEST_F(Windows, OneSlowPeerIsNotAQueue) {
   EXPECT_GT(window->size(), least);
 }
 
-TEST_F(Windows, ItFollowsTheLinkWithinItsBounds) {
-  ask_for(1000, MiB);
-  // The link carries `in_flight` bytes, and the rest queue for it.
-  const auto settle = [&](std::size_t bytes_per_ms) {
-    const std::size_t in_flight = bytes_per_ms;
-    for (int round = 0; round < 200; ++round) {
-      const std::chrono::microseconds delay((std::max(window->size(), in_flight) - in_flight) * 1000 /
-                                            bytes_per_ms);
-      pass_round(delay, delay);
-    }
-    return window->size();
-  };
-  for (const std::size_t bytes_per_ms : {100'000, 3'000'000, 10'000}) {
-    const std::size_t window_ms = settle(bytes_per_ms) / bytes_per_ms;
-    EXPECT_THAT(window_ms, testing::AllOf(testing::Ge(6U), testing::Le(11U))) << bytes_per_ms;
+class ClientLimits : public Windows {
+ protected:
+  static constexpr Owner near{1}, crowded{3};
+  static constexpr std::size_t shard = 2 * tuning::least_client_bytes;
+
+  ~ClientLimits() override {
+    // The end of one client's turn may give another its next.
+    const auto holds = [](const auto& entry) { return !entry.second.empty(); };
+    while (std::ranges::any_of(held, holds)) end(std::ranges::find_if(held, holds)->first);
   }
-  EXPECT_EQ(settle(GiB), tuning::most_window_bytes);
-  EXPECT_EQ(settle(1), least);
+
+  void ask_as(Owner client, int turns) {
+    held[client];
+    for (int i = 0; i < turns; ++i) {
+      window->acquire(
+          shard, Priority::checkpoint, [=, this](auto turn) { held[client].push_back(std::move(turn)); },
+          client);
+    }
+  }
+
+  void end(Owner client) {
+    const auto oldest = std::move(held[client].front());
+    held[client].pop_front();
+  }
+
+  std::map<Owner, std::deque<std::shared_ptr<Window::Turn>>> held;
+};
+
+TEST_F(ClientLimits, ClientsTakeTurnsHoweverManyEachAsksFor) {
+  ask_as(crowded, 100);
+  ask_as(near, 100);
+  for (int round = 0; round < 50; ++round) {
+    for (const Owner client : {crowded, near}) {
+      ASSERT_EQ(held[client].size(), 1U) << round;
+      end(client);
+    }
+  }
+}
+
+TEST_F(ClientLimits, AHostWithAQueueGetsOneTurnAtATimeWhileAnotherFillsTheLink) {
+  ask_as(crowded, 100);
+  ask_as(near, 100);
+  for (int round = 0; round < 80; ++round) {
+    pass_round(0ms, 0ms, near);
+    if (round % 4 == 0) pass_round(300ms, 300ms, crowded);
+  }
+  EXPECT_EQ(held[crowded].size(), 1U);
+  EXPECT_EQ(held[near].size(), 100U);
+  EXPECT_GT(window->patience(crowded), 1s);
+  EXPECT_EQ(window->patience(near), tuning::turn_patience);
+}
+
+TEST_F(ClientLimits, ALateTurnHoldsUpItsOwnHostAndNoOther) {
+  ask_as(crowded, 2);
+  ask_as(near, 1);
+  held[crowded].front()->yield_link();
+  ASSERT_EQ(held[near].size(), 1U);
+  end(near);
+  EXPECT_EQ(held[crowded].size(), 1U);
+  held[crowded].front()->moved(shard);
+  EXPECT_EQ(held[crowded].size(), 2U);
 }
 
 TEST_F(Windows, ManyThreadsNeitherExceedItNorLoseATurn) {

@@ -93,6 +93,18 @@ TEST(Wire, AMessageThatHasBegunToLeaveIsNeverWithdrawn) {
   EXPECT_THAT(describe_messages("C" + drain(outbox), 50), testing::ElementsAre("1:head:abcabcabc"));
 }
 
+TEST(Wire, AWithdrawnCallLetsGoOfItsBuffersThoughItHasBegunToLeave) {
+  std::string lent = "abc";
+  const auto token = std::make_shared<int>();
+  Outbox outbox;
+  outbox.push(Kind::call, 1, {1, "head", {Buffer::borrow(bytes_of(lent)).holding(token)}});
+  outbox.written(1);
+  outbox.withdraw(1);
+  EXPECT_EQ(token.use_count(), 1);
+  lent[1] = '?';
+  EXPECT_THAT(describe_messages("C" + drain(outbox), 50), testing::ElementsAre("1:head:abc"));
+}
+
 TEST(Wire, APacedCallStopsAfterItsHeadAndHoldsThoseBehindIt) {
   Outbox outbox;
   outbox.push(Kind::call, 1, {1, "head", {random_bytes(16 * KiB)}, Priority::checkpoint});
@@ -102,9 +114,9 @@ TEST(Wire, APacedCallStopsAfterItsHeadAndHoldsThoseBehindIt) {
   EXPECT_EQ(offer.substr(sizeof(HeaderBytes)), "head");
   EXPECT_TRUE(outbox.held());
   outbox.withdraw(1);
-  outbox.release();
+  outbox.release(7us);
   EXPECT_THAT(describe_messages(offer + drain(outbox), 999),
-              testing::ElementsAre("1:head:" + std::string(text_of(random_bytes(16 * KiB))), "2::"));
+              testing::ElementsAre("1:head:" + std::string(text_of(random_bytes(16 * KiB))), "7::", "2::"));
 }
 
 TEST(Handshakes, BothEndsProveTheSecretWithoutSendingIt) {

@@ -3,8 +3,9 @@
 #include <latch>
 
 #include "base/limits.hpp"
+#include "base/recent_bytes.hpp"
 #include "node/fetch_cache.hpp"
-#include "node/fetch_window.hpp"
+#include "node/transfer_window.hpp"
 
 namespace cairn::node {
 namespace {
@@ -20,17 +21,21 @@ TEST(RecentBytes, ForgetsOldArrivals) {
   EXPECT_EQ(recent.sum(start + 9s), 0);
 }
 
-/// Whether exactly `expected` of many fetches of a segment run at once.
-bool runs_at_once(FetchWindow& window, int expected, std::uint64_t arriving_bytes = 0) {
+/// Whether exactly `expected` of many transfers run at once, if each shows that much progress as it starts.
+bool runs_at_once(TransferWindow& window, int expected, std::uint64_t bytes,
+                  std::uint64_t progress_bytes = 0) {
   std::atomic<int> started = 0;
+  std::latch queued(1);
   std::latch release(1);
   for (int i = 0; i < 40; ++i) {
-    window.arrived(arriving_bytes);
-    window.run(limits::segment_bytes, Owner::none, [&] {
+    window.run(bytes, Owner::none, [&](const TransferWindow::Progress& progress) {
+      queued.wait();
+      progress(progress_bytes);
       ++started;
       release.wait();
     });
   }
+  queued.count_down();
   for (const Instant end = after(20s); started < expected && Clock::now() < end;)
     std::this_thread::sleep_for(1ms);
   std::this_thread::sleep_for(50ms);
@@ -40,15 +45,17 @@ bool runs_at_once(FetchWindow& window, int expected, std::uint64_t arriving_byte
   return exact && started == 40;
 }
 
-TEST(FetchWindow, GrowsWithTheArchivesRateUpToItsMemory) {
-  FetchWindow window(20 * limits::segment_bytes);
-  EXPECT_TRUE(runs_at_once(window, 8));
-  EXPECT_TRUE(runs_at_once(window, 20, 1 * GiB));
+TEST(TransferWindow, GrowsWithTheArchivesRateUpToItsStreams) {
+  TransferWindow window({.least_streams = 4, .most_streams = 20});
+  EXPECT_TRUE(runs_at_once(window, 4, limits::segment_bytes));
+  EXPECT_TRUE(runs_at_once(window, 16, 64 * KiB));
+  EXPECT_TRUE(runs_at_once(window, 20, limits::pack_bytes, limits::pack_bytes));
 }
 
-TEST(FetchWindow, RunsAFetchAloneThatExceedsItsMemory) {
-  FetchWindow window(1 * MiB);
-  EXPECT_TRUE(runs_at_once(window, 1));
+TEST(TransferWindow, AsksForNoMoreThanItsMemoryUntilBytesArrive) {
+  TransferWindow window({.least_streams = 8, .most_streams = 20, .memory_bytes = 3 * MiB});
+  EXPECT_TRUE(runs_at_once(window, 3, 1 * MiB));
+  EXPECT_TRUE(runs_at_once(window, 1, limits::segment_bytes));
 }
 
 TEST(FetchCache, ServesPublishedBytesWhileTheLoadGoesOnThoughTheyDoNotFit) {
@@ -56,18 +63,15 @@ TEST(FetchCache, ServesPublishedBytesWhileTheLoadGoesOnThoughTheyDoNotFit) {
   const format::FrameRef range{{}, 0, 100};
   int served = 0;
   const auto count = [&](Result<Buffer> bytes) { served += bytes.value().size() == 100 ? 1 : 0; };
-  const auto job = cache.get(
-      range,
-      [&](const FetchCache::Publish& publish) {
-        publish(Buffer::allocate(100));
-        EXPECT_EQ(served, 2);
-        EXPECT_FALSE(cache.get(range, {}, count));
-        EXPECT_EQ(served, 3);
-        fail(Errc::unavailable, "the disk failed");
-      },
-      count);
-  EXPECT_FALSE(cache.get(range, {}, count));
-  job.value_or([] {})();
+  EXPECT_TRUE(cache.get(range, count));
+  EXPECT_FALSE(cache.get(range, count));
+  cache.load(range, [&](const FetchCache::Publish& publish) {
+    publish(Buffer::allocate(100));
+    EXPECT_EQ(served, 2);
+    EXPECT_FALSE(cache.get(range, count));
+    EXPECT_EQ(served, 3);
+    fail(Errc::unavailable, "the disk failed");
+  });
   EXPECT_EQ(served, 3);
   EXPECT_FALSE(cache.knows(range));
 }

@@ -17,6 +17,7 @@ class MemoryArchive final : public archive::Archive {
  public:
   void put_stream(const std::string& name, const archive::Content& content, const Patience&) override {
     const std::lock_guard lock(mutex_);
+    ++puts[name];
     objects_[name].assign(text_of(content.open()()));
   }
   std::string create(const std::string& name, const std::string& bytes, const Patience&) override {
@@ -28,7 +29,7 @@ class MemoryArchive final : public archive::Archive {
     const std::lock_guard lock(mutex_);
     return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
   }
-  std::optional<Buffer> get_range(const std::string&, std::uint64_t, std::size_t, const Patience&) override {
+  bool read_range(const std::string&, const archive::Range&, const Patience&) override {
     fail(Errc::invalid, "the log is read whole");
   }
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
@@ -44,11 +45,12 @@ class MemoryArchive final : public archive::Archive {
     return names;
   }
   std::vector<std::string> list_folders(const std::string&, const Patience&) override { return {}; }
-  void remove(const std::string& name, const Patience&) override {
+  void remove_all(const std::vector<std::string>& names, const Patience&) override {
     const std::lock_guard lock(mutex_);
-    objects_.erase(name);
+    for (const std::string& name : names) objects_.erase(name);
   }
 
+  std::map<std::string, int> puts;
   std::function<void()> before_create;  ///< Is called once.
 
  private:
@@ -71,7 +73,7 @@ class Publishing : public testing::Test {
     commit::LogPayload payload = payload_of(incarnation);
     payload.records = {commit::sample_record()};
     payload.records[0].version = position;
-    return publish(store, {incarnation, position, payload}, {});
+    return publish(store, {incarnation, position, payload}, [](const archive::Patience&) {}, {});
   }
   void supersede_and_purge() {
     enter(2, 2);
@@ -87,7 +89,7 @@ TEST_F(Publishing, ASupersededClusterLeavesAPurgedPositionAlone) {
   EXPECT_TRUE(audit(store, {1, 0, 2}, {}).lacks_head);
   EXPECT_TRUE(append(1, 2).superseded);
   // Older releases wrote no heads.
-  for (const Incarnation incarnation : {1, 2}) store.remove(archive::head_name(incarnation), {});
+  for (const Incarnation incarnation : {1, 2}) store.remove(archive::head_name(incarnation, 3), {});
   EXPECT_TRUE(append(1, 2).superseded);
   EXPECT_FALSE(store.get(log_name(2), {}));
 }
@@ -111,14 +113,38 @@ TEST_F(Publishing, AReservationIsAsYoungAsTheLastEntry) {
   const auto old = store.list("", {});
   append(1, 2);
   for (const std::string& name : old) {
-    if (name != archive::head_name(1)) store.remove(name, {});
+    if (name != archive::head_name(1, 2)) store.remove(name, {});
   }
   EXPECT_EQ(archive::reserve_incarnation(store, 0, {}), 3U);
 }
 
+TEST_F(Publishing, NoObjectGathersVersionsAndFewAreLeft) {
+  ASSERT_EQ(archive::reserve_incarnation(store, 0, {}), 2U);
+  for (std::uint64_t position = 2; position < 100; ++position) ASSERT_FALSE(append(1, position).superseded);
+  EXPECT_THAT(store.puts, testing::Each(testing::Pair(testing::_, testing::Le(8))));
+  EXPECT_THAT(store.list(archive::incarnations_prefix, {}), testing::SizeIs(6));
+
+  store.remove(log_name(99), {});
+  EXPECT_EQ(archive::scan_log(store, 90, {}, [](const archive::LogEntry&) {}), 100U);
+}
+
+TEST_F(Publishing, TheHeadOfAnOlderReleaseCountsUntilItIsReplaced) {
+  for (std::uint64_t position = 2; position < 20; ++position) append(1, position);
+  const std::string last = store.get(log_name(19), {}).value();
+  for (const std::string& name : store.list(archive::incarnations_prefix, {})) store.remove(name, {});
+  store.remove(log_name(19), {});
+  store.create("incarnations/0000000001.head", last, {});
+  EXPECT_EQ(append(1, 19).position, 21U);
+
+  for (std::uint64_t position = 21; position < 25; ++position) append(1, position);
+  EXPECT_FALSE(store.get("incarnations/0000000001.head", {}));
+}
+
 TEST_F(Publishing, AnotherClustersArchiveOrAnEmptyOneIsLeftAlone) {
-  EXPECT_TRUE(publish(store, {1, 9, {.founding = 999}}, {}).superseded);
+  EXPECT_THROW(publish(store, {1, 9, {.founding = 999}}, {}, {}), Refused);
   EXPECT_THROW(append(2, 9), Refused);
+  enter(2, 2);
+  EXPECT_THROW(publish(store, {1, 9, {.founding = 999}}, {}, {}), Refused);
   for (const std::string& name : store.list("", {})) store.remove(name, {});
   EXPECT_THROW(append(1, 9), Refused);
   EXPECT_THAT(store.list("", {}), testing::IsEmpty());

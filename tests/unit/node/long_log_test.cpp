@@ -26,7 +26,7 @@ TEST(LongLog, IsPassedInResultsThatFitInAMessage) {
   commit::PublishTask task{.incarnation = 1, .position = 1, .payload = {.founding = 7}};
   VersionId next = 0;
   for (bool unfinished = true; unfinished;) {
-    const commit::TaskResult result = publish(*archive, task, {});
+    const commit::TaskResult result = publish(*archive, task, {}, {});
     ASSERT_LT(serial::encode(result).size(), limits::message_head_bytes / 4);
     for (const commit::Record& met : result.met) ASSERT_EQ(met.version, next++);
     task.position = result.position;

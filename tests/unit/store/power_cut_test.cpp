@@ -21,7 +21,6 @@ class Trial {
     tuning_.seal_from_bytes = page_bytes << pick(5);
     tuning_.recycle = pick(4) != 0;
     tuning_.batch_bytes = page_bytes << pick(6);
-    tuning_.new_lane_bytes = page_bytes << pick(3);
     tuning_.lanes = 1 + pick(4);
     tuning_.unsynced_files = 1 + pick(8);
     tuning_.seal_after = Millis(pick(3));

@@ -1,4 +1,5 @@
 #include "store/priority_queue.hpp"
+#include "store/throttle.hpp"
 #include "unit/store/support.hpp"
 
 namespace cairn::store {
@@ -107,10 +108,25 @@ TEST_F(Put, CallbacksAndFreedRecordsMayCallTheStore) {
 TEST_F(Put, ASmallReadPassesStalledWrites) {
   fill(store, 1, 1, 1000);
   Gate gate(*disk, Op::write);
-  for (std::uint32_t number = 0; number < 40; ++number) start_put(store, shard(2, number), 512 * KiB);
-  ASSERT_TRUE(gate.await(static_cast<int>(Tuning().lanes)));
+  for (std::uint32_t number = 0; number < 40; ++number) start_put(store, shard(2, number), filling(MiB));
+  constexpr int writes = Throttle::usual_bytes / MiB;
+  ASSERT_TRUE(gate.await(writes));
   EXPECT_TRUE(serves(store, shard(1, 0), 1000));
-  EXPECT_EQ(disk->count(Op::write), 1 + Tuning().lanes);
+  EXPECT_EQ(disk->count(Op::write), 1 + writes);
+}
+
+TEST_F(Put, BesideAWriteOnlyAFullOneStarts) {
+  Gate gate(*disk, Op::write);
+  std::vector<std::future<Errc>> puts;
+  puts.reserve(7);
+  // One goes alone, four fill a write, and two wait for the end of those.
+  for (std::uint32_t number = 0; number < 7; ++number)
+    puts.push_back(start_put(store, shard(1, number), filling(256 * KiB)));
+  ASSERT_TRUE(gate.await(2));
+  EXPECT_EQ(disk->count(Op::write), 2);
+  gate.open();
+  for (auto& done : puts) EXPECT_EQ(done.get(), Errc::ok);
+  EXPECT_EQ(disk->names_ending(".shards").size(), 2);
 }
 
 TEST(PriorityQueue, FavoursTheHigherAndStarvesNone) {

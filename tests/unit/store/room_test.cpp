@@ -46,6 +46,23 @@ TEST_F(Room, EvictsTheLowestAgeAFileAtATime) {
   EXPECT_TRUE(eventually([&] { return disk->names_ending(".trimmed").empty(); }));
 }
 
+TEST_F(Room, WhatIsKeptStaysUntilItIsReleased) {
+  fill(store, 1, 4, eighth);
+  store.allow_eviction(TxnId{1}, 0);
+  ASSERT_EQ(put(store, staged(2, 0), eighth), Errc::ok);
+  store.keep({TxnId{1}, TxnId{2}});
+  fill(store, 3, 3, eighth);
+  EXPECT_EQ(store.usage().pinned_bytes, MiB);
+  EXPECT_EQ(put(store, shard(4, 0), eighth), Errc::buffer_full);
+
+  store.allow_eviction(TxnId{3}, 1);
+  fill(store, 4, 3, eighth);
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 4);
+  EXPECT_GT(usage_of(store, 2).staged_bytes, 0);
+  store.keep({});
+  fill(store, 5, 5, eighth);
+}
+
 TEST_F(Room, EvictsNothingForAPutThatCannotFit) {
   fill(store, 1, 6, eighth);
   fill(store, 2, 2, eighth);

@@ -117,6 +117,47 @@ TEST(Merge, NoRestartGetsAVersionBelowOneThatIsKept) {
       Ledger(merge(picked, with_versions({version(2, State::committed, 2)})).records).run("sim").record.pick);
 }
 
+// Every bit of one member's keys and values, in turn. A member that cannot be decoded counts as empty.
+TEST(Merge, NoWrongBitInOneMemberChangesWhatTheOthersAgreeOn) {
+  const KeyValues sound = member([](Ledger& ledger) {
+    all_changes(ledger);
+    ledger.save(version(3, State::persisted, 3));
+    ledger.save(version(4, State::committed, 4));
+    ledger.save("sim", commit::Rule{Retention{.keep_last = 9}, 2});
+  });
+  const Ledger agreed(sound);
+  const Summary whole{.last_write = {1, 9}, .digest = digest_of(sound)};
+  int decodable = 0;
+  const auto check = [&](const KeyValues& damaged) {
+    if (!attempt([&] { return Ledger(damaged); }).ok()) return;
+    ++decodable;
+    Merge merge(sound);
+    merge.add(damaged, whole.last_write,
+              {{0, whole}, {1, whole}, {2, {.last_write = {1, 9}, .digest = digest_of(damaged)}}});
+    const Ledger merged(std::move(merge).finish().records);
+    for (const auto& [version, txn] : agreed.run("sim").readable) {
+      ASSERT_EQ(merged.run("sim").readable.at(version), txn);
+      Record kept = merged.at(txn);
+      kept.order = agreed.at(txn).order;
+      ASSERT_EQ(kept, agreed.at(txn));
+    }
+    ASSERT_EQ(merged.last_swept(), TxnId::none);
+    ASSERT_EQ(serial::encode(merged.run("sim").rule), serial::encode(agreed.run("sim").rule));
+    ASSERT_EQ(merged.members(), agreed.members());
+  };
+  for (const auto& [key, value] : sound) {
+    for (std::size_t bit = 0; bit < 8 * (key.size() + value.size()); ++bit) {
+      std::string bytes = key + value;
+      bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ (1 << bit % 8));
+      KeyValues damaged = sound;
+      damaged.erase(key);
+      damaged[bytes.substr(0, key.size())] = bytes.substr(key.size());
+      ASSERT_NO_FATAL_FAILURE(check(damaged)) << key << ", bit " << bit;
+    }
+  }
+  EXPECT_GT(decodable, 1000);
+}
+
 TEST(Merge, NamesACommitThatCannotBeKept) {
   Record heir = version(2, State::committed, 2);
   heir.base = commit::Base{1, TxnId{1}};
@@ -125,7 +166,11 @@ TEST(Merge, NamesACommitThatCannotBeKept) {
                                              {"base is gone", version(1, State::lost, 1)}};
   for (const auto& [why, rival] : rivals) {
     const auto merged = merge(with_versions({rival}), with_versions({heir}));
-    EXPECT_EQ(merged.records, with_versions({rival}));
+    const Ledger ledger(merged.records);
+    EXPECT_EQ(ledger.at(heir.txn).state, State::lost);
+    if (rival.txn != heir.txn) {
+      EXPECT_EQ(ledger.at(rival.txn), rival);
+    }
     EXPECT_THAT(merged.findings, ElementsAre(HasSubstr(why)));
   }
 }

@@ -30,5 +30,16 @@ TEST(Summary, TheBaseHasTheLatestWriteAndTheMostCommonRecords) {
   EXPECT_EQ(choose_base(members, {1, 6}), std::nullopt);
 }
 
+TEST(Summary, OnlyTwoMembersWithTheSameLastWriteOutvoteAThird) {
+  const Summary odd{.last_write = {1, 2}, .digest = {1, 1}};
+  const Summary equal{.last_write = {1, 2}, .digest = {2, 2}};
+  const Summary lagging{.last_write = {1, 1}, .digest = {2, 2}};
+  EXPECT_TRUE(is_outvoted({{0, odd}, {1, equal}, {2, equal}}, odd.digest, odd.last_write));
+  // No member has what a merge that was cut short has left.
+  EXPECT_TRUE(is_outvoted({{1, equal}, {2, equal}}, odd.digest, odd.last_write));
+  EXPECT_FALSE(is_outvoted({{0, odd}, {1, equal}, {2, equal}}, equal.digest, equal.last_write));
+  EXPECT_FALSE(is_outvoted({{0, odd}, {1, equal}, {2, lagging}}, odd.digest, odd.last_write));
+}
+
 }  // namespace
 }  // namespace cairn::upgrade

@@ -1,0 +1,92 @@
+// The types of elements, and pointers that remember them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <type_traits>
+
+namespace cairn {
+
+enum class Type : std::uint8_t { bytes, i8, u8, i16, u16, i32, u32, i64, u64, f32, f64 };
+
+constexpr std::size_t size_of(Type type) {
+  constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8};
+  return sizes[static_cast<std::size_t>(type)];
+}
+
+constexpr const char* name_of(Type type) {
+  constexpr const char* names[] = {"bytes", "i8",  "u8",  "i16", "u16", "i32",
+                                   "u32",   "i64", "u64", "f32", "f64"};
+  return type <= Type::f64 ? names[static_cast<std::size_t>(type)] : "unknown";
+}
+
+/// The element type for T; bytes for anything but a plain number.
+template <class T>
+constexpr Type type_of() {
+  using Plain = std::remove_cv_t<T>;
+  if constexpr (std::is_same_v<Plain, float>) return Type::f32;
+  if constexpr (std::is_same_v<Plain, double>) return Type::f64;
+  if constexpr (std::is_integral_v<Plain> && !std::is_same_v<Plain, char>) {
+    constexpr int width = sizeof(T) == 8 ? 3 : sizeof(T) / 2;
+    if (sizeof(T) <= 8) return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
+  }
+  return Type::bytes;
+}
+
+namespace detail {
+
+/// The numbers in T, which may also be an enum, an array or a complex number. T itself if it is none of
+/// those.
+template <class T, class = void>
+struct Scalar {
+  using Is = T;
+};
+template <class T>
+struct Scalar<T, std::enable_if_t<std::is_enum_v<T>>> : Scalar<std::underlying_type_t<T>> {};
+template <class T>
+struct Scalar<T, std::enable_if_t<std::is_array_v<T>>> : Scalar<std::remove_extent_t<T>> {};
+template <class T>
+struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0>>
+    : Scalar<typename T::value_type> {};
+
+/// What Pointer::type gives for memory of T.
+template <class T, class Number = typename Scalar<T>::Is>
+constexpr std::optional<Type> type_in() {
+  if constexpr (!std::is_void_v<Number> && !std::is_class_v<Number> && !std::is_union_v<Number>) {
+    if (sizeof(Number) > 1)
+      return type_of<Number>() == Type::bytes ? std::nullopt : std::optional(type_of<Number>());
+  }
+  return Type::bytes;
+}
+
+}  // namespace detail
+
+/// An address that remembers what numbers it points to, so that no call takes them for others. It converts
+/// from and to a pointer, as `Void*` does.
+template <class Void>
+class Pointer {
+ public:
+  Pointer(Void* address = nullptr, std::optional<Type> type = Type::bytes) : address_(address), type_(type) {}
+  template <class T, class = std::enable_if_t<std::is_convertible_v<T*, Void*>>>
+  Pointer(T* address) : Pointer(address, detail::type_in<T>()) {}
+  template <class Other, class = std::enable_if_t<std::is_convertible_v<Other*, Void*>>>
+  Pointer(const Pointer<Other>& other) : Pointer(other.get(), other.type()) {}
+
+  Void* get() const { return address_; }
+  operator Void*() const { return address_; }
+  template <class T>
+  explicit operator T*() const {
+    return static_cast<T*>(address_);
+  }
+
+  /// Bytes for memory that may hold anything: void, single bytes and structs. Empty for numbers that have no
+  /// Type, such as long double, which go only with blocks of bytes.
+  std::optional<Type> type() const { return type_; }
+
+ private:
+  Void* address_;
+  std::optional<Type> type_;
+};
+
+}  // namespace cairn

@@ -1,0 +1,77 @@
+// Part of <cairn/cairn.h>. It makes cairn_put, cairn_put_borrowed and cairn_get pass on the type of the
+// numbers that their pointer points to, which a `void*` would lose.
+#ifndef CAIRN_TYPED_H
+#define CAIRN_TYPED_H
+
+// clang-format off
+#define CAIRN_NUMBERS(EACH)                                                              \
+  EACH(short, CAIRN_I16) EACH(unsigned short, CAIRN_U16)                                 \
+  EACH(int, CAIRN_I32) EACH(unsigned, CAIRN_U32)                                         \
+  EACH(long, CAIRN_I64) EACH(unsigned long, CAIRN_U64)                                   \
+  EACH(long long, CAIRN_I64) EACH(unsigned long long, CAIRN_U64)                         \
+  EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_F32)                                 \
+  EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_F64)                               \
+  EACH(long double, CAIRN_OTHER) EACH(long double _Complex, CAIRN_OTHER)                 \
+  EACH(__int128_t, CAIRN_OTHER) EACH(__uint128_t, CAIRN_OTHER)
+// clang-format on
+
+/// CAIRN_TYPE_OF(pointer) is the cairn_type of the numbers there, also in an array of up to 8 dimensions. It
+/// is CAIRN_BYTES for void, single bytes and structs, which may hold anything.
+#ifdef __cplusplus
+
+// A program may include <cairn/cairn.h> within extern "C".
+extern "C++" {
+#include <type_traits>
+
+// Not cairn::Pointer, as a program may use this header because its C++ is older than C++17.
+template <class T, class = void>
+struct CairnElement : std::integral_constant<cairn_type, CAIRN_BYTES> {};
+#define CAIRN_CASE(Number, type) \
+  __extension__ template <>      \
+  struct CairnElement<Number> : std::integral_constant<cairn_type, type> {};
+CAIRN_NUMBERS(CAIRN_CASE)
+template <class T>
+struct CairnElement<T, decltype(void(sizeof(typename T::value_type)))>
+    : CairnElement<typename T::value_type> {};
+
+template <class T>
+struct CairnPointer : CairnElement<void> {};
+template <class T>
+struct CairnPointer<T*>
+    : CairnElement<typename std::remove_cv<typename std::remove_all_extents<T>::type>::type> {};
+}
+
+#define CAIRN_TYPE_OF(pointer) CairnPointer<typename std::decay<decltype(pointer)>::type>::value
+
+#else
+
+// NOLINTBEGIN(bugprone-macro-parentheses): these arguments are a type and a name.
+#define CAIRN_CASE(Number, type) \
+  Number:                        \
+  type,
+/// Declares `to`, a pointer to the elements of the array that `from` points to, or else like `from`. An array
+/// decays to a pointer, whose class is 5.
+#define CAIRN_INNER(to, from) \
+  __typeof__(&*__builtin_choose_expr(__builtin_classify_type(*(from)) == 5, *(from), (from))) to;
+// NOLINTEND(bugprone-macro-parentheses)
+// Nothing in it is evaluated.
+// clang-format off
+#define CAIRN_TYPE_OF(pointer)                                                                            \
+  (__extension__ _Generic(*({                                                                             \
+    __typeof__(_Generic((pointer), void*: "", const void*: "", int: "", default: (pointer)) + 0) cairn_1; \
+    CAIRN_INNER(cairn_2, cairn_1) CAIRN_INNER(cairn_3, cairn_2) CAIRN_INNER(cairn_4, cairn_3)             \
+    CAIRN_INNER(cairn_5, cairn_4) CAIRN_INNER(cairn_6, cairn_5) CAIRN_INNER(cairn_7, cairn_6)             \
+    CAIRN_INNER(cairn_8, cairn_7) CAIRN_INNER(cairn_9, cairn_8) cairn_9;                                  \
+  }), CAIRN_NUMBERS(CAIRN_CASE) default: CAIRN_BYTES))
+// clang-format on
+
+#endif
+
+#define cairn_put(transaction, key, data, ...) \
+  cairn_put_as(transaction, key, CAIRN_TYPE_OF(data), data, __VA_ARGS__, false)
+#define cairn_put_borrowed(transaction, key, data, ...) \
+  cairn_put_as(transaction, key, CAIRN_TYPE_OF(data), data, __VA_ARGS__, true)
+#define cairn_get(version, key, offset, into, ...) \
+  cairn_get_as(version, key, offset, CAIRN_TYPE_OF(into), into, __VA_ARGS__)
+
+#endif

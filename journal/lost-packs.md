@@ -1,0 +1,64 @@
+# Keeping "persisted" true
+
+In 0.3.0 `persisted` was a fact about the past. After a purge took a version's packs, `persist` exited 0, `evict` dropped the last copy,
+`save --base` borrowed the missing pack for ever, and status was healthy with the restart point gone. The audit looked at one pack of a version,
+and its finding fed only a message. `tests/system/test_lost_packs.py` shows each of these on 0.3.0.
+
+## Where the knowledge goes
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Move the record back to `committed` | It looks free: the drain, repair and eviction would do the rest. But a run is persisted in ID order, a prune spares the unpersisted, and room counts them. One old version that a purge has taken would stop its run and fill the buffer for good |
+| Mark it `lost`, as `recover` does | A restart would skip it in silence, and its ID could be written again while heirs borrow its other packs |
+| Keep it in the coordinator's memory | After a failover or a restart the nodes would be free to evict until it was found again |
+| Check inside each node's eviction | A write would wait for the archive, and an outage of the archive would stop writes that have room |
+| **A field in the record, with a new revision** | It reaches the log by the path of a mark, so a recovery and a reader of the archive know it too. The stored state does not change, so order, room and pruning need no new case |
+
+Users see `committed` or `lost` with a reason. A new state would have broken programs that switch over the old ones.
+
+An heir that borrows a lost pack is published with the loss in its record. Leaving it `committed` was my first thought, and has the first
+option's fault.
+
+## What the buffer keeps
+
+Keeping the version alone is not enough, since the lost pack may be its base's. Keeping the whole lineage could pin the whole buffer. A list of the
+owners in each record is quadratic in a long lineage. So the record has the range of versions that wrote the lacking packs.
+
+A pack can be rebuilt only from its writer's segment table. After `stage` of an heir the buffer may have all that the heir needs, and not that table.
+I thought of uploading the pack with zeros for the unknown segments, or only its start. The first makes a check by size pass for versions that need
+the rest. The second can land late, over a whole copy. So such a version stays in the buffer until a later one is persisted.
+
+## What the checks cost
+
+A version of the lab has 1.2 million packs. The figures are by calculation, for 64 nodes with 48 requests each and 100 ms a request.
+
+| Check | Requests | Time |
+|---|---|---|
+| Every pack of every restart point, every 10 s | 120,000 a second for each run | Never ends. Rejected |
+| A listing of each folder | 1,200 | 120 s or more, since pages follow each other. It has no sizes and proves no absence. Rejected |
+| A sample | About 1,000, and the rounds rest to average 100 a second | |
+| What a version borrows | One for each pack, against three if it were uploaded | At most 39 s, beside the uploads |
+| `evict`, or `persist` of a persisted version | 1.2 million | 39 s |
+
+The worst case for the drain is a quick series of tiny versions that each borrow from all before. I put 200 of 64 KiB, about 12 a second, on four local
+nodes with 100 ms to the archive. The last was persisted 4.4 and 4.2 s after its commit, against 1.7 and 1.9 s in 0.3.0. A second `persist` took 0.6 s, against 0.04 s.
+The machine was heavily loaded, so these are rough.
+
+A sample finds a purge at once, because it has a pack of each version that is borrowed from. It finds one missing pack in 1.2 million only by luck.
+That is left to `evict`, `persist`, `verify`, a read that fails and the next heir's drain. Once one version shows a missing pack, the run's samples include that pack.
+
+The checks read evicted indexes straight from the archive. The usual path stages a segment that is read whole, so an audit would have brought
+parts of evicted versions back.
+
+One run of the test for staged copies called a version unreadable that the buffer had whole. I could not repeat it. The likely cause is that the mending node
+was avoiding the copy's owner just after the start, and asked another. A mend that leaves packs now gives no verdict while it avoids a node that is up.
+
+## Syncs and modes
+
+A retry skipped a pack of the right size, and with it the folder's sync that had failed. Uploading again would be the simpler rule, but a share of the lab is 625 GB.
+So the folder is synced instead. The pack's bytes and the folders above it are synced before it gets its name.
+
+Release 0.2.0 left `.Uploads` open to all, and 0.3.0 took that for a wish to share. The manual only ever told of opening it to a group, so a mode that lets everybody in
+now means private. The old files are not closed unasked, since other users' readers may depend on them. Status names the `chmod`.

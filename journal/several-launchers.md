@@ -1,0 +1,72 @@
+# Several launchers, and tokens that come again
+
+## The problem
+
+0.3.0 went down an ordered list of launchers and took the first whose variables were set. Three runs showed it wrong.
+
+| Launch | Result |
+|---|---|
+| Two tasks of `srun` each start two workers with `RANK` and `WORLD_SIZE`, as DeepSpeed does | Slurm came first. Two parts of four committed |
+| A rank of `mpirun` calls `sbatch`, and the new job runs `srun -n 4` | Open MPI came first. All four tasks restored rank 0's files |
+| A task of `srun` calls `sbatch`, and the script saves | The script had the old step's variables, and waited for three more ranks |
+
+No order serves both the second case and `mpirun` inside a job, since both have the same two sets of variables.
+
+## What a real Slurm shows
+
+These were run on Slurm 22.05.8 with four nodes on one host, Open MPI 4.1.4, and the Hydra of MPICH 4.0.2.
+
+- The script of a job that a task submitted differs from task 0 in nothing but numbers and `SLURM_UMASK`, if the step had one task
+  on each node. Only its parent's title, `slurmstepd: [2.batch]`, says what it is.
+- `mpirun -n 2` on four nodes starts `orted` through a step of four tasks. So an ordinary launch has a sign of more processes than ranks.
+- Hydra gives its ranks the batch script's `SLURM_GTIDS`, `SLURM_TASK_PID` and `SLURMD_NODENAME`, but their proxy's `SLURM_PROCID`.
+  A host's name must not be taken from Slurm there.
+- The parts of `srun A : B` share a step's ID and count, but not `SLURM_SRUN_COMM_PORT`. Inside an ordinary allocation no variable marks them.
+- This release sets no `SLURM_JOB_START_TIME`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever two signs differ | Refuses `mpirun` in every job of several nodes |
+| The sign with most processes counts | Makes every task rank 0 of 8, if a rank of 8 submitted the job |
+| Arithmetic alone: the inner launcher has more ranks, and a rank no lower | Takes rank 5 of 8, left from an earlier launch, for a rank inside each of four tasks. Refuses `torchrun` if it orders the hosts otherwise than Slurm |
+| The store refuses a second process that asks as the same rank | The first has the wrong files by then, a restore by ID never asks, and a repeated command is harmless |
+| The nearest ancestor with a launcher's name | `torchrun` and DeepSpeed are just `python` |
+| **The variables that were set last count, unless another sign has more processes** | Chosen |
+
+`/proc/PID/environ` has what each ancestor was started with, so the fewer ancestors share a sign, the later it was set. Variables that
+`srun` only passes on arrive together with Slurm's own, in the process that `SLURM_TASK_PID` names, and count as older. The walk ends at the first
+ancestor with no sign. A process under no launcher reads nothing.
+
+Where the ancestors show no order, the arithmetic decides, between launchers of different levels only. That keeps the ordinary nestings working in
+a container that hides its ancestors, and it leaves the hole in the table's third row there. `docs/launchers.md` says so.
+
+A first plan dismissed every variable that a task was started with as another job's. But `exec` replaces what `/proc` shows, so
+`srun -n 1 env RANK=1 WORLD_SIZE=4 cairn put` looks the same, and each such worker would have committed alone. So a sign of more processes always refuses.
+The one exception is a step whose task is `orted` or `prted`.
+
+What stays unseen: workers that set no count and whose numbers are all below the launcher's count or equal to its own, and several independent
+launches that each have at least as many ranks as there are tasks.
+
+## Tokens
+
+`peek` remembered a job's version so that late ranks got the same one, and refused only if the first rank asked again. A Slurm that is set up
+again has a new job 1, and a launcher that restarts its workers keeps their token. Both were given an old version.
+
+| Option | Verdict |
+|---|---|
+| More variables in the token | Done, so that a new job 1 is not refused as the old one. It makes repeats rare, not impossible, and does nothing for `--job` |
+| Remember which ranks have asked, and their count | A rank that died before it asked gets the old version in the next launch |
+| Forget after a time | Workers restart within seconds, and a forgotten answer gives late ranks another version |
+| **Give the remembered version only while no newer one is fit** | Chosen. It needs nothing but the version |
+
+The cost is that a reader of several ranks is refused if a commit falls between its first rank and its last. It gets an error, and can name an ID.
+`restart` has the same rule. Only the run's owner commits, so there it matters only when a newer version is marked fit again. Picking afresh for a job
+with no live process was rejected: the ranks of `restore --take-over` may come one after another, and would get two versions.
+
+## The example under `KillOnBadExit`
+
+`srun` kills the other tasks when one exits 3, and then reports their signal. `srun -K0` would do, but the script now asks `cairn newest --fit` by
+itself, which depends on no setting of any launcher. The old script passed five runs of five on one host, where all tasks end within
+milliseconds. So the test delays the tasks of the other nodes.

@@ -1,0 +1,82 @@
+#include "archive/authorities.hpp"
+
+#include <curl/curl.h>
+#include <openssl/ssl.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+namespace cairn::archive {
+namespace {
+
+using Store = std::shared_ptr<X509_STORE>;
+
+/// What libcurl was built to use.
+std::string built_in(CURLINFO what) {
+  const std::unique_ptr<CURL, void (*)(CURL*)> easy(curl_easy_init(), curl_easy_cleanup);
+  curl_easy_setopt(easy.get(), CURLOPT_NOSIGNAL, 1L);
+  const char* path = nullptr;
+  curl_easy_getinfo(easy.get(), what, &path);
+  return path != nullptr ? path : "";
+}
+
+/// Null if there are none to be had. The folder may be empty.
+Store parse(const std::string& file, const std::string& folder) {
+  Store store(X509_STORE_new(), X509_STORE_free);
+  if (!store || (!file.empty() && X509_STORE_load_file(store.get(), file.c_str()) != 1)) return nullptr;
+  if (!folder.empty()) X509_STORE_load_path(store.get(), folder.c_str());
+  // As in libcurl, a certificate that is not a root may be trusted by itself.
+  X509_STORE_set_flags(store.get(), X509_V_FLAG_TRUSTED_FIRST | X509_V_FLAG_PARTIAL_CHAIN);
+  return store;
+}
+
+Store parsed_once(const std::string& named) {
+  struct Parsed {
+    std::filesystem::file_time_type changed;
+    Store store;
+  };
+  static std::mutex mutex;
+  // Never destroyed: OpenSSL may have been cleaned up by then.
+  static auto& by_name = *new std::map<std::string, Parsed>;
+
+  const std::string file = named.empty() ? built_in(CURLINFO_CAINFO) : named;
+  std::error_code missing;
+  const auto changed = std::filesystem::last_write_time(file, missing);
+  const std::lock_guard lock(mutex);
+  Parsed& parsed = by_name[named];
+  if (!parsed.store || parsed.changed != changed)
+    parsed = {changed, parse(file, named.empty() ? built_in(CURLINFO_CAPATH) : "")};
+  return parsed.store;
+}
+
+CURLcode give_authorities(CURL*, void* context, void* file) {
+  auto* tls = static_cast<SSL_CTX*>(context);
+  // The connection to a proxy has got its own from libcurl.
+  if (sk_X509_OBJECT_num(X509_STORE_get0_objects(SSL_CTX_get_cert_store(tls))) > 0) return CURLE_OK;
+  const Store store = parsed_once(*static_cast<const std::string*>(file));
+  if (!store) return CURLE_SSL_CACERT_BADFILE;
+  SSL_CTX_set1_cert_store(tls, store.get());
+  return CURLE_OK;
+}
+
+}  // namespace
+
+std::string foreign_authorities(const std::filesystem::path& root) {
+  std::error_code ignored;
+  if (exists(root / "etc/ssl/certs/ca-certificates.crt", ignored)) return "";
+  for (const char* file : {"etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "etc/ssl/ca-bundle.pem"}) {
+    if (exists(root / file, ignored)) return root / file;
+  }
+  return "";
+}
+
+// libcurl's own cache lives in a multi handle, and each connection has one.
+void trust_authorities(void* easy, const std::string& file) {
+  curl_easy_setopt(easy, CURLOPT_CAINFO, nullptr);
+  curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, &give_authorities);
+  curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &file);
+}
+
+}  // namespace cairn::archive

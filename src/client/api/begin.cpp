@@ -1,0 +1,68 @@
+// The calls of a Run that begin a version.
+#include "client/api/run_handle.hpp"
+#include "client/write/writer.hpp"
+
+namespace cairn {
+namespace {
+
+std::shared_ptr<client::Writer> admit(client::RunHandle& run, const commit::Report& report, VersionId version,
+                                      const Participant& me, const WriteOptions& options) {
+  client::Context& context = *run.context;
+  std::shared_ptr<client::Writer> writer;
+  try {
+    writer = std::make_shared<client::Writer>(context, report, version, me, options);
+  } catch (const Error& error) {
+    // A version that was aborted before this rank came counts as begun, as it does for the other ranks.
+    if (error.code() == Errc::aborted || error.code() == Errc::buffer_full)
+      context.begun.note(run.name, me, version);
+    throw;
+  }
+  context.begun.note(run.name, me, version);
+  context.keep(writer);
+  run.claim(run.report_of(me));
+  // The writer refers to the context, so a handle owns both and lets the writer go first.
+  const auto both =
+      make_process_owned<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(run.context, writer);
+  return {both, writer.get()};
+}
+
+}  // namespace
+
+Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
+  handle_->context->session.require_cluster("writing a version");
+  const Participant me = handle_->completed(given);
+  return Transaction(admit(*handle_, handle_->report_of(me), version, me, options));
+}
+
+Transaction Run::begin_next(const Participant& given, WriteOptions options) const {
+  client::Context& context = *handle_->context;
+  context.session.require_cluster("writing a version");
+  const Participant me = handle_->completed(given);
+  // Only the step tells one checkpoint from another: a rank that skipped one would fill it in with its next.
+  if (me.ranks > 1 && !options.step) {
+    fail(Errc::invalid,
+         "several ranks must give the step (--step in a command) when the store chooses the ID, so that it "
+         "cannot mix two checkpoints");
+  }
+  std::unique_lock lone(handle_->lone_begin, std::defer_lock);
+  if (me.ranks == 1) lone.lock();
+  const VersionId begun = context.begun.highest(name(), me);
+  commit::Report report = handle_->report_of(me);
+  if (options.step)
+    report.next_step = {*options.step, options.history, context.highest_opened(name()), begun};
+  handle_->take_run(report);
+
+  const commit::query::NextId question{name(),       me.job, me.attempt, me.ranks,
+                                       options.step, begun,  me.rank,    options.history != History::branch};
+  for (VersionId id = context.ask(question).next_id;;) {
+    try {
+      return Transaction(admit(*handle_, report, id, me, options));
+    } catch (const Refused&) {
+      // A rank with another step may have opened this ID since it was given out.
+      const VersionId other = context.ask(question).next_id;
+      if (std::exchange(id, other) == other) throw;
+    }
+  }
+}
+
+}  // namespace cairn

@@ -1,0 +1,53 @@
+#include "client/api/run_handle.hpp"
+
+#include "client/launcher.hpp"
+
+namespace cairn::client {
+
+Participant RunHandle::completed(const Participant& given) {
+  context->session.owner.check();
+  Participant me = with_rank_count(given);
+  if (me.job.empty() && me.ranks > 1) {
+    fail(Errc::invalid,
+         "a job with several ranks needs a job token, the same in all ranks and new for each launch");
+  }
+  // Rank 0 of 1 is how one rank of a job says that it saves for all.
+  if (me.job.empty()) me.job = given.ranks == 1 && !me.take_over ? default_token() : context->token;
+  return me;
+}
+
+std::string RunHandle::default_token() {
+  context->session.owner.check();
+  const std::lock_guard lock(mutex_);
+  return claims_.size() == 1 ? claims_.begin()->first : context->token;
+}
+
+std::string RunHandle::origin_of(const Participant& me) const {
+  // A serial program may connect anew for each checkpoint, or leave it to a forked child.
+  // Not a string, which would be destroyed before the program's exit handlers save.
+  static const std::uint64_t process = random_u64();
+  const std::string batch = batch_job();
+  return batch.empty() && me.job == context->token ? fmt::format("process {:016x}", process) : batch;
+}
+
+commit::Report RunHandle::report_of(const Participant& me) const {
+  return {.run = name, .job = me.job, .take_over = me.take_over, .origin = origin_of(me)};
+}
+
+std::shared_ptr<Home::Seat> RunHandle::claim(const commit::Report& report) {
+  const std::lock_guard lock(mutex_);
+  auto& seat = claims_[report.job];
+  if (!seat || seat->standing().decided()) seat = std::make_shared<Home::Seat>(context->home, report);
+  return seat;
+}
+
+void RunHandle::take_run(const commit::Report& report) try {
+  claim(report)->admission(context->options.timeout);
+} catch (const Error&) {
+  // A claim that was not granted could otherwise take the run long after its call failed.
+  const std::lock_guard lock(mutex_);
+  claims_.erase(report.job);
+  throw;
+}
+
+}  // namespace cairn::client

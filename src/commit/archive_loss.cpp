@@ -1,0 +1,97 @@
+#include "commit/archive_loss.hpp"
+
+#include <ranges>
+
+namespace cairn::commit {
+namespace {
+
+using Outlook = ArchiveLoss::Outlook;
+
+constexpr std::size_t most_named = 20;
+
+std::optional<ArchiveLoss> loss_from(const Ledger& ledger, const Record& record, const PackFindings& findings,
+                                     bool mended) {
+  if (findings.lacking.empty()) return std::nullopt;
+  ArchiveLoss loss{.first = record.version, .corrupt = findings.corrupt};
+  if (mended) loss.outlook = findings.unreadable ? Outlook::unreadable : Outlook::only_in_buffer;
+  for (const format::PackId& pack : findings.lacking) {
+    // A recovery keeps an heir whose base's record was purged. No node keeps the shards of such a base.
+    const Record* owner = ledger.find(pack.txn);
+    if (owner == nullptr) continue;
+    loss.first = std::min(loss.first, owner->version);
+    loss.last = std::max(loss.last, owner->version);
+  }
+  return loss;
+}
+
+// What can never be uploaded must not take the buffer's room for ever, so it stays only for a restart.
+bool is_worth_keeping(const Ledger& ledger, const Record& record) {
+  if (record.loss->outlook == Outlook::draining) return true;
+  const Record* whole = newest_fit(ledger, ledger.run(record.run), &Record::archived);
+  return !record.unfit && (whole == nullptr || whole->version < record.version);
+}
+
+std::string explain_restart_point(const Record& record) {
+  const char* advice = record.loss->outlook == Outlook::draining
+                           ? ""
+                           : "; save a new version, put its packs back, or mark it unfit";
+  return fmt::format("{} is the run's restart point, and {}{}", name_of(record), explain(*record.loss),
+                     advice);
+}
+
+}  // namespace
+
+const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
+                         const std::function<bool(const Record&)>& wanted) {
+  for (const auto& [version, txn] : run.readable | std::views::reverse) {
+    if (const Record& record = ledger.at(txn); !record.unfit && wanted(record)) return &record;
+  }
+  return nullptr;
+}
+
+void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {
+  Record record = state.ledger.at(txn);
+  const std::optional<ArchiveLoss> loss = loss_from(state.ledger, record, findings, mended);
+  // Only a mend, which looks at every pack, changes what is known of a loss.
+  if (loss == record.loss || (record.loss && !mended)) return;
+  record.loss = loss;
+  ++record.revision;
+  state.announce(record);
+  state.events.emplace_back(event::LossChanged{record});
+}
+
+std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
+  std::map<std::string, std::pair<VersionId, VersionId>> spans;
+  for (const TxnId txn : ledger.at_risk()) {
+    const Record& record = ledger.at(txn);
+    const ArchiveLoss& loss = *record.loss;
+    if (loss.first > loss.last || !is_worth_keeping(ledger, record)) continue;
+    auto& [first, last] = spans.try_emplace(record.run, loss.first, loss.last).first->second;
+    first = std::min(first, loss.first);
+    last = std::max(last, loss.last);
+  }
+  std::vector<TxnId> kept;
+  for (const auto& [run, span] : spans) {
+    const auto& attempts = ledger.run(run).attempts;
+    for (auto entry = attempts.lower_bound(span.first); entry != attempts.upper_bound(span.second); ++entry)
+      std::ranges::copy(entry->second, std::back_inserter(kept));
+  }
+  return kept;
+}
+
+void describe_archive_losses(const Ledger& ledger, Health& health) {
+  if (ledger.losses().empty()) return;
+  for (const auto& [name, run] : ledger.runs()) {
+    const Record* point = newest_fit(ledger, run, [](const Record&) { return true; });
+    if (point != nullptr && point->loss && ++health.restart_points_lost <= most_named)
+      health.problems.push_back(explain_restart_point(*point));
+  }
+  const std::size_t others = ledger.losses().size() - 1;
+  health.problems.push_back(
+      fmt::format("the archive has lost data of {}{}; `cairn ls` shows what became of each, and a prune "
+                  "removes a version",
+                  name_of(ledger.at(ledger.losses().rbegin()->second)),
+                  others > 0 ? fmt::format(", and of at least {} more", others) : ""));
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,21 @@
+// What follows from the records of versions that the archive cannot give. See ArchiveLoss.
+#pragma once
+
+#include "commit/queries.hpp"
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+/// Records what a check of the version has found. `mended` says that it also uploaded what it could.
+void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended);
+
+/// The transactions that no node may evict, since the buffer may have the only copy of their packs.
+std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
+
+/// The run's newest fit version among those that are `wanted`, or null.
+const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
+                         const std::function<bool(const Record&)>& wanted);
+
+void describe_archive_losses(const Ledger& ledger, Health& health);
+
+}  // namespace cairn::commit

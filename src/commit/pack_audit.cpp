@@ -1,0 +1,251 @@
+#include "commit/pack_audit.hpp"
+
+#include <ranges>
+
+#include "commit/archive_loss.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Of each kind. Those that keep failing give their places to others, up to `most_tried`.
+constexpr std::size_t most_running = 8;
+constexpr std::size_t most_tried = 32;
+
+constexpr Millis usual_rest = 10s;
+constexpr Millis rest_after_loss = 1s;
+// So the samples cost the archive at most 100 requests a second, however large the versions are.
+constexpr Millis rest_per_request = 10ms;
+constexpr std::size_t runs_per_round = 16;
+constexpr std::size_t versions_per_round = 16;
+constexpr std::uint64_t packs_per_sample = 1024;
+constexpr std::uint64_t usual_pack_bytes = 32 * MiB;
+constexpr std::size_t most_suspects = 16;
+
+// A client may poll as seldom as it saves.
+constexpr Millis request_life = 1h;
+constexpr Millis kept_period = 1s;
+
+bool is_persisted(const Record& record) { return record.state == State::persisted; }
+
+// About. Each rank ends with a pack that is not full.
+std::uint64_t packs_of(const Record& record) {
+  return std::max(record.totals.bytes, record.totals.stored_bytes) / usual_pack_bytes + record.ranks;
+}
+
+}  // namespace
+
+PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {}
+
+void PackAudit::advance() {
+  const Ledger& ledger = state_.ledger;
+  std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
+  collect();
+  for (const TxnId txn : ledger.at_risk()) {
+    if (!has_place(Scope::whole, true)) break;
+    const Record& record = ledger.at(txn);
+    if (is_persisted(record) && record.draining_again() && !running_.contains(txn)) start_whole(record);
+  }
+  for (auto next = wanted_.begin(); next != wanted_.end();) {
+    const Record& record = ledger.at(*next++);
+    const auto running = running_.find(record.txn);
+    if (!is_persisted(record)) {
+      wanted_.erase(record.txn);
+    } else if (has_place(Scope::whole, record.loss.has_value()) &&
+               (running == running_.end() || running->second.scope == Scope::sample)) {
+      start_whole(record);
+    }
+  }
+  start_samples();
+}
+
+void PackAudit::tell_kept() {
+  const Ledger& ledger = state_.ledger;
+  // A later version that is persisted can end the need to keep one, and changes no revision.
+  const bool due = !kept_.empty() && state_.now - kept_at_ >= kept_period;
+  if (std::exchange(kept_revisions_, ledger.revisions()) == ledger.revisions() && !due) return;
+  kept_at_ = state_.now;
+  std::vector<TxnId> kept = kept_in_buffer(ledger);
+  if (kept == kept_) return;
+  kept_ = std::move(kept);
+  for (NodeId node = 0; node < state_.roster.size(); ++node) tell_kept(node);
+}
+
+bool PackAudit::checked_borrowed(const Record& record) {
+  if (!record.base || record.loss || borrowed_checked_.contains(record.txn)) return true;
+  if (!running_.contains(record.txn) && has_place(Scope::borrowed, false)) {
+    const Record* base = state_.ledger.find(record.base->txn);
+    start(record, {.scope = Scope::borrowed, .reads = base != nullptr && base->loss && base->loss->corrupt});
+  }
+  return false;
+}
+
+std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
+  const auto [entry, fresh] = requests_.try_emplace({query.txn, query.call}, Request{query.reads});
+  entry->second.asked = state_.now;
+  if (fresh) wanted_.insert(query.txn);
+  const std::optional<Status> outcome = entry->second.outcome;
+  if (outcome) requests_.erase(entry);
+  return outcome;
+}
+
+void PackAudit::describe(Health& health) const {
+  describe_archive_losses(state_.ledger, health);
+  for (const auto& [txn, check] : running_) {
+    if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
+      health.problems.push_back(fmt::format(
+          "{} cannot be {} yet, and is being retried; its last failure: {}", name_of(state_.ledger.at(txn)),
+          check.mends ? "drained again" : "checked for what it borrows", trouble.message));
+    }
+  }
+}
+
+std::ranges::subrange<PackAudit::Requests::iterator> PackAudit::requests_for(TxnId txn) {
+  return {requests_.lower_bound({txn, 0}), requests_.upper_bound({txn, UINT64_MAX})};
+}
+
+bool PackAudit::has_place(Scope scope, bool mends) const {
+  std::size_t tried = 0;
+  std::size_t well = 0;
+  for (const auto& [txn, check] : running_) {
+    if (check.scope != scope || check.mends != mends) continue;
+    ++tried;
+    well += check.spread.trouble().ok() ? 1 : 0;
+  }
+  return well < most_running && tried < most_tried;
+}
+
+void PackAudit::start(const Record& record, CheckTask task) {
+  if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
+  const bool sample = task.scope == Scope::sample;
+  const std::uint64_t samples = 1 + packs_of(record) / packs_per_sample;
+  const Portion slice{record.root, static_cast<std::uint32_t>(state_.random() % samples),
+                      static_cast<std::uint32_t>(samples)};
+  // Every portion of a small table reads all of it, so only uploads are cut finely.
+  const std::size_t nodes = state_.roster.up_nodes().size();
+  const std::size_t parts =
+      task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples);
+  const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
+                                          record.base ? record.totals.bytes / limits::segment_bytes : 0);
+  Spread spread(record.root, sample ? 0 : segments, sample ? 1 : parts, [=](const Portion& portion) {
+    CheckTask part = task;
+    part.portion = sample ? slice : portion;
+    return part;
+  });
+  running_.erase(record.txn);
+  running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread)})
+      .first->second.spread.advance(state_.tasks, state_.now);
+}
+
+void PackAudit::start_whole(const Record& record) {
+  CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
+  for (auto& [key, request] : requests_for(record.txn)) {
+    task.reads |= request.reads && !request.outcome;
+    request.started = true;
+  }
+  wanted_.erase(record.txn);
+  start(record, std::move(task));
+}
+
+void PackAudit::start_samples() {
+  const auto is_sample = [](const auto& entry) { return entry.second.scope == Scope::sample; };
+  if (!to_sample_.empty() || std::ranges::any_of(running_, is_sample)) {
+    sampled_at_ = state_.now;
+  } else if (state_.now - sampled_at_ >=
+             std::max(least_rest_, static_cast<std::int64_t>(sample_requests_) * rest_per_request)) {
+    sampled_at_ = state_.now;
+    least_rest_ = usual_rest;
+    sample_requests_ = 0;
+    std::erase_if(requests_,
+                  [&](const auto& entry) { return state_.now - entry.second.asked > request_life; });
+    choose_samples();
+  }
+  for (; !to_sample_.empty() && has_place(Scope::sample, false); to_sample_.pop_front()) {
+    // A sample goes by sizes, so it cannot tell whether wrong bytes have been put right.
+    const Record& record = state_.ledger.at(to_sample_.front());
+    if (is_persisted(record) && !running_.contains(record.txn) && !(record.loss && record.loss->corrupt))
+      start(record, {.scope = Scope::sample});
+  }
+}
+
+// Restart points come first. A purge by age takes the oldest first, so that does not wait for its turn.
+void PackAudit::choose_samples() {
+  const Ledger& ledger = state_.ledger;
+  const auto choose = [this](const Record* record) {
+    if (record != nullptr && std::ranges::count(to_sample_, record->txn) == 0)
+      to_sample_.push_back(record->txn);
+  };
+  const auto choose_restart_point = [&](const std::string& run) {
+    choose(newest_fit(ledger, ledger.run(run), is_persisted));
+  };
+  auto whole = ledger.records() | std::views::values | std::views::filter(&Record::archived);
+  const auto [oldest, newest] = std::ranges::minmax_element(whole, {}, &Record::order);
+  if (!whole.empty()) choose_restart_point((*newest).run);
+
+  auto run = ledger.runs().upper_bound(sampled_run_);
+  for (std::size_t left = runs_per_round; run != ledger.runs().end() && left > 0; ++run, --left)
+    choose_restart_point(sampled_run_ = run->first);
+  if (run == ledger.runs().end()) sampled_run_.clear();
+
+  if (!whole.empty()) choose(&*oldest);
+  auto next = ledger.records().upper_bound(sampled_up_to_);
+  for (std::size_t left = versions_per_round; next != ledger.records().end() && left > 0; ++next) {
+    sampled_up_to_ = next->first;
+    if (!is_persisted(next->second)) continue;
+    choose(&next->second);
+    --left;
+  }
+  if (next == ledger.records().end()) sampled_up_to_ = TxnId::none;
+}
+
+void PackAudit::collect() {
+  for (auto entry = running_.begin(); entry != running_.end();) {
+    auto& [txn, check] = *entry;
+    const Record& record = state_.ledger.at(txn);
+    bool ended = !record.readable();
+    if (!ended && check.spread.advance(state_.tasks, state_.now)) {
+      conclude(record, check);
+      ended = true;
+    } else if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
+      // A client asks again for as long as it cares, and the samples wait for their next round.
+      if (check.scope == Scope::whole) answer(txn, trouble);
+      if (check.scope == Scope::sample) to_sample_.clear();
+      ended |= check.scope != Scope::borrowed && !(check.mends && record.draining_again());
+    }
+    entry = ended ? running_.erase(entry) : std::next(entry);
+  }
+}
+
+void PackAudit::conclude(const Record& record, const Check& check) {
+  const PackFindings& findings = check.spread.findings();
+  if (!findings.lacking.empty() && !record.loss) {
+    auto first = findings.lacking | std::views::take(most_suspects);
+    suspects_[record.run] = {first.begin(), first.end()};
+    least_rest_ = rest_after_loss;
+    const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
+    if (point != nullptr && point != &record && point->base && !point->loss)
+      to_sample_.push_front(point->txn);
+  } else if (findings.lacking.empty() && check.mends) {
+    suspects_.erase(record.run);
+  }
+  switch (check.scope) {
+    case Scope::sample:
+      sample_requests_ += findings.requests;
+      // Someone may have put the packs back.
+      if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);
+      break;
+    case Scope::borrowed:
+      borrowed_checked_.insert(record.txn);
+      break;
+    case Scope::whole:
+      answer(record.txn, {});
+  }
+  record_findings(state_, record.txn, findings, check.mends);
+}
+
+void PackAudit::answer(TxnId txn, const Status& status) {
+  for (auto& [key, request] : requests_for(txn)) {
+    if (request.started && !request.outcome) request.outcome = status;
+  }
+}
+
+}  // namespace cairn::commit

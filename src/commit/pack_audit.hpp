@@ -1,0 +1,77 @@
+// Has nodes check that the archive holds the packs that versions need, and upload again those that it lacks.
+// It samples persisted versions in the background, and checks all of a version for the drain or a client.
+#pragma once
+
+#include <deque>
+
+#include "commit/queries.hpp"
+#include "commit/state.hpp"
+
+namespace cairn::commit {
+
+class PackAudit {
+ public:
+  explicit PackAudit(CoordinatorState& state);
+
+  /// Starts and collects checks. Call it only once the catalog has been compared with the log.
+  void advance();
+  /// Tells the nodes if what they must keep has changed. Call it in every step.
+  void tell_kept();
+  /// Tells a node that has begun a session.
+  void tell_kept(NodeId node) { state_.roster.ruling(node).kept = kept_; }
+
+  /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
+  /// Call it in every step, once the earlier versions of its lineage are in the archive.
+  bool checked_borrowed(const Record& record);
+  /// How a check ended that began after the first such query, or empty if it has not yet.
+  std::optional<Status> outcome(const query::CheckArchived& query);
+  void describe(Health& health) const;
+
+ private:
+  using Scope = CheckTask::Scope;
+
+  struct Check {
+    Scope scope;
+    bool mends;
+    Spread spread;
+  };
+  struct Request {
+    bool reads = false;
+    bool started = false;
+    std::optional<Status> outcome;
+    Millis asked{0};
+  };
+  using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
+
+  std::ranges::subrange<Requests::iterator> requests_for(TxnId txn);
+  /// Whether another check like this may start.
+  bool has_place(Scope scope, bool mends) const;
+  void start(const Record& record, CheckTask task);
+  void start_whole(const Record& record);
+  void start_samples();
+  void choose_samples();
+  void collect();
+  void conclude(const Record& record, const Check& check);
+  void answer(TxnId txn, const Status& status);
+
+  CoordinatorState& state_;
+  std::map<TxnId, Check> running_;
+  std::set<TxnId> borrowed_checked_;
+  Requests requests_;
+  std::set<TxnId> wanted_;  ///< They need a whole check that has yet to start.
+  /// By run, the packs that were last found lacking. Other versions may borrow them, so samples include them.
+  std::map<std::string, std::set<format::PackId>> suspects_;
+
+  std::deque<TxnId> to_sample_;
+  std::string sampled_run_;            ///< Runs take turns,
+  TxnId sampled_up_to_ = TxnId::none;  ///< and so do versions.
+  Millis sampled_at_{0};               ///< When the last sample ended.
+  Millis least_rest_{0};
+  std::uint64_t sample_requests_ = 0;  ///< To the archive, in this round.
+
+  std::vector<TxnId> kept_;
+  std::uint64_t kept_revisions_ = 0;
+  Millis kept_at_{0};
+};
+
+}  // namespace cairn::commit

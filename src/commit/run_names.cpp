@@ -1,0 +1,51 @@
+#include "commit/run_names.hpp"
+
+#include <boost/algorithm/string/erase.hpp>
+
+#include <ranges>
+
+#include "base/text.hpp"
+#include "commit/ledger.hpp"
+
+namespace cairn::commit {
+
+std::string folded_name(std::string_view run) {
+  std::string visible;
+  for (const char byte : run) {
+    if (static_cast<unsigned char>(byte) <= ' ' || byte == '\x7f' || byte == '"' || byte == '\'') continue;
+    visible += byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
+  }
+  // What editors and web pages add: a byte order mark, other spaces, a soft hyphen, and curly quotes.
+  for (const char* mark :
+       {"\ufeff", "\u00a0", "\u200b", "\u202f", "\u3000", "\u00ad", "\u2018", "\u2019", "\u201c", "\u201d"})
+    boost::erase_all(visible, mark);
+  std::string folded;
+  for (const auto part : std::views::split(visible, '/')) {
+    const std::string_view word(part.begin(), part.end());
+    if (!word.empty() && word != ".") folded.append(word).push_back('/');
+  }
+  return folded;
+}
+
+void check_spelling(const Ledger& ledger, const Grant& caller, const std::string& run) {
+  if (!ledger.run(run).attempts.empty()) return;
+  for (auto [near, end] = ledger.spellings().equal_range(folded_name(run)); near != end; ++near) {
+    const Ledger::Run& other = ledger.run(near->second);
+    if ((other.readable.empty() && other.open.empty()) || !caller.allows(Access::read, near->second))
+      continue;
+    fail(Errc::refused,
+         "the name {} differs from that of run {} only in how it is typed; give that run's name exactly, or "
+         "choose one that differs more",
+         quote(run), quote(near->second));
+  }
+}
+
+void check_spelling(const Ledger& ledger, const Grant& caller, const Query& query) {
+  std::visit(
+      [&](const auto& question) {
+        if constexpr (requires { question.run; }) check_spelling(ledger, caller, question.run);
+      },
+      query);
+}
+
+}  // namespace cairn::commit

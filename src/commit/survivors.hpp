@@ -1,0 +1,16 @@
+// What a new catalog keeps of the records of the one that it replaces.
+#pragma once
+
+#include "commit/ledger.hpp"
+
+namespace cairn::commit {
+
+/// The records of a recovery's first state. The versions in them count only once restore_versions has
+/// compared them with the archive's log. Throws Corrupt, or Refused for a newer format.
+catalog::Records carry_over(const catalog::Adopted& adopted);
+
+/// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
+/// of a rule. So their credentials end, and their rules spare the versions that exist.
+void allow_for_lag(Ledger& ledger);
+
+}  // namespace cairn::commit

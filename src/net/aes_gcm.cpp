@@ -1,0 +1,147 @@
+// OpenSSL 3.0 does not use the vector AES instructions, and libipsec-mb exists only for x86. See
+// journal/tls-speed.md.
+#include "net/aes_gcm.hpp"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#ifdef __x86_64__
+#include <intel-ipsec-mb.h>
+#endif
+
+#include "base/keys.hpp"
+#include "base/openssl_use.hpp"
+
+namespace cairn::net {
+namespace {
+
+using Tag = std::array<unsigned char, AesGcm::tag_bytes>;
+
+const unsigned char* raw(const std::byte* bytes) { return reinterpret_cast<const unsigned char*>(bytes); }
+unsigned char* raw(std::byte* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
+
+class OpenSslGcm final : public AesGcm {
+ public:
+  explicit OpenSslGcm(Key key) : state_(EVP_CIPHER_CTX_new()) {
+    check(state_ ? EVP_CipherInit_ex(state_.get(), EVP_aes_128_gcm(), nullptr, raw(key.data()), nullptr, 1)
+                 : 0);
+  }
+
+  void seal(const Nonce& nonce, ByteView header, std::span<const ByteView> pieces, std::byte* out) override {
+    const OpenSslUse use;
+    begin(nonce, header, true);
+    for (const ByteView piece : pieces) out += update(piece, out);
+    check(finish());
+    check(EVP_CIPHER_CTX_ctrl(state_.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes, out));
+  }
+
+  bool open(const Nonce& nonce, ByteView header, ByteView sealed, std::byte* out) override {
+    const OpenSslUse use;
+    Tag tag;
+    std::copy_n(raw(sealed.last(tag_bytes).data()), tag_bytes, tag.begin());
+    begin(nonce, header, false);
+    update(sealed.first(sealed.size() - tag_bytes), out);
+    check(EVP_CIPHER_CTX_ctrl(state_.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag.data()));
+    return finish() == 1;
+  }
+
+ private:
+  static void check(int result) { check_openssl(result == 1, "AES-GCM failed"); }
+
+  void begin(const Nonce& nonce, ByteView header, bool sealing) {
+    check(EVP_CipherInit_ex(state_.get(), nullptr, nullptr, nullptr, raw(nonce.data()), sealing ? 1 : 0));
+    update(header, nullptr);
+  }
+
+  int update(ByteView in, std::byte* out) {
+    int made = 0;
+    if (!in.empty())
+      check(EVP_CipherUpdate(state_.get(), raw(out), &made, raw(in.data()), static_cast<int>(in.size())));
+    return made;
+  }
+
+  int finish() {
+    Tag nothing;
+    int made = 0;
+    return EVP_CipherFinal_ex(state_.get(), nothing.data(), &made);
+  }
+
+  const std::unique_ptr<EVP_CIPHER_CTX, OpenSslFree<EVP_CIPHER_CTX_free>> state_;
+};
+
+#ifdef __x86_64__
+/// The library's table of functions for this processor. Without vector AES they are no faster than OpenSSL's.
+const IMB_MGR* ipsec_functions() {
+  static const IMB_MGR* const functions = []() -> IMB_MGR* {
+    constexpr std::uint64_t needed = IMB_CPUFLAGS_SSE | IMB_FEATURE_VAES;
+    if ((imb_get_feature_flags() & needed) != needed) return nullptr;
+    IMB_MGR* made = alloc_mb_mgr(0);
+    if (made == nullptr) throw std::bad_alloc();
+    init_mb_mgr_auto(made, nullptr);
+    return made;
+  }();
+  return functions;
+}
+
+/// What is sent has mostly left the caches, and the cipher is too busy to load far ahead by itself. So it
+/// works in short steps, each of which asks for the bytes a page further on. Those may be another record's.
+constexpr std::size_t step_bytes = 1536;
+
+void prefetch_beyond(ByteView step) {
+  constexpr std::size_t line_bytes = 64;
+  for (std::size_t at = 0; at < step.size(); at += line_bytes)
+    __builtin_prefetch(step.data() + page_bytes + at);
+}
+
+class IpsecGcm final : public AesGcm {
+ public:
+  IpsecGcm(const IMB_MGR* functions, Key key) : functions_(functions) {
+    IMB_AES128_GCM_PRE(functions_, key.data(), &key_);
+  }
+  ~IpsecGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
+
+  void seal(const Nonce& nonce, ByteView header, std::span<const ByteView> pieces, std::byte* out) override {
+    gcm_context_data state;
+    IMB_AES128_GCM_INIT(functions_, &key_, &state, raw(nonce.data()), raw(header.data()), header.size());
+    for (const ByteView piece : pieces) {
+      for (std::size_t at = 0; at < piece.size(); at += step_bytes) {
+        const ByteView step = piece.subspan(at, std::min(step_bytes, piece.size() - at));
+        prefetch_beyond(step);
+        IMB_AES128_GCM_ENC_UPDATE(functions_, &key_, &state, raw(out), raw(step.data()), step.size());
+        out += step.size();
+      }
+    }
+    IMB_AES128_GCM_ENC_FINALIZE(functions_, &key_, &state, raw(out), tag_bytes);
+  }
+
+  bool open(const Nonce& nonce, ByteView header, ByteView sealed, std::byte* out) override {
+    gcm_context_data state;
+    Tag tag{};
+    IMB_AES128_GCM_DEC(functions_, &key_, &state, raw(out), raw(sealed.data()), sealed.size() - tag_bytes,
+                       raw(nonce.data()), raw(header.data()), header.size(), tag.data(), tag_bytes);
+    return CRYPTO_memcmp(tag.data(), sealed.last(tag_bytes).data(), tag_bytes) == 0;
+  }
+
+ private:
+  alignas(64) gcm_key_data key_;
+  const IMB_MGR* functions_;
+};
+#endif
+
+}  // namespace
+
+std::unique_ptr<AesGcm> AesGcm::fastest(Key key) {
+#ifdef __x86_64__
+  const OpenSslUse use;  // A child must not inherit the table half made.
+  if (const IMB_MGR* functions = ipsec_functions()) return std::make_unique<IpsecGcm>(functions, key);
+#endif
+  return portable(key);
+}
+
+std::unique_ptr<AesGcm> AesGcm::portable(Key key) {
+  const OpenSslUse use;
+  return std::make_unique<OpenSslGcm>(key);
+}
+
+}  // namespace cairn::net

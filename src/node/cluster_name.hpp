@@ -1,0 +1,48 @@
+// Which cluster a folder or an archive belongs to. Secrets and addresses may change, so neither tells that.
+#pragma once
+
+#include "archive/archive.hpp"
+#include "base/ids.hpp"
+
+namespace cairn::node {
+
+/// Releases up to 0.3.0 drew odd foundings, and later ones draw even ones. This stands for any of the former.
+constexpr std::uint64_t some_odd_founding = 1;
+inline std::uint64_t draw_founding() { return (random_u64() | 2) & ~std::uint64_t{1}; }
+
+/// Every catalog draws its `founding` at random, and has it in its records and its entries of the log.
+struct ClusterName {
+  Incarnation incarnation = 0;
+  std::uint64_t founding = 0;  ///< 0 is no name.
+
+  /// Whether a catalog with that founding may be the one that is named.
+  bool fits(std::uint64_t other) const {
+    return founding == some_odd_founding ? other % 2 == 1 : other == founding;
+  }
+  auto operator<=>(const ClusterName&) const = default;
+};
+
+enum class LogOwner : std::uint8_t {
+  none,   ///< No cluster has written to it.
+  same,   ///< The named one has.
+  later,  ///< A later incarnation has, and no head shows what that was recovered from.
+  other,
+};
+
+/// Two requests if it is the same. Throws as the log's functions do.
+LogOwner owner_of_log(archive::Archive& archive, const ClusterName& name, const archive::Patience& patience);
+
+/// The node's folder, and its disks.
+std::vector<std::filesystem::path> folders_of(const NodeConfig& node);
+/// No name if the folder has none, or a damaged one. Throws IoError, and Refused for a newer format.
+ClusterName read_name(const std::filesystem::path& folder);
+/// Names all the node's folders that can be written.
+void write_name(const NodeConfig& node, const ClusterName& name);
+
+/// Asks a node for the name in its folder.
+struct GetClusterName {
+  static constexpr std::uint16_t type = 140;
+  using Reply = ClusterName;
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,99 @@
+#include "node/own_archive.hpp"
+
+#include "archive/names.hpp"
+#include "catalog/head.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis lookup_patience = 3s;
+
+/// Asks a node whether it finds that probe in its archive.
+struct SeesProbe {
+  static constexpr std::uint16_t type = 141;
+  using Reply = bool;
+
+  std::uint64_t number = 0;
+};
+
+struct HasUrl {
+  static constexpr std::uint16_t type = 142;
+  using Reply = bool;
+
+  std::string url;
+};
+
+struct Tally {
+  std::size_t answered = 0;
+  std::size_t yes = 0;
+
+  bool passes() const { return yes >= catalog::quorum && 2 * yes > answered; }
+};
+
+template <class Question>
+Tally poll(client::Links& links, const Question& question, Millis silence) {
+  Tally tally;
+  for (auto& reply : links.ask_all(question, {10s, silence})) {
+    tally.answered += reply.ok() ? 1 : 0;
+    tally.yes += reply.ok() && reply.value() ? 1 : 0;
+  }
+  return tally;
+}
+
+std::string probe_name(const SeesProbe& probe) {
+  return fmt::format("{}probe-{:016x}", archive::incarnations_prefix, probe.number);
+}
+
+}  // namespace
+
+// A node that cannot reach its archive says no. Or two nodes with one wrong url would be most in an outage.
+OwnArchive::OwnArchive(Resources& node, net::Router& router) : node_(node) {
+  net::serve_now<HasUrl>(router,
+                         [this](const HasUrl& other) { return other.url == node_.config.archive.url; });
+  net::serve_on<SeesProbe>(lookups_, router, [this](const SeesProbe& probe) {
+    auto size =
+        attempt([&] { return node_.archive->size_of(probe_name(probe), {lookup_patience, node_.stop()}); });
+    return size.ok() && size.value().has_value();
+  });
+}
+
+LogOwner OwnArchive::owner(const archive::Patience& patience) {
+  const auto map = node_.links().map();
+  const ClusterName name = map->founding != 0
+                               ? ClusterName{static_cast<Incarnation>(map->stamp.term >> 32), map->founding}
+                               : read_name(node_.own().folder);
+  if (name.founding == 0) return LogOwner::none;
+  if (name.founding == seen_founding_) return LogOwner::same;
+  const LogOwner found = owner_of_log(*node_.archive, name, patience);
+  if (found == LogOwner::same) seen_founding_ = name.founding;
+  return found;
+}
+
+bool OwnArchive::names_cluster(const archive::Patience& patience) {
+  return owner(patience) == LogOwner::same;
+}
+
+void OwnArchive::confirm(const archive::Patience& patience) {
+  const LogOwner found = owner(patience);
+  if (found != LogOwner::same && found != LogOwner::later) confirm_shared(patience);
+}
+
+void OwnArchive::confirm_url(const archive::Patience& patience) {
+  if (url_confirmed_) return;
+  if (!poll(node_.links(), HasUrl{node_.config.archive.url}, 500ms).passes()) confirm_shared(patience);
+  url_confirmed_ = true;
+}
+
+void OwnArchive::confirm_shared(const archive::Patience& patience) {
+  const SeesProbe probe{random_u64()};
+  node_.archive->put(probe_name(probe), {Buffer::copy_of(bytes_of("\n"))}, patience);
+  const Tally seen = poll(node_.links(), probe, 2s);
+  (void)attempt([&] { node_.archive->remove(probe_name(probe), patience); });
+  if (seen.passes()) return;
+  fail(
+      Errc::unavailable,
+      "the archive of node {}, {}, is seen by only {} of the {} nodes that answer; check its url, and theirs",
+      node_.self, node_.config.archive.url, seen.yes, seen.answered);
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,35 @@
+// Whether the archive that this node's configuration names is the cluster's. Each node has a file of its own,
+// and a new archive looks just like the right one after a purge, so one node cannot always tell.
+#pragma once
+
+#include "net/rpc.hpp"
+#include "node/cluster_name.hpp"
+#include "node/resources.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads. The methods throw as the archive does.
+class OwnArchive {
+ public:
+  OwnArchive(Resources& node, net::Router& router);
+
+  /// Whether the archive's log has, or once had, an entry of this cluster.
+  bool names_cluster(const archive::Patience& patience);
+  /// Throws Unavailable unless three nodes, and most that answer, see an object that this one writes.
+  void confirm_shared(const archive::Patience& patience);
+  /// The same, unless the log already shows this cluster or one that has replaced it.
+  void confirm(const archive::Patience& patience);
+  /// The same, unless as many have, or once had, this node's url. A copy of the archive has the log too.
+  void confirm_url(const archive::Patience& patience);
+  void stop() { lookups_.stop(); }
+
+ private:
+  LogOwner owner(const archive::Patience& patience);
+
+  Resources& node_;
+  std::atomic<std::uint64_t> seen_founding_ = 0;
+  std::atomic<bool> url_confirmed_ = false;
+  Pool lookups_{4};
+};
+
+}  // namespace cairn::node

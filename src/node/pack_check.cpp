@@ -1,0 +1,190 @@
+#include "node/pack_check.hpp"
+
+#include <ranges>
+
+#include "client/read/open_index.hpp"
+#include "format/entry.hpp"
+#include "format/frame.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis archive_patience = 10s;
+
+using commit::Pack;
+using Packs = std::map<format::PackId, Pack>;
+using Scope = commit::CheckTask::Scope;
+
+/// False if it fails because some bytes are surely gone. Other failures are thrown.
+bool succeeds(const std::function<void()>& work) {
+  const auto result = attempt(work);
+  if (result.ok()) return true;
+  if (client::surely_gone(result.code()) || result.code() == Errc::lost) return false;
+  raise(result.failure());
+}
+
+format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
+
+}  // namespace
+
+class PackChecker::Work {
+ public:
+  Work(PackChecker& checker, const commit::CheckTask& task, const std::stop_token& stop)
+      : checker_(checker), task_(task), patience_{archive_patience, stop} {}
+
+  commit::PackFindings run() {
+    Packs needed;
+    if (task_.scope == Scope::borrowed) {
+      needed = list_needed();
+    } else if (!succeeds([&] { needed = list_needed(); })) {
+      return {{task_.portion.root.segment.id.pack}, false, true, requests_};
+    }
+    std::map<TxnId, Packs> lacking = find_lacking(needed);
+    for (auto& [owner, packs] : lacking) {
+      if (task_.mends) mend(owner, packs);
+      if (!packs.empty()) findings_.lacking.push_back(packs.begin()->first);
+    }
+    if (task_.scope != Scope::sample) sync(needed);
+    findings_.requests = requests_;
+    return findings_;
+  }
+
+ private:
+  Resources& node() { return checker_.node_; }
+  void run_all(const std::vector<Background::Job>& jobs) {
+    requests_ += jobs.size();
+    checker_.requests_.run_all(jobs, patience_.stop);
+  }
+
+  // A read through the owner would stage the page, and so bring parts of evicted versions back.
+  Buffer read_page(const format::FrameRef& page) {
+    check_stop(patience_.stop);
+    auto buffered = attempt([&] {
+      Buffer bytes = client::ShardFetch(node().links(), page, {Priority::background}).finish().value();
+      format::check_frames(bytes, page.segment.id, page.offset);
+      return bytes;
+    });
+    if (buffered.ok()) return buffered.value();
+    ++requests_;
+    Buffer archived;
+    if (succeeds([&] { archived = client::download(*checker_.archive_, page, patience_); })) return archived;
+    return reader_.read(page, background_read);
+  }
+
+  // Each pack comes with those of its segments that the version needs.
+  Packs list_needed() {
+    Packs needed;
+    std::set<TxnId> owners;
+    const auto note = [&](const format::SegmentRef& segment) {
+      const format::PackId& pack = segment.id.pack;
+      // A purge takes one version's packs together, so a sample has one of each version that it borrows from.
+      const bool sampled = task_.scope == Scope::sample &&
+                           (owners.insert(pack.txn).second || needed.contains(pack) || is_suspect(pack));
+      if (sampled || task_.portion.covers(pack)) needed[pack].push_back(segment);
+    };
+    const format::IndexReader index(task_.portion.root, [&](const format::FrameRef& page) {
+      return client::decode_page(read_page(page));
+    });
+    if (task_.scope != Scope::borrowed) format::visit_segments(index, note, task_.portion.stretch);
+    format::visit_borrowed(index, note, task_.portion.stretch);
+    return needed;
+  }
+
+  bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
+  bool reads(const format::PackId& pack) const { return task_.reads || is_suspect(pack); }
+
+  bool is_archived(const format::PackId& id, const Pack& segments) {
+    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
+    const auto fits = [&](const format::SegmentRef& one) { return one.id.offset + one.length <= size; };
+    if (!std::ranges::all_of(segments, fits)) return false;
+    if (!reads(id) || succeeds([&] {
+          for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience_);
+        }))
+      return true;
+    const std::lock_guard lock(mutex_);
+    findings_.corrupt = true;
+    return false;
+  }
+
+  // By the versions that wrote them.
+  std::map<TxnId, Packs> find_lacking(const Packs& needed) {
+    std::map<TxnId, Packs> lacking;
+    std::vector<Background::Job> jobs;
+    jobs.reserve(needed.size());
+    for (const auto& pack : needed) {
+      const auto look = [&] {
+        if (is_archived(pack.first, pack.second)) return;
+        const std::lock_guard lock(mutex_);
+        lacking[pack.first.txn].insert(pack);
+      };
+      jobs.push_back({reads(pack.first) ? limits::segment_bytes : 0, look});
+    }
+    run_all(jobs);
+    return lacking;
+  }
+
+  // A pack that was seen may be from an upload that never ended.
+  void sync(const Packs& needed) {
+    std::set<std::string> folders;
+    for (const auto& [id, segments] : needed) folders.insert(archive::folder_of(object_name(id)));
+    std::vector<Background::Job> jobs;
+    jobs.reserve(folders.size());
+    for (const std::string& folder : folders)
+      jobs.push_back({0, [&] { node().archive->sync(folder, patience_); }});
+    checker_.requests_.run_all(jobs, patience_.stop);
+  }
+
+  // An heir may borrow only some of a pack. Only the table of the version that wrote it has all its segments.
+  Packs look_up(TxnId owner, const Packs& lacking) {
+    const auto records =
+        node().session.ask(commit::query::ByTxn{owner}, {background_patience, patience_.stop}).records;
+    Packs packs;
+    const auto note = [&](const format::SegmentRef& segment) {
+      if (lacking.contains(segment.id.pack)) packs[segment.id.pack].push_back(segment);
+    };
+    if (records.empty() || !succeeds([&] { visit_portion({records.front().root}, reader_, note); }))
+      return {};
+    return packs;
+  }
+
+  // Only a segment's owner is asked for a staged copy, and another stands in for one that is avoided.
+  bool avoids_a_node() {
+    const auto map = node().links().map();
+    return std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(map->nodes.size())),
+                               [&](NodeId other) { return map->up(other) && !node().links().usable(other); });
+  }
+
+  // Leaves the packs that it has not uploaded.
+  void mend(TxnId owner, Packs& lacking) {
+    const bool doubted = avoids_a_node();
+    std::vector<Pack> packs;
+    for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
+    const auto stored = [&](const Pack& pack) {
+      const std::lock_guard lock(mutex_);
+      lacking.erase(pack.front().id.pack);
+    };
+    // The first pack that is beyond help ends it, so an evicted version costs no try for each.
+    (void)succeeds([&] { checker_.uploads_.send(node(), reader_, packs, patience_.stop, stored); });
+    findings_.unreadable =
+        findings_.unreadable || !succeeds([&] {
+          for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
+            reader_.read(whole(segment), background_read);
+        });
+    if (!lacking.empty() && (doubted || avoids_a_node()))
+      fail(Errc::unavailable, "a node that may have staged copies is slow to answer");
+  }
+
+  PackChecker& checker_;
+  const commit::CheckTask& task_;
+  const archive::Patience patience_;
+  client::SegmentReader reader_{checker_.node_.session, {background_patience, patience_.stop}};
+  std::uint64_t requests_ = 0;
+  std::mutex mutex_;
+  commit::PackFindings findings_;
+};
+
+commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
+  return Work(*this, task, stop).run();
+}
+
+}  // namespace cairn::node

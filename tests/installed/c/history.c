@@ -1,0 +1,27 @@
+// A job that starts afresh on a run with checkpoints is stopped, unless it asks for that.
+#include "check.h"
+
+static cairn_code save(const char* name, const char* job, int64_t step, cairn_history_mode history) {
+  const cairn_participant me = {sizeof me, .job = job, .take_over = true};
+  const cairn_write_options options = {sizeof options, .step = &step, .history = history};
+  cairn_run* run = open_run(name);
+  cairn_transaction* transaction;
+  const cairn_code code = cairn_begin_next(run, &me, &options, &transaction);
+  if (code == CAIRN_OK) commit(transaction);
+  cairn_close_run(run);
+  return code;
+}
+
+int main(void) {
+  OK(save("c-history", "real", 1000, CAIRN_HISTORY_CHECK));
+  FAILS(save("c-history", "fresh", 10, CAIRN_HISTORY_CHECK), CAIRN_REFUSED, "second history");
+  FAILS(save("c-history", "fresh", 2000, CAIRN_HISTORY_CHECK), CAIRN_REFUSED, "neither saved nor read");
+  FAILS(save("c-history", "fresh", 10, CAIRN_HISTORY_TRUST), CAIRN_REFUSED, "step 1000");
+  FAILS(save("c-history", "fresh", 10, 3), CAIRN_INVALID, "CAIRN_HISTORY_");
+  FAILS(save("c-history/", "fresh", 10, CAIRN_HISTORY_CHECK), CAIRN_REFUSED, "how it is typed");
+  OK(save("c-history", "real", 2000, CAIRN_HISTORY_CHECK));
+  OK(save("c-history", "resumed", 3000, CAIRN_HISTORY_TRUST));
+  OK(save("c-history", "fresh", 10, CAIRN_HISTORY_BRANCH));
+  OK(save("c-history", "fresh", 20, CAIRN_HISTORY_CHECK));
+  return 0;
+}

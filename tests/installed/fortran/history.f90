@@ -1,0 +1,28 @@
+! A job that starts afresh on a run with checkpoints is stopped, unless it asks for that.
+program history
+  use checks
+  implicit none
+
+  call start('fortran-history')
+  call cairn_begin_next(run, tx, cairn_participant(job='real'), step=1000)
+  call cairn_commit(tx)
+
+  call cairn_begin_next(run, tx, heir('fresh'), step=10, stat=stat, errmsg=message)
+  call failed(cairn_refused, 'second history')
+  call cairn_begin_next(run, tx, heir('fresh'), step=2000, stat=stat, errmsg=message)
+  call failed(cairn_refused, 'neither saved nor read')
+
+  call cairn_begin_next(run, tx, heir('resumed'), step=2000, history=cairn_history_trust)
+  call cairn_commit(tx)
+  call cairn_begin_next(run, tx, heir('fresh'), step=10, history=cairn_history_branch)
+  call commit_and_open()
+  call check(version%info%step == 10, 'the new history is the newest')
+
+contains
+
+  type(cairn_participant) function heir(job)
+    character(*), intent(in) :: job
+    heir = cairn_participant(job=job, take_over=.true.)
+  end function
+
+end program

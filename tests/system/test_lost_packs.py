@@ -1,0 +1,326 @@
+"""A version counts as persisted only while the archive alone can give it, with all that it borrows."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+from faults.cluster import BIN, Cluster, wait_for
+from faults.sample import SAMPLES
+from support import (REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content, damage,
+                     drain_held, info, job_of, put, put_cold, succeed, wait_state)
+
+NODES = (0, 1, 2, 3)
+FLAGS = ("--nodes", 4, "--capacity", "128MiB")
+FIXED = content("fixed", 0, 2 * MiB)
+
+
+@pytest.fixture
+def cluster(start: Start) -> Cluster:
+    """Its archive is the object service."""
+    return start(*FLAGS)
+
+
+@pytest.fixture(params=["directory", "s3"])
+def either(request: pytest.FixtureRequest, start: Start, tmp_path: Path) -> Cluster:
+    inside = tmp_path / "cluster-0/archive"
+    return start(*FLAGS, *(("--archive", inside) if request.param == "directory" else ()))
+
+
+def packs(cluster: Cluster, pattern: str = "*") -> list[Path]:
+    return sorted((cluster.dir / "archive").glob(f"**/data/*/{pattern}"))
+
+
+def delete(files: list[Path]) -> None:
+    assert files
+    for file in files:
+        file.unlink()
+
+
+def alone(cluster: Cluster) -> tuple[object, ...]:
+    return "--archive", cluster.dir / "cluster.toml"
+
+
+def check_alone(cluster: Cluster, version: int, size: int) -> None:
+    same = cluster.run("get", "r", version, "data", *alone(cluster)).out == content("r", version, size)
+    assert same
+
+
+def newest_state_alone(cluster: Cluster) -> str:
+    return str(cluster.json("ls", "r", *alone(cluster))[-1]["state"])
+
+
+def put_persisted(cluster: Cluster, version: int, size: int = MiB) -> None:
+    put(cluster, "r", version, size)
+    cluster.run("persist", "r", version)
+
+
+def push_out(cluster: Cluster) -> None:
+    """Writes twice what the buffer holds."""
+    for version in range(1, 21):
+        put(cluster, "other", version, 8 * MiB)
+
+
+def block_uploads(cluster: Cluster) -> Path:
+    """Deletes the one version's packs, and puts a file in their folder's place, so that they stay away."""
+    folder, = {pack.parent for pack in packs(cluster)}
+    shutil.rmtree(folder)
+    folder.touch()
+    return folder
+
+
+def wait_unhealthy(cluster: Cluster, version: int) -> dict[str, Any]:
+    named = f'version {version} of run "r" is the run\'s restart point'
+    return cluster.wait_status("the loss to show", lambda status: not status["healthy"] and any(
+        named in problem for problem in status["problems"]))
+
+
+class Folder:
+    """Is saved three times, each on the last. One file never changes, so version 1's packs have it."""
+
+    def __init__(self, cluster: Cluster, evict: bool):
+        self.cluster = cluster
+        self.path = cluster.dir / "folder"
+        self.path.mkdir()
+        (self.path / "fixed").write_bytes(FIXED)
+        self.saves = 0
+        self.save()
+        self.first_packs = packs(cluster)
+        self.save()
+        self.save()
+        for version in (1, 2, 3) if evict else ():
+            cluster.run("evict", "r", version)
+
+    def save(self) -> None:
+        self.saves += 1
+        (self.path / "changing").write_text(str(self.saves))
+        self.cluster.run("save", "r", "next", self.path, "--base", "restart", "--job", "job")
+        self.cluster.run("persist", "r", "newest")
+
+    def check(self, *where: object) -> None:
+        out = self.cluster.dir / "restored"
+        shutil.rmtree(out, ignore_errors=True)
+        self.cluster.run("restore", "r", "newest", out, *where)
+        same = (out / "fixed").read_bytes() == FIXED
+        assert same and (out / "changing").read_text() == str(self.saves)
+
+
+@pytest.mark.parametrize("evict", [False, True])
+def test_a_save_builds_on_nothing_that_is_lost(either: Cluster, evict: bool) -> None:
+    folder = Folder(either, evict)
+    delete(folder.first_packs)
+    folder.save()
+    folder.check(*alone(either))
+
+
+def test_a_lost_restart_point_shows_until_a_save_and_a_prune_end_it(cluster: Cluster) -> None:
+    folder = Folder(cluster, evict=True)
+    delete(folder.first_packs)
+    wait_unhealthy(cluster, 3)
+    cluster.run("wait", "--timeout", "200ms", code=UNAVAILABLE)
+    for version in 1, 2, 3:
+        wait_state(cluster, "r", version, "lost")
+    assert cluster.status()["runs"][0]["newest_persisted"] is None
+    assert "is not persisted" in cluster.run("persist", "r", 3, code=1).err
+    assert "archive has lost" in put(cluster, "r", 4, MiB, "--base", 3, "--job", "job", code=REFUSED).err
+    wait_for("the log to have it", lambda: newest_state_alone(cluster) == "lost")
+
+    cluster.kill(*NODES)
+    cluster.up(code=None)
+    wait_unhealthy(cluster, 3)
+    folder.save()
+    folder.check(*alone(cluster))
+    cluster.wait_healthy()
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1, 2, 3]
+    wait_for("the prune to end", lambda: len({pack.parent for pack in packs(cluster)}) == 1)
+    assert cluster.status()["problems"] == []
+
+
+@pytest.mark.parametrize("harm", ["all", "one", "truncated"])
+def test_persist_drains_again_what_nobody_has_missed(either: Cluster, harm: str) -> None:
+    with job_of(either, "r", 3) as job:
+        begin_and_put(job, 1)
+        succeed(commit(job, 1))
+    either.run("persist", "r", 1)
+    one, = packs(either, "1-*")
+    if harm == "truncated":
+        os.truncate(one, one.stat().st_size - 1)
+    else:
+        delete([one] if harm == "one" else packs(either))
+    either.run("persist", "r", 1)
+    either.run("verify", "r", 1, *alone(either))
+
+
+def test_evict_looks_before_it_drops_the_last_copy(either: Cluster) -> None:
+    put_persisted(either, 1)
+    delete(packs(either, "0-*"))
+    assert either.run("evict", "r", 1, code=None).code in (0, REFUSED)
+    check(either, "r", 1, MiB)
+    either.run("persist", "r", 1)
+    either.run("evict", "r", 1)
+    check_alone(either, 1, MiB)
+
+
+def test_a_staged_copy_is_drained_again_unasked(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    cluster.run("stage", "r", 1)
+    before = packs(cluster)
+    delete(before)
+    wait_for("the packs to return", lambda: packs(cluster) == before)
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, MiB)
+
+
+@pytest.mark.parametrize("upset", ["none", "failover", "restart"])
+def test_the_buffer_keeps_the_last_copy_until_it_is_drained_again(cluster: Cluster, upset: str) -> None:
+    put_persisted(cluster, 1)
+    blocker = block_uploads(cluster)
+    cluster.run("evict", "r", 1, code=REFUSED)
+    if upset != "none":
+        cluster.kill(*(NODES if upset == "restart" else [cluster.coordinator()]))
+        cluster.up(code=None)
+    wait_unhealthy(cluster, 1)
+    assert info(cluster, "r", 1)["state"] == "committed"
+    cluster.run("persist", "r", 1, "--timeout", "200ms", code=UNAVAILABLE)
+    cluster.wait_status("what is kept to count as used", lambda status: status["room"] and MiB < min(
+        status["room"]["unpersisted_bytes"], status["room"]["limit_bytes"] - status["room"]["free_bytes"]))
+    push_out(cluster)
+    cluster.run("evict", "r", 1, code=REFUSED)
+    check(cluster, "r", 1, MiB)
+
+    blocker.unlink()
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, MiB)
+    cluster.wait_healthy()
+    wait_for("nothing to be kept",
+             lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
+
+
+def test_an_heir_is_persisted_with_what_it_borrows(either: Cluster) -> None:
+    put_persisted(either, 1)
+    delete(packs(either, "0-*"))
+    either.run("put", "r", 2, block(either, "own", b"x"), "--base", 1)
+    either.run("persist", "r", 2)
+    either.run("verify", "r", 2, *alone(either))
+
+
+def test_an_heir_of_a_loss_is_never_persisted_and_holds_up_nothing(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    with drain_held(cluster):
+        cluster.run("put", "r", 2, block(cluster, "own", b"x"), "--base", 1)
+        delete(packs(cluster, "0-*"))
+        cluster.kill(cluster.coordinator())
+        cluster.up(code=None)
+    assert "is not persisted" in cluster.run("persist", "r", 2, code=1).err
+    wait_unhealthy(cluster, 2)
+    assert newest_state_alone(cluster) != "persisted"
+    put_persisted(cluster, 3)
+    push_out(cluster)
+    cluster.wait_healthy()
+
+
+def test_what_cannot_drain_again_stays_until_a_later_version_is_persisted(cluster: Cluster) -> None:
+    folder = Folder(cluster, evict=True)
+    cluster.run("stage", "r", 3)
+    delete(folder.first_packs)  # With them goes the table that says what else they held.
+    assert "only the buffer has" in cluster.run("persist", "r", 3, code=1).err
+    cluster.run("evict", "r", 1, code=REFUSED)
+    push_out(cluster)
+    folder.check()
+    folder.save()
+    wait_for("nothing to be kept",
+             lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
+
+
+def test_a_pruned_bases_pack_is_drained_again(cluster: Cluster) -> None:
+    folder = Folder(cluster, evict=False)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the prune to end", lambda: len(packs(cluster, "index-*")) == 1)
+    delete([pack for pack in folder.first_packs if pack.exists()])
+    cluster.run("persist", "r", 3)
+    folder.check(*alone(cluster))
+
+
+def test_packs_that_are_put_back_end_the_loss(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    pack, = packs(cluster, "0-*")
+    backup = pack.rename(cluster.dir / "backup")
+    cluster.run("persist", "r", 1, code=1)
+    backup.rename(pack)
+    cluster.wait_healthy()
+    assert info(cluster, "r", 1)["state"] == "persisted"
+
+
+def test_what_verify_finds_damaged_is_drained_again(cluster: Cluster) -> None:
+    put_persisted(cluster, 1)
+    damage(packs(cluster, "0-*")[0])
+    cluster.run("verify", "r", 1, code=1)
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, MiB)
+
+
+def test_damage_that_a_read_meets_is_not_forgotten(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    damage(packs(cluster, "0-*")[0])
+    cluster.run("get", "r", 1, "data", code=1)
+    wait_unhealthy(cluster, 1)
+    cluster.run("persist", "r", 1, code=1)
+
+
+def test_nothing_is_evicted_while_the_archive_is_silent(cluster: Cluster) -> None:
+    put_persisted(cluster, 1)
+    with cluster.paused("archive"):
+        cluster.run("evict", "r", 1, "--timeout", "1s", code=UNAVAILABLE)
+    assert info(cluster, "r", 1)["buffered"]
+
+
+@pytest.mark.parametrize("fault", ["fail", "hang"])
+def test_a_version_is_persisted_only_after_its_folder_is_synced(start: Start, tmp_path: Path,
+                                                                fault: str) -> None:
+    cluster = start(*FLAGS, "--archive", tmp_path / "cluster-0/archive")
+    faults = cluster.dir / "faults"
+    faults.mkdir()
+
+    def restart(*changes: Path) -> None:
+        cluster.kill(*NODES)
+        for change in changes:
+            change.unlink()
+        for node in NODES:
+            cluster.start_node(node, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_sync.so'}",
+                               f"SYNC_FOLDER={cluster.dir / 'archive/data'}", f"SYNC_FAULTS={faults}")
+        cluster.wait_serving()
+
+    (faults / fault).touch()
+    restart()
+    put(cluster, "r", 1, MiB)
+    wait_for("the packs to have their names", lambda: len(packs(cluster)) == 2)
+    if fault == "fail":
+        restart()  # The next try finds the packs.
+        cluster.run("persist", "r", 1, "--timeout", "3s", code=UNAVAILABLE)
+    restart(faults / fault)
+    cluster.run("persist", "r", 1)
+    assert packs(cluster)[0].parent.name in (faults / "synced").read_text()
+
+
+def test_an_archive_that_everybody_can_read_is_named_and_gets_private_packs(start: Start,
+                                                                            tmp_path: Path) -> None:
+    home = tmp_path / "old"
+    home.mkdir()
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", SAMPLES / "0.2.0.tar.xz"], cwd=home,
+                   check=True)
+    archive = home / "archive"
+    (archive / ".Uploads").mkdir(exist_ok=True)
+    subprocess.run(["chmod", "-R", "u=rwX,go=rX", archive], check=True)
+    old = set(archive.glob("data/**/*"))
+    umask = os.umask(0o022)
+    try:
+        cluster = start(*FLAGS, "--archive", archive)
+    finally:
+        os.umask(umask)
+    cluster.run("recover", "--yes")
+    put_persisted(cluster, 1)
+    assert {path.stat().st_mode & 0o077 for path in set(archive.glob("data/**/*")) - old} == {0}
+    advice = f"chmod -R go-rwx {archive}"
+    cluster.wait_status("the advice", lambda status: advice in "".join(status["problems"]))

@@ -1,0 +1,188 @@
+"""Packs that went elsewhere, or went missing before the log named them, do not make a version persisted."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import UNAVAILABLE, KiB, Start, content, put
+
+FLAGS = ("--nodes", 4, "--capacity", "256MiB")
+SIZE = 100 * KiB
+
+
+def check_alone(cluster: Cluster, archive: Path, version: int) -> None:
+    assert cluster.run("get", "r", version, "data", "--archive", archive).out == content("r", version, SIZE)
+
+
+def wait_problem(cluster: Cluster, words: str) -> None:
+    cluster.wait_status(words, lambda status: words in str(status["problems"]))
+
+
+@pytest.mark.parametrize("other_is", ["another cluster's", "new", "a copy"])
+def test_a_new_node_with_the_wrong_url_drains_nothing(start: Start, tmp_path: Path, other_is: str) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    start(*FLAGS, "--archive", wrong).down()
+    if other_is == "new":
+        shutil.rmtree(wrong / "incarnations")
+        for entry in sorted(wrong.glob("log/*"))[1:]:
+            entry.unlink()
+    cluster = start(*FLAGS, "--archive", right)
+    if other_is == "a copy":
+        shutil.rmtree(wrong)
+        shutil.copytree(right, wrong)
+    node = (cluster.coordinator() + 1) % 4
+    config = cluster.dir / "wrong.toml"
+    config.write_text((cluster.dir / "cluster.toml").read_text().replace(str(right), str(wrong)))
+    cluster.wipe(node)
+    cluster.start_node(node, config=config)
+    cluster.wait_healthy()
+
+    log = cluster.dir / "logs" / f"node-{node}.log"
+    versions = itertools.count(1)
+
+    def drain_fell_to_it() -> bool:
+        version = next(versions)
+        put(cluster, "r", version, SIZE)
+        cluster.run("persist", "r", version)
+        check_alone(cluster, right, version)
+        return f"drain failed: the archive of node {node}" in log.read_text()
+
+    wait_for("a drain to fall to that node", drain_fell_to_it)
+    assert not list(wrong.glob("data/*/*"))
+
+
+def initialise(cluster: Cluster, archive: Path) -> None:
+    cluster.run("init", f"{archive}-spare", "--hosts", "a,b,c,d", "--folder", "/spare", "--capacity", "1GiB",
+                "--archive", archive)
+
+
+def misdirect(cluster: Cluster, right: Path, wrong: Path) -> Path:
+    """Makes a new archive, and returns a configuration that names it."""
+    initialise(cluster, wrong)
+    config = cluster.dir / "wrong.toml"
+    config.write_text((cluster.dir / "cluster.toml").read_text().replace(str(right), str(wrong)))
+    return config
+
+
+def check_unused(archive: Path) -> None:
+    assert len(list(archive.glob("log/*"))) == 1 and not list(archive.glob("data/*/*"))
+
+
+@pytest.mark.parametrize("misled", [1, 2])
+def test_no_node_publishes_in_a_new_archive_in_an_outage(start: Start, tmp_path: Path, misled: int) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    cluster = start(*FLAGS, "--archive", right)
+    config = misdirect(cluster, right, wrong)
+    coordinator = cluster.coordinator()
+    nodes = [(coordinator + step + 1) % 4 for step in range(misled)]
+    for node in nodes:
+        cluster.kill(node)
+        cluster.start_node(node, config=config)
+        cluster.wait_healthy()
+    (right / "log").rename(tmp_path / "log")
+    (right / "log").touch()
+    put(cluster, "r", 1, SIZE)
+    log = cluster.dir / "logs" / f"node-{nodes[0]}.log"
+    wait_for("its turn", lambda: "publication failed" in log.read_text() or list(wrong.glob("log/*1")))
+    check_unused(wrong)
+    (right / "log").unlink()
+    (tmp_path / "log").rename(right / "log")
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, right, 1)
+    check_unused(wrong)
+
+
+def test_a_coordinator_with_the_wrong_url_leaves_publishing_to_others(start: Start, tmp_path: Path) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    cluster = start(*FLAGS, "--archive", right)
+    config = misdirect(cluster, right, wrong)
+    node = (cluster.coordinator() + 1) % 4
+    cluster.kill(node)
+    cluster.start_node(node, config=config)
+
+    def is_elected() -> bool:
+        cluster.wait_healthy()
+        if (coordinator := cluster.coordinator()) != node:
+            cluster.stop(coordinator)
+            cluster.start_node(coordinator)
+        return coordinator == node
+
+    wait_for("that node to be elected", is_elected)
+    for version in (1, 2, 3):
+        put(cluster, "r", version, SIZE)
+        cluster.run("persist", "r", version)
+        check_alone(cluster, right, version)
+    check_unused(wrong)
+
+
+@pytest.mark.parametrize("misled", range(4))
+def test_a_cluster_is_founded_in_the_archive_of_most_nodes(start: Start, tmp_path: Path, misled: int) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    cluster = start(*FLAGS, "--archive", right)
+    config = misdirect(cluster, right, wrong)
+    cluster.wipe(0, 1, 2, 3)
+    shutil.rmtree(right)
+    initialise(cluster, right)
+    for node in range(4):
+        cluster.start_node(node, config=config if node == misled else None)
+    cluster.wait_serving()
+    check_unused(wrong)
+    put(cluster, "r", 1, SIZE)
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, right, 1)
+
+
+def test_a_new_archive_lets_no_replaced_catalog_serve(start: Start, tmp_path: Path) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    cluster = start("--nodes", 8, "--capacity", "256MiB", "--archive", right)
+    config = misdirect(cluster, right, wrong)
+    put(cluster, "r", 1, SIZE)
+    cluster.run("persist", "r", 1)
+    cluster.kill(0, 1, 2, 3, 4)
+    cluster.run("recover", "--yes")
+    cluster.kill(5, 6, 7)
+    for node in range(5):
+        cluster.start_node(node, config=config if node == 0 else None)
+    cluster.wait_status("node 0 to doubt its archive, or to serve", lambda status: any(
+        node["serving"] or "only 1 of the 5 nodes" in str(node["problem"]) for node in status["nodes"]))
+    put(cluster, "r", 2, SIZE, "--timeout", "3s", code=UNAVAILABLE)
+    check_unused(wrong)
+
+
+def test_packs_that_go_while_the_log_is_away_are_drained_again(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start(*FLAGS, "--archive", archive)
+    for version in range(1, 9):
+        put(cluster, "r", version, SIZE)
+    cluster.run("persist", "r", 8)
+    old = set(archive.glob("data/*/*"))
+    (archive / "log").rename(tmp_path / "log")
+    (archive / "log").touch()
+    put(cluster, "r", 9, SIZE)
+    wait_for("its packs", lambda: len(set(archive.glob("data/*/*")) - old) == 2)
+    wait_problem(cluster, "log cannot be reached")
+    for pack in set(archive.glob("data/*/*")) - old:
+        pack.unlink()
+    (archive / "log").unlink()
+    (tmp_path / "log").rename(archive / "log")
+    cluster.run("persist", "r", 9)
+    check_alone(cluster, archive, 9)
+
+
+def test_packs_that_went_to_another_archive_are_drained_again(start: Start, tmp_path: Path) -> None:
+    archive, other = tmp_path / "archive", tmp_path / "other"
+    start(*FLAGS, "--archive", other).down()
+    cluster = start(*FLAGS, "--archive", archive)
+    for version in range(1, 9):
+        put(cluster, "r", version, SIZE)
+    cluster.run("persist", "r", 8)
+    archive.rename(tmp_path / "away")
+    other.rename(archive)
+    put(cluster, "r", 9, SIZE)
+    wait_problem(cluster, "no entry of this cluster")
+    archive.rename(other)
+    (tmp_path / "away").rename(archive)
+    cluster.run("persist", "r", 9)
+    check_alone(cluster, archive, 9)

@@ -1,0 +1,42 @@
+#include "client/write/effort_budget.hpp"
+
+#include <gtest/gtest.h>
+
+namespace cairn::client {
+namespace {
+
+/// Writes segments that take 3 ms to compress fast and 9 ms at best, to links that need `link` for each.
+/// Returns how many got the best effort.
+int best_segments(EffortBudget& budget, int segments, Millis link) {
+  int best = 0;
+  for (int segment = 0; segment < segments; ++segment) {
+    const bool hard = budget.effort() == format::Effort::best;
+    const Millis took = hard ? 9ms : 3ms;
+    budget.compressed(took);
+    budget.waited(std::max(link - took, 0ms));
+    best += hard ? 1 : 0;
+  }
+  return best;
+}
+
+TEST(EffortBudget, SlowLinksGetTheBestEffortThroughout) {
+  EffortBudget budget;
+  EXPECT_EQ(best_segments(budget, 1000, 30ms), 1000);
+}
+
+TEST(EffortBudget, LinksThatKeepUpGetItOnlyForTheFirstMoments) {
+  for (const Millis link : {0ms, 3ms, 8ms}) {
+    EffortBudget budget;
+    EXPECT_LE(best_segments(budget, 1000, link), 3);
+  }
+}
+
+TEST(EffortBudget, ItFollowsAChangeEitherWayHoweverLongThePastWas) {
+  EffortBudget budget;
+  budget.waited(std::chrono::hours(1));
+  EXPECT_LT(best_segments(budget, 100000, 0ms), 60);
+  EXPECT_GT(best_segments(budget, 100, 100ms), 85);
+}
+
+}  // namespace
+}  // namespace cairn::client

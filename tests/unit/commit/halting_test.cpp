@@ -1,0 +1,186 @@
+#include "commit/halting.hpp"
+
+#include <gmock/gmock.h>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::HasSubstr;
+using Records = std::map<std::string, std::string>;
+using Notes = std::map<TxnId, Testimony>;
+
+struct Moment {
+  Records catalog;
+  Notes notes;
+};
+
+/// Two versions open and commit, and then the first is marked.
+std::vector<Moment> history() {
+  Rig rig;
+  Notes notes;
+  rig.watch = [&](NodeId, const Relay::Effects& effects) {
+    for (const Testimony& note : effects.committed) notes[note.record.txn] = note;
+  };
+  std::vector<Moment> moments;
+  const auto keep = [&] {
+    rig.settle();
+    moments.push_back({rig.catalog, notes});
+  };
+  keep();
+  for (const VersionId version : {1, 2}) {
+    rig.report(0, writer_of(version, version));
+    keep();
+    rig.report(0, finished(writer_of(version, version)));
+    keep();
+  }
+  rig.ask(query::Mark{rig.verdicts.at(1).txn, {.pinned = true}});
+  keep();
+  return moments;
+}
+
+std::uint32_t revisions(const Notes& notes) {
+  std::uint32_t sum = 0;
+  for (const auto& [txn, note] : notes) sum += note.record.revision;
+  return sum;
+}
+
+/// All nodes start again on that catalog. A client asks for the newest version from the first moment.
+class ColdStart : public Rig {
+ public:
+  ColdStart(const Records& records, std::optional<NodeId> predecessor) {
+    catalog = records;
+    log = [this](const Task& task) -> std::optional<TaskResult> {
+      return std::holds_alternative<PublishTask>(task) ? archive : std::nullopt;
+    };
+    watch = [this](NodeId node, const Relay::Effects& effects) {
+      told += effects.fates.size() + effects.committed.size();
+      for (const auto& [id, task] : effects.started) {
+        if (std::holds_alternative<PublishTask>(task)) check = {node, id};
+      }
+    };
+    coordinator.emplace(Settings{0, ++term, 1, predecessor, true, lease, 600s, 1}, Ledger(catalog));
+    for (NodeId node = 0; node < nodes; ++node) relays[node] = Relay(node, boot_of(node), lease);
+  }
+
+  void start(NodeId node) { relays[node].follow(term); }
+  void start_all() {
+    for (NodeId node = 0; node < nodes; ++node) start(node);
+  }
+  void run(Millis time) {
+    for (; time > 0ms; time -= 100ms) {
+      answer = {.status = {Errc::unavailable, "no answer"}};
+      coordinator->ask(1, {query::Runs{}});
+      pass(100ms);
+      answered |= answer.status.ok();
+    }
+  }
+  std::string halted() const { return Ledger(catalog).cluster().halted; }
+
+  std::optional<TaskResult> archive = TaskResult{failure(Errc::unavailable, "down")};  ///< Empty if slow.
+  std::pair<NodeId, TaskId> check;
+  std::size_t told = 0;  ///< Fates and records that the nodes were given.
+  bool answered = false;
+};
+
+// Every state that the catalog can go back to, under every state of one node's notes.
+TEST(Halting, ACatalogThatLacksANotedCommitOrMarkAnswersNothingAndChangesNothing) {
+  const std::vector<Moment> moments = history();
+  ASSERT_EQ(revisions(moments.back().notes), 3U);
+  for (const Moment& past : moments) {
+    for (const Moment& noted : moments) {
+      for (const NodeId witness : {0, 2}) {
+        for (const Millis late : {0ms, 700ms}) {
+          SCOPED_TRACE(fmt::format("catalog {}, notes {} on node {}, {} ms late", &past - moments.data(),
+                                   &noted - moments.data(), witness, late.count()));
+          ColdStart cluster(past.catalog, witness);
+          cluster.facts[witness].noted = notes_to_check(noted.notes);
+          for (const auto& [txn, note] : noted.notes) cluster.facts[witness].unsettled.push_back(txn);
+          for (NodeId node = 0; node < Rig::nodes; ++node) {
+            if (node != witness) cluster.start(node);
+          }
+          cluster.run(late);
+          cluster.start(witness);
+          cluster.run(2 * Rig::lease);
+
+          const bool behind = revisions(noted.notes) > revisions(past.notes);
+          ASSERT_EQ(cluster.answered, !behind);
+          ASSERT_EQ(cured_by_recovery(cluster.halted()), behind);
+          if (!behind) continue;
+          ASSERT_EQ(cluster.told, 0U);
+          ASSERT_EQ(Ledger(cluster.catalog).records(), Ledger(past.catalog).records());
+          ASSERT_FALSE(cluster.relays[1].was_served());
+        }
+      }
+    }
+  }
+}
+
+TEST(Halting, ANodeThatReturnsLateHaltsItToo) {
+  const std::vector<Moment> moments = history();
+  ColdStart cluster(moments[3].catalog, {});
+  for (const NodeId node : {0, 1, 2}) cluster.start(node);
+  cluster.run(2 * Rig::lease);
+  ASSERT_TRUE(cluster.answered && cluster.relays[1].was_served());
+  cluster.facts[3].noted = notes_to_check(moments[4].notes);
+  cluster.start(3);
+  cluster.run(200ms);
+  EXPECT_THAT(cluster.answer.status.message, HasSubstr("node 3, which knows of the commit of version 2"));
+}
+
+TEST(Halting, ANoteFromBeforeARecoveryProvesNothing) {
+  ColdStart cluster(history()[0].catalog, {});
+  cluster.facts[1].noted = {{0, TxnId{7}, 1, "a version"}};
+  cluster.start_all();
+  cluster.run(1s);
+  EXPECT_TRUE(cluster.answered);
+}
+
+TEST(Halting, AColdStartWaitsForAQuorumsNotesHoweverSlow) {
+  ColdStart cluster(history()[0].catalog, {});
+  for (const NodeId node : {0, 1}) cluster.start(node);
+  cluster.run(5s);
+  EXPECT_FALSE(cluster.answered);
+  cluster.start(2);
+  cluster.run(1s);
+  EXPECT_TRUE(cluster.answered);
+}
+
+TEST(Halting, AColdStartWaitsForASlowArchive) {
+  const std::vector<Moment> moments = history();
+  ColdStart cluster(moments[0].catalog, {});
+  cluster.archive.reset();
+  cluster.start_all();
+  cluster.run(15s);
+  cluster.relays[cluster.check.first] = Relay(cluster.check.first, 7, Rig::lease);  // It restarts.
+  cluster.start_all();
+  cluster.run(15s);
+  cluster.relays[cluster.check.first].finished(cluster.check.second,
+                                               {.met = {moments.back().notes.begin()->second.record}});
+  cluster.run(1s);
+  EXPECT_FALSE(cluster.answered);
+  EXPECT_THAT(cluster.halted(), HasSubstr("behind the archive"));
+}
+
+TEST(Halting, OnlyItsOwnEntryAtTheEndOfTheLogRevivesASupersededCluster) {
+  Records records = history()[0].catalog;
+  ClusterRecord stopped = Ledger(records).cluster();
+  stopped.halted = superseded_message;
+  stopped.log_position = 5;
+  records[std::string(cluster_key)] = encode_stored(stopped);
+  const auto revives = [&](const TaskResult& archive) {
+    ColdStart cluster(records, {});
+    cluster.archive = archive;
+    cluster.start_all();
+    cluster.run(2s);
+    return cluster.answered;
+  };
+  EXPECT_TRUE(revives({.position = 5}));
+  EXPECT_FALSE(revives({.position = 4}));
+  EXPECT_FALSE(revives({.position = 6, .superseded = true}));
+  EXPECT_FALSE(revives({failure(Errc::refused, "another cluster's")}));
+}
+
+}  // namespace
+}  // namespace cairn::commit

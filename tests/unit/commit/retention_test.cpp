@@ -1,0 +1,60 @@
+// What a standing rule counts.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::ElementsAre;
+
+class KeepEvery : public testing::Test, public Rig {
+ protected:
+  /// A new coordinator finds persisted versions with these steps, under the IDs from 1, and this rule.
+  void load(const Rule& rule, const std::vector<std::optional<std::int64_t>>& steps,
+            const std::set<VersionId>& unfit = {}) {
+    Ledger ledger(catalog);
+    for (VersionId id = 1; id <= steps.size(); ++id) {
+      Record record = sample_record();
+      record.txn = make_txn(1, id << 16);
+      record.order = record.version = id;
+      record.published = record.revision;
+      record.step = steps[id - 1];
+      record.unfit = unfit.contains(id);
+      ledger.save(record);
+    }
+    ledger.save("run", rule);
+    store(ledger.take_changes());
+    fail_over();
+  }
+
+  std::vector<VersionId> kept() {
+    pass(1s);
+    std::vector<VersionId> ids;
+    for (const Record& record : ask(query::Versions{"run"}).records) ids.push_back(record.version);
+    return ids;
+  }
+
+  static constexpr Retention every_third{.keep_every = 3};
+};
+
+TEST_F(KeepEvery, CountsStepsAndElseIds) {
+  load({every_third, 1, {}, true}, {-3, -1, 1, 6, std::nullopt, std::nullopt, 7});
+  EXPECT_THAT(kept(), ElementsAre(1, 4, 6, 7));
+}
+
+TEST_F(KeepEvery, KeepsAnUnfitStepUntilAFitOneReplacesIt) {
+  load({every_third, 1, {}, true}, {3, 6, 3, 4}, {1, 2});
+  EXPECT_THAT(kept(), ElementsAre(2, 3, 4));
+}
+
+TEST_F(KeepEvery, OfAnEarlierReleaseLosesNothingEvenWhenItIsSetAgain) {
+  load({every_third, 1}, {1, 3, 4, 5, 7, 8, 10});
+  EXPECT_THAT(kept(), ElementsAre(2, 3, 6, 7));
+  EXPECT_TRUE(ask(query::SetRule{"run", {every_third, 2}}).rule.counts_steps);
+  EXPECT_THAT(kept(), ElementsAre(2, 3, 6, 7));
+}
+
+}  // namespace
+}  // namespace cairn::commit

@@ -1,0 +1,124 @@
+#include "commit/survivors.hpp"
+
+#include <gtest/gtest.h>
+
+#include "commit/founding.hpp"
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr CredentialId credential{77};
+
+Record version(VersionId id, State state, std::uint32_t revision = 1, Incarnation incarnation = 1) {
+  Record record = sample_record();
+  record.txn = make_txn(incarnation, id << 16);
+  record.run = "r";
+  record.version = record.order = id;
+  record.base.reset();
+  record.state = state;
+  record.revision = revision;
+  record.published = state == State::persisted ? 1 : 0;
+  record.unfit = revision > 1;
+  return record;
+}
+
+/// The old catalog is of incarnation 1, and has a rule, a fence and a credential.
+class Surviving : public testing::Test {
+ protected:
+  Surviving() {
+    old.save(ClusterRecord{11, true, 3, "it has halted"});
+    old.save("r", Rule{Retention{1}, 1});
+    old.fence("r", "fenced");
+    old.save(Grant{credential, "ada"});
+    remains.last_incarnation = 1;
+  }
+
+  Ledger recover(bool behind = false) {
+    catalog::Adopted adopted{1, behind};
+    for (const catalog::Change& change : old.take_changes())
+      adopted.records[change.key] = change.value.value();
+    // The first recovery dies before its catalog is founded.
+    Ledger fresh(carry_over({2, false, carry_over(adopted)}));
+    EXPECT_FALSE(fresh.cluster().founded);
+    remains.allow_for(fresh.survivors());
+    found(fresh, remains, Membership(4));
+    EXPECT_TRUE(fresh.survivors().versions.empty());
+    EXPECT_TRUE(fresh.run("r").fenced.contains("fenced"));
+    return fresh;
+  }
+
+  static bool trusts_rights(const Ledger& ledger) {
+    EXPECT_EQ(ledger.grants().at(credential).revoked, ledger.run("r").rule.spared_up_to.has_value());
+    return !ledger.grants().at(credential).revoked;
+  }
+
+  Ledger old{{}};
+  Remains remains;
+};
+
+TEST_F(Surviving, MarksAndCommitsThatOnlyTheyHaveAreKept) {
+  const std::vector records{version(1, State::persisted, 2), version(2, State::committed, 2),
+                            version(3, State::committed), version(4, State::open, 0)};
+  for (const Record& record : records) old.save(record);
+  remains.archived = {version(1, State::persisted), version(2, State::persisted)};
+  const Ledger fresh = recover();
+  for (const int i : {0, 1}) {
+    EXPECT_TRUE(fresh.at(records[i].txn).unfit);
+    EXPECT_EQ(fresh.at(records[i].txn).state, State::persisted);
+    EXPECT_TRUE(fresh.unpublished().contains(records[i].txn));
+  }
+  EXPECT_EQ(fresh.at(records[2].txn).state, State::committed);
+  EXPECT_EQ(fresh.find(records[3].txn), nullptr);
+  EXPECT_EQ(fresh.cluster().halted, "");
+  EXPECT_TRUE(trusts_rights(fresh));
+}
+
+TEST_F(Surviving, ANoteOfACommitThatTheyLackEndsTheirCredentialsAndSparesTheVersions) {
+  old.save(version(1, State::aborted, 0));
+  remains.testimonies = {{1, version(1, State::committed)}};
+  const Ledger fresh = recover();
+  EXPECT_TRUE(fresh.run("r").readable.contains(1));
+  EXPECT_FALSE(trusts_rights(fresh));
+}
+
+TEST_F(Surviving, SoDoesANoteOfALaterStamp) {
+  old.save(version(1, State::committed));
+  EXPECT_FALSE(trusts_rights(recover(true)));
+}
+
+TEST_F(Surviving, WhatALaterCatalogGaveUpStaysSo) {
+  old.save(version(1, State::pruned, 2));
+  old.save(version(2, State::committed));
+  remains.archived = {version(1, State::persisted), version(3, State::persisted, 1, 2)};
+  remains.last_incarnation = 2;
+  const Ledger fresh = recover();
+  EXPECT_FALSE(fresh.at(version(1, State::persisted).txn).unfit);
+  EXPECT_FALSE(fresh.run("r").readable.contains(2));
+}
+
+TEST_F(Surviving, APruneCountsOnlyOnceTheLogHasIt) {
+  for (const VersionId id : {1, 2}) old.save(version(id, State::pruned, 2));
+  remains.archived = {version(1, State::persisted), version(2, State::pruned, 2)};
+  remains.archived[0].attributes = {{"mesh", "fine"}};
+  const Ledger fresh = recover();
+  EXPECT_EQ(fresh.at(remains.archived[0].txn).attributes, remains.archived[0].attributes);
+  EXPECT_TRUE(fresh.run("r").readable.contains(1));
+  EXPECT_FALSE(fresh.run("r").readable.contains(2));
+}
+
+TEST_F(Surviving, TheyMakeUpForAGapThatTheirCatalogHadPassed) {
+  old.save(version(1, State::persisted));
+  remains.skip(3);
+  const Ledger fresh = recover();
+  EXPECT_FALSE(fresh.at(version(1, State::persisted).txn).unfit);
+  EXPECT_EQ(fresh.cluster().founded_over_gap, "");
+}
+
+TEST_F(Surviving, ManyTakeManyRecords) {
+  for (VersionId id = 1; id <= 20'000; ++id) old.save(version(id, State::persisted));
+  EXPECT_EQ(recover().records().size(), 20'000U);
+}
+
+}  // namespace
+}  // namespace cairn::commit

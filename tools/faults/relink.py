@@ -1,0 +1,40 @@
+"""Makes a program of an existing build again, with some of its source edited. The build is not touched."""
+
+import json
+import shlex
+import subprocess
+from pathlib import Path
+
+from .cluster import BIN, ROOT
+from .planted import Edit, edited
+
+
+def with_output(command: list[str], output: Path) -> list[str]:
+    at = command.index("-o") + 1
+    return [*command[:at], str(output), *command[at + 1:]]
+
+
+def relink(edits: list[Edit], program: str, folder: Path) -> Path:
+    """The edits must be in .cpp files. `folder` then has the shape of a build. Returns the program."""
+    build = BIN.parent
+    commands = {Path(entry["file"]): entry["command"]
+                for entry in json.loads((build / "compile_commands.json").read_text())}
+    objects = []
+    for file, text in edited(edits).items():
+        source = folder / file.replace("/", "-")
+        source.write_text(text)
+        objects.append(source.with_suffix(".o"))
+        command = shlex.split(commands[ROOT / "src" / file])
+        command[command.index("-c") + 1] = str(source)
+        subprocess.run([*with_output(command, objects[-1]), "-O0", "-w"], cwd=build, check=True)
+
+    (folder / "lib").symlink_to(build / "lib")
+    (folder / "bin").mkdir()
+    for other in BIN.iterdir():
+        if other.name != program:
+            (folder / "bin" / other.name).symlink_to(other)
+    last = subprocess.check_output(["ninja", "-t", "commands", "-s", f"bin/{program}"], cwd=build, text=True)
+    linker, *rest = with_output(shlex.split(last.split("&&")[1]), folder / "bin" / program)
+    # Objects that come first keep those of the same symbols in the libraries out.
+    subprocess.run([linker, *objects, *rest], cwd=build, check=True)
+    return folder / "bin" / program
