@@ -8,17 +8,23 @@ namespace {
 
 constexpr Millis lookup_patience = 3s;
 
+enum class Vote : std::uint8_t {
+  no,
+  yes,
+  stranger,  ///< No, from a node whose own archive has no entry of this cluster.
+};
+
 /// Asks a node whether it finds that probe in its archive.
 struct SeesProbe {
   static constexpr std::uint16_t type = 141;
-  using Reply = bool;
+  using Reply = Vote;
 
   std::uint64_t number = 0;
 };
 
 struct HasUrl {
   static constexpr std::uint16_t type = 142;
-  using Reply = bool;
+  using Reply = Vote;
 
   std::string url;
 };
@@ -26,16 +32,21 @@ struct HasUrl {
 struct Tally {
   std::size_t answered = 0;
   std::size_t yes = 0;
+  bool stranger = false;
 
   bool passes() const { return yes >= catalog::quorum && 2 * yes > answered; }
+  /// Enough for an archive that has the cluster's log. Otherwise two wrong urls among four would stop all.
+  bool outlasts_strangers() const { return stranger && answered >= catalog::quorum && 2 * yes >= answered; }
 };
 
 template <class Question>
 Tally poll(client::Links& links, const Question& question, Millis silence) {
   Tally tally;
   for (auto& reply : links.ask_all(question, {10s, silence})) {
-    tally.answered += reply.ok() ? 1 : 0;
-    tally.yes += reply.ok() && reply.value() ? 1 : 0;
+    if (!reply.ok()) continue;
+    ++tally.answered;
+    tally.yes += reply.value() == Vote::yes ? 1 : 0;
+    tally.stranger |= reply.value() == Vote::stranger;
   }
   return tally;
 }
@@ -48,12 +59,14 @@ std::string probe_name(const SeesProbe& probe) {
 
 // A node that cannot reach its archive says no. Or two nodes with one wrong url would be most in an outage.
 OwnArchive::OwnArchive(Resources& node, net::Router& router) : node_(node) {
-  net::serve_now<HasUrl>(router,
-                         [this](const HasUrl& other) { return other.url == node_.config.archive.url; });
+  net::serve_now<HasUrl>(router, [this](const HasUrl& other) {
+    if (other.url == node_.config.archive.url) return Vote::yes;
+    return stranger_ ? Vote::stranger : Vote::no;
+  });
   net::serve_on<SeesProbe>(lookups_, router, [this](const SeesProbe& probe) {
     auto size =
         attempt([&] { return node_.archive->size_of(probe_name(probe), {lookup_patience, node_.stop()}); });
-    return size.ok() && size.value().has_value();
+    return size.ok() && size.value() ? Vote::yes : Vote::no;
   });
 }
 
@@ -66,6 +79,7 @@ LogOwner OwnArchive::owner(const archive::Patience& patience) {
   if (name.founding == seen_founding_) return LogOwner::same;
   const LogOwner found = owner_of_log(*node_.archive, name, patience);
   if (found == LogOwner::same) seen_founding_ = name.founding;
+  stranger_ = found == LogOwner::none || found == LogOwner::other;
   return found;
 }
 
@@ -80,7 +94,8 @@ void OwnArchive::confirm(const archive::Patience& patience) {
 
 void OwnArchive::confirm_url(const archive::Patience& patience) {
   if (url_confirmed_) return;
-  if (!poll(node_.links(), HasUrl{node_.config.archive.url}, 500ms).passes()) confirm_shared(patience);
+  const Tally same = poll(node_.links(), HasUrl{node_.config.archive.url}, 500ms);
+  if (!same.passes() && !(names_cluster(patience) && same.outlasts_strangers())) confirm_shared(patience);
   url_confirmed_ = true;
 }
 

@@ -20,6 +20,7 @@ class OwnArchive {
   /// The same, unless the log already shows this cluster or one that has replaced it.
   void confirm(const archive::Patience& patience);
   /// The same, unless as many have, or once had, this node's url. A copy of the archive has the log too.
+  /// Half are enough if this archive names the cluster, and the others' does not.
   void confirm_url(const archive::Patience& patience);
   void stop() { lookups_.stop(); }
 
@@ -29,6 +30,7 @@ class OwnArchive {
   Resources& node_;
   std::atomic<std::uint64_t> seen_founding_ = 0;
   std::atomic<bool> url_confirmed_ = false;
+  std::atomic<bool> stranger_ = false;  ///< At the last look, its archive had no entry of this cluster.
   Pool lookups_{4};
 };
 

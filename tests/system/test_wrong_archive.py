@@ -94,6 +94,22 @@ def test_no_node_publishes_in_a_new_archive_in_an_outage(start: Start, tmp_path:
     check_unused(wrong)
 
 
+def test_two_wrong_urls_among_four_stop_no_persisting(start: Start, tmp_path: Path) -> None:
+    right, wrong = tmp_path / "right", tmp_path / "wrong"
+    cluster = start(*FLAGS, "--archive", right)
+    config = misdirect(cluster, right, wrong)
+    put(cluster, "r", 1, SIZE)
+    cluster.run("persist", "r", 1)
+    # No node is left that has seen most nodes agree with it.
+    cluster.kill(0, 1, 2, 3)
+    for node in range(4):
+        cluster.start_node(node, config=config if node % 2 else None)
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2, "--timeout", "90s")
+    check_alone(cluster, right, 2)
+    check_unused(wrong)
+
+
 def test_a_coordinator_with_the_wrong_url_leaves_publishing_to_others(start: Start, tmp_path: Path) -> None:
     right, wrong = tmp_path / "right", tmp_path / "wrong"
     cluster = start(*FLAGS, "--archive", right)
