@@ -1,6 +1,8 @@
 #include "catalog/sqlite_store.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include "base/file.hpp"
@@ -27,9 +29,24 @@ std::uint64_t hash_of(std::string_view key, std::string_view value) {
 
 std::string key_of(std::string_view summary) { return fmt::format("{:016x}", hash_of("", summary)); }
 
+constexpr std::array file_suffixes{"", "-wal"};
+
+/// Pages whose write-back has failed stay in the kernel's cache as clean, and would hide what the disk lacks.
+/// Closing a descriptor ends SQLite's locks, so the database must not be open.
+fs::path uncached(const fs::path& file) {
+  for (const char* suffix : file_suffixes) {
+    const fs::path part = fs::path(file) += suffix;
+    if (!exists(part)) continue;
+    const Descriptor opened = open_file(part, O_RDONLY);
+    if (::fdatasync(opened.get()) != 0) fail_errno("cannot sync " + part.string());
+    ::posix_fadvise(opened.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return file;
+}
+
 class SqliteStore final : public Store {
  public:
-  explicit SqliteStore(const fs::path& file) : file_(file), database_(file) {
+  explicit SqliteStore(const fs::path& file) : file_(file), database_(uncached(file)) {
     database_.run("PRAGMA locking_mode = EXCLUSIVE");
     database_.run("PRAGMA journal_mode = WAL");
     database_.run("PRAGMA synchronous = FULL");
@@ -47,6 +64,12 @@ class SqliteStore final : public Store {
     }
     create("records");
     verify();
+    // The kernel may keep such pages all the same. A crash would end the log at the first, so nothing is
+    // added to it.
+    database_.run("PRAGMA wal_checkpoint(TRUNCATE)", {}, [this](std::string_view blocked, std::string_view) {
+      if (blocked != "0") fail(Errc::io, "{} is in use", file_.string());
+      return true;
+    });
   }
 
   const Durable& state() const override { return summary_.state; }
@@ -167,7 +190,7 @@ std::unique_ptr<Store> open_store(const fs::path& node_folder) {
 void set_store_aside(const fs::path& node_folder) {
   const fs::path file = store_file(node_folder);
   // SQLite discards a log that it finds beside an empty database, so a crash between the two is harmless.
-  for (const char* suffix : {"", "-wal"}) {
+  for (const char* suffix : file_suffixes) {
     const fs::path part = fs::path(file) += suffix;
     if (exists(part)) fs::rename(part, fs::path(file).replace_filename("damaged.db") += suffix);
   }

@@ -31,6 +31,7 @@ struct ReadShard {
   Priority priority = Priority::checkpoint;
   bool verify = false;
   bool may_redirect = false;
+  bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
 };
 
 /// Reads whole frames of an evicted segment through its owner node.
@@ -150,10 +151,15 @@ struct Recover {
   std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
 };
 
-/// Replies with the places in the list of those that the node holds. They are all of one transaction.
+/// Asks which of these the node holds. They are all of one transaction.
 struct FindShards {
   static constexpr std::uint16_t type = 21;
-  using Reply = std::vector<std::uint32_t>;
+  /// Places in the list.
+  struct Reply {
+    std::vector<std::uint32_t> held;
+    std::vector<std::uint32_t>
+        doubtful;  ///< It may have them, but their disk has failed or cannot read them.
+  };
   std::vector<format::ShardId> shards;
 };
 

@@ -30,20 +30,33 @@ commit::Testimony read_testimony(const fs::path& file) {
 Housekeeper::Housekeeper(Resources& node, const catalog::Catalog& catalog, net::Router& router)
     : node_(node), catalog_(catalog), folder_(node.own().folder / "committed") {
   fs::create_directories(folder_);
-  for (const fs::directory_entry& file : fs::directory_iterator(folder_)) {
-    auto testimony = attempt([&] { return read_testimony(file); });
-    if (!testimony.ok()) testimony = attempt([&] { return read_testimony(file); });
-    if (testimony.code() == Errc::refused) raise(testimony.failure());
-    if (testimony.ok() && file == file_of(testimony.value().record.txn)) {
-      testimonies_[testimony.value().record.txn] = testimony.value();
-    } else if (testimony.code() != Errc::io) {
-      fs::remove(file);  // The coordinator sends every record again.
-    }
+  for (const fs::path& file : fs::directory_iterator(folder_)) {
+    std::unique_lock lock(mutex_);
+    unread_.insert(file);
+    lock.unlock();
+    const auto loaded = attempt([&] { load(file); });
+    if (loaded.code() == Errc::refused) raise(loaded.failure());
+    if (!loaded.ok()) files_.run(file, [this, file] { load(file); });
   }
   serve_now<protocol::GetTestimonies>(router, [this](protocol::GetTestimonies request) {
     const std::lock_guard lock(mutex_);
+    if (!unread_.empty()) {
+      fail(Errc::io, "it cannot read {}; mend its disk, or delete that file and restart the node",
+           unread_.begin()->string());
+    }
     return page_of(testimonies_, request);
   });
+}
+
+void Housekeeper::load(const fs::path& file) {
+  const auto read = [&] { return attempt([&] { return read_testimony(file); }); };
+  auto testimony = read();
+  if (!testimony.ok()) testimony = read();
+  if (testimony.code() == Errc::refused || testimony.code() == Errc::io) raise(testimony.failure());
+  const bool sound = testimony.ok() && file == file_of(testimony.value().record.txn);
+  if (!sound) fs::remove(file);  // The coordinator sends every record again.
+  const std::lock_guard lock(mutex_);
+  if (unread_.erase(file) > 0 && sound) testimonies_[testimony.value().record.txn] = testimony.value();
 }
 
 fs::path Housekeeper::file_of(TxnId txn) const { return folder_ / fmt::format("{:016x}", number_of(txn)); }
@@ -61,12 +74,9 @@ void Housekeeper::note(commit::Testimony testimony) {
   commit::Testimony& known = testimonies_[txn];
   if (known.incarnation == testimony.incarnation && known.record == testimony.record) return;
   known = std::move(testimony);
-  chore([this, txn, contents = seal(known)] {
-    std::unique_lock still(mutex_);
-    if (!testimonies_.contains(txn)) return;
-    still.unlock();
-    write_file_durably(file_of(txn), contents);
-  });
+  const fs::path file = file_of(txn);
+  unread_.erase(file);
+  files_.run(file, [file, contents = seal(known)] { write_file_durably(file, contents); });
 }
 
 void Housekeeper::settle(const commit::Fate& fate) {
@@ -75,7 +85,8 @@ void Housekeeper::settle(const commit::Fate& fate) {
   arrears_.forget(txn);
   const std::lock_guard lock(mutex_);
   if (fate.persisted && fate.in_lineage) in_lineage_.insert(txn);
-  if (testimonies_.erase(txn) > 0) chore([this, txn] { fs::remove(file_of(txn)); });
+  if (const fs::path file = file_of(txn); testimonies_.erase(txn) + unread_.erase(file) > 0)
+    files_.run(file, [file] { fs::remove(file); });
   if (fate.persisted && !std::exchange(eviction_due_, true)) chore([this] { evict_small_versions(); });
   if (fate.persisted || !dropping_.insert(txn).second) return;
   chore([this, txn] {

@@ -8,6 +8,7 @@
 #include "commit/messages.hpp"
 #include "node/arrears.hpp"
 #include "node/damage_count.hpp"
+#include "node/file_chores.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -28,13 +29,19 @@ class Housekeeper {
     const std::lock_guard lock(mutex_);
     return !testimonies_.empty();
   }
+  /// Why a note is not as it should be on the disk. Empty if all are.
+  std::string trouble() const { return files_.trouble(); }
   void stop() {
+    files_.stop();
     arrears_.stop();
     chores_.stop();
   }
 
  private:
   std::filesystem::path file_of(TxnId txn) const;
+  /// Takes in the note that an earlier life left in the file, or deletes it if it is damaged. Throws if it
+  /// cannot.
+  void load(const std::filesystem::path& file);
   void chore(std::function<void()> work);
   void evict_small_versions();
 
@@ -43,12 +50,14 @@ class Housekeeper {
   const std::filesystem::path folder_;
   mutable std::mutex mutex_;
   std::map<TxnId, commit::Testimony> testimonies_;
+  std::set<std::filesystem::path> unread_;  ///< Notes that the disk has not given yet.
   std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
   DamageCount damage_;
   Arrears arrears_{node_};
   Pool chores_{1};
+  FileChores files_;
 };
 
 }  // namespace cairn::node

@@ -20,15 +20,14 @@ void log_retirement(NodeId node) { spdlog::info("node {} has retired, and may be
 }  // namespace
 
 Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(map_file(node.own().folder)) {
-  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(file_); });
-  if (map.code() == Errc::refused) raise(map.failure());
-  if (map.ok()) {
-    kept_ = std::move(map.value());
-    learn(kept_.members, kept_.edition());
+  if (const auto loaded = attempt([this] { load(); }); !loaded.ok()) {
+    if (loaded.code() == Errc::refused) raise(loaded.failure());
+    unread_ = loaded.failure();
+    chores_.run(file_, [this] { load(); });
   }
-  if (has_retired(node_.self, kept_)) log_retirement(node_.self);
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
+    if (!unread_.ok()) raise(unread_);
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{.stamp = kept_.stamp};
   });
   if (auto name = attempt([&] { return read_name(node.own().folder); }); name.ok()) name_ = name.value();
@@ -42,6 +41,18 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(ma
   });
 }
 
+void Registry::load() {
+  auto map =
+      attempt([&] { return exists(file_) ? read_sealed<commit::ClusterMap>(file_) : commit::ClusterMap{}; });
+  if (map.code() == Errc::refused || map.code() == Errc::io) raise(map.failure());
+  const std::lock_guard lock(mutex_);
+  unread_ = {};
+  if (!map.ok() || map.value().stamp <= kept_.stamp) return;
+  kept_ = std::move(map.value());
+  learn(kept_.members, kept_.edition());
+  if (has_retired(node_.self, kept_)) log_retirement(node_.self);
+}
+
 void Registry::learn(const Membership& members, AddressBook::Edition edition) {
   node_.links().book().learn(members, edition);
   node_.book.learn(members, edition);
@@ -51,16 +62,17 @@ void Registry::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
   if (const ClusterName name{static_cast<Incarnation>(map.stamp.term >> 32), map.founding};
       name.founding != 0 && name.incarnation >= name_.incarnation && std::exchange(name_, name) != name)
-    chores_.run([this, name] { write_name(node_.own(), name); });
+    chores_.run(node_.own().folder, [this, name] { write_name(node_.own(), name); });
   if (!map.stamp.outdates(kept_.stamp)) return;
   if (has_retired(node_.self, map) && !has_retired(node_.self, kept_)) log_retirement(node_.self);
   kept_ = map;
+  unread_ = {};
   node_.links().book().learn(map.members, map.edition());
   // The catalog learns last, so that after a power cut the node still knows every member that it has seated.
-  chores_.run([this, map] {
+  chores_.run(file_, [this, map] {
     const auto written = attempt([&] { write_file_durably(file_, seal(map)); });
-    if (!written.ok()) spdlog::warn("the cluster's map cannot be kept: {}", written.failure().message);
     node_.book.learn(map.members, map.edition());
+    if (!written.ok()) raise(written.failure());
   });
 }
 
@@ -98,6 +110,10 @@ Registry::Legacy Registry::gather() {
   for (std::uint32_t asked = 0; std::exchange(asked, links.size()) != links.size();) {
     for (auto& reply : links.ask_all(GetKeptMap{kept_stamp()}, {10s, 2s})) {
       if (reply.ok()) note(reply.value());
+      if (reply.code() == Errc::io) {
+        fail(Errc::unavailable, "a node cannot tell where shards are: {}; mend its disk, or delete that file",
+             reply.failure().message);
+      }
     }
   }
   const std::lock_guard lock(mutex_);

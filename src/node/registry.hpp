@@ -4,6 +4,7 @@
 #pragma once
 
 #include "node/cluster_name.hpp"
+#include "node/file_chores.hpp"
 #include "node/peer_protocol.hpp"
 #include "node/resources.hpp"
 
@@ -32,11 +33,15 @@ class Registry {
   /// This node's. Empty if the latest map lacks it.
   std::optional<Tenure> tenure() const;
 
-  /// Asks every node.
+  /// Asks every node. Throws Unavailable if one cannot read the map that it has kept.
   Legacy gather();
+  /// Why the map or the name is not as it should be on the disk. Empty if they are.
+  std::string trouble() const { return chores_.trouble(); }
   void stop() { chores_.stop(); }
 
  private:
+  /// Takes in the map that an earlier life has kept. Throws if the disk does not give it.
+  void load();
   commit::MapStamp kept_stamp() const;
   void offer(NodeId node, const commit::MapStamp& theirs);
 
@@ -45,7 +50,8 @@ class Registry {
   mutable std::mutex mutex_;
   commit::ClusterMap kept_;
   ClusterName name_;
-  Pool chores_{1};
+  Status unread_;  ///< Why the kept map is not known yet.
+  FileChores chores_;
 };
 
 }  // namespace cairn::node

@@ -1,5 +1,6 @@
 #include "node/shard_service.hpp"
 
+#include "client/read/shard_fetch.hpp"
 #include "commit/room.hpp"
 #include "format/shard.hpp"
 #include "node/peer_protocol.hpp"
@@ -55,14 +56,21 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
     if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
-    read(request.id, request.offset, request.length, request.verify, request.priority, std::move(call.reply),
+    Callback<Buffer> done = std::move(call.reply);
+    if (request.with_checksum) {
+      done = [reply = std::move(done)](Result<Buffer> bytes) {
+        bytes.ok() ? reply(client::append_checksum(bytes.value())) : reply(bytes.failure());
+      };
+    }
+    read(request.id, request.offset, request.length, request.verify, request.priority, std::move(done),
          call.client);
   });
 
   serve_now<ListHeld>(router,
                       [this](ListHeld request) { return held_page(node_.store.usage().txns, request); });
-  serve_now<FindShards>(router,
-                        [this](const FindShards& request) { return node_.store.find(request.shards); });
+  serve_now<FindShards>(router, [this](const FindShards& request) {
+    return FindShards::Reply{node_.store.find(request.shards), node_.store.find_doubtful(request.shards)};
+  });
 }
 
 // Ranks can overshoot their grants, most of all when a node dies under them. The last half of the reserve

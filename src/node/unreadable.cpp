@@ -73,8 +73,19 @@ void ReadabilityCheck::judge(Findings findings) {
     for (const Survey::Finding& finding : findings) {
       const auto awaited = std::ranges::find_if(
           finding.unanswered, [this](const auto& entry) { return seen_up_.contains(entry.first); });
-      if (awaited == finding.unanswered.end()) fail(Errc::lost, "a segment is in neither tier");
-      doubt = awaited->second;
+      if (awaited != finding.unanswered.end()) {
+        doubt = awaited->second;
+      } else if (std::cmp_less(std::popcount(finding.held | finding.doubtful),
+                               finding.segment.placement.data_shards())) {
+        fail(Errc::lost, "a segment is in neither tier");
+      } else {
+        doubt = failure(
+            Errc::unavailable,
+            "a version needs shards that may be on a disk of node {} which has failed or cannot be read; "
+            "mend "
+            "that disk and restart the node, or, if it is gone for good, restart the node with an empty one",
+            *finding.doubting.begin());
+      }
     }
     if (!doubt.ok()) retry.again(doubt);
   }

@@ -1,5 +1,5 @@
 // Finds the unpersisted versions that can no longer be read, and gives them up. That is for good, so a node
-// that has been up and gives no answer is never taken to hold nothing.
+// that has been up and gives no answer is never taken to hold nothing, and nor is a disk that has failed.
 #pragma once
 
 #include "client/tiers/survey.hpp"

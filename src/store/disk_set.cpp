@@ -167,8 +167,9 @@ void DiskSet::start(Put put) {
       return first->second.push_back(std::move(put));
   }
   Disks holders;
-  std::ranges::copy_if(disks, std::back_inserter(holders),
-                       [&](const ShardStore* disk) { return disk->holds(id); });
+  std::ranges::copy_if(disks, std::back_inserter(holders), [&](const ShardStore* disk) {
+    return put.replaces ? disk->may_have(id) : disk->holds(id);
+  });
   if (!holders.empty()) {
     if (!put.replaces) {
       end_write(id);
@@ -199,7 +200,7 @@ void DiskSet::compare(ShardStore& holder, Put put) {
   if (!header.ok()) return put.done(header.failure());
   const format::ShardId id = header.value().id;
   holder.read(id, 0, holder.length_of(id).value_or(0), true, put.priority, [this, put](Result<Buffer> held) {
-    if (held.code() == Errc::corrupt || held.code() == Errc::not_found) {
+    if (held.code() == Errc::corrupt || held.code() == Errc::not_found || held.code() == Errc::io) {
       // It is held no longer, so this one takes its place.
       if (!unless_closing([&] { start(put); })) put.done(closing());
     } else if (!held.ok()) {
@@ -234,10 +235,12 @@ void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Prio
 void DiskSet::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
                    Priority priority, Callback<Buffer> done) {
   // What a failed disk still gives is checked like any other bytes.
-  ShardStore* source = disks_.front().get();
-  for (std::size_t disk = 1; disk < disks_.size(); ++disk) {
-    if (disks_[disk]->holds(id) && !(source->holds(id) && source->room())) source = disks_[disk].get();
-  }
+  const auto merit = [&](const auto& disk) {
+    return disk->holds(id) ? (disk->room() ? 3 : 2) : (disk->may_have(id) ? 1 : 0);
+  };
+  const auto& source = *std::ranges::max_element(disks_, {}, merit);
+  if (!unopened_.empty() && !is_staged(id) && merit(source) == 0)
+    return done(failure(Errc::io, "a disk that may have the shard is left out: {}", unopened_.front()));
   source->read(id, offset, length, verify, priority, std::move(done));
 }
 
@@ -256,6 +259,18 @@ std::vector<std::uint32_t> DiskSet::find(const std::vector<format::ShardId>& ids
   std::vector<std::uint32_t> places;
   for (std::uint32_t place = 0; place < ids.size(); ++place) {
     if (std::ranges::any_of(disks, [&](const ShardStore* disk) { return disk->holds(ids[place]); }))
+      places.push_back(place);
+  }
+  return places;
+}
+
+std::vector<std::uint32_t> DiskSet::find_doubtful(const std::vector<format::ShardId>& ids) const {
+  const std::vector<std::uint32_t> held = find(ids);
+  std::vector<std::uint32_t> places;
+  for (std::uint32_t place = 0; place < ids.size(); ++place) {
+    const auto may_have = [&](const auto& disk) { return disk->may_have(ids[place]); };
+    if (!std::ranges::binary_search(held, place) &&
+        (!unopened_.empty() || std::ranges::any_of(disks_, may_have)))
       places.push_back(place);
   }
   return places;

@@ -32,6 +32,8 @@ class DiskSet {
   std::vector<format::ShardId> inventory(TxnId txn) const;
   /// The places in `ids` of those that it holds.
   std::vector<std::uint32_t> find(const std::vector<format::ShardId>& ids) const;
+  /// The same for those that it may have on a disk that has failed, or that cannot read them.
+  std::vector<std::uint32_t> find_doubtful(const std::vector<format::ShardId>& ids) const;
   Usage usage() const;
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);

@@ -49,6 +49,7 @@ std::shared_ptr<File> Holdings::retire(File& file) {
   std::shared_ptr<File> kept = file.shared_from_this();
   close(file);
   for (std::uint32_t slot = 0; slot < file.entries.size(); ++slot) forget(file, slot);
+  set_partly_read(file, false);
   if (pinned(file)) pinned_bytes_ -= file.charge;
   leaving_bytes_ += file.charge;
   file.retired = true;
@@ -91,15 +92,39 @@ void Holdings::release_bytes(std::uint64_t bytes) {
   leaving_bytes_ -= bytes;
 }
 
-void Holdings::publish(File& file, const Entry& entry) {
-  const auto slot = static_cast<std::uint32_t>(file.entries.size());
-  file.entries.push_back(entry);
-  const auto hash = static_cast<std::uint32_t>(PlaceHash()(entry.id(file.name.txn)));
-  if (const Place* earlier = find(entry.id(file.name.txn))) forget(*earlier->file, earlier->slot);
-  txns_.at(file.name.txn).index.insert(Place{&file, slot, hash});
+Place Holdings::place_of(File& file, std::uint32_t slot) {
+  return {&file, slot, static_cast<std::uint32_t>(PlaceHash()(file.entries[slot].id(file.name.txn)))};
+}
+
+bool Holdings::take_out(Places& places, File& file, std::uint32_t slot) {
+  const auto found = places.find(file.entries[slot].id(file.name.txn));
+  if (found == places.end() || found->file != &file || found->slot != slot) return false;
+  places.erase(found);
+  return true;
+}
+
+void Holdings::list(File& file, std::uint32_t slot) {
+  txns_.at(file.name.txn).index.insert(place_of(file, slot));
   ++file.held;
-  group_of(file).shard_bytes += entry.length();
-  group_of(file).hash_sum += format::hash_of(entry.id(file.name.txn));
+  group_of(file).shard_bytes += file.entries[slot].length();
+  group_of(file).hash_sum += format::hash_of(file.entries[slot].id(file.name.txn));
+}
+
+bool Holdings::unlist(File& file, std::uint32_t slot) {
+  if (file.retired || !take_out(txns_.at(file.name.txn).index, file, slot)) return false;
+  --file.held;
+  group_of(file).shard_bytes -= file.entries[slot].length();
+  group_of(file).hash_sum -= format::hash_of(file.entries[slot].id(file.name.txn));
+  return true;
+}
+
+File* Holdings::publish(File& file, const Entry& entry) {
+  const Place* earlier = locate(entry.id(file.name.txn));
+  File* const displaced = earlier != nullptr ? earlier->file : nullptr;
+  if (displaced != nullptr) forget(*displaced, earlier->slot);
+  file.entries.push_back(entry);
+  list(file, file.entries.size() - 1);
+  return displaced;
 }
 
 const Place* Holdings::find(const format::ShardId& id) const {
@@ -110,15 +135,40 @@ const Place* Holdings::find(const format::ShardId& id) const {
 }
 
 bool Holdings::forget(File& file, std::uint32_t slot) {
-  if (file.retired) return false;
-  auto& index = txns_.at(file.name.txn).index;
-  const auto found = index.find(file.entries[slot].id(file.name.txn));
-  if (found == index.end() || found->file != &file || found->slot != slot) return false;
-  index.erase(found);
-  --file.held;
-  group_of(file).shard_bytes -= file.entries[slot].length();
-  group_of(file).hash_sum -= format::hash_of(file.entries[slot].id(file.name.txn));
+  if (unlist(file, slot)) return true;
+  if (file.retired || !take_out(txns_.at(file.name.txn).unreadable, file, slot)) return false;
+  --file.unreadable;
   return true;
+}
+
+bool Holdings::set_aside(File& file, std::uint32_t slot) {
+  if (!unlist(file, slot)) return false;
+  txns_.at(file.name.txn).unreadable.insert(place_of(file, slot));
+  ++file.unreadable;
+  return true;
+}
+
+void Holdings::restore(File& file, std::uint32_t slot) {
+  if (file.unreadable > 0 && forget(file, slot)) list(file, slot);
+}
+
+const Place* Holdings::locate(const format::ShardId& id) const {
+  if (const Place* held = find(id)) return held;
+  const Txn* txn = find_txn(id.segment.pack.txn);
+  if (txn == nullptr) return nullptr;
+  const auto found = txn->unreadable.find(id);
+  return found == txn->unreadable.end() ? nullptr : &*found;
+}
+
+void Holdings::set_partly_read(File& file, bool partly_read) {
+  if (std::exchange(file.partly_read, partly_read) == partly_read) return;
+  std::size_t& files = txns_.at(file.name.txn).partly_read_files;
+  files = partly_read ? files + 1 : files - 1;
+}
+
+bool Holdings::may_have(const format::ShardId& id) const {
+  const Txn* txn = find_txn(id.segment.pack.txn);
+  return locate(id) != nullptr || (txn != nullptr && txn->partly_read_files > 0 && !is_staged(id));
 }
 
 void Holdings::allow_eviction(TxnId id, std::uint64_t age) {

@@ -19,6 +19,7 @@ struct File : std::enable_shared_from_this<File> {
   const FileName name;
   std::vector<Entry> entries;  ///< Its finished records, the forgotten ones too. It only grows.
   std::size_t held = 0;        ///< The entries that the index refers to.
+  std::size_t unreadable = 0;  ///< The entries that are set aside.
 
   std::uint64_t end = 0;      ///< Of its records, with those being written.
   std::uint64_t records = 0;  ///< Likewise.
@@ -29,11 +30,12 @@ struct File : std::enable_shared_from_this<File> {
   Instant used = Clock::now();       ///< Its last write; for staged copies, also its last read.
   std::uint64_t scrubbed_in = 0;     ///< The last cycle of the scrub that checked it.
 
-  bool busy = false;     ///< A write or a sync is under way.
-  bool closed = false;   ///< It takes no more records.
-  bool sealed = false;   ///< It has a table, or is about to.
-  bool suspect = false;  ///< It gets no table, so a restart will scan it. It may hold a bad record.
-  bool retired = false;  ///< It has left the holdings, and is to be deleted.
+  bool busy = false;         ///< A write or a sync is under way.
+  bool closed = false;       ///< It takes no more records.
+  bool sealed = false;       ///< It has a table, or is about to.
+  bool suspect = false;      ///< It gets no table, so a restart will scan it. It may hold a bad record.
+  bool partly_read = false;  ///< Its scan met a read error, so it may have records beyond its entries.
+  bool retired = false;      ///< It has left the holdings, and is to be deleted.
   bool deleted = false;
 };
 
@@ -69,11 +71,21 @@ class Holdings {
   std::uint64_t retire_slack(File& file);
   void release_bytes(std::uint64_t bytes);
 
-  /// Makes a finished record visible, in place of any earlier record of its shard.
-  void publish(File& file, const Entry& entry);
+  /// Makes a finished record visible, in place of any earlier record of its shard. Returns that one's file.
+  File* publish(File& file, const Entry& entry);
   const Place* find(const format::ShardId& id) const;
-  /// False if the shard was not held in that slot.
+  /// False if the shard was neither held nor set aside in that slot.
   bool forget(File& file, std::uint32_t slot);
+
+  /// Counts a shard that could not be read as missing, but remembers its place. False if it was not held.
+  bool set_aside(File& file, std::uint32_t slot);
+  /// Holds the shard again, if it is set aside in that slot.
+  void restore(File& file, std::uint32_t slot);
+  /// The place of a shard that is held or set aside.
+  const Place* locate(const format::ShardId& id) const;
+  void set_partly_read(File& file, bool partly_read);
+  /// Whether it holds the shard, has set it aside, or has a file of which an unread part may have it.
+  bool may_have(const format::ShardId& id) const;
 
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
@@ -118,6 +130,7 @@ class Holdings {
     bool operator()(const format::ShardId& id, const Place& place) const { return id == place.id(); }
   };
   using Files = std::map<std::uint64_t, File*>;
+  using Places = std::unordered_set<Place, PlaceHash, SameShard>;
 
   /// A transaction's data and parity shards, or its staged copies.
   struct Group {
@@ -130,11 +143,18 @@ class Holdings {
   struct Txn {
     Group shards;
     Group staged;
-    std::unordered_set<Place, PlaceHash, SameShard> index;
+    Places index;
+    Places unreadable;  ///< None of them is in the index.
+    std::size_t partly_read_files = 0;
     std::optional<std::uint64_t> age;  ///< Set if it is evictable.
     bool trimmed = false;
   };
 
+  static Place place_of(File& file, std::uint32_t slot);
+  /// False if `places` did not have the shard in that slot.
+  static bool take_out(Places& places, File& file, std::uint32_t slot);
+  void list(File& file, std::uint32_t slot);
+  bool unlist(File& file, std::uint32_t slot);
   const Txn* find_txn(TxnId txn) const;
   Group& group_of(const File& file);
   void set_charge(File& file, std::uint64_t charge);

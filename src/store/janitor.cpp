@@ -12,7 +12,7 @@ void Janitor::tend(File& file) {
   if (file.retired) {
     ++state_.deletions;
     post([this, kept] { remove(*kept); });
-  } else if (file.held == 0) {
+  } else if (file.held == 0 && file.unreadable == 0 && !file.partly_read) {
     discard(file);
   } else if (file.closed) {
     if (file.slack > 0) {
@@ -69,14 +69,27 @@ void Janitor::recycle(File& victim, File& heir, std::function<void()> ready) {
 
 void Janitor::note_damage(File& file, std::uint32_t slot) {
   if (!state_.holdings.forget(file, slot)) return;
-  ++state_.damage;
-  ++state_.damage_by_txn[file.name.txn];
   state_.deferred.emplace_back([name = file.name, offset = file.entries[slot].offset()] {
     spdlog::warn("the shard at byte {} of {} is damaged, and is forgotten", offset, name.text());
   });
   file.suspect = true;
   if (std::exchange(file.sealed, false)) post([this, kept = file.shared_from_this()] { unseal(*kept); });
-  // A good copy must go to a newer file, so that it wins at a restart that comes before the unsealing.
+  count_missing(file);
+}
+
+void Janitor::note_unreadable(File& file, std::uint32_t slot) {
+  if (file.name.staged) return note_damage(file, slot);  // The archive has it.
+  if (!state_.holdings.set_aside(file, slot)) return;
+  state_.deferred.emplace_back([name = file.name, offset = file.entries[slot].offset()] {
+    spdlog::warn("the shard at byte {} of {} cannot be read, and counts as missing", offset, name.text());
+  });
+  count_missing(file);
+}
+
+void Janitor::count_missing(File& file) {
+  ++state_.damage;
+  ++state_.damage_by_txn[file.name.txn];
+  // A good copy must go to a newer file, so that it wins at a restart that still finds this one.
   const FileName name = file.name;
   close(file);
   for (File* open : state_.holdings.open_files(name.txn, name.staged)) close(*open);
@@ -94,7 +107,7 @@ void Janitor::erase_shard(File& file, std::uint32_t slot) {
 void Janitor::note_vanished(File& file) {
   if (file.retired) return;
   state_.damage += file.held;
-  const std::shared_ptr<File> kept = discard(file);
+  for (std::uint32_t slot = 0; file.held > 0; ++slot) state_.holdings.set_aside(file, slot);
   state_.fail_disk(fmt::format("{} has vanished", (state_.options.folder / file.name.text()).string()));
 }
 

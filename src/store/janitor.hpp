@@ -25,7 +25,10 @@ class Janitor {
   void note_damage(File& file, std::uint32_t slot);
   /// The same for a wrong shard that passes its check, and that a restart would therefore find again.
   void erase_shard(File& file, std::uint32_t slot);
-  /// Forgets a file that someone else deleted, and fails the disk.
+  /// Sets aside a shard that could not be read. Its bytes stay until another copy is put, or its version
+  /// ends.
+  void note_unreadable(File& file, std::uint32_t slot);
+  /// The same for all of a file that is not in its folder, since it may return. Fails the disk.
   void note_vanished(File& file);
 
   /// Forgets the transaction's files, and returns them.
@@ -36,6 +39,7 @@ class Janitor {
 
  private:
   std::shared_ptr<File> discard(File& file, std::function<void()> disposal = {});
+  void count_missing(File& file);
   void post(std::function<void()> chore);
   /// Fails the disk, unless the error is one that passes.
   void judge(const std::optional<DiskError>& error);

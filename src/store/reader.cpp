@@ -12,11 +12,13 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
   Status refusal;
   {
     const Guard guard(state_);
-    const Place* place = state_.holdings.find(id);
+    const Place* place = state_.holdings.locate(id);
     if (state_.stopping) {
       refusal = closing();
     } else if (place == nullptr) {
-      refusal = not_held();
+      refusal = state_.holdings.may_have(id)
+                    ? failure(Errc::io, "a file in {} cannot be read", state_.options.folder.string())
+                    : not_held();
     } else if (std::uint64_t{offset} + length > place->entry().length()) {
       refusal = failure(Errc::invalid, "{} bytes at {} pass the end of a shard of {}", length, offset,
                         place->entry().length());
@@ -24,6 +26,8 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
       if (priority == Priority::checkpoint) state_.checkpoint_seen = Clock::now();
       if (priority == Priority::small_read) state_.throttle.note_small_read(Clock::now());
       if (is_staged(id)) place->file->used = Clock::now();
+      // One that was set aside is held again only when all of it has been read.
+      verify |= place->file->unreadable > 0 && state_.holdings.find(id) == nullptr;
       const Request request{
           place->file->shared_from_this(), place->slot, place->entry(), offset, length, verify};
       WorkPool& pool = priority == Priority::small_read ? small_reads_ : state_.bulk;
@@ -54,29 +58,29 @@ std::optional<std::uint32_t> Reader::read_checksum(const format::ShardId& id) co
 }
 
 Result<Buffer> Reader::serve(const Request& request) {
-  std::string cause;
-  bool missing = false;
-  try {
-    Buffer bytes = load(request);
-    const Guard guard(state_);
-    if (request.file->retired) return not_held();  // It may have been recycled under the read.
-    return bytes;
-  } catch (const DiskError& error) {
-    if (error.trouble() == Trouble::exhausted) return Status{Errc::unavailable, error.what()};
-    missing = error.trouble() == Trouble::missing;
-    cause = error.what();
-  } catch (const Error& error) {
-    cause = error.what();
-  }
+  Result<Buffer> read = Buffer();
+  std::optional<DiskError> error;
+  const auto tried = attempt([&] { error = error_of([&] { read = load(request); }); });
+  if (!tried.ok()) return Status{Errc::unavailable, tried.failure().message};
+  if (error && error->trouble() == Trouble::exhausted) return Status{Errc::unavailable, error->what()};
 
+  File& file = *request.file;
   const Guard guard(state_);
-  if (missing) janitor_.note_vanished(*request.file);
-  if (request.file->retired) return not_held();
-  janitor_.note_damage(*request.file, request.slot);
-  return failure(Errc::corrupt, "a shard in {} is damaged: {}", request.file->name.text(), cause);
+  if (file.retired) return not_held();  // It may have been recycled under the read.
+  if (error) {
+    error->trouble() == Trouble::missing ? janitor_.note_vanished(file)
+                                         : janitor_.note_unreadable(file, request.slot);
+    return Status{Errc::io, error->what()};
+  }
+  if (!read.ok()) {
+    janitor_.note_damage(file, request.slot);
+    return failure(Errc::corrupt, "a shard in {} is damaged: {}", file.name.text(), read.failure().message);
+  }
+  if (request.verify) state_.holdings.restore(file, request.slot);
+  return read;
 }
 
-Buffer Reader::load(const Request& request) const {
+Result<Buffer> Reader::load(const Request& request) const {
   const Entry& entry = request.entry;
   const FileName& name = request.file->name;
   const std::uint64_t wanted = entry.offset() + format::shard_header_bytes + request.offset;
@@ -85,12 +89,15 @@ Buffer Reader::load(const Request& request) const {
 
   const Buffer pages = Buffer::allocate(end - start);
   if (state_.disk->open(name.text(), Access::read)->read(pages.span(), start) != pages.size()) {
-    fail(Errc::corrupt, "the file is cut short");
+    return Status{Errc::corrupt, "the file is cut short"};
   }
   if (request.verify) {
     toggle_header_mask(pages.span(), name, start);
-    const auto header = format::check_shard(pages.slice(0, format::shard_header_bytes + entry.length()));
-    if (header.id != entry.id(name.txn)) fail(Errc::corrupt, "another shard lies in its place");
+    auto header = attempt(
+        [&] { return format::check_shard(pages.slice(0, format::shard_header_bytes + entry.length())); });
+    if (!header.ok()) return header.failure();
+    if (header.value().id != entry.id(name.txn))
+      return Status{Errc::corrupt, "another shard lies in its place"};
   }
   // A short range must not keep a whole shard in memory.
   const Buffer range = pages.slice(wanted - start, request.length);

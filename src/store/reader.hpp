@@ -27,7 +27,8 @@ class Reader {
   };
 
   Result<Buffer> serve(const Request& request);
-  Buffer load(const Request& request) const;
+  /// Fails if the bytes that it has read are wrong. Throws if it could not read them.
+  Result<Buffer> load(const Request& request) const;
 
   State& state_;
   Janitor& janitor_;

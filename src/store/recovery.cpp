@@ -1,7 +1,10 @@
 #include "store/recovery.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <future>
+#include <set>
 
 namespace cairn::store {
 namespace {
@@ -11,6 +14,7 @@ struct Found {
   std::vector<Entry> entries;
   std::uint64_t end = 0;
   bool sealed = false;
+  bool partly_read = false;
 };
 
 /// Reads ahead through a file. What the disk cannot read, or the file lacks, shows as zeros.
@@ -19,6 +23,8 @@ class Window {
   explicit Window(Handle& handle) : handle_(handle), file_bytes_(round_up(handle.size(), page_bytes)) {}
 
   std::uint64_t file_bytes() const { return file_bytes_; }
+  /// Whether it has shown zeros for a page that the disk could not read.
+  bool failed() const { return failed_; }
 
   /// The range must lie in the file. The view lasts until the next call.
   ByteSpan at(std::uint64_t offset, std::uint64_t bytes) {
@@ -27,7 +33,7 @@ class Window {
       pages_ = Buffer::allocate(std::min(bytes + 4 * MiB, file_bytes_ - offset));
       if (!fill(pages_.span(), offset)) {
         for (std::size_t at = 0; at < pages_.size(); at += page_bytes) {
-          fill(pages_.span().subspan(at, page_bytes), offset + at);
+          failed_ |= !fill(pages_.span().subspan(at, page_bytes), offset + at);
         }
       }
     }
@@ -47,6 +53,7 @@ class Window {
   std::uint64_t file_bytes_;
   std::uint64_t start_ = 0;
   Buffer pages_;
+  bool failed_ = false;
 };
 
 bool read_table(Window& window, Found& file) {
@@ -92,6 +99,8 @@ void scan(Handle& handle, Found& file) {
       offset += page_bytes;
     }
   }
+  file.partly_read = window.failed();
+  if (file.partly_read) file.end = window.file_bytes();
 }
 
 void examine(Disk& disk, Found& file) {
@@ -137,6 +146,24 @@ void adopt(Holdings& holdings, const Found& found) {
   file.sealed = found.sealed;
   file.entries.reserve(found.entries.size());
   for (const Entry& entry : found.entries) holdings.publish(file, entry);
+  holdings.set_partly_read(file, found.partly_read);
+  file.suspect = found.partly_read;
+  if (found.partly_read) spdlog::warn("{} cannot be read whole, and is left as it is", found.name.text());
+}
+
+// It changes nothing on the disk, where the file may be recycled meanwhile.
+void scan_again(State& state, File& file) {
+  Found found{file.name};
+  if (!attempt([&] { scan(*state.disk->open(file.name.text(), Access::read), found); }).ok()) return;
+  const Guard guard(state);
+  if (file.retired) return;
+  std::set<std::uint64_t> known;
+  for (const Entry& entry : file.entries) known.insert(entry.offset());
+  for (const Entry& entry : found.entries) {
+    if (!known.contains(entry.offset()) && state.holdings.locate(entry.id(file.name.txn)) == nullptr)
+      state.holdings.publish(file, entry);
+  }
+  state.holdings.set_partly_read(file, found.partly_read);
 }
 
 }  // namespace
@@ -158,7 +185,7 @@ void recover(State& state) {
   examine_all(disk, files, state.tuning.start_threads);
 
   for (Found& file : files) {
-    if (file.entries.empty()) {
+    if (file.entries.empty() && !file.partly_read) {
       disk.remove(file.name.text());
     } else {
       adopt(state.holdings, file);
@@ -176,10 +203,28 @@ void recover(State& state) {
   }
   // A power cut can bring back deleted files. Tables must not add to a folder that is then overfull.
   if (state.holdings.used_bytes() > state.options.capacity_bytes) {
-    for (const auto& [serial, file] : state.holdings.files()) file->suspect = !file->sealed;
+    for (const auto& [serial, file] : state.holdings.files()) file->suspect |= !file->sealed;
   }
   disk.sync_folder();
   state.ceiling_bytes = state.holdings.used_bytes() + disk.free_bytes();
+}
+
+void rescan(State& state) {
+  for (Millis rest = state.tuning.watch_period;; rest = std::min(2 * rest, state.tuning.most_rescan_rest)) {
+    std::vector<std::shared_ptr<File>> files;
+    {
+      const Guard guard(state);
+      for (const auto& [serial, file] : state.holdings.files()) {
+        if (file->partly_read) files.push_back(file);
+      }
+    }
+    if (files.empty()) return;
+    const Instant due = after(rest);
+    for (const auto& file : files) {
+      if (!state.sleep_until(due)) return;
+      scan_again(state, *file);
+    }
+  }
 }
 
 }  // namespace cairn::store

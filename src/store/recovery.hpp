@@ -5,7 +5,11 @@
 namespace cairn::store {
 
 /// Fills empty holdings from the folder, before any other duty runs. What it lists is whole and durable;
-/// the rest is deleted. Throws Refused for a newer format, and IoError.
+/// the rest is deleted, but for files in which a read has failed. Throws Refused for a newer format, and
+/// IoError.
 void recover(State& state);
+
+/// Scans those files again, less and less often, until none is left or the store stops.
+void rescan(State& state);
 
 }  // namespace cairn::store

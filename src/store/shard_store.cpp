@@ -32,6 +32,7 @@ ShardStore::ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const T
     for (const auto& [serial, file] : files) self.janitor.tend(*file);
   }
   self.duties.emplace_back([&self] { watch(self.state, self.janitor); });
+  self.duties.emplace_back([&self] { rescan(self.state); });
   if (self.state.options.scrub_bytes_per_s > 0) {
     self.duties.emplace_back([&self] { scrub(self.state, self.reader); });
   }
@@ -73,13 +74,18 @@ std::optional<std::uint32_t> ShardStore::length_of(const format::ShardId& id) co
   return place != nullptr ? std::optional(place->entry().length()) : std::nullopt;
 }
 
+bool ShardStore::may_have(const format::ShardId& id) const {
+  const Guard guard(impl_->state);
+  return impl_->state.holdings.may_have(id);
+}
+
 std::optional<std::uint32_t> ShardStore::checksum_of(const format::ShardId& id) const {
   return impl_->reader.read_checksum(id);
 }
 
 void ShardStore::forget(const format::ShardId& id) {
   const Guard guard(impl_->state);
-  if (const Place* place = impl_->state.holdings.find(id))
+  if (const Place* place = impl_->state.holdings.locate(id))
     impl_->janitor.erase_shard(*place->file, place->slot);
 }
 

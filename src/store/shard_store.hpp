@@ -39,7 +39,7 @@ struct Usage {
   std::uint64_t capacity_bytes = 0;  ///< Less than configured if the file system has less to give.
   std::uint64_t used_bytes = 0;
   std::uint64_t pinned_bytes = 0;  ///< The used bytes that may not be evicted.
-  std::uint64_t damage = 0;        ///< Rises whenever a shard is found bad and forgotten.
+  std::uint64_t damage = 0;        ///< Rises whenever a shard is found bad or unreadable.
   std::string disk_failure;        ///< Set for good after a failed sync or write, a full disk apart.
   std::vector<TxnUsage> txns;
   bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
@@ -73,12 +73,15 @@ class ShardStore {
 
   /// A range of a shard's bytes. With `verify`, the whole shard is checked first. Fails with NotFound,
   /// Invalid for a range past the end, or Corrupt, after which the shard is forgotten and can be put again.
+  /// IoError means that the disk did not give the bytes: the shard is not held until a read of it succeeds.
   /// A read that races eviction gets the right bytes or NotFound.
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
             Priority priority, Callback<Buffer> done);
 
   bool holds(const format::ShardId& id) const { return length_of(id).has_value(); }
   std::optional<std::uint32_t> length_of(const format::ShardId& id) const;
+  /// Also true of a shard that it cannot read, or that may lie in a part of a file that it cannot read.
+  bool may_have(const format::ShardId& id) const;
   /// From its header, so it waits for the disk. Empty if that cannot be read.
   std::optional<std::uint32_t> checksum_of(const format::ShardId& id) const;
   /// Counts the shard as damaged and erases it, so that it can be put again.

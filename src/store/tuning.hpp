@@ -34,6 +34,7 @@ struct Tuning {
   Millis staged_stale_after = 30s;  ///< Without a write or a read.
   Millis least_scrub_rest = 2s;     ///< The rest is as long as the cycle was, within these two.
   Millis most_scrub_rest = 10min;
+  Millis most_rescan_rest = 15s;  ///< Between scans of the files that could not be read whole.
 
   static Tuning for_capacity(std::uint64_t capacity_bytes) {
     Tuning tuning;

@@ -304,7 +304,8 @@ void Writer::acknowledge(File& file, const Puts& puts) {
   for (const auto& put : puts) {
     if (put->settled()) continue;
     require(!file.retired, "a busy file is retired only after its puts are settled");
-    state_.holdings.publish(file, Entry(put->header, put->offset));
+    if (File* earlier = state_.holdings.publish(file, Entry(put->header, put->offset)))
+      janitor_.tend(*earlier);
     settle(*put, {});
   }
 }

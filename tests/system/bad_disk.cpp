@@ -1,7 +1,8 @@
 // Preloaded into a program, this fails its writes or syncs under $BAD_DISK_FOLDER. While a file named "write"
 // or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file. With "full" or
 // "quota", writes fail with ENOSPC or EDQUOT. With "sectors", direct I/O must be aligned to 16 KiB.
-// With "stall", SQLite's writes wait until that file is gone.
+// With "stall", SQLite's writes wait until that file is gone, and with "hang" the reads and writes of shards.
+// "read" fails reads, and "fsync" the syncs of small files and folders.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -66,6 +67,7 @@ extern "C" ssize_t pwrite64(int descriptor, const void* bytes, std::size_t size,
 // A write that fails has stored its first piece.
 extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t offset) {
   const auto real = original<decltype(pwritev)>("pwritev");
+  while (fails("hang", descriptor)) usleep(50'000);
   if (count > 0 && misaligned(descriptor, pieces[0].iov_len, offset)) return -1;
   if (const bool full = fails("full", descriptor); full || fails("quota", descriptor)) {
     errno = full ? ENOSPC : EDQUOT;
@@ -75,6 +77,20 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t
   real(descriptor, pieces, 1, offset);
   errno = EIO;
   return -1;
+}
+
+extern "C" ssize_t pread(int descriptor, void* bytes, std::size_t size, off_t offset) {
+  while (fails("hang", descriptor)) usleep(50'000);
+  return fails("read", descriptor) ? -1 : original<decltype(pread)>("pread")(descriptor, bytes, size, offset);
+}
+
+extern "C" ssize_t read(int descriptor, void* bytes, std::size_t size) {
+  static const auto real = original<decltype(read)>("read");
+  return fails("read", descriptor) ? -1 : real(descriptor, bytes, size);
+}
+
+extern "C" int fsync(int descriptor) {
+  return fails("fsync", descriptor) ? -1 : original<decltype(fsync)>("fsync")(descriptor);
 }
 
 extern "C" int syncfs(int descriptor) {

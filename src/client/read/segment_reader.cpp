@@ -136,11 +136,17 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
   const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
   Result<Buffer> got =
       await(session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}));
-  if (!got.ok() || !got.value().empty()) return checked(std::move(got), read.range);
-
-  Pending shared{read.range, read.mode};
-  start_shared(shared);
-  return first_try(shared);
+  if (!got.ok()) return got;
+  if (got.value().empty()) {
+    Pending shared{read.range, read.mode};
+    start_shared(shared);
+    got = first_try(shared);
+  } else {
+    got = checked(std::move(got), read.range);
+  }
+  // The owner has checked what it sent, so only its own word shows damage in the archive.
+  if (got.code() != Errc::corrupt) return got;
+  return failure(Errc::unavailable, "the bytes from node {} are damaged on their way", owner);
 }
 
 Buffer SegmentReader::finish(Pending pending) {

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "base/crc32c.hpp"
 #include "base/interrupt.hpp"
+#include "format/fixed.hpp"
+#include "format/frame.hpp"
 #include "format/parity.hpp"
 
 namespace cairn::client {
@@ -11,7 +14,21 @@ namespace {
 constexpr Millis straggler_grace = 1s;
 constexpr Millis lone_bulk_grace = 10s;
 
+Result<Buffer> strip_checksum(const Buffer& reply, NodeId node) {
+  if (reply.size() > sizeof(std::uint32_t)) {
+    const Buffer bytes = reply.slice(0, reply.size() - sizeof(std::uint32_t));
+    if (crc32c(bytes) == format::load<std::uint32_t>(reply.data() + bytes.size())) return bytes;
+  }
+  return failure(Errc::unavailable, "the bytes from node {} are damaged on their way", node);
+}
+
 }  // namespace
+
+Buffer append_checksum(const Buffer& bytes) {
+  const Buffer reply = Buffer::allocate(bytes.size() + sizeof(std::uint32_t));
+  format::store(std::copy_n(bytes.data(), bytes.size(), reply.data()), crc32c(bytes));
+  return reply;
+}
 
 ShardFetch::Span ShardFetch::Span::with(const Span& other) const {
   if (empty() || other.empty()) return empty() ? other : *this;
@@ -45,26 +62,29 @@ ShardFetch::ShardFetch(Links& links, const format::FrameRef& range, const FetchO
 ShardFetch::Span ShardFetch::missing() const {
   Span span;
   for (const Shard& shard : shards_) {
-    if (shard.out()) span = span.with(shard.wanted);
+    if (shard.out() || options_.verify) span = span.with(shard.wanted);
   }
   return span;
+}
+
+bool ShardFetch::stop_avoiding() {
+  if (std::ranges::none_of(shards_, &Shard::avoided)) return false;
+  for (Shard& shard : shards_) shard.avoided = false;
+  return true;
 }
 
 bool ShardFetch::plan() {
   const Span rebuilt = missing();
   const std::uint32_t needed = rebuilt.empty() ? 0 : range_.segment.placement.data_shards();
-  if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.out(); }) < needed) {
-    if (std::ranges::none_of(shards_, &Shard::avoided)) return false;
-    for (Shard& shard : shards_) shard.avoided = false;
-    return plan();
-  }
+  if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.out(); }) < needed)
+    return stop_avoiding() && plan();
   // Shards that are wanted for their own sake, or already asked for, are the cheapest helpers.
   std::uint32_t helpers = 0;
   for (const bool involved : {true, false}) {
     for (std::uint32_t index = 0; index < shards_.size(); ++index) {
       Shard& shard = shards_[index];
       if (shard.out() || involved == shard.wanted.with(shard.asked).empty()) continue;
-      const Span span = helpers++ < needed ? shard.wanted.with(rebuilt) : shard.wanted;
+      const Span span = helpers++ < needed || options_.verify ? shard.wanted.with(rebuilt) : shard.wanted;
       if (!span.empty() && (shard.asked.empty() || !shard.asked.covers(span))) ask(index, span);
     }
   }
@@ -74,8 +94,8 @@ bool ShardFetch::plan() {
 void ShardFetch::ask(std::uint32_t index, Span span) {
   Shard& shard = shards_[index];
   // A reply that was given up may still be arriving in its place, so no place is used twice.
-  const bool placed =
-      !whole_.empty() && shard.asked.empty() && shard.wanted.covers(span) && !shard.wanted.empty();
+  const bool placed = !options_.verify && !whole_.empty() && shard.asked.empty() &&
+                      shard.wanted.covers(span) && !shard.wanted.empty();
   const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
   shard.asked = span;
   shard.bytes = {};
@@ -84,7 +104,8 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
                                     span.end - span.begin,
                                     options_.priority,
                                     options_.verify,
-                                    options_.may_redirect};
+                                    options_.may_redirect,
+                                    options_.verify};
   const NodeId node = map_->holders(range_.segment, index)[shard.holder];
   const Wait wait{.silence = options_.silence};
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
@@ -123,6 +144,8 @@ bool ShardFetch::collect() {
     Status failure;
     while (!shard.avoided && shard.reply.valid()) {
       Result<Buffer> reply = await(shard.reply);
+      if (reply.ok() && options_.verify)
+        reply = strip_checksum(reply.value(), map_->holders(range_.segment, index)[shard.holder]);
       if (reply.ok() && reply.value().size() == shard.asked.end - shard.asked.begin) {
         shard.bytes = std::move(reply.value());
       } else if (reply.ok()) {
@@ -145,9 +168,34 @@ Result<Buffer> ShardFetch::finish() {
   while (plan()) {
     const bool all_came = collect();
     if (redirected_) return Buffer();
-    if (all_came) return assemble();
+    if (!all_came) continue;
+    const Buffer bytes = options_.verify ? search() : assemble();
+    if (!bytes.empty()) return bytes;
+    if (!stop_avoiding()) break;
   }
   return explain();
+}
+
+// A set is the shards that came, without one or two. To name one twice leaves out one.
+Buffer ShardFetch::search() {
+  static_assert(limits::parity_shards == 2);
+  const auto without = [this](Shard& first, Shard& second) {
+    first.left_out = second.left_out = true;
+    auto tried = attempt([this] {
+      const Buffer bytes = assemble();
+      format::check_frames(bytes, range_.segment.id, range_.offset);
+      return bytes;
+    });
+    first.left_out = second.left_out = false;
+    return tried.ok() ? tried.value() : Buffer();
+  };
+  // Leaving out a shard that has not come changes nothing, so the plain set is among these too.
+  for (std::size_t distance = 0; distance < shards_.size(); ++distance) {
+    for (std::size_t last = shards_.size(); last-- > distance;) {
+      if (Buffer bytes = without(shards_[last], shards_[last - distance]); !bytes.empty()) return bytes;
+    }
+  }
+  return {};
 }
 
 bool ShardFetch::found_any() const {
@@ -162,7 +210,7 @@ Buffer ShardFetch::assemble() const {
   std::vector<Buffer> columns(shards_.size());
   for (std::size_t index = 0; index < shards_.size() && !rebuilt.empty(); ++index) {
     const Shard& shard = shards_[index];
-    if (!shard.bytes.empty() && shard.asked.covers(rebuilt))
+    if (!shard.left_out && !shard.bytes.empty() && shard.asked.covers(rebuilt))
       columns[index] = cut(shard.bytes, shard.asked, rebuilt);
   }
   std::vector<Buffer> parts;
@@ -191,6 +239,7 @@ Status ShardFetch::explain() const {
     return {Errc::not_found, "too few of a segment's shards are left in the buffer"};
   const auto unsure = std::ranges::find_if(
       shards_, [](const Shard& shard) { return !shard.failure.ok() && !surely_gone(shard.failure.code); });
+  if (unsure == shards_.end()) return {Errc::corrupt, "no set of a segment's shards gives the right bytes"};
   return failure(Errc::unavailable, "too few of a segment's shards can be reached ({})",
                  unsure->failure.message);
 }

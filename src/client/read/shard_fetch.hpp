@@ -8,7 +8,9 @@ namespace cairn::client {
 
 struct FetchOptions {
   Priority priority = Priority::checkpoint;
-  bool verify = false;  ///< Have the nodes check whole shards, to find a damaged one.
+  /// For when the frames were wrong. All nodes check their whole shards, damage on the way shows, and every
+  /// set of shards is tried.
+  bool verify = false;
   bool may_redirect = false;
   Millis silence = silence_grace;
 };
@@ -20,13 +22,17 @@ constexpr Lane lane_for(Priority priority) {
 /// Whether a failed read proves that the place has no good copy, so that asking again is of no use.
 constexpr bool surely_gone(Errc code) { return code == Errc::not_found || code == Errc::corrupt; }
 
+/// What a node replies to a ReadShard `with_checksum`.
+Buffer append_checksum(const Buffer& bytes);
+
 class ShardFetch {
  public:
   /// Sends the first requests.
   ShardFetch(Links& links, const format::FrameRef& range, const FetchOptions& options);
 
-  /// The bytes, unchecked; none if a node redirected the read. Fails with NotFound if the nodes that
-  /// answered prove that too few shards are left, and otherwise with Unavailable.
+  /// The bytes, unchecked unless it verifies; none if a node redirected the read. Fails with NotFound if the
+  /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
+  /// otherwise with Unavailable.
   Result<Buffer> finish();
   /// Whether any node had a shard of the segment.
   bool found_any() const;
@@ -49,8 +55,9 @@ class ShardFetch {
     std::future<Result<Buffer>> reply;
     Buffer bytes;
     Status failure;
+    bool left_out = false;  ///< Of the set that is being tried.
 
-    bool out() const { return avoided || !failure.ok(); }
+    bool out() const { return avoided || left_out || !failure.ok(); }
   };
 
   /// The span that must be rebuilt from other shards.
@@ -63,6 +70,10 @@ class ShardFetch {
   /// Waits for all replies. Returns whether none was a failure.
   bool collect();
   Buffer assemble() const;
+  /// The bytes from some set of shards whose frames pass, or none.
+  Buffer search();
+  /// Makes the avoided shards a last resort. False if there are none.
+  bool stop_avoiding();
   Status explain() const;
 
   Links& links_;

@@ -44,7 +44,14 @@ void Survey::settle() {
       for (const Subject& subject : question.subjects) findings[subject.finding].unanswered[to.first] = why;
       continue;
     }
-    for (const std::uint32_t place : found.value()) {
+    for (const std::uint32_t place : found.value().doubtful) {
+      Finding& finding = findings[question.subjects.at(place).finding];
+      const std::uint8_t index = question.request.shards[place].index;
+      if (index == format::staged_copy) continue;
+      finding.doubtful |= 1U << index;
+      finding.doubting.insert(to.first);
+    }
+    for (const std::uint32_t place : found.value().held) {
       const Subject& subject = question.subjects.at(place);
       Finding& finding = findings[subject.finding];
       if (const std::uint8_t index = question.request.shards[place].index; index == format::staged_copy) {

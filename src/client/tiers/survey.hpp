@@ -2,6 +2,8 @@
 // no message grows with what a node holds.
 #pragma once
 
+#include <set>
+
 #include "client/links.hpp"
 #include "client/protocol.hpp"
 
@@ -14,6 +16,8 @@ class Survey {
     format::SegmentRef segment;
     std::uint32_t held = 0;               ///< By a node that has the slot, or had it.
     std::uint32_t in_place = 0;           ///< By the node that has the slot.
+    std::uint32_t doubtful = 0;           ///< Perhaps on a disk that has failed, or that cannot read them.
+    std::set<NodeId> doubting;            ///< The nodes of those disks.
     bool copy = false;                    ///< Its owner has a staged copy.
     std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
 

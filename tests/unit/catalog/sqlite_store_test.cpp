@@ -40,6 +40,21 @@ TEST(SqliteStore, AnUnfinishedCopyChangesNothing) {
   EXPECT_EQ(store->state().promised.number, 7U);
 }
 
+// After a failed sync, some of that log may be only in the kernel's cache.
+TEST(SqliteStore, NothingRestsOnTheLogOfAnEarlierOpening) {
+  const Scratch first;
+  const Scratch second;
+  const Scratch third;
+  import_state(first.path, head, {});
+  const auto earlier = open_store(first.path);
+  earlier->save(earlier->state(), std::vector<Change>{{"a", "1"}});
+  std::filesystem::copy(first.path, second.path, std::filesystem::copy_options::recursive);
+  const auto reopened = open_store(second.path);
+  std::filesystem::copy(second.path, third.path, std::filesystem::copy_options::recursive);
+  std::filesystem::remove(store_file(third.path) += "-wal");
+  EXPECT_EQ(records_of(*open_store(third.path)), (Records{{"a", "1"}}));
+}
+
 TEST(SqliteStore, AFlippedBitLeavesItWholeOrEmpty) {
   spdlog::set_level(spdlog::level::err);
   const Scratch folder;

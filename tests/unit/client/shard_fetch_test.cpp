@@ -1,6 +1,7 @@
 // Reads of one segment from nodes that each fail in a chosen way.
 #include "client/read/shard_fetch.hpp"
 
+#include "format/frame.hpp"
 #include "format/parity.hpp"
 #include "unit/net/support.hpp"
 
@@ -9,7 +10,7 @@ namespace {
 
 using net::test::random_bytes;
 
-enum class Reply : std::uint8_t { bytes, missing, damaged, busy, redirect, none };
+enum class Reply : std::uint8_t { bytes, missing, damaged, busy, redirect, none, wrong, garbled };
 
 /// Node I holds shard I. The last node is in no slot.
 class Fetch : public testing::Test {
@@ -19,6 +20,10 @@ class Fetch : public testing::Test {
   static constexpr std::uint32_t length = 200'001;
 
   Fetch() {
+    const Buffer frame = Buffer::allocate(length + format::frame_overhead_bytes);
+    format::FrameEncoder().encode(whole.slice(0, length - format::frame_header_bytes), {},
+                                  format::Effort::none, format::frame_seed(segment.id, 0), frame.span());
+    std::copy_n(frame.data(), length, whole.data());
     std::ranges::copy(whole.span(), padded.data());
     shards = format::cut(segment, padded);
     map.groups = {commit::Group(width)};
@@ -41,9 +46,17 @@ class Fetch : public testing::Test {
 
   void serve(NodeId node, const protocol::ReadShard& request, Callback<Buffer> reply) {
     asked_bytes[node] += request.length;
-    switch (replies[node].load()) {
+    const Reply kind = replies[node];
+    switch (kind) {
       case Reply::bytes:
-        return reply(shards[request.id.index].slice(request.offset, request.length));
+      case Reply::wrong:
+      case Reply::garbled: {
+        Buffer bytes = Buffer::copy_of(shards[request.id.index].slice(request.offset, request.length));
+        if (kind == Reply::wrong) bytes.data()[20 + node] ^= std::byte{1};
+        if (request.with_checksum) bytes = append_checksum(bytes);
+        if (kind == Reply::garbled) bytes.data()[20 + node] ^= std::byte{1};
+        return reply(bytes);
+      }
       case Reply::missing:
         return reply(Status{Errc::not_found, "missing"});
       case Reply::damaged:
@@ -68,6 +81,12 @@ class Fetch : public testing::Test {
   }
   bool reads(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return text_of(start(offset, size, priority).finish().value()) == text_of(whole.slice(offset, size));
+  }
+  Errc verified_read() {
+    auto read =
+        ShardFetch(links, {segment, 0, length}, {.verify = true, .silence = net::test::long_wait}).finish();
+    EXPECT_TRUE(!read.ok() || text_of(read.value()) == text_of(whole));
+    return read.code();
   }
   std::vector<std::uint32_t> take_asked_bytes() {
     std::vector<std::uint32_t> bytes(asked_bytes.size());
@@ -120,6 +139,26 @@ TEST_F(Fetch, ASegmentIsCalledGoneOnlyWhenThreeShardsSurelyAre) {
   EXPECT_THAT(unsure.failure().message, testing::HasSubstr("busy"));
   replies[2] = Reply::missing;
   EXPECT_EQ(start(0, length).finish().code(), Errc::not_found);
+}
+
+TEST_F(Fetch, EverySetOfShardsIsTried) {
+  for (NodeId first = 0; first < width; ++first) {
+    for (NodeId second = 0; second < width; ++second) {
+      for (const Reply other : {Reply::wrong, Reply::garbled, Reply::busy}) {
+        replies[second] = other;
+        replies[first] = Reply::wrong;
+        EXPECT_EQ(verified_read(), Errc::ok) << first << " " << second;
+      }
+      replies[first] = replies[second] = Reply::bytes;
+    }
+  }
+}
+
+TEST_F(Fetch, DamageOnTheWayProvesNothing) {
+  replies[0] = replies[1] = replies[2] = Reply::wrong;
+  EXPECT_EQ(verified_read(), Errc::corrupt);
+  replies[2] = Reply::garbled;
+  EXPECT_EQ(verified_read(), Errc::unavailable);
 }
 
 TEST_F(Fetch, ALiveNodeThatNeverAnswersIsReadAround) {

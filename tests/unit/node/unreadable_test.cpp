@@ -6,7 +6,7 @@
 namespace cairn::node {
 namespace {
 
-enum class Reply : std::uint8_t { all, nothing, all_but_last, failure };
+enum class Reply : std::uint8_t { all, nothing, all_but_last, failure, doubt };
 
 /// Each segment has one data shard, so it is readable while any of the three nodes holds it.
 class Readability : public testing::Test {
@@ -26,10 +26,11 @@ class Readability : public testing::Test {
       std::vector<std::uint32_t> places;
       for (std::uint32_t place = 0; place < request.shards.size() && replies[node] != Reply::nothing;
            ++place) {
-        if (replies[node] == Reply::all || request.shards[place].segment != segment(count - 1).id)
+        if (replies[node] != Reply::all_but_last || request.shards[place].segment != segment(count - 1).id)
           places.push_back(place);
       }
-      return places;
+      return replies[node] == Reply::doubt ? protocol::FindShards::Reply{.doubtful = places}
+                                           : protocol::FindShards::Reply{places};
     });
   }
 
@@ -88,6 +89,14 @@ TEST_F(Readability, TheArchiveIsAskedOnceForEachPack) {
 
 TEST_F(Readability, AFailedQuestionIsNoLoss) {
   replies[0] = Reply::failure;
+  EXPECT_EQ(check(), Errc::unavailable);
+}
+
+TEST_F(Readability, ADiskThatHasFailedIsNoLossAlsoOnANodeThatIsDown) {
+  count = 2;
+  replies[0] = Reply::doubt;
+  map.nodes[0].up = false;
+  publish();
   EXPECT_EQ(check(), Errc::unavailable);
 }
 

@@ -96,7 +96,8 @@ TEST_F(RealDisk, StopsVouchingForAFolderThatVanishesOrIsReplaced) {
     fill(store, 1, 2, 10);
     fs::remove_all(folder);
     if (replaced) fs::create_directory(folder);
-    EXPECT_TRUE(eventually([&] { return store.usage().txns.empty(); }));
+    EXPECT_TRUE(
+        eventually([&] { return store.inventory(TxnId{1}).empty() && usage_of(store, 1).shard_bytes == 0; }));
     EXPECT_THAT(store.usage().disk_failure, testing::HasSubstr("vanished"));
     EXPECT_EQ(put(store, shard(2, 0), 10), Errc::io);
   }

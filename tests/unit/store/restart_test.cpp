@@ -176,7 +176,7 @@ TEST_F(Damage, AnUnreadableOrShortFileCostsOnlyTheShardsRead) {
   write_sealed_files(1);
   ShardStore store = open_sealing();
   fail_once(*disk, Op::read, EIO);
-  EXPECT_EQ(read(store, shard(1, 0), 0, 1, false).code(), Errc::corrupt);
+  EXPECT_EQ(read(store, shard(1, 0), 0, 1, false).code(), Errc::io);
   disk->edit(disk->names_ending(".shards").at(0), [](auto& bytes) { bytes.resize(30 * page_bytes); });
   EXPECT_EQ(read(store, shard(1, 15), 0, 1, true).code(), Errc::corrupt);
   EXPECT_EQ(store.usage().damage, 2);
