@@ -26,6 +26,7 @@ Coordinator::Coordinator(const Settings& settings, Ledger ledger)
       repair_(state_) {}
 
 void Coordinator::receive(Batch batch) {
+  const Millis last_up = batch.node < state_.roster.size() ? state_.roster.last_up(batch.node) : 0ms;
   const Roster::Arrival arrival = state_.roster.arrive(batch, state_.now);
   if (arrival == Roster::Arrival::ignore) return;
   const NodeId node = batch.node;
@@ -45,7 +46,7 @@ void Coordinator::receive(Batch batch) {
     }
   }
   attendance_.hear(batch);
-  note_open_shards(state_.roster, versions_, batch);
+  note_open_shards(state_, versions_, batch, last_up);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
   for (Report& report : batch.reports) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);

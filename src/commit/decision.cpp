@@ -82,6 +82,18 @@ bool safe_to_commit(const Roster& roster, const OpenVersion& version) {
   return (version.surveyed || !doubted) && least_spare(roster, version) >= 1;
 }
 
+// A node counts as up for a second after its last word. With one shard to spare, that is not enough to go by.
+bool holders_live(Roster& roster, OpenVersion& version, Roster::Poll poll) {
+  if (least_spare(roster, version) == limits::parity_shards) return true;
+  version.poll = poll.empty() ? roster.poll() : std::move(poll);
+  return std::ranges::all_of(version.holdings, [&](Holding holding) {
+    std::erase_if(holding.holders, [&](const Holder& holder) {
+      return holder.node >= roster.size() || !roster.has_answered(holder.node, version.poll);
+    });
+    return spare_shards(roster, holding) >= 1;
+  });
+}
+
 // What a version inherits must survive a failure as well as what it adds.
 Status check_bases(const Ledger& ledger, const RepairPlan& repair, const Record& record) {
   const std::vector<TxnId> doubted = repair.doubted_bases(record);
@@ -150,6 +162,7 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
   std::vector<TxnId> degraded;
   for (const TxnId txn : in_order) {
     OpenVersion& version = versions.all().at(txn);
+    Roster::Poll poll = std::exchange(version.poll, {});
     Status fatal = version.indexed() ? Status{} : build_index(state, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
     if (next) fatal = check_data(state.ledger, version);
@@ -161,7 +174,7 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
       versions.abort(txn, fatal.code, fatal.message);
     } else if (next && safe_to_commit(state.roster, version)) {
       version.trouble = check_bases(state.ledger, repair, version.record);
-      if (!version.trouble.ok()) continue;
+      if (!version.trouble.ok() || !holders_live(state.roster, version, std::move(poll))) continue;
       const bool whole =
           least_spare(state.roster, version) == limits::parity_shards &&
           !state.roster.any_leaving(version.holdings) &&

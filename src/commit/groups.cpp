@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 #include "commit/stripes.hpp"
 
@@ -58,6 +59,11 @@ class Regrouping {
           give(slot, successor->second);
         } else if (const auto node = by_successors ? std::nullopt : best(fit, rank)) {
           give(slot, *node);
+        } else if (!by_successors && long_dead(slot.front())) {
+          // The only spare may have stood in for another slot before. What it still has of that counts for
+          // nothing.
+          const auto spare = [&](NodeId other) { return may_take(group, slot, other, 1); };
+          if (const auto last_resort = best(spare, rank)) give(slot, *last_resort);
         }
       }
     }
@@ -137,13 +143,16 @@ class Regrouping {
   bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
   bool eases(const Slot& slot, NodeId node) const { return load_[slot.front()] > load_[node] + 1; }
 
-  // Past holders count too, since they may still have shards.
-  bool may_take(const Group& group, const Slot& slot, NodeId node) const {
+  // Looks at the first `holders` of each other slot. Past ones count too, since they may still have shards.
+  bool may_take(const Group& group, const Slot& slot, NodeId node,
+                std::size_t holders = remembered_holders) const {
     const auto clashes = [&](NodeId other) {
       return other == node || (same_domain(other, node) && !same_domain(slot.front(), node));
     };
-    return std::ranges::none_of(
-        group, [&](const Slot& other) { return &other != &slot && std::ranges::any_of(other, clashes); });
+    return std::ranges::none_of(group, [&](const Slot& other) {
+      return &other != &slot &&
+             std::ranges::any_of(std::span(other).first(std::min(holders, other.size())), clashes);
+    });
   }
 
   template <class Fit, class Rank>

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "commit/timing.hpp"
 #include "commit/waiting.hpp"
 
 namespace cairn::commit {
@@ -9,6 +10,8 @@ namespace {
 
 // Stands for a node's most bytes once it has had fewer, since later shards would hide the loss.
 constexpr std::uint64_t some_lost = std::numeric_limits<std::uint64_t>::max();
+// The same, if it may have had some that it never reported.
+constexpr std::uint64_t perhaps_lost = some_lost - 1;
 
 void raise_most(OpenVersion& version, NodeId node, std::uint64_t bytes) {
   if (bytes == 0 || bytes <= version.most_bytes[node]) return;
@@ -20,12 +23,23 @@ void compare(OpenVersion& version, NodeId node, const NodeFacts& facts) {
   const auto held = facts.open_bytes.find(version.record.txn);
   const std::uint64_t bytes = held == facts.open_bytes.end() ? 0 : held->second;
   const auto most = version.most_bytes.find(node);
+  if (most != version.most_bytes.end() && most->second == perhaps_lost) return;
   raise_most(version, node, most != version.most_bytes.end() && bytes < most->second ? some_lost : bytes);
+}
+
+// A node that died just as its first shards came has reported none, so their loss would not show.
+void doubt_restarted(OpenVersion& version, NodeId node, Millis last_up) {
+  if (!version.rises || version.most_bytes.contains(node)) return;
+  const auto [first, last] = *version.rises;
+  if (first <= last_up + timing::node_silence && last + timing::node_silence / 2 >= last_up)
+    raise_most(version, node, perhaps_lost);
 }
 
 // Empty if the version lacks nothing.
 std::string name_loss(const Membership& members, const OpenVersion& version) {
   for (const auto& [node, most] : version.most_bytes) {
+    if (most == perhaps_lost)
+      return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
     if (most == some_lost || (node < members.size() && members[node].retired()))
       return fmt::format("node {} lacks shards of an open version", node);
   }
@@ -35,18 +49,29 @@ std::string name_loss(const Membership& members, const OpenVersion& version) {
 
 }  // namespace
 
-void note_open_shards(const Roster& roster, OpenVersions& versions, const Batch& batch) {
+void note_open_shards(const CoordinatorState& state, OpenVersions& versions, const Batch& batch,
+                      Millis last_up) {
   if (!batch.facts) return;
+  const Roster& roster = state.roster;
+  const bool restarted = batch.mark.session == 1 && batch.mark.number == 0;
   for (auto& [txn, version] : versions.all()) {
+    const bool rose_before = std::exchange(version.bytes_rose, false);
     if (const auto copy = batch.copies.find(txn); copy != batch.copies.end() && copy->second.most_bytes) {
       version.bytes_known = true;
       for (const auto& [node, bytes] : *copy->second.most_bytes) {
+        // It did report some, so a comparison tells more.
+        if (const auto own = version.most_bytes.find(node);
+            own != version.most_bytes.end() && own->second == perhaps_lost)
+          own->second = 0;
         raise_most(version, node, bytes);
         // It may have reported before the copy came.
         if (node < roster.size() && roster.connected(node)) compare(version, node, roster.facts(node));
       }
     }
     compare(version, batch.node, *batch.facts);
+    if (version.bytes_rose) version.rises = {version.rises ? version.rises->first : state.now, state.now};
+    version.bytes_rose |= rose_before;
+    if (restarted) doubt_restarted(version, batch.node, last_up);
   }
 }
 

@@ -8,7 +8,9 @@
 namespace cairn::commit {
 
 /// Takes in what the node holds now, and the copy that it has kept for all; see Attendance.
-void note_open_shards(const Roster& roster, OpenVersions& versions, const Batch& batch);
+/// `last_up` is when the batch's node was last up before it.
+void note_open_shards(const CoordinatorState& state, OpenVersions& versions, const Batch& batch,
+                      Millis last_up);
 
 /// Adds them to those that await repair.
 void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health);

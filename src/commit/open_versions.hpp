@@ -26,7 +26,8 @@ struct OpenVersion {
   std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
   bool bytes_known = false;  ///< Those go back to its opening: it opened in this term, or a copy has come.
   bool bytes_rose = false;   ///< Since the copies of those were made.
-  std::set<NodeId> keepers;  ///< The nodes that have had a copy; see Attendance.
+  std::optional<std::pair<Millis, Millis>> rises;  ///< When those first and last rose.
+  std::set<NodeId> keepers;                        ///< The nodes that have had a copy; see Attendance.
 
   std::uint32_t rank_nonce = 0;  ///< For the ranks that this coordinator admits; 0 until it has reserved one.
   std::uint32_t build_nonces = 0;  ///< The first of a reserved block that no build has had, or 0.
@@ -38,8 +39,9 @@ struct OpenVersion {
   bool surveyed = false;      ///< A repair has replaced the receipts' holdings.
   std::optional<Spread> repair;
   Millis repair_at{0};
-  Status trouble;   ///< Why it is finished but cannot commit.
-  Millis stuck{0};  ///< For how long.
+  Roster::Poll poll;  ///< Begun when nothing else stood in the way of its commit.
+  Status trouble;     ///< Why it is finished but cannot commit.
+  Millis stuck{0};    ///< For how long.
 
   bool indexed() const { return record.root.valid(); }
   bool finished() const { return indexed() || ranks.all_finished(); }

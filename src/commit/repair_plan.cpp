@@ -1,6 +1,7 @@
 #include "commit/repair_plan.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/units.hpp"
 #include "commit/decision.hpp"
@@ -29,7 +30,9 @@ void RepairPlan::observe() {
   if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
-  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+  // The newest go first: a restart needs them, and the drain reaches them last.
+  for (const auto& [order, txn] : state_.ledger.unpersisted() | std::views::reverse) {
+    if (!due_.contains(txn)) line_up(txn);
     due_[txn] = {state_.now, due_[txn].trouble};
     tell_nodes(txn);
   }
@@ -37,7 +40,13 @@ void RepairPlan::observe() {
 
 void RepairPlan::add(TxnId txn) {
   due_[txn] = {.spare = true};
+  line_up(txn);
   tell_nodes(txn);
+}
+
+void RepairPlan::line_up(TxnId txn) {
+  line_.erase(std::exchange(turns_[txn], ++last_turn_));
+  line_[last_turn_] = txn;
 }
 
 void RepairPlan::tell_nodes(TxnId txn) {
@@ -73,8 +82,13 @@ void RepairPlan::advance(const OpenVersions& versions) {
   for (const auto& [txn, version] : versions.all()) {
     for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);
   }
-  for (const auto& [txn, due] : due_) {
-    if (!start(txn, most_running)) break;
+  for (auto next = line_.begin(); next != line_.end();) {
+    if (!due_.contains(next->second)) {
+      turns_.erase(next->second);
+      next = line_.erase(next);
+    } else if (!start((next++)->second, most_running)) {
+      break;
+    }
   }
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, spread] = *entry;
@@ -99,6 +113,7 @@ void RepairPlan::advance(const OpenVersions& versions) {
       due_.erase(txn);
     } else {
       due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0, surveyed};
+      line_up(txn);
     }
     entry = running_.erase(entry);
   }

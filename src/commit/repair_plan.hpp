@@ -36,6 +36,8 @@ class RepairPlan {
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
   };
 
+  /// Puts the version at the end of the line.
+  void line_up(TxnId txn);
   /// Has the nodes keep the room for their shards of it.
   void tell_nodes(TxnId txn);
 
@@ -45,6 +47,11 @@ class RepairPlan {
   CoordinatorState& state_;
   std::uint64_t upheavals_ = 0;
   std::map<TxnId, Due> due_;  ///< Versions not known to have every shard.
+  /// The same, in the order of their repair. A version keeps its turn until a repair of it has ended, so a
+  /// node that comes and goes cannot starve the last ones.
+  std::map<std::uint64_t, TxnId> line_;
+  std::map<TxnId, std::uint64_t> turns_;
+  std::uint64_t last_turn_ = 0;
   std::map<TxnId, Spread> running_;
   std::set<TxnId> crowded_;  ///< As last surveyed.
 };

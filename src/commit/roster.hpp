@@ -64,6 +64,24 @@ class Roster {
 
   /// The ruling being put together for a node. What is added for one out of touch is dropped.
   Ruling& ruling(NodeId node);
+  /// For each node, the mark of the first ruling that it gets after some moment.
+  using Poll = std::vector<SessionMark>;
+  /// Has every node answer at once.
+  Poll poll() {
+    Poll marks;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      marks.push_back({nodes_[id].mark.boot, nodes_[id].mark.session, nodes_[id].rulings});
+      ruling(id).more = true;
+    }
+    return marks;
+  }
+  /// Whether the node has shown that it lived after the poll began.
+  bool has_answered(NodeId id, const Poll& poll) const {
+    const Node& node = nodes_[id];
+    const bool same =
+        id < poll.size() && poll[id].boot == node.mark.boot && poll[id].session == node.mark.session;
+    return node.heeded > (same ? poll[id].number : 0);
+  }
   /// Whether the node has kept up with its rulings.
   bool idle(NodeId node) const { return nodes_[node].queue.idle(); }
   /// Passes on every ruling that has news or answers a heartbeat.

@@ -46,7 +46,7 @@ std::optional<Ruling> RulingQueue::pop() {
   waiting_.pop_front();
   window_.begin();
   window_.add(piece.bytes);
-  piece.ruling.more = !window_.open();
+  piece.ruling.more |= !window_.open();
   return std::move(piece.ruling);
 }
 

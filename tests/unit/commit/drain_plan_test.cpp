@@ -51,6 +51,7 @@ TEST_F(FailedShare, GoesOnOnceARepairHasEndedThoughAShardIsStillMissing) {
   rig.repairs_end = true;
   rig.shards_after_repair = 3;
   commit(800 * MiB, 3);
+  rig.settle();
   rig.repairs_end = false;
   rig.pass(timing::repair_retry + 1s);
   // The eight rounds of the first repair, and the two with which the second starts.

@@ -254,6 +254,7 @@ TEST_F(LostHome, AWriterThatMovesAndOneThatComesLateAbortNothing) {
   live(lease - 200ms, {first});
   live(3 * lease, {first, second});
   live(200ms, {finished(first), finished(second), finished(writer_of(3, 1, 2, 3))});
+  settle(1);  // A holder has restarted, so the others are asked afresh.
   EXPECT_EQ(verdicts.at(2).state, State::committed);
 }
 

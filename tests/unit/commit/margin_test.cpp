@@ -1,0 +1,90 @@
+// How many failures a version survives, and how it gets them back.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+struct Margin : testing::Test, Rig {
+  void write(VersionId version, std::uint8_t holders = nodes) {
+    const Report writer = writer_of(version, version);
+    report(0, writer);
+    settle();
+    report(0, finished(writer, holders));
+    settle();
+  }
+
+  /// Nodes 0 to 2 report shards of an open version. After `time`, node 3 restarts with none.
+  std::vector<std::string> problems_of_restart_after(Millis time) {
+    report(0, writer_of(1, 1));
+    settle();
+    for (NodeId node = 0; node < 3; ++node) facts[node].open_bytes[verdicts.at(1).txn] = 100;
+    pass(time);
+    relays[3] = Relay(3, boot_of(3) + 10, lease);
+    relays[3].follow(term);
+    pass(200ms);
+    return ask(query::Health{}).health.problems;
+  }
+};
+
+TEST_F(Margin, WithOneShardToSpareTheHoldersAreAskedAfresh) {
+  shards_after_repair = 3;
+  deaf = 2;
+  write(1, 3);
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+  deaf.reset();
+  pass(500ms);
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+}
+
+TEST_F(Margin, RepairGoesOnFromWhereAnUpheavalFoundIt) {
+  constexpr VersionId versions = 40;
+  for (VersionId version = 1; version <= versions; ++version) write(version);
+  std::set<TxnId> surveyed;
+  watch = [&](NodeId, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (const auto* repair = std::get_if<RepairTask>(&task))
+        surveyed.insert(repair->portion.root.segment.id.pack.txn);
+    }
+  };
+  for (VersionId upheaval = 0; upheaval < versions; ++upheaval) {
+    ++facts[3].damage;
+    pass(100ms);
+    settle(3);
+    if (upheaval == 0) {
+      EXPECT_TRUE(surveyed.contains(verdicts.at(versions).txn));
+      ASSERT_LT(surveyed.size(), versions);
+    }
+  }
+  EXPECT_EQ(surveyed.size(), versions);
+}
+
+TEST_F(Margin, ANodeThatRestartsJustAsShardsCameMayHaveLostThem) {
+  EXPECT_THAT(problems_of_restart_after(200ms),
+              testing::Contains(testing::HasSubstr("perhaps lacks shards")));
+}
+
+TEST_F(Margin, ANodeThatRestartsLongAfterHasLostNone) {
+  EXPECT_THAT(problems_of_restart_after(1s), testing::IsEmpty());
+}
+
+TEST(StandIns, TheOnlySpareServesForASecondNode) {
+  const Membership members(17);
+  ClusterMap map;
+  map.set_members(members);
+  map.set_groups(first_groups(members));
+  const NodeId nobody = members.size();
+  for (const NodeId dead : {16U, nobody, 15U, nobody, 16U}) {
+    for (NodeId node = 0; node < members.size(); ++node) map.nodes[node].up = node != dead;
+    map.set_groups(regroup(map, [&](NodeId node) { return node == dead; }, false));
+    for (const Group& group : map.groups) {
+      std::set<NodeId> holders{dead};
+      for (const Slot& slot : group) ASSERT_TRUE(holders.insert(slot.front()).second) << dead;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace cairn::commit
