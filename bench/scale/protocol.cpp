@@ -193,9 +193,11 @@ class Lab {
 
   void hear(Writer& writer, const VerdictNotice& notice) {
     if (notice.map) writer.notice.map = notice.map->stamp;
+    writer.notice.report.renew(notice.date);
     if (!notice.verdict || (writer.verdict && writer.verdict->final())) return;
     if (!notice.verdict->ending.ok()) raise(notice.verdict->ending);
     writer.verdict = notice.verdict;
+    writer.notice.report.admitted = true;
     writer.writing().txn = notice.verdict->txn;
     committed_ += notice.verdict->state == State::committed ? 1 : 0;
   }

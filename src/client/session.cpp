@@ -45,11 +45,12 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
   if (archive) return archive->ask(query, patience.timeout);
   const bool checked = seen && !std::holds_alternative<commit::query::Health>(query);
   const std::vector<commit::HighWater> marks = checked ? seen->marks() : std::vector<commit::HighWater>();
+  commit::Turn turn;
   for (Retry retry(patience);;) {
     const NodeId node = contact();
     const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
-    auto reply = await(
-        links.start(node, Lane::small, commit::Ask{query, links.map()->stamp, false, caller, marks}, wait));
+    auto reply = await(links.start(node, Lane::small,
+                                   commit::Ask{query, links.map()->stamp, false, caller, marks, turn}, wait));
     if (!reply.ok()) {
       leave_contact(node);
       retry.again(reply.failure());
@@ -62,6 +63,13 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
     commit::Answer& answer = reply.value();
     if (answer.map) links.adopt(std::move(*answer.map));
     if (seen && answer.high_water) seen->replace(marks, *answer.high_water);
+    if (answer.again_with) {
+      // A pause would only let others overtake it again.
+      if (turn.number != 0 && retry.left() == 0ms)
+        retry.again({Errc::unavailable, "other orders keep overtaking this one"});
+      turn = *answer.again_with;
+      continue;
+    }
     if (!answer.status.ok()) raise(answer.status);
     for (const commit::Record& record : answer.records) {
       if (record.state != State::finished) commit::check(record);

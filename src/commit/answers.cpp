@@ -177,7 +177,8 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     reached = true;
     const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
     check_spelling(state.ledger, lookups.caller, ask.query);
-    given = std::visit(Answerer{lookups, state, versions, plans}, ask.query);
+    given = state.orders.pass(
+        state.ledger, ask, [&] { return std::visit(Answerer{lookups, state, versions, plans}, ask.query); });
     for (Record& record : given.records) {
       if (record.state == State::open) show_progress(versions.all().at(record.txn), record);
     }

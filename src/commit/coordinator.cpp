@@ -174,6 +174,8 @@ void Coordinator::step() {
   drain_.advance(repair_.under_way());
   if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
+  // A deposed coordinator would refuse by records that are out of date.
+  if (state_.parties.take_refused()) outbox_.confirm_first();
   versions_.hold_until(outbox_.last_write());
   tell_events();
   state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.now);

@@ -6,6 +6,7 @@
 #include "commit/cluster_map.hpp"
 #include "commit/high_water.hpp"
 #include "commit/rank_bits.hpp"
+#include "commit/timing.hpp"
 #include "format/index.hpp"
 
 namespace cairn::commit {
@@ -60,6 +61,12 @@ struct NextStep {
   VersionId begun = 0;              ///< The highest that this rank has begun.
 };
 
+/// A coordinator's term and clock, as someone last heard them.
+struct Date {
+  Term term = 0;
+  Millis clock{0};
+};
+
 /// A party's whole state, so the newest one replaces all before it.
 struct Report {
   PartyId party = 0;
@@ -74,6 +81,15 @@ struct Report {
   std::string origin;                         ///< See Record.
   std::optional<NextStep> next_step;          ///< A claim has that of the save that it is made for.
   CredentialId caller = CredentialId::owner;  ///< The home sets it for an issued credential.
+  Date date;  ///< Until it is admitted, this tells it from a late copy. See Parties.
+
+  /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
+  bool renew(const Date& heard) {
+    if (admitted || (heard.term == date.term && heard.clock - date.clock < timing::report_life / 3))
+      return false;
+    date = heard;
+    return true;
+  }
 };
 
 struct Verdict {
@@ -89,6 +105,7 @@ struct Verdict {
   std::optional<HighWater> high_water;  ///< Once the version has committed.
 
   bool final() const { return state != State::open; }
+  bool refusal() const { return final() && txn == TxnId::none; }
   bool operator==(const Verdict&) const = default;
 };
 
@@ -109,6 +126,7 @@ struct VerdictNotice {
   bool has_keys = false;
   std::optional<ClusterMap> map;
   std::string problem;  ///< Why not in touch, if the home knows.
+  Date date;
 };
 
 /// The writers whose sorted keys a home holds.
@@ -335,6 +353,7 @@ struct Ruling {
   bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
   /// All the transactions that it may not evict, whatever their fates, as the archive has lost their packs.
   std::optional<std::vector<TxnId>> kept;
+  Millis clock{0};  ///< The coordinator's.
 };
 
 }  // namespace cairn::commit

@@ -7,6 +7,10 @@ namespace cairn::commit {
 void Outbox::add(std::vector<catalog::Change> changes) {
   if (changes.empty()) return;
   std::ranges::move(changes, std::back_inserter(changes_));
+  confirm_first();
+}
+
+void Outbox::confirm_first() {
   last_write_ = begun_ + 1;
   wanted_ = true;
 }

@@ -1,5 +1,5 @@
 // The coordinator's one safety gate. A ruling or event leaves only when every change made before it is
-// durable. An answer also waits for proof that the term was still held after its question arrived.
+// durable. An answer or a refusal also waits for proof that the term was still held after it was asked for.
 #pragma once
 
 #include <deque>
@@ -26,6 +26,8 @@ class Outbox {
   void add(NodeId node, Ruling ruling) { rulings_.push_back({last_write_, {node, std::move(ruling)}}); }
   void add(Event event) { events_.push_back({last_write_, std::move(event)}); }
   void add(Ticket ticket, Answer answer);
+  /// Holds what is added from now on until the term has been confirmed, as a change would.
+  void confirm_first();
   /// Asks for a check of the term, though nothing waits for it.
   void want_confirmation() { wanted_ = true; }
 

@@ -14,7 +14,32 @@ bool same_party(const Report& a, const Report& b) {
 
 }  // namespace
 
+bool Parties::turn_away(NodeId home, const Report& report, Millis now) {
+  if (now - ended_since_ > 2 * timing::report_life) {
+    ended_before_ = std::exchange(ended_, {});
+    ended_since_ = now;
+  }
+  const Ended* ended = ended_.find(report.party);
+  if (ended == nullptr) ended = ended_before_.find(report.party);
+  const bool asks = !report.admitted && !report.gone;
+  if (ended != nullptr && ended->refusal && asks) {
+    // Its caller may have had the refusal by now, so it stands whatever has changed.
+    const Ended kept = *ended;
+    *ended_.find_or_add(report.party).first.value = kept;
+    roster_.ruling(home).verdicts.emplace_back(report.party,
+                                               Verdict{.state = State::aborted, .ending = *kept.refusal});
+    return true;
+  }
+  const bool old =
+      report.date.term != roster_.map().stamp.term || now - report.date.clock > timing::report_life;
+  // A party whose lease has lapsed may come back with the same serial.
+  if (!(asks && old) && (ended == nullptr || report.serial >= ended->serial)) return false;
+  roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
+  return true;
+}
+
 Party* Parties::update(NodeId home, Report report, Millis now) {
+  if (find(report.party) == nullptr && turn_away(home, report, now)) return nullptr;
   const auto [slot, fresh] = parties_.find_or_add(report.party);
   Party& party = *slot.value;
   if (!fresh && (!same_party(report, party.report) || report.serial < party.report.serial)) {
@@ -74,7 +99,8 @@ void Parties::tell(Party& party, const Verdict& verdict) {
     roster_.ruling(party.home).verdicts.emplace_back(party.report.party, verdict);
     if (!verdict.final()) party.told = verdict;
   }
-  if (verdict.final()) forget(party);
+  refused_ |= verdict.refusal();
+  if (verdict.final()) forget(party, verdict.refusal() ? std::optional(verdict.ending) : std::nullopt);
 }
 
 void Parties::dismiss(Party& party) {
@@ -102,8 +128,11 @@ void Parties::set_standing(Party& party, Standing standing, Millis now) {
   }
 }
 
-void Parties::forget(Party& party) {
+void Parties::forget(Party& party, std::optional<Status> refusal) {
   const PartyId id = party.report.party;
+  Ended& ended = *ended_.find_or_add(id).first.value;
+  ended.serial = party.report.serial;
+  if (refusal) ended.refusal = std::move(refusal);
   tally(party, -1);
   lapses_.erase(id);
   --at_home_.at(party.home);

@@ -1,4 +1,7 @@
 // The writers and claims that the coordinator knows of, and where each was last seen.
+//
+// A former home may pass on a copy of a report long after its party has ended. So a party that is new here,
+// and has never been admitted, needs a recent date of this term, and ended parties are remembered for longer.
 #pragma once
 
 #include <array>
@@ -29,7 +32,7 @@ class Parties {
  public:
   Parties(Roster& roster, Millis lease) : roster_(roster), lease_(lease) {}
 
-  /// Takes in a report. Null if a newer one is known.
+  /// Takes in a report. Null if it is out of date, or its party has been refused.
   Party* update(NodeId home, Report report, Millis now);
   Party* find(PartyId id);
   std::size_t size() const { return parties_.size(); }
@@ -47,13 +50,22 @@ class Parties {
   void tell(Party& party, const Verdict& verdict);
   /// Forgets it without a verdict.
   void dismiss(Party& party);
+  /// Whether a party has been told of a refusal since the last call.
+  bool take_refused() { return std::exchange(refused_, false); }
 
  private:
   using Counts = std::array<std::size_t, 3>;
 
+  struct Ended {
+    std::uint64_t serial = 0;
+    std::optional<Status> refusal;
+  };
+
+  /// Answers a report of an unknown party, unless it may bring that party in.
+  bool turn_away(NodeId home, const Report& report, Millis now);
   void tally(const Party& party, int change);
   void set_standing(Party& party, Standing standing, Millis now);
-  void forget(Party& party);
+  void forget(Party& party, std::optional<Status> refusal = {});
 
   Roster& roster_;
   Millis lease_;
@@ -62,6 +74,10 @@ class Parties {
       std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
   std::map<PartyId, Millis> lapses_;
   std::map<std::pair<std::string, std::string>, Counts> jobs_;
+  PartyTable<Ended> ended_;  ///< Since `ended_since_`.
+  PartyTable<Ended> ended_before_;
+  Millis ended_since_{0};
+  bool refused_ = false;
 };
 
 }  // namespace cairn::commit

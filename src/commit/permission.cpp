@@ -5,9 +5,6 @@
 namespace cairn::commit {
 namespace {
 
-template <class T, class... Listed>
-constexpr bool among = (std::is_same_v<T, Listed> || ...);
-
 template <class Question>
 void demand(const Ledger& ledger, const Grant& grant, const Question& question) {
   using namespace query;

@@ -1,4 +1,4 @@
-// Questions and orders for the coordinator. Each may safely be repeated.
+// Questions and orders for the coordinator. Each may safely be repeated while its call lasts.
 #pragma once
 
 #include <cairn/status.hpp>
@@ -155,13 +155,22 @@ struct Retire {
 
 }  // namespace query
 
-/// A new one is for administrators until permission.cpp says otherwise.
+/// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
 using Query =
     std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
                  query::Peek, query::CheckArchived, query::NextId, query::Started>;
+
+template <class T, class... Listed>
+constexpr bool among = (std::is_same_v<T, Listed> || ...);
+
+/// An order's place among all others. See order_guard.hpp.
+struct Turn {
+  std::uint64_t coordinator = 0;
+  std::uint64_t number = 0;
+};
 
 struct LogHealth {
   std::uint64_t start = 0;  ///< The positions that a recovery needs.
@@ -196,7 +205,8 @@ struct Answer {
   std::vector<Grant> grants;
   std::optional<HighWater> high_water;  ///< Unless the cluster is halted, or lacks what the asker has seen.
   VersionId next_id = 0;
-  std::optional<Status> checked;  ///< How a CheckArchived ended. What it found is in the record.
+  std::optional<Status> checked;   ///< How a CheckArchived ended. What it found is in the record.
+  std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
 };
 
 /// Client to any node, which passes it to the coordinator.
@@ -208,6 +218,7 @@ struct Ask {
   bool forwarded = false;
   CredentialId caller = CredentialId::node;  ///< The node that a client asks sets it.
   std::vector<HighWater> seen;
+  Turn turn;
 };
 
 }  // namespace cairn::commit

@@ -24,6 +24,7 @@ void append_outcomes(auto& from, Relay::Effects& to) {
 void Relay::follow(Term term) {
   if (term <= term_) return;
   term_ = term;
+  clock_ = 0ms;
   restart_session();
 }
 
@@ -47,6 +48,7 @@ void Relay::receive(Ruling ruling) {
   if (ruling.mark.number < rulings_) return;
   ++rulings_;
   heard_ = now_;
+  clock_ = ruling.clock;
   window_.heard(ruling.batches);
   owes_batch_ |= ruling.more;
   if (ruling.serving) served_ = now_;
@@ -62,6 +64,8 @@ void Relay::receive(Ruling ruling) {
     if (entry.kept_back && !verdict.final() && entry.verdict && verdict.allowed < entry.verdict->allowed)
       changed_.insert(party);
     entry.verdict = std::move(verdict);
+    // The next coordinator must count it at once, though the party has yet to say so itself.
+    entry.report->admitted |= !entry.verdict->final();
     if (!entry.report->gone) {
       notify(party, entry);
     } else if (entry.verdict->final() && !changed_.contains(party)) {
@@ -109,6 +113,9 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
   entry.heard = now_;
   entry.map = notice.map;
   if (!entry.report || entry.report->gone || notice.report.serial > entry.report->serial) {
+    // The coordinator repeats a refusal that still stands.
+    if (entry.verdict && entry.verdict->refusal()) entry.verdict.reset();
+    notice.report.admitted |= entry.verdict && !entry.verdict->final();
     entry.kept_back = routine(entry, notice.report);
     entry.report = std::move(notice.report);
     if (!entry.kept_back || due(entry)) changed_.insert(party);
@@ -255,6 +262,7 @@ void Relay::take_turn(NodeFacts& facts) {
 void Relay::pass_on(PartyId party, Batch& batch) {
   Entry& entry = entries_.at(party);
   if (!entry.report) return;
+  if (!entry.report->admitted && !entry.report->gone && entry.report->date.term != term_) return;
   entry.passed_on = now_;
   entry.kept_back = false;
   if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
@@ -266,6 +274,7 @@ void Relay::pass_on(PartyId party, Batch& batch) {
 
 void Relay::notify(PartyId party, Entry& entry) {
   VerdictNotice notice{party, entry.verdict, in_touch(), lease_, entry.has_keys};
+  notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.
   if (entry.map < map_.stamp) notice.map = map_.news_for(entry.map);
   effects_.notices.emplace_back(entry.peer, std::move(notice));

@@ -50,6 +50,7 @@ class Relay {
   Effects take(std::optional<NodeFacts> facts);
 
   Term term() const { return term_; }
+  Date date() const { return {term_, clock_}; }
   /// Since the last ruling.
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
@@ -96,6 +97,7 @@ class Relay {
   SessionMark mark_;  ///< Of the next batch.
   Millis lease_;
   Term term_ = 0;
+  Millis clock_{0};  ///< The coordinator's, in its last ruling.
   std::uint64_t rulings_ = 0;
   Millis now_ = std::chrono::hours(1);  ///< So that it starts out long silent.
   Millis heard_{0};

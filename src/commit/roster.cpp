@@ -212,6 +212,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
     }
     while (std::optional<Ruling> next = node.queue.pop()) {
       next->term = map_.stamp.term;
+      next->clock = now;
       next->mark = {node.mark.boot, node.mark.session, node.rulings++};
       next->batches = node.mark.number + 1;
       outbox.add(id, std::move(*next));

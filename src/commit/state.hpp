@@ -5,6 +5,7 @@
 
 #include "commit/events.hpp"
 #include "commit/ledger.hpp"
+#include "commit/order_guard.hpp"
 #include "commit/parties.hpp"
 #include "commit/task_board.hpp"
 
@@ -29,6 +30,7 @@ struct CoordinatorState {
         roster(ledger.members(), given.term, given.self, ledger.groups(), ledger.cluster().founding),
         tasks(roster),
         parties(roster, given.lease),
+        orders(mix(given.seed)),
         random(given.seed) {}
 
   /// A halted catalog may be wrong about anything, so it decides nothing and has nothing deleted.
@@ -58,6 +60,7 @@ struct CoordinatorState {
   Roster roster;
   TaskBoard tasks;
   Parties parties;
+  OrderGuard orders;
   std::mt19937_64 random;
   std::vector<Event> events;  ///< Since the last step.
 };

@@ -1,4 +1,4 @@
-// The protocol's timers. Safety depends on none of them.
+// The protocol's timers. Safety depends on none of their lengths.
 #pragma once
 
 #include "base/clock.hpp"
@@ -18,6 +18,9 @@ constexpr Millis routine_report = 2s;   ///< The longest that a home keeps mere 
 constexpr Millis home_silence = 600ms;  ///< Then a writer picks another home.
 constexpr Millis return_grace = 1s;     ///< For a writer that left one home to turn up at another.
 constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.
+
+/// The oldest date with which a report can bring in a party. Its client renews the date well before.
+constexpr Millis report_life = 30s;
 
 /// A write to the catalog that takes longer holds back every version, not just those with news behind it.
 constexpr Millis slow_write = 500ms;

@@ -32,6 +32,7 @@ Rank::Rank(World& world) : number(++world.counts["processes"]), world_(world), h
 Rank::Party& Rank::join(commit::Report report, Schedule::Action advance) {
   const commit::PartyId id = report.party = world_.random.next();
   report.host = "h";
+  report.date = date_;
   Party& party = parties_[id] = {.report = std::move(report), .advance = std::move(advance)};
   send(party);
   return party;
@@ -78,6 +79,7 @@ void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
   if (notice.map) map_.update(*notice.map);
   if (stay != stay_) return;
   unanswered_.reset();
+  date_ = notice.date;
   if (notice.in_touch) {
     in_touch_ = world_.now();
     search_.end();
@@ -85,6 +87,10 @@ void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     found->second.home_has_keys = notice.has_keys;
     if (notice.verdict) take_verdict(found->second, *notice.verdict);
+    if (!found->second.decided() && found->second.report.renew(date_)) {
+      found->second.changed = true;
+      send(found->second);
+    }
     Schedule::Action(found->second.advance)();
   }
   if (!notice.in_touch && world_.now() - moved_ > home_silence) move();

@@ -52,6 +52,7 @@ class Rank {
   World& world_;
   std::map<commit::PartyId, Party> parties_;
   commit::ClusterMap map_;
+  commit::Date date_;
   NodeId home_;
   std::uint64_t stay_ = 0;
   NodeSearch search_;

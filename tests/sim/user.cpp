@@ -16,16 +16,29 @@ struct Question {
   Millis give_up;
   std::function<NodeId()> next_node;
   bool answered = false;
+  commit::Turn turn;
 };
+
+void send(World& world, Process& asker, Node& node, const std::shared_ptr<Question>& question) {
+  const auto hear = [&world, &asker, &node, question](const Answer& answer, Incarnation incarnation) {
+    if (question->answered) return;
+    if (!answer.again_with) {
+      question->answered = true;
+      return question->reply(answer, incarnation);
+    }
+    question->turn = *answer.again_with;
+    if (world.now() <= question->give_up) send(world, asker, node, question);
+  };
+  world.schedule.send(
+      asker, node.process,
+      [&node, &asker, hear, ask = commit::Ask{.query = question->query, .turn = question->turn}] {
+        node.office().ask(ask, asker, hear);
+      });
+}
 
 void repeat(World& world, Process& asker, const std::shared_ptr<Question>& question) {
   if (question->answered || world.now() > question->give_up) return;
-  Node& node = world.node(question->next_node());
-  world.schedule.send(asker, node.process, [&node, &asker, question] {
-    node.office().ask({question->query}, asker, [question](const Answer& answer, Incarnation incarnation) {
-      if (!std::exchange(question->answered, true)) question->reply(answer, incarnation);
-    });
-  });
+  send(world, asker, world.node(question->next_node()), question);
   world.schedule.after(asker, 400ms, [&world, &asker, question] { repeat(world, asker, question); });
 }
 

@@ -41,6 +41,7 @@ Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decide
   report.host = host_name();
   commit::check_report(report);
   const std::lock_guard lock(home_.mutex_);
+  report.date = home_.date_;
   if (!home_.home_.channel) home_.home_ = home_.contact(home_.session_.contact());
   Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided), &news_};
   party.standing = {.home = home_.home_.node, .moves = home_.moves_};
@@ -55,6 +56,9 @@ Home::Seat::~Seat() {
   party.report.gone = true;
   party.changed = true;
   home_.send(party);
+  // They may still hold a report of it, and pass that on to a coordinator that has not seen it leave.
+  for (const Contact& former : home_.former_homes_)
+    former.channel->notify(net::pack(commit::ReportNotice{party.report}));
   home_.parties_.erase(party_);
 }
 
@@ -147,6 +151,7 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
   if (number != home_.number) return;
   slowest_answer_ = std::max(slowest_answer_ * 15 / 16, std::exchange(unanswered_, {}).value_or(0ms));
   lease_ = notice.lease;
+  date_ = notice.date;
   home_in_touch_ = notice.in_touch;
   if (notice.in_touch) {
     in_touch_ = Clock::now();
@@ -163,6 +168,10 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
     if (notice.verdict && take_verdict(party.report, party.standing, *notice.verdict) &&
         party.standing.decided() && party.decided) {
       party.decided();
+    }
+    if (!party.standing.decided() && party.report.renew(date_)) {
+      party.changed = true;
+      send(party);
     }
     party.news->notify_all();
   }

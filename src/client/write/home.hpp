@@ -106,6 +106,7 @@ class Home {
   Millis slowest_answer_{0};  ///< Of late.
   bool home_in_touch_ = true;
   Instant in_touch_;
+  commit::Date date_;
   Millis lease_ = ClusterConfig().lease;
   Status trouble_{Errc::unavailable, "no node has answered"};
 };

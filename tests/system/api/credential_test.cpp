@@ -43,9 +43,13 @@ class Scoped : public Api {
                                         heard->put(serial::decode<commit::VerdictNotice>(in.head));
                                       }})) {}
 
-    commit::VerdictNotice report(const commit::Report& report) {
+    commit::VerdictNotice report(commit::Report report) {
       for (channel_->notify(net::pack(commit::ReportNotice{report}));;) {
-        if (commit::VerdictNotice notice = heard_->take(); notice.verdict) return notice;
+        commit::VerdictNotice notice = heard_->take();
+        if (notice.verdict) return notice;
+        if (!report.renew(notice.date)) continue;
+        ++report.serial;
+        channel_->notify(net::pack(commit::ReportNotice{report}));
       }
     }
 

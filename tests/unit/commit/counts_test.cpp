@@ -99,12 +99,12 @@ TEST(Counts, OneHomeCarriesAllWritersThroughAFailoverAndAnAbort) {
 
 TEST(Counts, ANewCoordinatorReadsAHomesWholeBacklogBeforeItServes) {
   Rig rig;
+  rig.fail_over();
   for (std::uint32_t rank = 0; rank < 1000; ++rank) {
     Report report = writer_of(rank + 1, 1, rank, 1000);
     report.writing->options.agreed = largest_attributes();
     rig.report(1, report);
   }
-  rig.fail_over();
   rig.settle(2);
   EXPECT_LT(rig.coordinator->parties(), 1000);
   EXPECT_TRUE(rig.verdicts.empty());

@@ -49,8 +49,9 @@ class Rig {
     fail_over();
   }
 
-  /// A writer's report reaches its home, with its keys if it has finished.
-  void report(NodeId home, const Report& report) {
+  /// A writer's report reaches its home, with its keys if it has finished, and a fresh date if it has none.
+  void report(NodeId home, Report report) {
+    if (report.date.term == 0) report.date = relays[home].date();
     if (report.writing && report.writing->receipt) relays[home].keys_arrived(report.party, true);
     relays[home].receive(report.party, {report});
   }
@@ -110,10 +111,16 @@ class Rig {
     }
   }
 
-  Answer ask(const Query& query) {
-    coordinator->ask(1, {query});
+  /// One copy of a request reaches the coordinator.
+  Answer deliver(const Ask& copy) {
+    coordinator->ask(1, copy);
     downward();
     return answer;
+  }
+
+  Answer ask(const Query& query) {
+    const auto turn = deliver({query}).again_with;
+    return turn ? deliver({.query = query, .turn = *turn}) : answer;
   }
 
   Term term = Term{1} << 32;

@@ -1,0 +1,31 @@
+// Keeps a late copy of an order from taking effect. An order is first sent back with a turn, and is carried
+// out only if none with its subject has had that turn or a later one. So once a call has been answered, no
+// copy of it or of any call before it can act, however long a node has held it.
+#pragma once
+
+#include "commit/ledger.hpp"
+#include "commit/queries.hpp"
+
+namespace cairn::commit {
+
+class OrderGuard {
+ public:
+  /// `coordinator` must differ from term to term.
+  explicit OrderGuard(std::uint64_t coordinator) : issued_{coordinator} {}
+
+  /// Calls `carry_out`, which may throw, unless the query is an order that is out of turn.
+  Answer pass(const Ledger& ledger, const Ask& ask, const std::function<Answer()>& carry_out);
+
+ private:
+  struct Latest {
+    std::uint64_t turn = 0;
+    std::size_t order = 0;  ///< A hash.
+    Answer answer;
+  };
+
+  Turn issued_;
+  /// By a hash of the subject. Those that share one only send back more of each other's orders.
+  std::map<std::size_t, Latest> latest_;
+};
+
+}  // namespace cairn::commit
