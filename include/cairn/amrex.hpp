@@ -132,6 +132,13 @@ void check_usable(const std::string& name, const amrex::FabArray<Fab>& field) {
   amrex::Gpu::streamSynchronize();
 }
 
+/// AMReX's own == tells a coarsened BoxArray from the same boxes made directly.
+inline bool has_boxes(const amrex::BoxArray& one, const amrex::BoxArray& other) {
+  bool same = one.size() == other.size();
+  for (int i = 0; same && i < one.size(); ++i) same = one[i] == other[i];
+  return same;
+}
+
 /// Whether this is the one rank that puts what all ranks know.
 inline bool speaks_for_all(const amrex::FabArrayBase& field) {
   return field.empty() ? amrex::ParallelDescriptor::IOProcessor()
@@ -262,7 +269,7 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
   if (field.nComp() != layout.components || field.ixType() != layout.boxes.ixType())
     throw Invalid("the MultiFab " + name + " was saved with other components or another index type");
 
-  const bool same_boxes = field.boxArray() == layout.boxes;
+  const bool same_boxes = has_boxes(field.boxArray(), layout.boxes);
   std::vector<RegionRequest> requests;
   for (const int index : field.IndexArray()) {
     const amrex::Box part = same_boxes ? core_of(field.box(index)) : field.box(index);
@@ -303,7 +310,8 @@ inline std::vector<SavedLayout> layouts_of(const Version& version, const std::st
   return levels;
 }
 
-/// Restores each saved level, and returns how many there are. The vector grows if it is too short.
+/// Restores each saved level, and returns how many there are. The vector grows if it is too short. The
+/// MultiFabs of finer levels are cleared, as they hold another step.
 template <class Field, class Allocator>
 int restore(const Version& version, const std::string& name, std::vector<Field, Allocator>& levels) {
   int level = 0;
@@ -315,6 +323,13 @@ int restore(const Version& version, const std::string& name, std::vector<Field, 
       if (!levels[level])
         throw Invalid("the hierarchy " + name + " has more levels than there are MultiFabs for it");
       restore(version, detail::level_name(name, level), *levels[level]);
+    }
+  }
+  for (std::size_t finer = level; finer < levels.size(); ++finer) {
+    if constexpr (std::is_base_of_v<amrex::FabArrayBase, Field>) {
+      levels[finer].clear();
+    } else if (levels[finer]) {
+      levels[finer]->clear();
     }
   }
   return level;

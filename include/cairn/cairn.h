@@ -248,7 +248,7 @@ CAIRN_API cairn_code cairn_transaction_id(cairn_transaction* transaction, uint64
 CAIRN_API cairn_code cairn_begin(const cairn_run* run, uint64_t version, const cairn_participant* me,
                                  const cairn_write_options* options, cairn_transaction** transaction);
 /// Before a commit, this aborts the version. After cairn_commit_async, the commit goes on while any handle of
-/// the store is open.
+/// the store is open, unless it borrows memory.
 CAIRN_API void cairn_close_transaction(cairn_transaction* transaction);
 
 /// The memory is reusable on return. A block of numbers gets their type, and the put fails if the layout,
@@ -336,7 +336,9 @@ typedef struct cairn_section_request {
   const char* key;
   uint64_t offset;  ///< In bytes. For a section that is not dense, it must fall between elements.
   cairn_section into;
-  bool whole;  ///< Fails unless the read ends where the block ends.
+  /// Fails unless the read ends where the block ends, or if all of a block is read into as many dimensions
+  /// with other extents.
+  bool whole;
 } cairn_section_request;
 /// Like cairn_get_many_as, with a type and strides for each read.
 CAIRN_API cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,

@@ -72,10 +72,21 @@ class CAIRN_API Version {
   /// throws Invalid if the block has another type, as for a ReadRequest.
   void get(std::string_view key, std::uint64_t offset, Pointer<void> into, std::size_t size) const;
   std::vector<std::byte> get(std::string_view key) const;
-  /// Fills `cell`, a number or plain struct, from the byte `offset`. Throws Invalid if its numbers are of
-  /// another type than the block's.
+  /// Fills `cell`, a number, a plain struct or the elements of a span, from the byte `offset`. Throws Invalid
+  /// if its numbers are of another type than the block's.
   template <class T, class = std::enable_if_t<std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>>>
   void get(std::string_view key, std::uint64_t offset, T& cell) const {
+    if constexpr (detail::has<detail::Elements, T>) {
+      if (detail::is_view(cell)) {
+        if constexpr (!std::is_const_v<std::remove_reference_t<detail::Elements<T>>>) {
+          if (detail::is_dense(cell)) return get(key, offset, cell.data(), cell.size() * sizeof *cell.data());
+        }
+        throw Invalid("the view for " + std::string(key) + " is read-only or has gaps; use get_blocks");
+      }
+    } else {
+      static_assert(!detail::has<detail::Pointee, T>,
+                    "this refers to other memory; pass its pointer and size");
+    }
     get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
@@ -103,8 +114,8 @@ class CAIRN_API Version {
   std::shared_ptr<files::NamedFiles> files_;
 };
 
-/// A commit in progress. Dropping it does not cancel the commit, and the end of the Store or of the
-/// program waits for it. If it fails and nobody has called wait, standard error says so.
+/// A commit in progress. Dropping it cancels only a commit that borrows memory, and the end of the Store or
+/// of the program waits for it. If it fails and nobody has called wait, standard error says so.
 class CAIRN_API Commit {
  public:
   /// Returns when the version is committed, or throws Aborted, BufferFull or OutcomeUnknown.
@@ -132,20 +143,25 @@ class CAIRN_API Transaction {
   /// The memory is reusable on return. Blocks while the memory budget is used up. A block of numbers gets
   /// their type, and the put throws Invalid if the layout states another.
   void put(std::string_view key, Pointer<const void> data, std::size_t size, const Layout& layout = {});
-  /// Puts a contiguous container, such as a vector or string, with its element type.
+  /// Puts a contiguous container, such as a vector or string, with its element type. Throws Invalid for a
+  /// view with gaps.
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
     static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
+    if (!detail::is_dense(values))
+      throw Invalid("the view for " + std::string(key) +
+                    " has gaps or runs backwards; put a copy, or use put_box");
     put(key, values.data(), values.size() * sizeof(T), Layout{type_of<T>(), std::move(shape)});
   }
   /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If
-  /// the Store or the program ends first, the version is aborted. For data that does not compress, it saves
-  /// a seventh of the CPU, 45 MiB, and the first version's page faults. `put` copies because a program may
-  /// reuse its memory at once. Borrow what lies still anyway, as before a blocking commit. See
-  /// journal/writer-cpu.md.
+  /// the program ends first, or drops this and its Commits, the version is aborted. For data that does not
+  /// compress, it saves a seventh of the CPU, 45 MiB, and the first version's page faults. `put` copies
+  /// because a program may reuse its memory at once. Borrow what lies still anyway, as before a blocking
+  /// commit. See journal/writer-cpu.md.
   void put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
                     const Layout& layout = {});
-  /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it.
+  /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it. A put
+  /// or a commit from inside it throws Invalid.
   void put_stream(std::string_view key,
                   const std::function<std::size_t(void* into, std::size_t capacity)>& source,
                   const Layout& layout = {});

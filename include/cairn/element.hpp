@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <type_traits>
+#include <utility>
 
 namespace cairn {
 
@@ -58,6 +59,48 @@ constexpr std::optional<Type> type_in() {
       return type_of<Number>() == Type::bytes ? std::nullopt : std::optional(type_of<Number>());
   }
   return Type::bytes;
+}
+
+/// Whether Expression<T> compiles.
+template <template <class> class Expression, class T, class = void>
+constexpr bool has = false;
+template <template <class> class Expression, class T>
+constexpr bool has<Expression, T, std::void_t<Expression<T>>> = true;
+
+template <class T>
+using Elements = decltype(std::declval<T&>().data()[std::declval<T&>().size()]);
+template <class T>
+using Pointee = typename T::element_type;
+template <class T>
+using MatrixStrides = decltype(std::declval<T&>().innerStride() + std::declval<T&>().outerStride());
+template <class T>
+using Contiguity = decltype(std::declval<T&>().span_is_contiguous());
+template <class T>
+using ElementAddress = decltype(&*(std::declval<T&>().begin() + 1) == std::declval<T&>().data());
+
+/// False for a view that says, by its strides or its iterators, that its elements are not the size() at
+/// data().
+template <class Values>
+bool is_dense(const Values& values) {
+  if constexpr (has<MatrixStrides, const Values>) {
+    return values.size() == 0 || ((values.innerSize() == 1 || values.innerStride() == 1) &&
+                                  (values.outerSize() == 1 || values.outerStride() == values.innerSize()));
+  } else if constexpr (has<Contiguity, const Values>) {
+    return values.span_is_contiguous();
+  } else if constexpr (has<ElementAddress, const Values>) {
+    const auto last = static_cast<std::ptrdiff_t>(values.size()) - 1;
+    return last < 0 ||
+           (&*(values.begin() + 0) == values.data() && &*(values.begin() + last) == values.data() + last);
+  } else {
+    return true;
+  }
+}
+
+/// Whether its elements lie outside it, as those of a span do.
+template <class Values>
+bool is_view(Values& values) {
+  return reinterpret_cast<std::uintptr_t>(values.data()) - reinterpret_cast<std::uintptr_t>(&values) >=
+         sizeof values;
 }
 
 }  // namespace detail

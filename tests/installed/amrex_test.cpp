@@ -145,6 +145,28 @@ TEST_P(Adapter, AVersionOnABaseReplacesTheHierarchyAndKeepsTheRest) {
   EXPECT_THROW(cairn::amr::layout_of(version, "junk"), cairn::Invalid);
 }
 
+TEST_P(Adapter, GhostCellsComeBackOnCoarsenedBoxes) {
+  const BoxArray coarse = boxes_of(0, IntVect(0)).coarsen(2).convert(GetParam());
+  auto transaction = run.begin(1);
+  cairn::amr::save(transaction, "field", filled(coarse, 0.5));
+  transaction.commit();
+  MultiFab field = blank(coarse, 1);
+  cairn::amr::restore(run.open(1), "field", field);
+  EXPECT_EQ(wrong_values(field, 0.5, true), 0);
+}
+
+TEST_P(Adapter, LevelsThatTheVersionLacksAreCleared) {
+  const cairn::Version version = save(1, 1, 0, GhostCells::save);
+  Levels state(2);
+  state[1] = blank(boxes_of(1, GetParam()), 0);
+  ASSERT_EQ(cairn::amr::restore(version, "state", state), 1);
+  EXPECT_FALSE(state[1].isDefined());
+  state[1] = blank(boxes_of(1, GetParam()), 0);
+  std::vector<MultiFab*> pointers{&state[0], &state[1], nullptr};
+  ASSERT_EQ(cairn::amr::restore(version, "state", pointers), 1);
+  EXPECT_FALSE(state[1].isDefined());
+}
+
 INSTANTIATE_TEST_SUITE_P(CellsFacesAndNodes, Adapter,
                          testing::Values(IntVect(0), IntVect::TheDimensionVector(AMREX_SPACEDIM - 1),
                                          IntVect(1)));

@@ -4,6 +4,7 @@
 //   change   overwrites them, which a program must not do
 //   start    starts the commit
 //   wait     waits for it, and makes them unreadable at once
+//   drop     destroys its handles, and makes them unreadable at once
 //   check    reads that version back
 #include <sys/mman.h>
 #include <cairn/cairn.hpp>
@@ -40,6 +41,10 @@ class Probe {
     } else if (order == "wait") {
       commit_.value().wait();
       mprotect(pages_, bytes, PROT_NONE);  // Unmapped, their addresses would soon be in use again.
+    } else if (order == "drop") {
+      commit_.reset();
+      transaction_.reset();
+      mprotect(pages_, bytes, PROT_NONE);
     } else {
       std::vector<std::uint64_t> words(bytes / 8);
       run_.open(version_).get("data", 0, words.data(), bytes);

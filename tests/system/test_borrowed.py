@@ -53,3 +53,11 @@ def test_a_change_during_the_commit_is_named_and_saves_nothing(cluster: Cluster)
         assert tell(probe, "change") == "done"
     assert "borrowed memory was changed" in tell(probe, "wait")
     assert newest(cluster, "r") == 1
+
+
+def test_a_commit_whose_handles_are_gone_reads_no_more(cluster: Cluster) -> None:
+    probe = connected_probe(cluster)
+    with cluster.paused(*range(5, NODES)):
+        assert tell(probe, "start", "drop") == "done"
+    assert "borrowed memory" in probe.finish(1).err
+    assert newest(cluster, "r") == 1

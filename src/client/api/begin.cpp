@@ -5,6 +5,19 @@
 namespace cairn {
 namespace {
 
+/// What a Transaction and its Commits share. The writer refers to the context, and so goes first.
+struct WriterHandle {
+  WriterHandle(std::shared_ptr<client::Context> shared, std::shared_ptr<client::Writer> own)
+      : context(std::move(shared)), writer(std::move(own)) {}
+  /// With the last handle gone, the program cannot tell when to free what it has lent.
+  ~WriterHandle() {
+    if (writer->borrows()) writer->finish_unawaited();
+  }
+
+  const std::shared_ptr<client::Context> context;
+  const std::shared_ptr<client::Writer> writer;
+};
+
 std::shared_ptr<client::Writer> admit(client::RunHandle& run, const commit::Report& report, VersionId version,
                                       const Participant& me, const WriteOptions& options) {
   client::Context& context = *run.context;
@@ -20,10 +33,7 @@ std::shared_ptr<client::Writer> admit(client::RunHandle& run, const commit::Repo
   context.begun.note(run.name, me, version);
   context.keep(writer);
   run.claim(run.report_of(me));
-  // The writer refers to the context, so a handle owns both and lets the writer go first.
-  const auto both =
-      make_process_owned<std::pair<std::shared_ptr<client::Context>, decltype(writer)>>(run.context, writer);
-  return {both, writer.get()};
+  return {make_process_owned<WriterHandle>(run.context, writer), writer.get()};
 }
 
 }  // namespace

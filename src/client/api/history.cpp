@@ -1,3 +1,4 @@
+#include <cfenv>
 #include <cstring>
 
 #include "client/api/run_handle.hpp"
@@ -11,11 +12,17 @@ namespace {
 // A cell takes a few round trips, one after another, and hardly any CPU time.
 constexpr unsigned versions_at_once = 16;
 
+/// The host may trap a signalling NaN or flush tiny values to zero, so its modes are set aside.
 double as_double(const Sample& sample) {
-  return format::with_cell_type(sample.type, [&](auto value) {
+  std::fenv_t hosts;
+  std::fegetenv(&hosts);
+  std::fesetenv(FE_DFL_ENV);
+  const volatile double wide = format::with_cell_type(sample.type, [&](auto value) {
     std::memcpy(&value, sample.bytes, sizeof value);
     return static_cast<double>(value);
   });
+  std::fesetenv(&hosts);
+  return wide;
 }
 
 /// Empty if the version has been pruned.

@@ -72,6 +72,10 @@ void Writer::check_open() const {
   if (committing_) fail(Errc::invalid, "nothing can be put into {} after commit was called", name_);
 }
 
+void Writer::check_no_stream() const {
+  if (streaming_) fail(Errc::invalid, "the source of a stream cannot put into {} or commit it", name_);
+}
+
 void Writer::fail_put(std::string_view key) {
   if (stop_.stop_requested()) raise(outcome());
   // Part of the block may be on its way, so the version cannot be whole.
@@ -81,6 +85,7 @@ void Writer::fail_put(std::string_view key) {
 
 void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow) {
   check_open();
+  check_no_stream();
   Intake::check(key, layout, bytes.size());
   if (borrow) borrows_ = true;
   try {
@@ -93,6 +98,7 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
 
 void Writer::put_box(std::string_view array, const Box& box, const Source& cells) {
   check_open();
+  check_no_stream();
   commit::check_array_name(array);
   const format::Region region = format::region_of(box);
   const Strides strides = checked_strides(region, cells.data, cells.type, cells.strides);
@@ -117,15 +123,19 @@ void Writer::count_put(std::uint64_t bytes) {
 
 void Writer::put_stream(std::string_view key, const Intake::Source& source, const Layout& layout) {
   check_open();
+  check_no_stream();
   Intake::check(key, layout, std::nullopt);
   const auto counted = [&](void* into, std::size_t capacity) {
     const std::size_t got = source(into, capacity);
     count_put(got);
     return got;
   };
+  streaming_ = true;
   try {
     Intake::check(key, layout, intake_.stream(key, counted, layout));
+    streaming_ = false;
   } catch (...) {
+    streaming_ = false;
     fail_put(key);
   }
 }
@@ -148,6 +158,7 @@ void Writer::advance() {
 }
 
 void Writer::commit() {
+  check_no_stream();
   if (!committing_.exchange(true)) intake_.close();
 }
 
@@ -192,7 +203,7 @@ void Writer::finish_unawaited() {
     const InterruptScope never(nullptr);
     // The program may have freed what it lent.
     const Status ending =
-        borrows_ ? abort("its Store or program ended while the commit was reading borrowed memory")
+        borrows_ ? abort("its handles or its program ended while the commit was reading borrowed memory")
                  : outcome();
     if (!ending.ok()) {
       std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),

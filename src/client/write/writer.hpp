@@ -43,6 +43,8 @@ class Writer {
 
  private:
   void check_open() const;
+  /// A block's pieces must reach the intake with nothing between them.
+  void check_no_stream() const;
   /// Aborts and rethrows the exception being handled, or throws the outcome if the version has ended.
   [[noreturn]] void fail_put(std::string_view key);
 
@@ -73,6 +75,7 @@ class Writer {
   std::atomic<bool> committing_ = false;
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
+  bool streaming_ = false;
   bool handed_in_ = false;
   std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.
 
