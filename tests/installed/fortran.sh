@@ -6,6 +6,11 @@ cp "$SOURCE"/tests/installed/{fortran/*,c/check.h,c/for_fortran.c} "$SOURCE"/exa
 source "$SOURCE/tests/installed/mpi.bash"
 export FFLAGS='-std=f2018 -O2 -Wall -Wextra -Wno-compare-reals -Werror'
 
+echo "== gfortran has put no string's length into a variable that threads share"
+nm "$PREFIX/lib/libcairn_fortran.a" >symbols
+grep -q cairn_list_blocks symbols
+if grep ' slen\.' symbols; then exit 1; fi
+
 echo "== CMake finds them"
 cat >CMakeLists.txt <<'END'
 cmake_minimum_required(VERSION 3.16)
@@ -39,7 +44,7 @@ read -ra flags < <(echo "$FFLAGS $(pkg-config --cflags --libs cairn-fortran)")
 read -ra c_flags < <(pkg-config --cflags --libs cairn)
 gcc for_fortran.c "${c_flags[@]}" -o for_fortran
 gfortran -c checks.f90 "${flags[@]}"
-for test in blocks.F90 arrays.f90 versions.f90 history.f90 languages.f90 large.f90; do
+for test in blocks.F90 arrays.f90 versions.f90 history.f90 languages.f90 lists.f90 large.f90; do
   echo "== $test"
   gfortran $test checks.o "${flags[@]}" -ftree-vectorize -o program
   ./program

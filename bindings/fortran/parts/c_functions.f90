@@ -340,7 +340,7 @@ module cairn_c_functions
       type(c_ptr), intent(out) :: report
     end function
 
-    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+    pure integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
       import
       type(c_ptr), value :: text
     end function

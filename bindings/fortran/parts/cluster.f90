@@ -46,14 +46,14 @@ contains
     logical, intent(in), optional :: compress
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    character(:), allocatable, target :: config_text, archive_text
+    character(kind=c_char), allocatable, target :: config_text(:), archive_text(:)
     type(c_store_options) :: options
     integer :: code
 
     call cairn_close(store)
     code = cairn_ok
-    config_text = c_text(config)
-    archive_text = c_text(archive)
+    allocate (config_text, source=c_text(config))
+    allocate (archive_text, source=c_text(archive))
     options = c_store_options(c_sizeof(options), c_loc(config_text), c_loc(archive_text))
     options%timeout_ms = natural_from(timeout_ms, 'timeout_ms', code)
     options%memory_bytes = natural_from(memory_bytes, 'memory_bytes', code)

@@ -10,6 +10,7 @@ module cairn_reading
   type :: cairn_reads
     private
     integer(int64) :: count = 0, used = 0
+    integer :: state = list_untried
     type(c_section_request), allocatable :: requests(:)
     !> Each request's shape, strides and key. This moves as it grows, so the requests point into it only when
     !> they are all there.
@@ -39,7 +40,7 @@ contains
     type(cairn_participant), intent(in), optional :: me
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    character(:), allocatable, target :: job
+    character(kind=c_char), allocatable, target :: job(:)
     type(c_participant) :: participant
     integer :: code
 
@@ -139,6 +140,7 @@ contains
     integer(int64) :: start, words
     integer :: code
 
+    if (reads%state /= list_untried) reads = cairn_reads()
     start = reads%used + 1
     words = 2 * place%dimensions + len_trim(key) / 8 + 1
     call make_room(reads, words)
@@ -179,7 +181,7 @@ contains
     call move_alloc(longer, numbers)
   end subroutine
 
-  !> Does all the reads at once, fetching each frame one time, and empties `reads`.
+  !> Does all the reads at once, fetching each frame one time. After a failure it may be called again.
   subroutine cairn_get_many(version, reads, stat, errmsg)
     type(cairn_version), intent(in) :: version
     type(cairn_reads), intent(inout), target :: reads
@@ -196,9 +198,11 @@ contains
         request%key = c_loc(reads%words(start + 2 * request%into%dimensions))
       end associate
     end do
-    code = c_get_sections(version%handle, reads%requests, reads%count)
-    reads%count = 0
-    reads%used = 0
+    code = check_unread(reads%state)
+    if (code == cairn_ok) then
+      code = c_get_sections(version%handle, reads%requests, reads%count)
+      if (reads%count > 0) reads%state = merge(list_read, list_failed, code == cairn_ok)
+    end if
     call finish(code, stat, errmsg)
   end subroutine
 

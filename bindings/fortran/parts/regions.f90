@@ -13,7 +13,7 @@ module cairn_region_reads
   !> Regions that cairn_add has gathered for cairn_read_many.
   type :: cairn_regions
     private
-    integer :: count = 0
+    integer :: count = 0, state = list_untried
     type(region), allocatable :: items(:)
   end type
 
@@ -57,6 +57,7 @@ contains
     type(region) :: added
     integer :: code
 
+    if (regions%state /= list_untried) regions = cairn_regions()
     call locate_box(place, lower, ghost, added%request%region, added%request%into, code)
     if (code == cairn_ok) then
       added%strides = place%strides(:cairn_dimensions)
@@ -84,7 +85,7 @@ contains
     call finish(code, stat, errmsg)
   end subroutine
 
-  !> Reads all the regions at once, fetching each frame one time, and empties `regions`.
+  !> Reads all the regions at once, fetching each frame one time. After a failure it may be called again.
   subroutine cairn_read_many(array, regions, gaps, stat, errmsg)
     type(cairn_array), intent(in) :: array
     type(cairn_regions), intent(inout), target :: regions
@@ -102,9 +103,12 @@ contains
       requests(i) = regions%items(i)%request
       requests(i)%into%strides = c_loc(regions%items(i)%strides)
     end do
-    regions%count = 0
-    code = c_read_many(array%handle, requests, size(requests, kind=c_size_t), &
-      merge(c_loc(result), c_null_ptr, present(gaps)))
+    code = check_unread(regions%state)
+    if (code == cairn_ok) then
+      code = c_read_many(array%handle, requests, size(requests, kind=c_size_t), &
+        merge(c_loc(result), c_null_ptr, present(gaps)))
+      if (regions%count > 0) regions%state = merge(list_read, list_failed, code == cairn_ok)
+    end if
     if (code == cairn_ok .and. present(gaps)) then
       call c_f_pointer(result, list)
       call c_f_pointer(list%items, boxes, [list%count])

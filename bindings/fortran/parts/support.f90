@@ -6,7 +6,10 @@ module cairn_support
   implicit none
   private
   public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, id_from, read_id, ask, tell
-  public :: pointers_in, numbers_in
+  public :: pointers_in, numbers_in, check_unread
+
+  !> What became of a list of reads. After either kind of try, cairn_add starts a new list.
+  integer, parameter, public :: list_untried = 0, list_failed = 1, list_read = 2
 
 contains
 
@@ -31,15 +34,15 @@ contains
   end function
 
   !> Without trailing blanks. An absent text is empty.
+  !> No function here gives a character(:), as gfortran keeps its length in a variable that all threads share.
   function c_text(text)
     character(*), intent(in), optional :: text
-    character(:), allocatable :: c_text
+    character(kind=c_char), allocatable :: c_text(:)
 
     if (present(text)) then
-      allocate (character(len_trim(text) + 1) :: c_text)
-      call copy_text(text, c_text)
+      c_text = transfer(trim(text)//c_null_char, [c_null_char])
     else
-      c_text = c_null_char
+      c_text = [c_null_char]
     end if
   end function
 
@@ -56,12 +59,11 @@ contains
 
   function text_at(address) result(text)
     type(c_ptr), intent(in) :: address
-    character(:), allocatable :: text
+    character(c_strlen(address)) :: text
     character(kind=c_char), pointer :: letters(:)
     integer :: i
 
-    call c_f_pointer(address, letters, [c_strlen(address)])
-    allocate (character(size(letters)) :: text)
+    call c_f_pointer(address, letters, [len(text)])
     do i = 1, size(letters)
       text(i:i) = letters(i)
     end do
@@ -136,6 +138,15 @@ contains
     logical(c_bool), allocatable, intent(in) :: answer
     if (present(found)) found = answer
   end subroutine
+
+  !> The memory that a list names may be gone once it has been read.
+  integer function check_unread(state) result(code)
+    integer, intent(in) :: state
+
+    code = cairn_ok
+    if (state == list_read) code = failure(cairn_invalid, 'this list has been read already; fill it again with '// &
+      'cairn_add, or assign it an empty one')
+  end function
 
   function pointers_in(list) result(items)
     type(c_list), intent(in) :: list

@@ -188,7 +188,7 @@ contains
   !> `job` holds the text that the result points to.
   type(c_participant) function c_participant_from(me, job, code) result(theirs)
     type(cairn_participant), intent(in), optional :: me
-    character(:), allocatable, target, intent(out) :: job
+    character(kind=c_char), allocatable, target, intent(out) :: job(:)
     integer, intent(inout) :: code
 
     theirs%struct_size = c_sizeof(theirs)

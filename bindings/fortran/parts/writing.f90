@@ -81,7 +81,7 @@ contains
     type(cairn_attribute), intent(in), optional :: agreed(:)
     integer, intent(in), optional :: history
     logical, intent(in), optional :: allow_empty  !< A version with no bytes may follow one that has some.
-    character(:), allocatable, target :: job
+    character(kind=c_char), allocatable, target :: job(:)
     type(attribute_holder), target :: held_attributes, held_agreed
     integer(int64), target :: version, step_number, base_id
     type(c_participant) :: participant
@@ -127,8 +127,8 @@ contains
     count = size(attributes)
     allocate (holder%texts(count), holder%pairs(count))
     do i = 1, size(attributes)
-      holder%texts(i)%name = c_text(attributes(i)%name)
-      holder%texts(i)%value = c_text(attributes(i)%value)
+      holder%texts(i)%name = trim(attributes(i)%name)//c_null_char
+      holder%texts(i)%value = trim(attributes(i)%value)//c_null_char
       holder%pairs(i) = c_attribute(c_loc(holder%texts(i)%name), c_loc(holder%texts(i)%value))
     end do
     list = c_null_ptr

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/text.hpp"
@@ -14,6 +16,27 @@ cairn_layout view(const Layout& layout) {
   check_dimensions(theirs.dimensions);
   std::ranges::copy(layout.shape, theirs.shape);
   return theirs;
+}
+
+template <class Extents>
+std::vector<std::uint64_t> extents_above_one(const Extents& extents) {
+  std::vector<std::uint64_t> kept;
+  std::ranges::copy_if(extents, std::back_inserter(kept), [](auto extent) { return extent != 1; });
+  return kept;
+}
+
+/// A whole block may be read flat or folded, but not along other extents of as many dimensions.
+void check_shape(const Version& version, const cairn_section_request& request) {
+  const auto wanted = extents_above_one(std::span(request.into.shape, request.into.dimensions));
+  if (!request.whole || request.offset != 0 || wanted.size() < 2) return;
+  const BlockInfo block = version.stat(request.key).value_or(BlockInfo{});
+  const auto saved = extents_above_one(block.layout.shape);
+  const bool same_elements =
+      size_of(block.layout.type) == size_of(memory_type_from(request.into.type).value_or(Type::bytes));
+  if (block.size > 0 && same_elements && saved.size() == wanted.size() && saved != wanted) {
+    fail(Errc::invalid, "the block {} has the shape {}, but the memory for it has {}, both in C's order",
+         quote(request.key), saved, wanted);
+  }
 }
 
 }  // namespace
@@ -103,6 +126,8 @@ cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_
     }
     if (!strided.empty()) of(version).get_blocks(strided);
     of(version).get_many(dense);
+    // The reads have fetched the index's pages all at once.
+    for (const auto& request : std::span(requests, count)) check_shape(of(version), request);
   });
 }
 
