@@ -16,7 +16,8 @@ class Crew {
   /// How many items to give it at once. With two each, a slow one holds up the others less.
   std::size_t helping() const { return size_ == 1 ? 1 : 2 * std::size_t{size_}; }
   /// Works once on each item below `count`. No two that run at once have the same `member`, which is below
-  /// size(). Returns when all have ended, and throws the first exception of any.
+  /// size(). After an exception, or an interrupt of the caller, no further item begins, and the first
+  /// exception is thrown once the others have ended.
   void for_each(std::size_t count, const Work& work);
 
  private:

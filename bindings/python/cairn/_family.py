@@ -3,7 +3,7 @@
 import os
 import threading
 from typing import Protocol, TypeVar
-from weakref import WeakSet
+from weakref import WeakValueDictionary
 
 
 class Closable(Protocol):
@@ -15,8 +15,10 @@ C = TypeVar("C", bound=Closable)
 
 class Family:
     def __init__(self) -> None:
-        self.commits: WeakSet[threading.Thread] = WeakSet()
-        self._handles: WeakSet[Closable] = WeakSet()
+        # Unlike a WeakSet, these can be listed while another thread adds to them.
+        self._commits: WeakValueDictionary[int, threading.Thread] = WeakValueDictionary()
+        self._handles: WeakValueDictionary[int, Closable] = WeakValueDictionary()
+        self._closed = False
         self._process = os.getpid()
 
     @property
@@ -24,11 +26,19 @@ class Family:
         return self._process != os.getpid()
 
     def adopt(self, handle: C) -> C:
-        self._handles.add(handle)
+        self._handles[id(handle)] = handle
+        if self._closed:  # It was being opened meanwhile.
+            handle.close()
         return handle
 
+    def adopt_commit(self, watcher: threading.Thread) -> None:
+        self._commits[id(watcher)] = watcher
+
     def close(self) -> None:
-        for commit in self.commits.copy():
-            commit.join()
-        for handle in self._handles.copy():
-            handle.close()
+        for watcher in self._commits.valuerefs():
+            if (commit := watcher()) is not None:
+                commit.join()
+        self._closed = True
+        for reference in self._handles.valuerefs():
+            if (handle := reference()) is not None:
+                handle.close()

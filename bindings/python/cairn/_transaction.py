@@ -51,7 +51,7 @@ class Commit:
         # Python joins such a thread at exit, in multiprocessing's workers too, where atexit does not run.
         thread = threading.Thread(target=self._watch, args=(native,), name="cairn-commit", daemon=False)
         thread.start()
-        family.commits.add(thread)
+        family.adopt_commit(thread)
 
     def _watch(self, native: _native.Transaction) -> None:
         try:

@@ -19,6 +19,9 @@ Values: TypeAlias = NDArray[Any]
 DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8".split())
 """In the order of cairn::Type, whose first is plain bytes."""
 
+_PLAIN_NUMBERS = frozenset({bool, int, float, complex})
+_FIRST_INEXACT_INTEGER = 2.0 ** 53
+
 
 def check_storable(values: object) -> None:
     """Refuses what has a meaning that its buffer does not show."""
@@ -26,6 +29,30 @@ def check_storable(values: object) -> None:
         raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
     if isinstance(values, (np.datetime64, np.timedelta64)):
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
+
+
+def _check_items(values: object) -> None:
+    """Conversion drops the masks of the arrays in a list."""
+    if isinstance(values, (list, tuple)) and not _PLAIN_NUMBERS.issuperset(map(type, values)):
+        for item in values:
+            check_storable(item)
+            _check_items(item)
+
+
+def exact_array(values: object) -> Values:
+    """Converts what has no buffer, such as a list or a table, unless that would change a value."""
+    _check_items(values)
+    array = np.asanyarray(values)
+    check_storable(array)
+    array = np.asarray(array)
+    if array.dtype.kind in "fc" and not hasattr(values, "dtype"):
+        # Integers beside floats, or of both signs of 64 bits, become floats.
+        large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
+        if large.any():
+            for given, made in zip(np.asarray(values, dtype=object)[large], array[large].tolist()):
+                if isinstance(given, (int, np.integer)) and int(given) != made:
+                    raise Invalid(f"{given} would be rounded to {array.dtype}; put an array of one type")
+    return array
 
 
 def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Values:

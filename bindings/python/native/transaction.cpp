@@ -1,8 +1,8 @@
 #include <cstring>
 #include <deque>
 #include <mutex>
-#include <thread>
 
+#include "base/turns.hpp"
 #include "classes.hpp"
 #include "client/array/cell_map.hpp"
 #include "client/at_exit.hpp"
@@ -11,34 +11,13 @@
 namespace cairn::python {
 namespace {
 
-/// Lets Python's threads share a Transaction, which is for one at a time.
-class Turns {
- public:
-  void lock() {
-    if (holder_ == std::this_thread::get_id())
-      fail(Errc::invalid, "a signal handler or a stream used a transaction in the middle of its put");
-    if (!mutex_.try_lock())
-      wait_interruptibly(Millis::max(), [this](Instant end) { return mutex_.try_lock_until(end); });
-    holder_ = std::this_thread::get_id();
-  }
-
-  void unlock() {
-    holder_ = std::thread::id();
-    mutex_.unlock();
-  }
-
- private:
-  std::timed_mutex mutex_;
-  std::atomic<std::thread::id> holder_;
-};
-
 py::object as_buffer(py::handle values) {
   // These two are the usual ones, and their buffers say all that there is to them.
   const bool plain =
       PyBytes_Check(values.ptr()) || std::strcmp(Py_TYPE(values.ptr())->tp_name, "numpy.ndarray") == 0;
   if (!plain) py::module_::import("cairn._values").attr("check_storable")(values);
   if (PyObject_CheckBuffer(values.ptr()) != 0) return py::reinterpret_borrow<py::object>(values);
-  return py::module_::import("numpy").attr("asarray")(values);
+  return py::module_::import("cairn._values").attr("exact_array")(values);
 }
 
 void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {
@@ -239,7 +218,8 @@ class Writing {
   Handle<Transaction> transaction_;
   std::optional<Handle<Commit>> commit_;
   bool committing_ = false;
-  Turns turns_;
+  /// Lets Python's threads share a Transaction, which is for one at a time.
+  Turns turns_{"a signal handler or a stream used a transaction in the middle of its put"};
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/turns.hpp"
 #include "client/context.hpp"
 
 namespace cairn::client {
@@ -28,7 +29,8 @@ class RunHandle {
 
   const std::shared_ptr<Context> context;
   const std::string name;
-  std::mutex lone_begin;  ///< Threads of a lone rank must not be given one ID.
+  /// Threads of a lone rank must not be given one ID.
+  Turns lone_begin{"a signal handler called begin_next while the program was in that call"};
 
  private:
   std::mutex mutex_;

@@ -11,7 +11,7 @@
 namespace cairn::files {
 
 const NamedFiles::Files* NamedFiles::all() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(loading_);
   if (!loaded_ && holds_tree(stored_)) {
     const SavedTree tree = load_tree(stored_);
     files_.emplace();

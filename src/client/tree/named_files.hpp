@@ -1,9 +1,8 @@
 // Lets a version be read by the paths of its saved files, however they are stored.
 #pragma once
 
-#include <mutex>
-
 #include <cairn/cairn.hpp>
+#include "base/turns.hpp"
 #include "client/tree/tree.hpp"
 
 namespace cairn::files {
@@ -28,7 +27,7 @@ class NamedFiles {
 
  private:
   const Version stored_;
-  std::mutex mutex_;
+  Turns loading_{"a signal handler looked at a version while the program was loading its list of files"};
   bool loaded_ = false;
   std::optional<Files> files_;
 };

@@ -34,5 +34,15 @@ TEST(Crew, ThrowsWhatAnotherThreadThrew) {
   EXPECT_THROW(crew.for_each(2, work), std::range_error);
 }
 
+TEST(Crew, BeginsNoItemAfterAFailure) {
+  std::atomic<unsigned> begun = 0;
+  const auto work = [&](std::size_t, unsigned) {
+    ++begun;
+    throw std::range_error("a timeout");
+  };
+  EXPECT_THROW(Crew(4).for_each(100, work), std::range_error);
+  EXPECT_LE(begun, 4U);
+}
+
 }  // namespace
 }  // namespace cairn
