@@ -142,7 +142,8 @@ S3Settings resolve_settings(const ArchiveConfig& config, const Environment& envi
       config.url.starts_with(scheme) ? without_final_slashes(config.url.substr(scheme.size())) : "";
   const std::string bucket = path.substr(0, path.find('/'));
   if (!is_plain_path(path) || !made_of(bucket, fmt::format("{}._ABCDEFGHIJKLMNOPQRSTUVWXYZ", host_letters))) {
-    fail(Errc::invalid, "an S3 archive must look like s3://BUCKET/PREFIX, not \"{}\"", config.url);
+    // It is not quoted, as other tools take a secret key there.
+    fail(Errc::invalid, "an S3 archive's url must look like s3://BUCKET/PREFIX, with no key in it");
   }
 
   Sources sources(config, environment);

@@ -18,7 +18,13 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const std::shared_ptr<sigset_t> restore(
       &before, [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); });
-  return std::jthread(std::move(work));
+  try {
+    return std::jthread(std::move(work));
+  } catch (const std::system_error& error) {
+    fail(Errc::io,
+         "cannot start a thread: {}; check the limits on threads (ulimit -u) and address space (ulimit -v)",
+         error.what());
+  }
 }
 
 bool sleep_for(Millis time, const std::stop_token& stop) {
@@ -35,10 +41,14 @@ void check_stop(const std::stop_token& stop) {
 void Pool::run(std::function<void()> job, Owner owner) {
   const std::lock_guard lock(mutex_);
   if (stopped_) return;
-  jobs_.push(owner, std::move(job));
-  if (jobs_.size() > idle_ && threads_.size() < most_) {
-    threads_.push_back(start_thread([this](const std::stop_token&) { work(); }));
+  if (jobs_.size() >= idle_ && threads_.size() < most_) {
+    try {
+      threads_.push_back(start_thread([this](const std::stop_token&) { work(); }));
+    } catch (const Error&) {
+      if (threads_.empty()) throw;
+    }
   }
+  jobs_.push(owner, std::move(job));
   wake_.notify_one();
 }
 

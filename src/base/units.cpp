@@ -92,9 +92,9 @@ std::uint64_t parse_size(std::string_view text) {
 }
 
 std::uint64_t parse_rate(std::string_view text) {
-  // Case is ignored, but a capital before a small b is deliberate.
-  const std::size_t prefix = text.find_last_of("KMGTP");
-  if (prefix != text.npos && (text.substr(prefix + 1) == "b/s" || text.substr(prefix + 1) == "ib/s")) {
+  std::string_view unit = text.substr(0, text.find('/'));
+  unit = unit.substr(0, unit.find_last_not_of(" \t") + 1);
+  if (unit.ends_with('b')) {
     fail(Errc::invalid, "'{}' reads as bits; rates are in bytes, such as 100MB/s", text);
   }
   return parse_bytes(text, "/s", "a rate in bytes a second, such as 100MB/s or 1GiB/s");

@@ -1,6 +1,5 @@
 #include "cli/json.hpp"
 
-#include <boost/algorithm/hex.hpp>
 #include <cairn/array.hpp>
 
 #include "cli/output.hpp"
@@ -19,12 +18,10 @@ void JsonArray::add(const Json& element) {
 void JsonArray::finish() const { write_out(empty_ ? "[]\n" : "\n]\n"); }
 
 Json json_of(const BlockInfo& block) {
-  Json json = {{"key", block.key},
-               {"size", block.size},
-               {"type", name_of(block.layout.type)},
-               {"shape", block.layout.shape}};
-  if (!is_utf8(block.key)) json["key_hex"] = boost::algorithm::hex_lower(block.key);
-  return json;
+  return {{"key", block.key},
+          {"size", block.size},
+          {"type", name_of(block.layout.type)},
+          {"shape", block.layout.shape}};
 }
 
 }  // namespace cairn::cli

@@ -24,7 +24,6 @@ class JsonArray {
   bool empty_ = true;
 };
 
-/// A key that is not UTF-8 is also given exactly, as `key_hex`.
 Json json_of(const BlockInfo& block);
 
 }  // namespace cairn::cli

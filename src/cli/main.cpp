@@ -137,7 +137,7 @@ int main(int argc, char** argv) {
   prepare_process();
   try {
     parse_and_run(argc, argv);
-    flush_out();
+    finish_out();
     return 0;
   } catch (...) {
     const cairn::Status failure = cairn::current_failure();

@@ -31,6 +31,12 @@ void flush_out() {
   if (std::fflush(stdout) != 0) fail_to_write();
 }
 
+void finish_out() {
+  flush_out();
+  // NFS reports a failed write at each close. The stream itself stays open for exit handlers.
+  if (const int copy = dup(STDOUT_FILENO); copy >= 0 && close(copy) != 0) fail_to_write();
+}
+
 void tell(std::string_view message) {
   const char* clear_progress = isatty(STDERR_FILENO) != 0 ? "\r\x1b[K" : "";
   std::fputs(fmt::format("{}cairn: {}\n", clear_progress, printable_lines(message)).c_str(), stderr);

@@ -14,6 +14,8 @@ namespace cairn::cli {
 /// process quietly by SIGPIPE, as other filters do.
 void write_out(std::string_view bytes);
 void flush_out();
+/// Flushes, and also hears of the failures that a file system reports only when a file is closed.
+void finish_out();
 
 template <class... Args>
 void print_line(fmt::format_string<Args...> format, Args&&... args) {

@@ -1,6 +1,5 @@
 #include "cli/region_text.hpp"
 
-#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
@@ -98,7 +97,6 @@ Json json_of(const ArrayInfo& array) {
                {"type", name_of(array.type)},
                {"order", array.order == Order::c ? "c" : "fortran"}};
   json.update(json_of(array.bounds));
-  if (!is_utf8(array.name)) json["array_hex"] = boost::algorithm::hex_lower(array.name);
   return json;
 }
 

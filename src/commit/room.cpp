@@ -92,8 +92,11 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
   if (std::ranges::any_of(line, will_commit)) return std::nullopt;
   for (auto last = line.rbegin(); last + 1 != line.rend(); ++last) {
     if ((*last)->ranks.room() == 0) continue;
+    // The victim's user may have no right to know of other runs.
+    const Record& first = line.front()->record;
     return {{(*last)->record.txn,
-             fmt::format("the buffer is full, and {} needs the room first", name_of(line.front()->record))}};
+             fmt::format("the buffer is full, and {} needs the room first",
+                         first.run == (*last)->record.run ? name_of(first) : "a version of another run")}};
   }
   return std::nullopt;
 }

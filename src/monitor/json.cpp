@@ -2,6 +2,10 @@
 
 #include <fmt/chrono.h>
 
+#include <boost/algorithm/hex.hpp>
+
+#include "base/text.hpp"
+
 namespace cairn::monitor {
 namespace {
 
@@ -97,9 +101,24 @@ Json array_of(const std::vector<T>& values) {
   return array;
 }
 
+void add_exact_bytes(Json& value) {
+  if (!value.is_structured()) return;
+  Json exact = Json::object();
+  for (const auto& [name, member] : value.items()) {
+    const auto* text = member.get_ptr<const std::string*>();
+    if (value.is_object() && text != nullptr && !is_utf8(*text) && !value.contains(name + "_hex"))
+      exact[name + "_hex"] = boost::algorithm::hex_lower(*text);
+    add_exact_bytes(member);
+  }
+  if (!exact.empty()) value.update(exact);
+}
+
 }  // namespace
 
-std::string dump(const Json& value) { return value.dump(-1, ' ', true, Json::error_handler_t::replace); }
+std::string dump(Json value) {
+  add_exact_bytes(value);
+  return value.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
 
 std::string format_time(Millis time) {
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time / 1s), (time % 1s).count());

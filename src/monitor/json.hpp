@@ -11,8 +11,9 @@ namespace cairn::monitor {
 
 using Json = nlohmann::ordered_json;
 
-/// One line of ASCII, valid whatever bytes users' text holds: those that are not UTF-8 become U+FFFD.
-std::string dump(const Json& value);
+/// One line of ASCII, valid whatever bytes users' text holds: those that are not UTF-8 become U+FFFD, and
+/// an object's member NAME that has some gets a sibling NAME_hex with its exact bytes.
+std::string dump(Json value);
 /// "2027-01-05T02:30:07.250Z", from the time since 1970.
 std::string format_time(Millis time);
 

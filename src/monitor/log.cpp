@@ -1,8 +1,11 @@
 #include "monitor/log.hpp"
 
 #include <fmt/chrono.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "monitor/queued_output.hpp"
 
 namespace cairn::monitor {
 namespace {
@@ -31,10 +34,30 @@ class JsonFormatter final : public spdlog::formatter {
   NodeId node_;
 };
 
+class QueuedSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  ~QueuedSink() override { output_->flush(); }
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t lines;
+    if (dropped_ > 0) {
+      const std::string note = fmt::format("{} lines were dropped, as the log was not being read", dropped_);
+      formatter_->format({"", spdlog::level::warn, note}, lines);
+    }
+    formatter_->format(message, lines);
+    dropped_ = output_->add({lines.data(), lines.size()}) ? 0 : dropped_ + 1;
+  }
+  void flush_() override { output_->flush(); }
+
+  const std::shared_ptr<QueuedOutput> output_ = QueuedOutput::start(STDOUT_FILENO);
+  std::uint64_t dropped_ = 0;
+};
+
 }  // namespace
 
 void start_log(NodeId node) {
-  const auto sink = std::make_shared<spdlog::sinks::stdout_sink_mt>();
+  const auto sink = std::make_shared<QueuedSink>();
   sink->set_formatter(std::make_unique<JsonFormatter>(node));
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink));
 }

@@ -9,7 +9,8 @@
 
 #include <csignal>
 
-#include "base/result.hpp"
+#include "base/threads.hpp"
+#include "net/name_lookups.hpp"
 
 namespace cairn::net {
 namespace {
@@ -18,29 +19,24 @@ namespace asio = boost::asio;
 
 thread_local const Loop* current_loop = nullptr;
 
-/// Threads started in its scope inherit a mask that leaves signals to the application's own threads.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t blocked;
-    sigfillset(&blocked);
-    // A fault can go only to the thread that caused it; blocking it would just lose the crash report.
-    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
-    pthread_sigmask(SIG_SETMASK, &blocked, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
+/// A fault can go only to the thread that caused it; blocking it would just lose the crash report.
+void unblock_faults() {
+  sigset_t faults;
+  sigemptyset(&faults);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigaddset(&faults, fault);
+  pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
+}
 
 }  // namespace
 
-Loop::Loop(bool backs_off) : context_(std::make_unique<asio::io_context>()), backs_off_(backs_off) {
+Loop::Loop(bool backs_off)
+    : context_(std::make_unique<asio::io_context>()),
+      backs_off_(backs_off),
+      names_(std::make_unique<NameLookups>(*this)) {
   // The first timer makes Asio open its own descriptors, which must not be left until they have run out.
   const asio::steady_timer first(*context_);
-  const SignalsBlocked blocked;
-  thread_ = std::thread([this] {
+  thread_ = start_thread([this](const std::stop_token&) {
+    unblock_faults();
     pthread_setname_np(pthread_self(), "cairn-net");
     current_loop = this;
     const auto busy = asio::make_work_guard(*context_);
@@ -79,6 +75,7 @@ void Loop::request_stop() {
 
 void Loop::join() {
   if (thread_.joinable()) thread_.join();
+  names_.reset();
   context_.reset();
 }
 

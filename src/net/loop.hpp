@@ -17,6 +17,8 @@ class io_context;
 
 namespace cairn::net {
 
+class NameLookups;
+
 /// A connection or a listener. It is used only on its loop's thread.
 class Resident {
  public:
@@ -57,6 +59,7 @@ class Loop {
   // On the loop's thread.
 
   boost::asio::io_context& context() { return *context_; }
+  NameLookups& names() { return *names_; }
   /// Keeps the resident alive until it is released.
   void adopt(std::shared_ptr<Resident> resident);
   void release(Resident& resident);
@@ -77,7 +80,8 @@ class Loop {
   std::unordered_map<Resident*, std::shared_ptr<Resident>> residents_;
   std::vector<std::shared_ptr<Resident>> watched_;
   bool ticking_ = false;
-  std::thread thread_;
+  std::unique_ptr<NameLookups> names_;
+  std::jthread thread_;
 };
 
 /// A network's threads.

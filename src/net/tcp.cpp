@@ -1,5 +1,6 @@
 #include "net/tcp.hpp"
 
+#include "net/name_lookups.hpp"
 #include "net/network.hpp"
 
 #include <netinet/tcp.h>
@@ -181,22 +182,23 @@ class TcpStream final : public Stream {
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   Dialer(asio::io_context& context, Callback<std::unique_ptr<Stream>> done)
-      : resolver_(context), socket_(context), done_(std::move(done)) {}
+      : socket_(context), done_(std::move(done)) {}
 
-  void start(const Address& address) {
+  void start(const Address& address, NameLookups& names) {
     error_code not_numeric;
     const auto numeric = asio::ip::make_address(address.host, not_numeric);
     if (!not_numeric) {
       untried_.emplace_back(numeric, address.port);
       return try_next({});
     }
-    resolver_.async_resolve(
-        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-        [weak = weak_from_this()](error_code error, const tcp::resolver::results_type& found) {
+    names.find(
+        address.host, [weak = weak_from_this(), port = address.port](Result<NameLookups::Addresses> found) {
           const auto self = weak.lock();
           if (!self) return;
-          self->untried_.assign(found.begin(), found.end());
-          self->try_next(error);
+          if (!found.ok())
+            return self->done_(failure(Errc::unavailable, "cannot connect: {}", found.failure().message));
+          for (const auto& one : found.value()) self->untried_.emplace_back(one, port);
+          self->try_next({});
         });
   }
 
@@ -218,7 +220,6 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     socket_.async_connect(endpoint, tried);
   }
 
-  tcp::resolver resolver_;
   tcp::socket socket_;
   std::vector<tcp::endpoint> untried_;
   Callback<std::unique_ptr<Stream>> done_;
@@ -276,19 +277,16 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
 };
 
 tcp::endpoint resolve_now(const Address& address) {
-  asio::io_context context;
-  error_code error;
-  const auto found = tcp::resolver(context).resolve(address.host, std::to_string(address.port),
-                                                    tcp::resolver::numeric_service, error);
-  if (error) fail(Errc::io, "cannot listen on {}: {}", to_string(address), error.message());
-  return *found.begin();
+  auto found = attempt([&] { return look_up(address.host); });
+  if (!found.ok()) fail(Errc::io, "cannot listen on {}: {}", to_string(address), found.failure().message);
+  return {found.value().front(), address.port};
 }
 
 }  // namespace
 
 std::shared_ptr<void> dial(Loop& loop, const Address& address, Callback<std::unique_ptr<Stream>> done) {
   auto dialer = std::make_shared<Dialer>(loop.context(), std::move(done));
-  dialer->start(address);
+  dialer->start(address, loop.names());
   return dialer;
 }
 

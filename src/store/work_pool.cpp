@@ -15,7 +15,11 @@ void WorkPool::enqueue(Priority priority, std::function<void()> job) {
   const std::lock_guard lock(mutex_);
   require(!finishing_, "no job is posted to a finished pool");
   jobs_.line(priority).push_back(std::move(job));
-  if (threads_.size() < std::min(++unfinished_, most_threads_)) threads_.emplace_back([this] { work(); });
+  try {
+    if (threads_.size() < std::min(++unfinished_, most_threads_)) threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error&) {
+    if (threads_.empty()) throw;  // Otherwise the threads that there are do the job.
+  }
 }
 
 void WorkPool::finish() {

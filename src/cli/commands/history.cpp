@@ -11,6 +11,7 @@ namespace {
 Json value_of(const Sample& sample) {
   if (!sample.covered) return nullptr;
   const std::string text = format_value(sample.type, sample.bytes);
+  if (text == "-0") return -0.0;  // It would be parsed as an integer.
   return std::isfinite(sample.value) ? Json::parse(text) : Json(text);
 }
 

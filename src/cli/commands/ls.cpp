@@ -11,7 +11,12 @@ namespace {
 void list_runs(const Arguments& arguments) {
   const Store store = connect(arguments);
   const std::vector<std::string> runs = with_progress("listing runs", [&] { return store.runs(); });
-  if (arguments.has("--json")) return print_json(runs);
+  if (arguments.has("--json")) {
+    // Only an object can carry the exact bytes of a name that is not UTF-8.
+    Json names = Json::array();
+    for (const std::string& run : runs) names.push_back(is_utf8(run) ? Json(run) : Json{{"run", run}});
+    return print_json(names);
+  }
   for (const std::string& run : runs) print_line("{}", printable(run));
 }
 

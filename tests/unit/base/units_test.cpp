@@ -34,7 +34,8 @@ TEST(Units, Rates) {
   EXPECT_EQ(parse_rate("100MB/s"), 100'000'000U);
   EXPECT_EQ(parse_rate("1 GiB/s"), GiB);
   EXPECT_EQ(parse_rate("5000"), 5000U);
-  for (const char* text : {"/s", "10MB/h", "10Gbit/s", "10Mbps", "10Gb/s", "10Gib/s", "800Kb/s", "1 Tb/s"}) {
+  for (const char* text : {"/s", "10MB/h", "10Gbit/s", "10Mbps", "10Gb/s", "10Gib/s", "800Kb/s", "1 Tb/s",
+                           "10gb/s", "1Gb", "8b /s"}) {
     EXPECT_THROW(parse_rate(text), Invalid) << text;
   }
 }

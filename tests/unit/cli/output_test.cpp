@@ -22,7 +22,7 @@ TEST(Output, AdviceCanBePastedIntoAShell) {
 }
 
 TEST(Output, AKeyThatIsNotTextIsAlsoGivenExactly) {
-  EXPECT_FALSE(json_of(BlockInfo{.key = "é"}).contains("key_hex"));
+  EXPECT_FALSE(Json::parse(monitor::dump(json_of(BlockInfo{.key = "é"}))).contains("key_hex"));
   testing::internal::CaptureStdout();
   print_json(json_of(BlockInfo{.key = "a\xff", .size = UINT64_MAX}));
   const Json printed = Json::parse(testing::internal::GetCapturedStdout());
