@@ -3,7 +3,6 @@
 import signal
 import sys
 import threading
-from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +19,10 @@ def test_a_handler_that_repeats_the_interrupted_call_is_refused(small_cluster: P
     with cairn.connect(small_cluster / "client.toml", timeout=None) as store:
         run = store.run(f"handler-{call}")
         version = save(run, key=b"bytes")
-        work: Callable[[], object] = run.begin_next if call == "begin_next" else lambda: list(version.keys())
+
+        def work() -> object:
+            return run.begin_next() if call == "begin_next" else list(version.keys())
+
         before = signal.signal(signal.SIGALRM, lambda *_: work())
         try:
             with paused(small_cluster, "node-*.pid"), pytest.raises(cairn.Invalid, match="signal handler"):
