@@ -58,6 +58,7 @@ class AddressBook {
 
   explicit AddressBook(Membership configured);
 
+  const Membership& configured() const { return configured_; }
   std::shared_ptr<const Membership> read() const;
   /// Throws Unavailable for a number that it does not know.
   NodeRecord at(NodeId node) const;

@@ -45,7 +45,9 @@ void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
 std::shared_ptr<net::Channel> Catalog::channel(const Request& request) {
   const std::lock_guard lock(channels_mutex_);
   auto& channel = channels_[{request.to, is_bulk(request.body)}];
-  if (!channel) channel = network_.connect(book_.at(request.to).address);
+  if (!channel)
+    channel =
+        network_.connect(book_.at(request.to).address, {.wanted = name_in(book_.configured(), request.to)});
   return channel;
 }
 

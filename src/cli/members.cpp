@@ -25,7 +25,13 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
   if (replaces >= config.nodes.size())
     fail(Errc::not_found, "there is no node {} in {}", *replaces, arguments.config_file());
   const NodeId model = replaces.value_or(active_nodes(membership_of(config.nodes)).back());
-  const NodeConfig& like = config.nodes[model];
+  NodeConfig like = config.nodes[model];
+  // Paths that are relative stay so, and move with the file.
+  const ConfigTable written = ConfigTable::load(arguments.config_file()).tables("node").at(model);
+  like.folder = written.text("folder");
+  like.disks.clear();
+  if (written.has("disks"))
+    written.each_text("disks", [&](const std::string& disk) { like.disks.emplace_back(disk); });
   const NodeId number = config.nodes.size();
   NodeConfig node{parse_address(*arguments.text("ADDRESS"), like.address.port),
                   renumbered(like.folder, model, number),

@@ -1,6 +1,7 @@
 #include "client/links.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/units.hpp"
 
@@ -10,13 +11,64 @@ Links::Links(net::Network& network, const std::vector<Address>& nodes)
     : network_(network), book_(membership_of(nodes)) {}
 
 std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
+  if (lane == Lane::single) return connect(node, {});
   const std::lock_guard lock(mutex_);
   auto& link = channels_[{node, lane}];
   if (link) return link;
-  const net::ChannelHooks hooks{.on_broken = [this, node](const Status&) { suspect(node); }};
+  const net::ChannelHooks hooks =
+      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); }});
   link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
                                  : network_.connect(address(node), hooks);
   return link;
+}
+
+std::shared_ptr<net::Channel> Links::connect(NodeId node, net::ChannelHooks hooks) {
+  return network_.connect(address(node), hooks_for(node, std::move(hooks)));
+}
+
+net::ChannelHooks Links::hooks_for(NodeId node, net::ChannelHooks hooks) {
+  hooks.wanted = name_in(book_.configured(), node);
+  hooks.heeds_refusal = std::bind_front(&Links::heeds_refusal, this, node);
+  hooks.on_connected = [this, node, then = std::move(hooks.on_connected)] {
+    {
+      const std::lock_guard lock(mutex_);
+      handshakes_[node] = {};
+    }
+    if (then) then();
+  };
+  hooks.on_broken = [this, node, then = std::move(hooks.on_broken)](const Status& why) {
+    {
+      const std::lock_guard lock(mutex_);
+      // A refusal that was not heeded comes here too, as Unavailable.
+      if (Status& last = handshakes_[node]; last.message != why.message) last = why;
+    }
+    if (then) then(why);
+  };
+  return hooks;
+}
+
+bool Links::heeds_refusal(NodeId node, const Status& why) {
+  std::vector<NodeId> untried = present_nodes(*book_.read());
+  {
+    const std::lock_guard lock(mutex_);
+    handshakes_[node] = why;
+    if (std::ranges::any_of(std::views::values(handshakes_), &Status::ok)) return false;
+    std::erase_if(untried, [this](NodeId other) { return handshakes_.contains(other); });
+  }
+  for (const NodeId other : untried) channel(other, Lane::small)->open();
+  return !refusal().ok();
+}
+
+Status Links::refusal() const {
+  const std::vector<NodeId> nodes = present_nodes(*book_.read());
+  const std::lock_guard lock(mutex_);
+  std::vector<const Status*> refusals;
+  for (const NodeId node : nodes) {
+    const auto last = handshakes_.find(node);
+    if (last == handshakes_.end() || last->second.ok()) return {};
+    if (last->second.code == Errc::refused) refusals.push_back(&last->second);
+  }
+  return 2 * refusals.size() > nodes.size() ? *refusals.front() : Status{};
 }
 
 std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
@@ -45,6 +97,10 @@ void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::u
     if (pending.expired()) return;
     if (link->silence() < silence) return watch(node, link, ticket, pending, silence);
     suspect(node);
+    {
+      const std::lock_guard lock(mutex_);
+      handshakes_.try_emplace(node, Status{Errc::unavailable, "it is silent"});
+    }
     link->abandon(ticket, "silent for " + format_duration(silence));
   });
 }

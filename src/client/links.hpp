@@ -12,7 +12,8 @@
 namespace cairn::client {
 
 /// Each has its own connection, so that a small message never waits behind a checkpoint's bytes.
-enum class Lane : std::uint8_t { small, bulk_read, bulk_write };
+/// A call on `single` has one that ends with it.
+enum class Lane : std::uint8_t { small, bulk_read, bulk_write, single };
 
 /// How long a node may give no sign of life before its work goes to another.
 constexpr Millis silence_grace = 500ms;
@@ -35,6 +36,11 @@ class Links {
   /// These throw Unavailable for a node that is not yet known here.
   Address address(NodeId node) const { return book_.at(node).address; }
   std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
+  /// A channel that is the caller's alone.
+  std::shared_ptr<net::Channel> connect(NodeId node, net::ChannelHooks hooks);
+  /// A node that refuses a handshake may be the one with the wrong configuration, or a stranger on its port,
+  /// and counts as down. This is Refused once all have been tried, most have refused, and none has accepted.
+  Status refusal() const;
 
   /// Fails with Unavailable once the node has been silent for `wait.silence`.
   template <class Request>
@@ -110,6 +116,8 @@ class Links {
   NodeId any_node() const;
 
  private:
+  net::ChannelHooks hooks_for(NodeId node, net::ChannelHooks hooks);
+  bool heeds_refusal(NodeId node, const Status& why);
   /// Keeps the turn until the function is called, or for a short while if the other node is slow.
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void poll_inflow();
@@ -125,6 +133,7 @@ class Links {
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
   std::map<NodeId, Instant> suspected_until_;
+  std::map<NodeId, Status> handshakes_;  ///< How the last with each node went.
 };
 
 }  // namespace cairn::client

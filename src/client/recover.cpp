@@ -17,19 +17,30 @@ NodeId first_to_answer(Links& links, Retry& retry) {
   }
 }
 
+void require_disks(Links& links, Retry& retry) {
+  for (;;) {
+    const auto reply =
+        await(links.start(first_to_answer(links, retry), Lane::small, RequireDisks{}, {20s, 2s}));
+    if (reply.ok()) return;
+    retry.again(reply.failure());
+  }
+}
+
 }  // namespace
 
-RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped) {
+RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped,
+                      bool disks_gone) {
   session.require_cluster("recovering");
   Links& links = session.links;
   Retry retry(patience);
+  if (!disks_gone) require_disks(links, retry);
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;
     const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped};
     // A try ends with its connection, so each has its own.
-    Links own(session.network, {links.address(first_to_answer(links, retry))});
-    auto reply = await(own.start(0, Lane::small, request, {Millis::max(), 2s}));
+    auto reply =
+        await(links.start(first_to_answer(links, retry), Lane::single, request, {Millis::max(), 2s}));
     if (reply.code() == Errc::aborted)
       fail(Errc::unavailable, "the recovery has not finished, and it is safe to run it again: {}",
            first.message);

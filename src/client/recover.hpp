@@ -9,7 +9,15 @@
 
 namespace cairn::client {
 
-/// `stopped` are silent nodes that the administrator knows not to be running.
-RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped = {});
+/// Fails with Refused if any node that answers misses a disk.
+struct RequireDisks {
+  static constexpr std::uint16_t type = 50;
+  using Reply = Done;
+};
+
+/// `stopped` are silent nodes that the administrator knows not to be running. `disks_gone` says that the
+/// disks which nodes miss will not return.
+RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped = {},
+                      bool disks_gone = false);
 
 }  // namespace cairn::client

@@ -61,7 +61,9 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
   bool any_in_touch = false;
   bool full_strength = true;
   std::vector<std::string> notices;
-  for (auto& reply : links.ask_all(protocol::GetStatus{}, {2s, 1s})) {
+  auto replies = links.ask_all(protocol::GetStatus{}, {2s, 1s});
+  if (const Status refusal = links.refusal(); !refusal.ok()) raise(refusal);
+  for (auto& reply : replies) {
     const NodeId number = next++;
     if (reply.code() == Errc::refused) raise(reply.failure());
     if (reply.code() == Errc::not_found) continue;

@@ -104,6 +104,8 @@ class ClientConnection final : public Connection {
     });
   }
 
+  std::optional<NodeName> wanted() const override { return link_->hooks.wanted; }
+
   void on_trusted(const Caller&) override {
     if (link_->hooks.on_connected && !link_->dropped) link_->hooks.on_connected();
   }
@@ -167,9 +169,12 @@ class ClientConnection final : public Connection {
     link_->current.reset();
     // Whatever else went wrong belongs to the connection, and says nothing about any one call.
     const bool refused = why.code == Errc::refused && !trusted();
-    const Status status = link_->problem(refused ? Errc::refused : Errc::unavailable, why.message);
+    Status status = link_->problem(refused ? Errc::refused : Errc::unavailable, why.message);
+    const bool heard = !link_->dropped && !loop()->stopping();
+    if (refused && link_->hooks.heeds_refusal && !(heard && link_->hooks.heeds_refusal(status)))
+      status.code = Errc::unavailable;
     while (!calls_.empty()) answer(calls_.begin()->first, status);
-    if (link_->hooks.on_broken && !link_->dropped && !loop()->stopping()) link_->hooks.on_broken(status);
+    if (link_->hooks.on_broken && heard) link_->hooks.on_broken(status);
   }
 
   void on_closed() override { dialing_.reset(); }

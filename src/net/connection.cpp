@@ -46,7 +46,8 @@ void Connection::attach(std::unique_ptr<Stream> stream, TlsContext serving) {
 }
 
 void Connection::start_handshake(const TlsContext& tls) {
-  handshake_ = std::make_unique<Handshake>(role_, *identity_, tls ? Binding{} : Binding::to(ends(), role_));
+  handshake_ = std::make_unique<Handshake>(role_, *identity_, tls ? Binding{} : Binding::to(ends(), role_),
+                                           protocol_version, wanted());
   if (tls) stream_ = encrypt(std::move(stream_), *loop_, tls, role_, *identity_);
 }
 

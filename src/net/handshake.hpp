@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/node_name.hpp"
 #include "net/identity.hpp"
 #include "net/stream.hpp"
 
@@ -28,7 +29,8 @@ struct Binding {
 /// Who is at the other end.
 struct Caller {
   CredentialId credential{};
-  std::uint64_t process = 0;  ///< The same on all connections of one process.
+  std::uint64_t process = 0;       ///< The same on all connections of one process.
+  std::optional<NodeName> wanted;  ///< Whom it means to reach.
 };
 
 /// One end of a handshake: heads in, heads out, no I/O. The client proves first, so a stranger gets
@@ -36,7 +38,8 @@ struct Caller {
 class Handshake {
  public:
   /// The identity must outlive it.
-  Handshake(Role role, const Identity& own, Binding binding, std::uint32_t version = protocol_version);
+  Handshake(Role role, const Identity& own, Binding binding, std::uint32_t version = protocol_version,
+            const std::optional<NodeName>& wanted = {});
 
   /// The client sends this first. The server's is the answer that receive gives to it.
   const std::string& hello() const { return hello_; }

@@ -13,6 +13,7 @@
 #include "base/config.hpp"
 #include "base/credential.hpp"
 #include "base/fair_queue.hpp"
+#include "base/node_name.hpp"
 #include "base/result.hpp"
 #include "base/tls.hpp"
 #include "net/window.hpp"
@@ -74,6 +75,8 @@ struct ServerHooks {
   std::function<bool()> short_of_memory;
   /// How many to share among connections. Zero is as many as the process may have.
   std::size_t descriptors = 0;
+  /// A client that wants another node is refused.
+  std::optional<NodeName> name;
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last
@@ -115,6 +118,10 @@ struct ChannelHooks {
   /// For a server that takes the connection's end for this process's death. The channel then never gives up
   /// on a connection that is only slow or silent.
   bool waits_forever = false;
+  /// The node that the server must be.
+  std::optional<NodeName> wanted;
+  /// The server has refused the handshake. If this returns false, that fails the calls as Unavailable.
+  std::function<bool(const Status&)> heeds_refusal;
 };
 
 class Network {

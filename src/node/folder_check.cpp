@@ -82,7 +82,7 @@ void FolderCheck::ask_archive(const std::stop_token& stop) {
       if (owner != LogOwner::other) continue;
       return failure(Errc::refused,
                      "{} belongs to another cluster than the archive {}; correct the archive's url, or if "
-                     "that is right, give the node an empty folder in its place",
+                     "that is right, give the node a new folder in its place",
                      folder.string(), config_.archive.url);
     }
     return std::nullopt;
@@ -111,20 +111,22 @@ bool FolderCheck::archive_confirms(Millis wait, const std::stop_token& stop) {
 bool FolderCheck::await_nodes(const std::stop_token& stop) {
   const std::string problem = fmt::format(
       "node {} waits for the archive or the other nodes to confirm that {} is this cluster's; if it is left "
-      "from another, give the node an empty folder",
+      "from another, give the node a new folder",
       self_, names_.rbegin()->second.string());
   spdlog::warn("{}", problem);
   net::Router router;
   net::serve_now<GetClusterName>(router, [this](GetClusterName) { return own_name(); });
   net::Network network(config_.secret, 1, config_.tls);
-  network.listen(config_.nodes.at(self_).address, {.on_message = [&](const std::shared_ptr<net::Peer>& peer,
-                                                                     net::Incoming in, net::Respond respond) {
-                   if (in.type != GetClusterName::type) fail(Errc::unavailable, "{}", problem);
-                   router.route(peer, std::move(in), std::move(respond));
-                 }});
+  const auto receive = [&](const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
+    if (in.type != GetClusterName::type) fail(Errc::unavailable, "{}", problem);
+    router.route(peer, std::move(in), std::move(respond));
+  };
+  const Membership members = membership_of(config_.nodes);
+  network.listen(config_.nodes.at(self_).address, {.on_message = receive, .name = name_in(members, self_)});
   std::vector<std::shared_ptr<net::Channel>> channels;
-  for (const NodeId node : present_nodes(membership_of(config_.nodes))) {
-    if (node != self_) channels.push_back(network.connect(config_.nodes[node].address));
+  for (const NodeId node : present_nodes(members)) {
+    if (node != self_)
+      channels.push_back(network.connect(members[node].address, {.wanted = name_in(members, node)}));
   }
   for (; !stop.stop_requested(); sleep_for(node_retry, stop)) {
     std::vector<std::future<Result<ClusterName>>> calls;

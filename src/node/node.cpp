@@ -1,18 +1,16 @@
 #include "node/node.hpp"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
-#include "base/file.hpp"
 #include "commit/timing.hpp"
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
 #include "node/archive_check.hpp"
 #include "node/folder_check.hpp"
 #include "node/gate.hpp"
+#include "node/missing_disks.hpp"
 #include "node/network_threads.hpp"
 #include "node/office.hpp"
 #include "node/recovery.hpp"
@@ -27,17 +25,9 @@ namespace {
 
 using namespace protocol;
 
-Descriptor lock_folder(const std::filesystem::path& folder) {
-  create_private_folder(folder);
-  Descriptor lock = open_file(folder / "lock", O_RDWR | O_CREAT);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
-    fail(Errc::refused, "another node is using {}", folder.string());
-  return lock;
-}
-
 class Node {
  public:
-  Node(const ClusterConfig& config, NodeId self) : node_(config, self) {
+  Node(const ClusterConfig& config, NodeId self, OwnDisks& disks) : node_(config, self), disks_(disks) {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
@@ -48,6 +38,7 @@ class Node {
   ~Node() {
     node_.stopping.request_stop();
     site_.reset();
+    missing_disks_.stop();
     server_.stop();
     gate_.stop();
     office_.stop();
@@ -78,7 +69,8 @@ class Node {
                                          .body_budget_bytes = node_.memory.incoming_shards,
                                          .inflow = node_.links().inflow(),
                                          .admit = std::bind_front(&Gate::admit, &gate_),
-                                         .short_of_memory = [this] { return shards_.short_of_memory(); }});
+                                         .short_of_memory = [this] { return shards_.short_of_memory(); },
+                                         .name = name_in(node_.book.configured(), node_.self)});
     catalog_.start();
     relay_.start();
     office_.start();
@@ -86,10 +78,11 @@ class Node {
                        {{"address", to_string(node_.own().address)}, {"page", page_}});
   }
 
-  /// Sees to its own part in changes of the membership until the stop, and then hands over.
+  /// Sees to its own part in changes of the membership until the stop or a disk's return, and then hands
+  /// over.
   void run(const std::stop_token& stop) {
     Instant next_reminder = after(commit::timing::map_reminder);
-    while (sleep_for(100ms, stop)) {
+    while (sleep_for(100ms, stop) && !missing_disks_.returned()) {
       const RelayHost::Contact contact = relay_.contact();
       if (!contact.in_touch) {
         registry_.compare_with(node_.links().any_node());
@@ -166,7 +159,7 @@ class Node {
   }
 
   std::vector<std::string> problems() const {
-    std::vector<std::string> found;
+    std::vector<std::string> found = missing_disks_.problems();
     for (const std::filesystem::path& folder : node_.store.out_of_space())
       found.push_back(fmt::format("is out of space or over its quota in {}", folder.string()));
     if (const std::string refusal = archive_check_.refusal(); !refusal.empty())
@@ -180,6 +173,7 @@ class Node {
   }
 
   Resources node_;
+  OwnDisks& disks_;
   ArchiveCheck archive_check_{*node_.archive};
   net::Router router_;
   net::Network server_{node_.config.secret, network_threads(node_.config, node_.self), node_.config.tls};
@@ -201,6 +195,7 @@ class Node {
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.
   Recoveries recoveries_{node_, own_archive_, catalog_, relay_, router_};
+  MissingDisks missing_disks_{node_, disks_, relay_, router_};
   std::string page_;
   std::optional<monitor::Site> site_;
 };
@@ -208,13 +203,17 @@ class Node {
 }  // namespace
 
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
-  const Descriptor lock = lock_folder(config.nodes.at(self).folder);
-  upgrade::import_old_catalog(config, self);
-  FolderCheck folders(config, self);
-  if (!folders.pass(stop)) return;
-  Node node(config, self);
-  node.start();
-  node.run(stop);
+  while (!stop.stop_requested()) {
+    OwnDisks disks(config, self);
+    disks.check();
+    upgrade::import_old_catalog(config, self);
+    FolderCheck folders(config, self);
+    if (!folders.pass(stop)) return;
+    disks.mark();
+    Node node(config, self, disks);
+    node.start();
+    node.run(stop);
+  }
 }
 
 }  // namespace cairn::node

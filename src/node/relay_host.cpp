@@ -52,7 +52,7 @@ void RelayHost::follow(const protocol::Announce& announce) {
       auto ruling = serial::decode<commit::Ruling>(message.head);
       feed([&] { relay_.receive(std::move(ruling)); });
     };
-    channel_ = node_.session.network.connect(node_.links().address(coordinator_), {hear});
+    channel_ = node_.links().connect(coordinator_, {hear});
   });
 }
 

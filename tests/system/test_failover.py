@@ -143,10 +143,11 @@ def test_a_writer_that_dies_with_its_home_and_the_coordinator_is_known_as_dead(s
         cluster.stop(coordinator)  # It hands the role down.
         cluster.up()
     cluster.wait_healthy()
-    # With wrong addresses for the others, node 0 is the only home that it can find.
+    # With wrong addresses for the others, node 0 is the only home that it can find. A list that had just
+    # that address in common with the cluster's would be another cluster's, so the host has another name.
     config = cluster.dir / "node-0-only.toml"
     wrong = (cluster.dir / "client.toml").read_text().replace('"127.0.0.1:', '"127.0.1.9:')
-    config.write_text(wrong.replace('"127.0.1.9:', '"127.0.0.1:', 1))
+    config.write_text(wrong.replace('"127.0.1.9:', '"localhost:', 1))
     flags = ("--deadline", "40s")
     victim = start_rank(cluster, "r", 1, 1, 3, "--config", config, *flags)
     survivor = start_rank(cluster, "r", 1, 0, 3, *flags)

@@ -20,7 +20,8 @@ void recover(const Arguments& arguments) {
     stopped.insert(*Arguments({{"--stopped", {word}}}).small_number("--stopped"));
   client::Session session(load_client_config(arguments.config_file()), 1);
   const RecoverReport report = with_progress("recovering", [&] {
-    return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped);
+    return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped,
+                           arguments.has("--disks-gone"));
   });
   if (!report.log_gap.empty()) {
     tell(
@@ -54,6 +55,7 @@ Command recover_command() {
           "Accept a loss, and continue from what is left and the archive",
           {{"--yes", "Agree that versions which cannot be read are lost"},
            {"--stopped NODE...", "A silent node that you know to be off, not just cut off"},
+           {"--disks-gone", "The disks that nodes miss are lost, not just unmounted"},
            json_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
           {"cairn recover --yes"},

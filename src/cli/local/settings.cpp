@@ -64,6 +64,28 @@ void refuse_fixed_changes(const Folder& folder, const Settings& settings, const 
   }
 }
 
+// A folder that was put elsewhere counts even if it is empty: its disk may not be mounted.
+bool has_data(const Folder& folder, const ClusterConfig& config) {
+  for (const NodeId node : present_nodes(membership_of(config.nodes))) {
+    const NodeConfig& entry = config.nodes[node];
+    if (!entry.disks.empty() || entry.folder != folder.path() / Folder::node_name(node)) return true;
+  }
+  return folder.holds_node_data();
+}
+
+// Earlier releases wrote the folders of added nodes as absolute paths, which do not move with the cluster.
+void refuse_folders_left_behind(const Folder& folder, const ClusterConfig& config) {
+  for (const NodeId node : present_nodes(membership_of(config.nodes))) {
+    const std::filesystem::path own = folder.path() / Folder::node_name(node);
+    if (exists(config.nodes[node].folder) || !exists(own / "map")) continue;
+    fail(
+        Errc::refused,
+        R"(node {}'s folder {} is missing, and {} has its data; set folder = "{}" in {}, or move that folder)",
+        node, config.nodes[node].folder.string(), own.string(), Folder::node_name(node),
+        folder.cluster_file().string());
+  }
+}
+
 // A cluster that has data changes its nodes later, once it serves, and they keep their size.
 void resize(const Folder& folder, ClusterConfig& config, const Request& request, Ports& ports) {
   const std::vector<NodeId> nodes = present_nodes(membership_of(config.nodes));
@@ -74,7 +96,7 @@ void resize(const Folder& folder, ClusterConfig& config, const Request& request,
   const std::uint64_t each = current_bytes / nodes.size();
   const bool same_size = total_bytes / count == each;
   if (count == nodes.size() && same_size) return;
-  if (folder.holds_node_data()) {
+  if (has_data(folder, config)) {
     if (same_size || !request.capacity_bytes) return;
     fail(Errc::refused,
          "each node of the cluster in {} has {}, which can change only when no node's folder is left; leave "
@@ -141,6 +163,7 @@ void save_settings(const Folder& folder, const Settings& settings) {
 Settings update_settings(const Folder& folder, const Request& request, Ports& ports) {
   Settings settings = load_settings(folder);
   refuse_fixed_changes(folder, settings, request);
+  refuse_folders_left_behind(folder, settings.config);
   resize(folder, settings.config, request, ports);
   if (request.archive_bytes_per_s && request.archive_bytes_per_s != settings.throttle->bytes_per_s) {
     stop({folder.object_service()});

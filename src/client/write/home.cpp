@@ -122,8 +122,7 @@ Home::Contact Home::contact(NodeId node) {
                           .on_broken = [=, this](const Status& why) { broken(number, node, why); },
                           .on_connected = [=, this] { move_to(number); },
                           .waits_forever = true};
-  return {node, number, session_.network.connect(session_.links.address(node), std::move(hooks)),
-          after(lease_)};
+  return {node, number, session_.links.connect(node, std::move(hooks)), after(lease_)};
 }
 
 void Home::send(Party& party) {

@@ -1,0 +1,24 @@
+# Whose folder, disk or port it is
+
+[Folders already named their cluster](wrong-disks.md). They did not name their node, and a port named nothing.
+
+## A port
+
+| Option | Verdict |
+|---|---|
+| An ID from `init` in both files | The client files of 0.3.0 have none. A file that is made from another's copies it along with the secret |
+| The `founding` | A client learns it from whoever answers first, and each recovery changes it |
+| **The list of nodes** | Chosen. Every file has one, numbers and addresses never change, and two clusters cannot both have most of it |
+
+Lists need not be equal, since a client may know hosts by other names. So two lists are one cluster's if most addresses agree, or none.
+What remains: a twin with the same secret passes if the client knows every host by another name, or if it has most of the listed
+hosts under the same numbers. Nothing in an old file could tell those apart. The cost is up to 320 bytes in each hello.
+
+A refusal is turned into "unavailable" in one place, `Links`, so no caller has to know. At the first one it greets all other nodes, so a wrong secret is still reported at once.
+
+## A disk
+
+A bare mount point and a new disk look the same, and a node with a new disk must rebuild itself unasked. So the node starts, and the one step that
+cannot be undone, `recover`, is refused. The folder remembers its disks by a random ID, so that paths may change. If the `folder` itself is not mounted, nothing is left to remember.
+
+A node cannot load a disk while it runs, so it starts again within its process when a missing one appears.

@@ -1,0 +1,146 @@
+#include "node/own_disks.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <ranges>
+
+#include "base/node_name.hpp"
+#include "node/registry.hpp"
+#include "node/sealed.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view numbering =
+    "A node's number is the position of its entry in cluster.toml, so put the entries back in their order, "
+    "with those of dead and retired nodes";
+
+fs::path mark_file(const fs::path& folder) { return folder / "node-name"; }
+
+Descriptor lock_folder(const fs::path& folder) {
+  create_private_folder(folder);
+  Descriptor lock = open_file(folder / "lock", O_RDWR | O_CREAT);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) fail(Errc::refused, "another node is using {}", folder.string());
+  fail_errno("cannot lock " + folder.string());
+}
+
+bool same_folder(const fs::path& one, const fs::path& other) {
+  std::error_code unknown;
+  return equivalent(one, other, unknown);
+}
+
+}  // namespace
+
+OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), self_(self) {
+  const NodeConfig& own = config.nodes.at(self);
+  folder_ = {own.folder, lock_folder(own.folder), read_mark(own.folder)};
+  for (const fs::path& disk : own.disks) {
+    const auto is_it = [&](const Place& place) { return same_folder(place.path, disk); };
+    if (is_it(folder_) || std::ranges::any_of(disks_, is_it)) continue;
+    // Any other failure is the disk's, which the store reports.
+    auto lock = attempt([&] { return lock_folder(disk); });
+    if (lock.code() == Errc::refused) raise(lock.failure());
+    if (lock.ok()) disks_.push_back({disk, std::move(lock.value()), read_mark(disk)});
+  }
+}
+
+std::optional<OwnDisks::Mark> OwnDisks::read_mark(const fs::path& folder) {
+  const auto read = [&] { return exists(mark_file(folder)) ? read_sealed<Mark>(mark_file(folder)) : Mark{}; };
+  auto mark = attempt(read);
+  if (!mark.ok()) mark = attempt(read);
+  if (mark.code() == Errc::refused) raise(mark.failure());
+  if (mark.code() == Errc::corrupt) return Mark{};
+  return mark.ok() ? std::optional(mark.value()) : std::nullopt;
+}
+
+void OwnDisks::check() const {
+  const auto check_number = [this](const Place& place) {
+    if (!place.mark || place.mark->id == 0 || place.mark->node == self_) return;
+    fail(
+        Errc::refused,
+        "{0} belongs to node {1}, and this is node {2}. {3}. If they are in order, mount node {2}'s own disk "
+        "there, or give it a new folder",
+        place.path.string(), place.mark->node, self_, numbering);
+  };
+  check_number(folder_);
+  for (const Place& disk : disks_) {
+    check_number(disk);
+    // A copy of a cluster's archive has its name, so this alone tells a trial on the same hosts from it.
+    if (!disk.mark || disk.mark->id == 0 || !folder_.mark || folder_.mark->disks.contains(disk.mark->id))
+      continue;
+    if (const auto other = read_mark(disk.mark->folder); other && other->disks.contains(disk.mark->id)) {
+      fail(
+          Errc::refused,
+          "{} belongs to the node whose folder is {}; give this node that folder if it is the same node, and "
+          "otherwise a disk's folder of its own",
+          disk.path.string(), disk.mark->folder);
+    }
+  }
+
+  // This also covers the folders of earlier releases, which have no mark.
+  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file(folder_.path)); });
+  if (!map.ok()) return;
+  if (const auto node = first_misplaced(membership_of(config_.nodes), map.value().members)) {
+    fail(Errc::refused, "the configuration has {} as node {}, but {} knows it by another number. {}",
+         to_string(config_.nodes[*node].address), *node, folder_.path.string(), numbering);
+  }
+}
+
+void OwnDisks::write_mark(Place& place, const Mark& mark) {
+  if (place.mark == mark) return;
+  const auto written = attempt([&] { write_file_durably(mark_file(place.path), seal(mark)); });
+  if (written.ok()) {
+    place.mark = mark;
+  } else {
+    spdlog::warn("a folder cannot be given the node's name: {}", written.failure().message);
+  }
+}
+
+void OwnDisks::mark() {
+  for (Place& disk : disks_) {
+    if (!disk.mark) continue;
+    write_mark(disk, {self_, disk.mark->id == 0 ? random_u64() | 1 : disk.mark->id, folder_.path});
+    if (disk.mark->id != 0) found_[disk.mark->id] = disk.path;
+  }
+  if (folder_.mark) missing_ = folder_.mark->disks;
+  std::erase_if(missing_, [this](const auto& disk) { return found_.contains(disk.first); });
+  for (const std::string& path : missing()) spdlog::warn("the disk that was at {} is missing", path);
+  mark_folder();
+}
+
+void OwnDisks::mark_folder() {
+  if (!folder_.mark) return;
+  Paths disks = found_;
+  disks.insert(missing_.begin(), missing_.end());
+  write_mark(folder_,
+             {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path, disks});
+}
+
+std::vector<std::string> OwnDisks::missing() const {
+  const std::lock_guard lock(mutex_);
+  const auto paths = std::views::values(missing_);
+  return {paths.begin(), paths.end()};
+}
+
+bool OwnDisks::missing_has_returned() const {
+  return std::ranges::any_of(config_.nodes[self_].disks, [this](const fs::path& disk) {
+    const auto mark = read_mark(disk);
+    const std::lock_guard lock(mutex_);
+    return mark && missing_.contains(mark->id);
+  });
+}
+
+void OwnDisks::forget_missing() {
+  {
+    const std::lock_guard lock(mutex_);
+    missing_.clear();
+  }
+  mark_folder();
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,66 @@
+// A node's folder and disks are its alone. Each is locked while it runs, and has a mark that says whose it
+// is. The folder's mark also lists the disks, so that a bare mount point is not taken for one that lost its
+// shards.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/config.hpp"
+#include "base/file.hpp"
+#include "base/ids.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads, once it is marked.
+class OwnDisks {
+ public:
+  /// Takes the locks. Throws Refused if another node has one.
+  OwnDisks(const ClusterConfig& config, NodeId self);
+
+  /// Throws Refused if a folder is another node's, or if the configuration numbers the nodes otherwise than
+  /// the node's map does. It changes nothing.
+  void check() const;
+  /// Marks what can be written.
+  void mark();
+
+  /// The last paths of the disks that the node has had, and did not find at its start.
+  std::vector<std::string> missing() const;
+  /// Whether one of those has been mounted since. It reads the disks.
+  bool missing_has_returned() const;
+  /// For when no version depends on them.
+  void forget_missing();
+
+ private:
+  using DiskId = std::uint64_t;
+  using Paths = std::map<DiskId, std::string>;
+
+  /// Stored: see base/serial.hpp before changing it.
+  struct Mark {
+    NodeId node = 0;
+    DiskId id = 0;       ///< Random. 0 is no mark.
+    std::string folder;  ///< The node's, when it last started.
+    Paths disks;         ///< Only in that folder: those that may have its shards.
+
+    bool operator==(const Mark&) const = default;
+  };
+  struct Place {
+    std::filesystem::path path;
+    Descriptor lock;
+    std::optional<Mark> mark;  ///< Empty if it cannot be read.
+  };
+
+  static std::optional<Mark> read_mark(const std::filesystem::path& folder);
+  static void write_mark(Place& place, const Mark& mark);
+  void mark_folder();
+
+  const ClusterConfig& config_;
+  const NodeId self_;
+  Place folder_;
+  std::vector<Place> disks_;  ///< Those that could be locked, but for the folder.
+  Paths found_;
+  mutable std::mutex mutex_;
+  Paths missing_;
+};
+
+}  // namespace cairn::node
