@@ -4,6 +4,24 @@
 #define CAIRN_TYPED_H
 
 // clang-format off
+// Elsewhere, __float128 is absent or is long double.
+#ifdef __x86_64__
+#define CAIRN_QUAD(EACH) EACH(__float128, CAIRN_OTHER)
+#else
+#define CAIRN_QUAD(EACH)
+#endif
+#ifdef __FLT16_MAX__
+#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_OTHER)
+#else
+#define CAIRN_HALF(EACH)
+#endif
+// In gcc's C, these are types of their own.
+#if defined __FLT32X_MAX__ && !defined __cplusplus
+#define CAIRN_SIZED(EACH) \
+  EACH(_Float32, CAIRN_F32) EACH(_Float64, CAIRN_F64) EACH(_Float32x, CAIRN_F64) EACH(_Float64x, CAIRN_OTHER)
+#else
+#define CAIRN_SIZED(EACH)
+#endif
 #define CAIRN_NUMBERS(EACH)                                                              \
   EACH(short, CAIRN_I16) EACH(unsigned short, CAIRN_U16)                                 \
   EACH(int, CAIRN_I32) EACH(unsigned, CAIRN_U32)                                         \
@@ -12,7 +30,8 @@
   EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_F32)                                 \
   EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_F64)                               \
   EACH(long double, CAIRN_OTHER) EACH(long double _Complex, CAIRN_OTHER)                 \
-  EACH(__int128_t, CAIRN_OTHER) EACH(__uint128_t, CAIRN_OTHER)
+  EACH(__int128_t, CAIRN_OTHER) EACH(__uint128_t, CAIRN_OTHER)                           \
+  CAIRN_QUAD(EACH) CAIRN_HALF(EACH) CAIRN_SIZED(EACH)
 // clang-format on
 
 /// CAIRN_TYPE_OF(pointer) is the cairn_type of the numbers there, also in an array of up to 8 dimensions. It

@@ -11,7 +11,9 @@ namespace cairn::client {
 namespace {
 
 bool agrees(const Sign& other, const Sign& inner) {
-  return other.rank == inner.rank && (!other.ranks || other.ranks == inner.ranks);
+  // Neither sets a rank with no count, so such a sign is of a launcher that may have started more processes.
+  const bool own_world = inner.ranks == 1U && (inner.level == Level::script || inner.level == Level::workers);
+  return other.rank == inner.rank && (other.ranks ? other.ranks == inner.ranks : !own_world);
 }
 
 /// Whether `outer` started the launcher of `inner`, which then has all the processes of both.
@@ -46,9 +48,11 @@ std::optional<Launch> find_launch(const std::vector<Process>& lineage) {
   const bool launched =
       std::ranges::any_of(signs, [](const Sign& sign) { return sign.level > Level::script; });
   Sign inner = signs.empty() ? Sign{{.rank = 0, .ranks = 1}} : *innermost;
+  // Each task may have started a world of its own, whose numbers equal the tasks' by chance.
+  const bool own_launch = inner.level == Level::workers && lineage.front().has("TORCHELASTIC_RUN_ID");
   for (const Sign& other : signs) {
     if (agrees(other, inner)) {
-      if (inner.job.empty()) inner.job = other.job;
+      if (inner.job.empty() && !own_launch) inner.job = other.job;
       if (!inner.host) inner.host = other.host;
     } else if (!encloses(other, inner)) {
       return disagreement(inner.sign, other.sign);

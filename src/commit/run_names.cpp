@@ -1,17 +1,31 @@
 #include "commit/run_names.hpp"
 
+#include <utf8proc.h>
+
 #include <boost/algorithm/string/erase.hpp>
 
+#include <cstdlib>
+#include <memory>
 #include <ranges>
 
 #include "base/text.hpp"
 #include "commit/ledger.hpp"
 
 namespace cairn::commit {
+namespace {
+
+/// An accent may be typed as part of its letter or after it. Bytes that are not UTF-8 stay as they are.
+std::string with_accents_composed(const std::string& text) {
+  const std::unique_ptr<void, decltype(&std::free)> composed(
+      utf8proc_NFC(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
+  return composed ? static_cast<const char*>(composed.get()) : text;
+}
+
+}  // namespace
 
 std::string folded_name(std::string_view run) {
   std::string visible;
-  for (const char byte : run) {
+  for (const char byte : with_accents_composed(std::string(run))) {
     if (static_cast<unsigned char>(byte) <= ' ' || byte == '\x7f' || byte == '"' || byte == '\'') continue;
     visible += byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
   }

@@ -9,7 +9,9 @@
 
 namespace cairn::store {
 
-constexpr std::uint32_t buffer_format = 1;
+/// Every node has this folder, so its format also keeps out releases that would misread the catalog's
+/// records.
+constexpr std::uint32_t buffer_format = 2;
 
 /// An empty file, whose name carries the folder's format.
 std::string format_marker(std::uint32_t version = buffer_format);

@@ -1,5 +1,7 @@
 """Values that are no arrays come back as they were put, or are refused."""
 
+import json
+import subprocess
 from typing import Any
 
 import numpy as np
@@ -32,3 +34,10 @@ def test_a_conversion_that_changes_a_value_is_refused(run: cairn.Run, values: An
 def test_large_values_that_convert_exactly_are_kept(run: cairn.Run) -> None:
     values = [2 ** 60, 1e300, 0.5, float("inf")]
     assert save(run, key=values).get("key").tolist() == values
+
+
+def test_the_command_keeps_the_sign_of_a_zero_in_json(run: cairn.Run) -> None:
+    with run.begin(1) as tx:
+        tx.put_box("a", (0,), [-0.0])
+    printed = subprocess.check_output(["cairn", "history", run.name, "a", "0", "--json"])
+    assert np.signbit(json.loads(printed)[0]["value"])

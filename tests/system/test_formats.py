@@ -62,6 +62,8 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
     # The archive lacks the unpersisted version, and only the catalog has the aborted one, the rule and the
     # credential.
     stored.up()
+    # Releases up to 0.3.0 refuse a folder with this file. They would count a rule's steps as IDs.
+    assert len(list(stored.dir.glob("node-*/shards/format-2"))) == 4
     assert [(entry["state"], entry["buffered"]) for entry in stored.json("ls", "blocks")] == [
         ("persisted", True), ("aborted", False), ("persisted", False)]
     assert stored.json("retain", "many")["keep_every"] == 50

@@ -28,6 +28,10 @@ int main(int count, char** words) {
     FAILS(cairn_get(version, keys[i], 0, planes, sizeof planes), CAIRN_INVALID, "not 32-bit reals");
     FAILS(cairn_get(version, keys[i], 0, integers, sizeof integers), CAIRN_INVALID, "not 64-bit integers");
     FAILS(cairn_get(version, keys[i], 0, wide, sizeof wide), CAIRN_INVALID, "another type");
+#ifdef __x86_64__
+    __extension__ __float128 quad;
+    FAILS(cairn_get(version, keys[i], 0, &quad, sizeof quad), CAIRN_INVALID, "another type");
+#endif
     cairn_read_request request = {keys[i], 0, floats, sizeof floats};
     FAILS(cairn_get_many(version, &request, 1), CAIRN_INVALID, "cairn_get_many_as");
     FAILS(cairn_get_many_as(version, CAIRN_TYPE_OF(floats), &request, 1), CAIRN_INVALID, "not 32-bit reals");

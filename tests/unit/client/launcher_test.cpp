@@ -193,6 +193,17 @@ TEST(Launcher, ASignOfMoreProcessesIsNeverIgnored) {
   EXPECT_EQ(verdict({task(0, 2) + " HOROVOD_RANK=0 HOROVOD_SIZE=4"}), "disputed");
 }
 
+TEST(Launcher, AWorldOfOneDoesNotHideALauncherThatGivesNoCount) {
+  EXPECT_EQ(verdict({"PALS_RANKID=0", "RANK=0 WORLD_SIZE=1"}), "disputed");
+  EXPECT_EQ(verdict({"PALS_RANKID=0", "RANK=0 WORLD_SIZE=1 TORCHELASTIC_RUN_ID=a"}), "disputed");
+}
+
+TEST(Launcher, TorchrunsWorkersDoNotTakeTheTokenOfTheirTask) {
+  const std::string worker = task(1, 2) + " RANK=1 WORLD_SIZE=2";
+  EXPECT_EQ(launched_with(words(worker)).job, "slurm-7.0");
+  EXPECT_EQ(launched_with(words(worker + " TORCHELASTIC_RUN_ID=a")).job, "");
+}
+
 TEST(Launcher, WithoutAncestorsOnlyTheOrdinaryNestingsPass) {
   EXPECT_EQ(verdict({task(1, 2) + " PMI_RANK=3 PMI_SIZE=4"}), "3 of 4");
   EXPECT_EQ(verdict({task(1, 2) + open_mpi(1, 2) + " RANK=3 WORLD_SIZE=4"}), "3 of 4");

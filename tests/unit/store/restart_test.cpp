@@ -118,7 +118,7 @@ TEST_F(Restart, DeletesStagedCopiesAndLeavesStrangersAlone) {
   }
   disk->open("notes.shards", Access::create);
   EXPECT_FALSE(open_store(disk).holds(staged(1, 0)));
-  EXPECT_THAT(disk->list(), ElementsAre("format-1", "notes.shards"));
+  EXPECT_THAT(disk->list(), ElementsAre("format-2", "notes.shards"));
 }
 
 TEST_F(Restart, RefusesANewerFormat) {
