@@ -68,6 +68,8 @@ void Catalog::start() {
 
 void Catalog::tick(Millis elapsed) {
   feed([&] {
+    proposer_.withdraw(
+        withdrawn_ || (Clock::now() < stepped_back_until_ && replica_.times_called() == calls_at_step_back_));
     proposer_.tick(elapsed, book_.read());
     if (proposer_.status().problem.empty()) archive_trouble_.clear();
     const auto question = asking_archive_ ? std::nullopt : proposer_.take_archive_question();
@@ -181,7 +183,14 @@ bool Catalog::hand_over() {
 }
 
 void Catalog::withdraw() {
-  feed([this] { proposer_.withdraw(); });
+  const std::lock_guard lock(mutex_);
+  withdrawn_ = true;
+}
+
+void Catalog::step_back() {
+  const std::lock_guard lock(mutex_);
+  stepped_back_until_ = after(60s);
+  calls_at_step_back_ = replica_.times_called();
 }
 
 Records Catalog::peek(const std::stop_token& stop) {

@@ -34,6 +34,9 @@ class Catalog {
   bool hand_over();
   /// This node will not stand again.
   void withdraw();
+  /// For a node that may be out of the others' reach. It does not stand until one has called it, or for a
+  /// minute.
+  void step_back();
 
   /// The latest records that any node will give, with no promise that they are current or of one moment.
   Records peek(const std::stop_token& stop);
@@ -71,6 +74,9 @@ class Catalog {
   std::condition_variable_any changed_;
   Proposer proposer_;
   Claim claim_;  ///< The last that await_claim returned.
+  bool withdrawn_ = false;
+  Instant stepped_back_until_;
+  std::uint64_t calls_at_step_back_ = 0;
   bool asking_archive_ = false;
   std::string archive_trouble_;
 

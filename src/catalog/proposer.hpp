@@ -52,8 +52,8 @@ class Proposer {
   void resign(std::string why, std::optional<NodeId> successor = {});
   /// Resigns if another member could take over, and says whether it did.
   bool hand_over();
-  /// It will not stand again.
-  void withdraw() { withdrawn_ = true; }
+  /// While this holds, it does not stand.
+  void withdraw(bool withdrawn = true) { withdrawn_ = withdrawn; }
   const std::string& why_resigned() const { return why_resigned_; }
 
   /// One at a time. Once it has asked for promises, this node neither leads nor stands until it ends.

@@ -26,6 +26,7 @@ ReplicaHost::ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Ro
 // A confirmation is on the path of every read, so it skips the thread when that has nothing to do.
 void ReplicaHost::receive(Request request, net::Call<Request> call) {
   if (request.to != self_) return call.reply(failure(Errc::unavailable, "this is node {}", self_));
+  if (request.from != self_) ++times_called_;
   std::unique_lock lock(mutex_);
   if (queued_ == 0 && replica_ && !replica_->needs_disk(request)) {
     Reply reply = replica_->answer(request, now());

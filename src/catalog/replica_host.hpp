@@ -1,6 +1,7 @@
 // Runs a node's replica on its own thread, and begins a new life whenever its store fails.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "base/threads.hpp"
@@ -16,6 +17,8 @@ class ReplicaHost {
 
   /// Why the store cannot be used. Empty if it can.
   std::string trouble() const;
+  /// How many calls other nodes have made.
+  std::uint64_t times_called() const { return times_called_; }
 
  private:
   void receive(Request request, net::Call<Request> call);
@@ -25,6 +28,7 @@ class ReplicaHost {
 
   const NodeId self_;
   const std::filesystem::path folder_;
+  std::atomic<std::uint64_t> times_called_ = 0;
 
   // These belong to the thread while anything is queued, and are otherwise guarded by the mutex.
   std::unique_ptr<Store> store_;

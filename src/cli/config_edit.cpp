@@ -1,5 +1,7 @@
 #include "cli/config_edit.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -13,11 +15,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
+fs::path draft_of(const fs::path& file) { return fs::canonical(file).string() + ".new"; }
+
+/// The file itself cannot carry the lock, as each change replaces it.
+Descriptor lock_edits(const fs::path& file) {
+  Descriptor lock = open_file(fs::canonical(file).string() + ".lock", O_WRONLY | O_CREAT);
+  // One that root has made must open for the file's owner too.
+  struct stat owned{};
+  if (stat(file.c_str(), &owned) != 0 || fchown(lock.get(), owned.st_uid, owned.st_gid) != 0 ||
+      flock(lock.get(), LOCK_EX) != 0)
+    fail_errno("cannot lock " + file.string());
+  return lock;
+}
+
 /// `check` gets a draft beside the file, where relative paths mean the same.
 void rewrite(const fs::path& name, const std::string& text,
              const std::function<void(const fs::path&)>& check) {
   const fs::path file = fs::canonical(name);
-  const fs::path draft = file.string() + ".new";
+  const fs::path draft = draft_of(file);
   write_file_durably(draft, text);
   try {
     struct stat old{};
@@ -49,12 +64,28 @@ void update_client_file(const fs::path& cluster_file, const std::vector<Address>
 }  // namespace
 
 void append_node(const fs::path& cluster_file, const NodeConfig& node, const std::function<void()>& agreed) {
+  const Descriptor lock = lock_edits(cluster_file);
   const std::vector<Address> before = load_client_config(cluster_file).nodes;
   rewrite(cluster_file, read_file(cluster_file) + "\n" + to_toml(node), [&](const fs::path& draft) {
     load_cluster_config(draft);
     agreed();
   });
   update_client_file(cluster_file, before);
+}
+
+bool finish_append(const fs::path& cluster_file, const Membership& members) {
+  const fs::path draft = draft_of(cluster_file);
+  if (!exists(draft)) return false;
+  const Descriptor lock = lock_edits(cluster_file);
+  const std::vector<Address> before = load_client_config(cluster_file).nodes;
+  if (members.size() <= before.size() || !exists(draft)) return false;
+  const std::string text = read_file(draft);
+  if (!text.starts_with(read_file(cluster_file)) ||
+      load_cluster_config(draft).nodes.back().address != members[before.size()].address)
+    return false;
+  rewrite(cluster_file, text, load_cluster_config);
+  update_client_file(cluster_file, before);
+  return true;
 }
 
 std::vector<NodeId> mark_retired(const fs::path& cluster_file, const Membership& members) {
@@ -65,18 +96,24 @@ std::vector<NodeId> mark_retired(const fs::path& cluster_file, const Membership&
   }
   if (due.empty()) return due;
 
+  const Descriptor lock = lock_edits(cluster_file);
   const std::regex heading(R"(\s*\[\[\s*node\s*\]\]\s*(#[^\n]*)?)");
+  const std::regex setting(R"(\s*["']?retired["']?\s*=[^\n]*)");
   std::istringstream lines(read_file(cluster_file));
   std::string text;
   NodeId next = 0;
+  bool marked = false;
   for (std::string line; std::getline(lines, line);) {
-    text += line + "\n";
-    if (std::regex_match(line, heading) && std::ranges::count(due, next++) > 0) text += "retired = true\n";
+    if (!marked || !std::regex_match(line, setting)) text += line + "\n";
+    if (!std::regex_match(line, heading)) continue;
+    marked = std::ranges::count(due, next++) > 0;
+    if (marked) text += "retired = true\n";
   }
-  if (next != config.nodes.size())
+  const std::vector<Address> before = load_client_config(cluster_file).nodes;
+  if (next != before.size())
     fail(Errc::invalid, "add `retired = true` to node {} in {} by hand", due.front(), cluster_file.string());
   rewrite(cluster_file, text, load_cluster_config);
-  update_client_file(cluster_file, config.for_clients().nodes);
+  update_client_file(cluster_file, before);
   return due;
 }
 

@@ -1,5 +1,5 @@
 // Records changes of the membership in cluster.toml, and in the client.toml beside it. Comments, owners and
-// modes stay as they are.
+// modes stay as they are, and commands that change one file take turns.
 #pragma once
 
 #include <functional>
@@ -12,6 +12,9 @@ namespace cairn::cli {
 /// the file as it was.
 void append_node(const std::filesystem::path& cluster_file, const NodeConfig& node,
                  const std::function<void()>& agreed);
+
+/// Completes an append that was interrupted after the cluster had agreed. Returns whether there was one.
+bool finish_append(const std::filesystem::path& cluster_file, const Membership& members);
 
 /// Marks the nodes that have retired. Returns those that were not yet marked.
 std::vector<NodeId> mark_retired(const std::filesystem::path& cluster_file, const Membership& members);

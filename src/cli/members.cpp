@@ -46,6 +46,23 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
   return node;
 }
 
+/// Repeating the command keeps the entry that the file has, so the flags must say what that does.
+void refuse_other_flags(const Arguments& arguments, const NodeConfig& wanted, const NodeConfig& listed) {
+  const auto parents = [](std::vector<fs::path> paths) {
+    for (fs::path& path : paths) path = path.parent_path();
+    return paths;
+  };
+  for (const auto& [flag, same] : {std::pair("--rack", wanted.rack == listed.rack),
+                                   {"--host", wanted.host == listed.host},
+                                   {"--capacity", wanted.capacity_bytes == listed.capacity_bytes},
+                                   {"--folder", wanted.folder.parent_path() == listed.folder.parent_path()},
+                                   {"--disk", parents(wanted.disks) == parents(listed.disks)}}) {
+    if (same || !arguments.has(flag)) continue;
+    fail(Errc::refused, "{} is already in {} with another {}; edit its entry there before the node starts",
+         to_string(listed.address), arguments.config_file(), flag);
+  }
+}
+
 }  // namespace
 
 Members::Members(fs::path file, std::optional<Millis> timeout)
@@ -62,8 +79,11 @@ std::vector<std::string> Members::changes() {
   return session_.ask(query::Health{}, patience_).health.changes;
 }
 
-std::vector<NodeId> Members::catch_up() {
-  return ConfigTable::load(file_).has("node") ? mark_retired(file_, current()) : std::vector<NodeId>();
+bool Members::catch_up() {
+  if (!ConfigTable::load(file_).has("node")) return false;
+  const Membership members = current();
+  const bool appended = finish_append(file_, members);
+  return !mark_retired(file_, members).empty() || appended;
 }
 
 NodeId Members::add(const NodeConfig& node, std::optional<NodeId> replaces) {
@@ -127,7 +147,11 @@ std::vector<Parameter> with_node_parameters(std::vector<Parameter> own) {
 
 NodeId add_described_node(const Arguments& arguments, std::optional<NodeId> replaces) {
   const std::string file = arguments.config_file();
-  const NodeConfig node = described_node(arguments, load_cluster_config(file), replaces);
+  const ClusterConfig config = load_cluster_config(file);
+  const NodeConfig node = described_node(arguments, config, replaces);
+  for (const NodeConfig& listed : config.nodes) {
+    if (listed.address == node.address && !listed.retired) refuse_other_flags(arguments, node, listed);
+  }
   const NodeId number = Members(file, arguments.timeout()).add(node, replaces);
   print_line("Node {} is {}, in the cluster and in {}.", number, to_string(node.address), printable(file));
   print_line("Copy that file to {}, and start the node there: cairn node --config cluster.toml --node {}",

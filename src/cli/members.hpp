@@ -15,8 +15,8 @@ class Members {
   Membership current();
   /// What each retirement or replacement that is under way waits for.
   std::vector<std::string> changes();
-  /// Marks in cluster.toml the nodes that have retired, and returns those that were not yet marked.
-  std::vector<NodeId> catch_up();
+  /// Brings into cluster.toml what has happened to the nodes since. Returns whether there was anything.
+  bool catch_up();
   /// Returns its number. If the file already ends with that address, its table stands.
   NodeId add(const NodeConfig& node, std::optional<NodeId> replaces);
   /// Returns when they have retired, telling meanwhile what that waits for. Throws Unavailable at `deadline`.

@@ -6,6 +6,7 @@ namespace cairn::node {
 namespace {
 
 constexpr Millis tick_period = 20ms;
+constexpr Millis longest_unreached = 4s;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ void TermHost::receive(commit::Batch batch, std::shared_ptr<net::Peer> peer) {
     Link& link = links_[batch.node];
     if (link.mark.boot != batch.mark.boot || link.mark.session <= batch.mark.session)
       link = {peer, batch.mark};
+    link.heard = awake_;
     coordinator_.receive(std::move(batch));
   });
 }
@@ -48,6 +50,15 @@ void TermHost::send(commit::Output output) {
   }
 }
 
+void TermHost::require_reach(catalog::Catalog& catalog) const {
+  const auto recent = [this](Millis heard) { return awake_ - heard < longest_unreached; };
+  const auto heard = [&](const auto& link) { return recent(link.second.heard); };
+  if (recent(0ms) || std::cmp_greater_equal(std::ranges::count_if(links_, heard), catalog::quorum)) return;
+  catalog.step_back();
+  fail(Errc::unavailable, "fewer than {} nodes can reach the coordinator; check its host's firewall",
+       catalog::quorum);
+}
+
 void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
   Pool writer(1);
   Instant ticked = Clock::now();
@@ -61,7 +72,9 @@ void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
     for (const auto& event : events) event();
     if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
       ticked += elapsed;
+      awake_ += std::min(elapsed, 5 * tick_period);
       catalog.require_term();
+      require_reach(catalog);
       coordinator_.pass(elapsed);
     }
     coordinator_.step();

@@ -25,10 +25,13 @@ class TermHost {
   struct Link {
     std::shared_ptr<net::Peer> peer;
     commit::SessionMark mark;
+    Millis heard{};
   };
 
   void post(std::function<void()> event);
   void send(commit::Output output);
+  /// The catalog's leader dials its members, so a term can outlast the others' reach.
+  void require_reach(catalog::Catalog& catalog) const;
 
   monitor::Metrics& metrics_;
   std::mutex mutex_;
@@ -40,6 +43,7 @@ class TermHost {
   std::map<NodeId, Link> links_;
   std::map<commit::Ticket, Callback<commit::Answer>> askers_;
   commit::Ticket last_ticket_ = 0;
+  Millis awake_{};  ///< The term's age, without this thread's own stalls.
 };
 
 }  // namespace cairn::node

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from faults.campaign import ISOLATED
 from faults.client import Client, Job
 from faults.cluster import ROOT, Cluster, Command, wait_for
 from faults.history import Call
@@ -25,9 +26,10 @@ TWO_VERSIONS = ("--nodes", 6, "--capacity", "140MiB")
 Start = Callable[..., Cluster]
 
 
-def in_own_network(script: str, *args: object) -> str:
+def in_own_network(script: str, *args: object, as_init: bool = False) -> str:
     """Runs a script of this folder in a new network namespace with only loopback. Returns its output."""
-    argv = ["unshare", "--net", "--map-root-user", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
+    unshare = ISOLATED if as_init else ["unshare", "--net", "--map-root-user"]
+    argv = [*unshare, "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
             "env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable, Path(__file__).with_name(script), *args]
     return subprocess.check_output(list(map(str, argv)), text=True)
 

@@ -7,6 +7,7 @@
 #include "base/membership.hpp"
 #include "base/units.hpp"
 #include "cli/local/resize.hpp"
+#include "cli/members.hpp"
 #include "cli/output.hpp"
 #include "cli/setup.hpp"
 #include "cli/waiting.hpp"
@@ -122,7 +123,13 @@ bool held_up_by(const ClusterStatus& status, bool NodeStatus::* flag) {
          std::ranges::all_of(status.nodes, [&](auto& node) { return node.serving || node.*flag; });
 }
 
-/// Returns when every node serves or needs an operator, or else at the deadline.
+bool has_unlisted_node(const ClusterStatus& status, const ClusterConfig& config) {
+  return status.coordinator && std::ranges::any_of(status.nodes, [&](const NodeStatus& node) {
+           return node.node >= config.nodes.size();
+         });
+}
+
+/// Returns when every node serves or needs an operator, when one is not in the file, or else at the deadline.
 ClusterStatus start_and_wait(const Folder& folder, const Settings& settings, Instant deadline) {
   const Progress progress("starting the nodes");
   Starter starter(folder, settings, deadline);
@@ -134,7 +141,8 @@ ClusterStatus start_and_wait(const Folder& folder, const Settings& settings, Ins
     if (all_serve(status)) {
       health_deadline = std::min(health_deadline, after(wait_for_health));
       if (status.healthy || Clock::now() >= health_deadline) return status;
-    } else if (held_up_by(status, &NodeStatus::needs_operator) || Clock::now() >= deadline) {
+    } else if (held_up_by(status, &NodeStatus::needs_operator) ||
+               has_unlisted_node(status, settings.config) || Clock::now() >= deadline) {
       return status;
     }
   }
@@ -165,6 +173,9 @@ void up(const Arguments& arguments) {
   const Settings settings = update_settings(folder, request, ports);
   stop_old_nodes(folder, settings.config);
   ClusterStatus status = start_and_wait(folder, settings, deadline);
+  if (has_unlisted_node(status, settings.config) &&
+      Members(folder.cluster_file(), until(deadline)).catch_up())
+    status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
   if (all_serve(status) && change_nodes(folder, request.nodes, ports, deadline)) {
     status = start_and_wait(folder, update_settings(folder, request, ports), deadline);
   } else if (request.nodes.value_or(status.nodes.size()) != status.nodes.size()) {
