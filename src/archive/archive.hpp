@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -15,6 +16,7 @@
 #include "base/buffer.hpp"
 #include "base/config.hpp"
 #include "base/limits.hpp"
+#include "base/result.hpp"
 
 namespace cairn::archive {
 
@@ -58,6 +60,7 @@ class Archive {
 
   /// Stores the content, all or nothing, and returns when the object is surely whole and durable.
   /// Only a head (see incarnations.hpp) is ever given other bytes than before.
+  /// Throws Corrupt if it may have left other bytes of the same size, which surely_holds cannot tell.
   /// The time that the content takes to come does not count against the patience.
   virtual void put_stream(const std::string& name, const Content& content, const Patience& patience) = 0;
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) {
@@ -92,6 +95,11 @@ class Archive {
   /// The same for the names above `after`. A back end that can skip the others overrides it.
   virtual std::vector<std::string> list_after(const std::string& prefix, const std::string& after,
                                               const Patience& patience);
+  /// The sizes of the objects under a prefix, where that costs less than asking for each. It may omit any.
+  virtual std::map<std::string, std::uint64_t> list_sizes(const std::string& /*prefix*/,
+                                                          const Patience& /*patience*/) {
+    return {};
+  }
   /// The folders just below `folder`, in order, at a cost that does not grow with what they hold. All end in
   /// a slash. This too may omit some.
   virtual std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) = 0;
@@ -101,6 +109,12 @@ class Archive {
 
   Counters counters;
 };
+
+constexpr std::string_view cold_storage_words = "the object has been moved to cold storage";
+/// Whether a read was refused for that reason, which shows that the object is there.
+inline bool in_cold_storage(const Status& status) {
+  return status.code == Errc::refused && status.message.find(cold_storage_words) != std::string::npos;
+}
 
 /// Makes no request. Throws Invalid for a bad URL or missing credentials.
 std::unique_ptr<Archive> open(const ArchiveConfig& config);

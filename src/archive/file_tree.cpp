@@ -133,7 +133,7 @@ bool FileTree::Upload::publish_if_new(const std::string& name) {
   const char* leaf = name.c_str() + folder_of(name).size();
   // Parallel file systems have hard links, but seldom RENAME_NOREPLACE.
   const bool linked = ::linkat(tree_.root_.get(), temporary_name_.c_str(), folder.get(), leaf, 0) == 0;
-  check(linked || errno == EEXIST, "store", tree_.path_, name);
+  check(linked || errno == EEXIST, "make a hard link from another folder as", tree_.path_, name);
   // Even if the name was taken: its writer may have died before syncing it.
   tree_.sync(folder, folder_of(name));
   return linked;

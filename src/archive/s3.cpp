@@ -1,6 +1,7 @@
 // The archive in an S3 bucket. No status is believed alone: see docs/archive.md.
 #include <pugixml.hpp>
 
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -13,6 +14,8 @@
 
 namespace cairn::archive {
 namespace {
+
+constexpr unsigned most_failed_trailers = 6;
 
 /// An ETag sets an object apart from an error or a proxy's page that came with status 200.
 bool is_object(const HttpReply& reply) {
@@ -102,6 +105,13 @@ class RangeReceiver {
   std::uint64_t received_ = 0;
 };
 
+using Listing = std::map<std::string, std::uint64_t>;
+
+std::vector<std::string> names_in(const Listing& listing) {
+  const auto names = std::views::keys(listing);
+  return {names.begin(), names.end()};
+}
+
 class S3Archive final : public Archive {
  public:
   explicit S3Archive(const ArchiveConfig& config) : config_(config), bucket_(config) {}
@@ -112,16 +122,24 @@ class S3Archive final : public Archive {
     Effort effort(patience, &counters.bytes_sent);
     const Content body = effort.untimed(content);
     bool uploaded = false;  // A confirmation that fails is not worth another upload.
-    effort.persevere([&] {
+    bool unchecked = false;
+    const auto store = [&] {
       if (!uploaded) {
-        upload(name, body, effort);
+        upload(name, body, effort, unchecked);
         effort.renew();
       }
       uploaded = true;
       if (try_size_of(name, effort) == size) return;
       uploaded = false;
       fail(Errc::unavailable, "the archive acknowledged {}, but does not hold all of it", name);
-    });
+    };
+    try {
+      effort.persevere(store);
+    } catch (const Error& error) {
+      if (!unchecked) throw;
+      fail(Errc::corrupt, "the archive has stored {} unchecked, and takes no checked copy: {}", name,
+           error.what());
+    }
     counters.bytes_written += size;
   }
 
@@ -190,17 +208,19 @@ class S3Archive final : public Archive {
 
   std::vector<std::string> list_after(const std::string& prefix, const std::string& after,
                                       const Patience& patience) override {
-    std::vector<std::string> names = list_pages(prefix, after, true, patience);
+    std::vector<std::string> names = names_in(list_pages(prefix, after, true, patience));
     std::erase_if(names, [&](const std::string& name) {
       return name <= after || !name.starts_with(prefix) || !is_name(name);
     });
-    std::ranges::sort(names);
-    names.erase(std::unique(names.begin(), names.end()), names.end());
     return names;
   }
 
+  Listing list_sizes(const std::string& prefix, const Patience& patience) override {
+    return list_pages(prefix, "", true, patience);
+  }
+
   std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) override {
-    return folders_below(folder, list_pages(folder, "", false, patience));
+    return folders_below(folder, names_in(list_pages(folder, "", false, patience)));
   }
 
   void remove_all(const std::vector<std::string>& names, const Patience& patience) override {
@@ -298,7 +318,7 @@ class S3Archive final : public Archive {
       return effort.persevere([&] {
         const HttpReply reply = bucket_.send(request, effort);
         if (!is_object(reply) && error_code(reply) != "XAmzContentSHA256Mismatch")
-          bucket_.reject(request, reply);
+          pass_on_failure(request, reply);
         return reply.header(checksum_header) == crc32c_header(crc);
       });
     });
@@ -316,18 +336,32 @@ class S3Archive final : public Archive {
 
   /// Returns when the server has checked these bytes and stored them. Only a server that repeats a trailer's
   /// CRC32C has checked it.
-  void upload(const std::string& name, const Content& body, Effort& effort) {
+  void upload(const std::string& name, const Content& body, Effort& effort, bool& unchecked) {
     const S3Request request{.method = "PUT", .name = name, .body = body};
-    const bool trailer = checks_trailers_;
+    const bool trailer = checks_trailers_ && !unchecked;
     if (trailer) {
       std::uint32_t crc = 0;
       const HttpReply reply = bucket_.send(with_trailing_crc(request, crc), effort);
-      if (is_object(reply) && reply.header(checksum_header) == crc32c_header(crc)) return;
-      if (!is_object(reply) && !may_reject_crc(reply)) bucket_.reject(request, reply);
+      if (is_object(reply) && reply.header(checksum_header) == crc32c_header(crc))
+        return void(failed_trailers_ = 0);
+      unchecked = is_object(reply);
+      if (!unchecked) pass_on_failure(request, reply);
     }
     const HttpReply reply = send_signed(request, effort);
     if (!is_object(reply)) bucket_.reject(request, reply);
-    if (trailer) checks_trailers_ = false;
+    if (trailer || unchecked) checks_trailers_ = false;
+    unchecked = false;
+  }
+
+  /// Throws for a failed upload with a trailer, unless it is time to see whether the trailer was the cause.
+  void pass_on_failure(const S3Request& request, const HttpReply& reply) {
+    try {
+      bucket_.reject(request, reply);
+    } catch (const Refused&) {
+      return;
+    } catch (const Unavailable&) {
+      if (reply.status == 503 || reply.status == 429 || ++failed_trailers_ < most_failed_trailers) throw;
+    }
   }
 
   /// Every server checks a signed SHA-256. Object Lock demands a checksum besides, and an old server may
@@ -390,13 +424,13 @@ class S3Archive final : public Archive {
   }
 
   /// Unless it is `deep`, a folder's name and a slash may stand for all that it holds.
-  std::vector<std::string> list_pages(const std::string& prefix, const std::string& after, bool deep,
-                                      const Patience& patience) {
+  Listing list_pages(const std::string& prefix, const std::string& after, bool deep,
+                     const Patience& patience) {
     check_prefix(prefix);
     S3Request request{.method = "GET", .query = {{"list-type", "2"}, {"prefix", bucket_.prefix() + prefix}}};
     if (!after.empty()) request.query["start-after"] = bucket_.prefix() + after;
     if (!deep) request.query["delimiter"] = "/";
-    std::vector<std::string> names;
+    Listing names;
     for (bool more = true; more;) {
       Effort effort(patience);
       more = effort.persevere([&] { return try_list_page(request, names, effort); });
@@ -405,26 +439,31 @@ class S3Archive final : public Archive {
   }
 
   /// Adds one page to `names`. If another follows, points `request` at it and returns true.
-  bool try_list_page(S3Request& request, std::vector<std::string>& names, Effort& effort) {
+  bool try_list_page(S3Request& request, Listing& names, Effort& effort) {
     const HttpReply reply = bucket_.send(request, effort);
     pugi::xml_document document;
     const bool parsed = reply.status == 200 && document.load_buffer(reply.body.data(), reply.body.size());
     const pugi::xml_node page = document.child("ListBucketResult");
     if (!parsed || !page) bucket_.reject(request, reply);
 
-    const bool more = page.child("IsTruncated").text().as_bool();
-    const std::string token = page.child_value("NextContinuationToken");
-    const auto last_token = request.query.find("continuation-token");
-    if (more && (token.empty() || (last_token != request.query.end() && last_token->second == token))) {
-      fail(Errc::unavailable, "the archive cut a listing short without saying where it goes on");
-    }
-    const auto add = [&](std::string_view key) {
-      if (key.starts_with(bucket_.prefix())) names.emplace_back(key.substr(bucket_.prefix().size()));
+    std::string last;
+    const auto add = [&](const std::string& key, std::uint64_t size) {
+      last = std::max(last, key);
+      if (key.starts_with(bucket_.prefix())) names[key.substr(bucket_.prefix().size())] = size;
     };
-    for (const pugi::xml_node object : page.children("Contents")) add(object.child_value("Key"));
-    for (const pugi::xml_node folder : page.children("CommonPrefixes")) add(folder.child_value("Prefix"));
-    request.query["continuation-token"] = token;
-    return more;
+    for (const pugi::xml_node object : page.children("Contents"))
+      add(object.child_value("Key"), object.child("Size").text().as_ullong());
+    for (const pugi::xml_node folder : page.children("CommonPrefixes")) add(folder.child_value("Prefix"), 0);
+    if (!page.child("IsTruncated").text().as_bool()) return false;
+
+    // A server that knows only the first form of ListObjects gives no token, and goes on after a key.
+    const std::string token = page.child_value("NextContinuationToken");
+    const std::string next =
+        token.empty() ? std::max<std::string>(last, page.child_value("NextMarker")) : token;
+    if (next.empty() ||
+        std::exchange(request.query[token.empty() ? "marker" : "continuation-token"], next) == next)
+      fail(Errc::unavailable, "the archive cut a listing short without saying where it goes on");
+    return true;
   }
 
   void count_read(std::uint64_t bytes) {
@@ -437,6 +476,7 @@ class S3Archive final : public Archive {
   std::atomic<bool> server_checked_ = false;
   std::atomic<bool> takes_crc_ = true;
   std::atomic<bool> checks_trailers_ = false;
+  std::atomic<unsigned> failed_trailers_ = 0;  ///< In a row.
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "archive/s3_bucket.hpp"
 
+#include <curl/curl.h>
 #include <pugixml.hpp>
 
+#include "archive/archive.hpp"
 #include "archive/digest.hpp"
 
 namespace cairn::archive {
@@ -36,9 +38,11 @@ std::string cause_of(const HttpReply& reply) {
   const std::string code = error_code(reply);
   if (code.empty()) return "that is not what S3 would send";
   if (code != "InvalidObjectState") return code + ": " + error_field(reply, "Message");
-  return code +
-         ": the object has been moved to cold storage, such as Glacier; restore the objects in its folder "
-         "(`aws s3api restore-object`), and exempt the archive from the bucket's lifecycle rule";
+  return fmt::format(
+      "{}: {}, such as Glacier; restore the objects in its folder (`aws s3api restore-object`), and exempt "
+      "the "
+      "archive from the bucket's lifecycle rule",
+      code, cold_storage_words);
 }
 
 /// The bucket's region, if the reply is one that says to ask there. Otherwise empty.
@@ -64,27 +68,38 @@ S3Bucket::S3Bucket(const ArchiveConfig& config)
       http_(settings_->ca_file, settings_->loopback) {}
 
 HttpReply S3Bucket::send(const S3Request& request, Effort& effort) {
-  // The region and the keys may each need one correction.
+  // The region, the keys and the time may each need one correction.
   for (int corrections = 0;; ++corrections) {
     const auto used = settings();
-    HttpReply reply = send_with(*used, request, effort);
-    if (corrections == 2 || !correct(*used, reply)) return reply;
+    const std::chrono::seconds lead = server_lead_;
+    HttpReply reply = send_with(*used, lead, request, effort);
+    if (corrections == 3 || !(correct_time(lead, reply) || correct(*used, reply))) return reply;
   }
 }
 
-HttpReply S3Bucket::send_with(const S3Settings& settings, const S3Request& request, Effort& effort) {
+HttpReply S3Bucket::send_with(const S3Settings& settings, std::chrono::seconds lead, const S3Request& request,
+                              Effort& effort) {
   RequestHead head{request.method, path_of(settings, request), request.query, request.headers};
   if (!head.headers.contains(payload_hash_header)) head.headers[payload_hash_header] = Sha256().hex();
   // The body may be long in coming, and a signature lasts 15 minutes.
   Content::Reader body = request.body.size > 0 ? request.body.open() : nullptr;
   const Credentials& keys = settings.credentials;
   head.headers["host"] = settings.host;
-  head.headers[date_header] = timestamp(std::chrono::system_clock::now());
+  head.headers[date_header] = timestamp(std::chrono::system_clock::now() + lead);
   if (!keys.session_token.empty()) head.headers["x-amz-security-token"] = keys.session_token;
   head.headers.emplace("authorization", authorization(head, keys, settings.region));
   const std::string url = fmt::format("{}://{}{}", settings.scheme, settings.host, target_of(head));
   return http_.send({request.method, url, head.headers, request.body.size, std::move(body), request.receiver},
                     effort);
+}
+
+// A reply to HEAD has no body to say what is wrong.
+bool S3Bucket::correct_time(std::chrono::seconds used, const HttpReply& reply) {
+  const std::time_t server = reply.status == 403 ? curl_getdate(reply.header("date").c_str(), nullptr) : -1;
+  const std::chrono::seconds lead(server - std::time(nullptr));
+  if (server < 0 || abs(lead - used) < 5min) return false;
+  server_lead_ = lead;
+  return true;
 }
 
 bool S3Bucket::correct(const S3Settings& used, const HttpReply& reply) {

@@ -25,22 +25,25 @@ class S3Bucket {
   explicit S3Bucket(const ArchiveConfig& config);
 
   const std::string& prefix() const { return prefix_; }
-  /// One try, made again at once if the reply names the right region or the keys have been renewed in their
-  /// file. Throws as HttpClient::send does.
+  /// One try, made again at once if the reply names the right region or time, or the keys have been renewed
+  /// in their file. Throws as HttpClient::send does.
   HttpReply send(const S3Request& request, Effort& effort);
   /// For a reply that is not the expected one: throws Refused if trying again cannot help, else Unavailable.
   [[noreturn]] void reject(const S3Request& request, const HttpReply& reply);
 
  private:
-  HttpReply send_with(const S3Settings& settings, const S3Request& request, Effort& effort);
+  HttpReply send_with(const S3Settings& settings, std::chrono::seconds lead, const S3Request& request,
+                      Effort& effort);
   /// Returns whether there are now other settings than those that got this reply.
   bool correct(const S3Settings& used, const HttpReply& reply);
+  bool correct_time(std::chrono::seconds used, const HttpReply& reply);
   std::shared_ptr<const S3Settings> settings();
 
   const ArchiveConfig config_;
   std::mutex mutex_;
   std::shared_ptr<const S3Settings> settings_;
   const std::string prefix_;
+  std::atomic<std::chrono::seconds> server_lead_{0s};  ///< Of its clock over this host's.
   HttpClient http_;
 };
 

@@ -33,6 +33,12 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
     status.problems.push_back(
         fmt::format("the archive's log has a gap at entry {}, which is not yet mended", *health.log.gap));
   }
+  if (health.log.behind) {
+    status.problems.emplace_back(
+        "the archive is behind the catalog, as an older copy is, so nothing is persisted or deleted; "
+        "correct its url or copy the rest, or else `cairn recover --older-archive` goes on in it, "
+        "and applies the prunes since");
+  }
   if (const auto lost = health.restart_points_lost; lost > 0) {
     status.problems.push_back(
         fmt::format("the archive cannot give the restart point of {} run{}", lost, lost == 1 ? "" : "s"));

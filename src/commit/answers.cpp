@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "commit/advice.hpp"
+#include "commit/archive_loss.hpp"
 #include "commit/history.hpp"
 #include "commit/lookups.hpp"
 #include "commit/loss.hpp"
@@ -123,7 +124,15 @@ struct Answerer : Lookups {
 
   Answer operator()(const query::PlanPrune& query) const {
     check_exists(ledger, query.run);
-    return {.prune = plan_prune(ledger, query.run, query.rule)};
+    Answer answer{.prune = plan_prune(ledger, query.run, query.rule)};
+    if (const Record* fallback = fallback_of(ledger, query.run)) answer.records = {*fallback};
+    return answer;
+  }
+
+  Answer operator()(const query::TakeOlderArchive&) {
+    if (!plans.drain.take_older_archive())
+      fail(Errc::refused, "the cluster has not found its archive to be behind its catalog");
+    return {};
   }
 
   Answer operator()(const query::Prune& query) { return {.prune = prune_planned(state, query)}; }
@@ -133,7 +142,7 @@ struct Answerer : Lookups {
     check_run_name(query.run);
     if (query.rule.keep) check(*query.rule.keep);
     if (query.rule.revision == ledger.run(query.run).rule.revision + 1)
-      replace_rule(state.ledger, query.run, query.rule.keep);
+      replace_rule(state, query.run, query.rule.keep);
     return {.rule = ledger.run(query.run).rule};
   }
 

@@ -49,6 +49,19 @@ const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
   return nullptr;
 }
 
+const Record* fallback_of(const Ledger& ledger, const std::string& run) {
+  const Record* best = nullptr;
+  // Marking a lost version unfit gives it up.
+  const auto worth = [](const Record* record) { return std::pair(record->archived(), !record->unfit); };
+  for (const auto& [version, txn] : ledger.run(run).readable | std::views::reverse) {
+    const Record* record = &ledger.at(txn);
+    if (record->state != State::persisted || (record->loss && record->unfit)) continue;
+    if (best == nullptr || worth(record) > worth(best)) best = record;
+    if (best->archived() && !best->unfit) break;
+  }
+  return best;
+}
+
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {
   Record record = state.ledger.at(txn);
   const std::optional<ArchiveLoss> loss = loss_from(state.ledger, record, findings, mended);

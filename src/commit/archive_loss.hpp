@@ -16,6 +16,11 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
 const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
                          const std::function<bool(const Record&)>& wanted);
 
+/// The version that the run would go on from if the buffer were lost. Nothing of the run is deleted until
+/// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is
+/// none.
+const Record* fallback_of(const Ledger& ledger, const std::string& run);
+
 void describe_archive_losses(const Ledger& ledger, Health& health);
 
 }  // namespace cairn::commit

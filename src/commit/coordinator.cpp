@@ -165,7 +165,7 @@ void Coordinator::step() {
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
     repair_.advance(versions_);
-    apply_rules(state_);
+    apply_rules(state_, drain_.pack_audit());
     sweep_.advance();
     strays_.advance();
     attendance_.tell();

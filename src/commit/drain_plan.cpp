@@ -52,6 +52,7 @@ void DrainPlan::drain_data(bool repairing) {
   const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
+  std::erase_if(unwhole_, settled);
   std::erase_if(*begun_, settled);
   std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
 
@@ -102,14 +103,17 @@ void DrainPlan::drain_data(bool repairing) {
 void DrainPlan::start_draining(const Record& record, bool held) {
   if (held) held_.insert(record.txn);
   const auto make =
-      [this, txn = record.txn, fresh = begun_->insert(record.txn).second,
+      [this, txn = record.txn, fresh = begun_->insert(record.txn).second, doubted = false,
        tried = std::set<std::pair<std::uint32_t, std::uint32_t>>()](const Portion& portion) mutable {
         const bool first_try = fresh && tried.emplace(portion.stretch.number, portion.part).second;
+        const auto spread = draining_.find(txn);
+        doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
         return DrainTask{{.root = portion.root, .stretch = portion.stretch},
                          portion.part,
                          portion.parts,
                          held_.contains(txn),
-                         first_try};
+                         first_try || doubted,
+                         state_.ledger.cluster().log_position};
       };
   draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
 }
@@ -140,6 +144,7 @@ void DrainPlan::start_publishing() {
   }
   LogPayload payload{ledger.cluster().founding};
   std::set<std::string_view> held_up;
+  std::set<TxnId> drained;
   std::size_t seen = 0;
   for (const auto& [order, txn] : ledger.unpersisted()) {
     if (archive_failed_ || seen == drained_.size() || published_.size() == most_published) break;
@@ -149,22 +154,25 @@ void DrainPlan::start_publishing() {
     if (held_up.contains(record.run)) continue;
     published_.emplace_back(record).state = State::persisted;
     published_.back().times.persisted = state_.wall;
+    drained.insert(txn);
     if (record.revision > 1) payload.marked_early.push_back(txn);
   }
-  appending_ = !published_.empty() || log_repair_.wants_entry();
+  appending_ = !published_.empty() || log_repair_.wants_entry() || takes_older_;
   if (!appending_ && checked_ && !archive_failed_) return;
   for (Record& record : published_) record.published = record.revision;
   payload.records = published_;
   log_repair_.fill(payload);
-  publishing_ = state_.tasks.start(
-      PublishTask{state_.settings.incarnation, ledger.cluster().log_position, std::move(payload), appending_},
-      trouble_.ok() ? std::optional(state_.settings.self) : reached_log_);
+  publishing_ =
+      state_.tasks.start(PublishTask{state_.settings.incarnation, ledger.cluster().log_position,
+                                     std::move(payload), appending_, std::move(drained), takes_older_},
+                         trouble_.ok() ? std::optional(state_.settings.self) : reached_log_);
 }
 
 void DrainPlan::finish_publishing(const TaskResult& result) {
   // To read the log does not end the trouble of a version that could not enter it.
   if (!result.status.ok() || !archive_failed_ || drained_.empty()) trouble_ = result.status;
   archive_failed_ |= !result.status.ok() && !result.abandoned;
+  behind_ = !result.status.ok() && (behind_ || result.behind);
   if (!result.status.ok()) {
     publish_at_ = state_.now + timing::task_retry;
     return;
@@ -185,17 +193,22 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   };
   if (result.unfinished) return pass_entries();
   checked_ = true;
-  // While the log was away, packs may have gone to another archive, or been purged. So every version is
-  // drained again before it is published, which uploads only what is missing.
-  if (std::exchange(archive_failed_, false)) {
-    drained_.clear();
-    draining_.clear();
+  archive_failed_ = false;
+  if (!result.unwhole.empty()) {
+    for (const TxnId txn : result.unwhole) {
+      drained_.erase(txn);
+      unwhole_.insert(txn);
+      pack_audit_.doubt_borrowed(txn);
+    }
+    return pass_entries();
   }
+  if (appending_) takes_older_ = false;
   for (const Record& sent : published_) {
     Record record = state_.ledger.at(sent.txn);
     if (record.state == State::committed) {
       record.state = State::persisted;
       state_.last_persisted = state_.now;
+      pack_audit_.found_whole(record.txn);
     }
     record.times.persisted = sent.times.persisted;
     record.published = sent.revision;
@@ -225,6 +238,12 @@ void DrainPlan::describe(Health& health) const {
   health.drain_backlog_bytes = state_.ledger.unpersisted_totals().stored_bytes;
   if (!trouble_.ok()) health.problems.push_back("the archive's log cannot be reached: " + trouble_.message);
   log_repair_.describe(health);
+  health.log.behind = behind_;
+  for (const TxnId txn : unwhole_) {
+    health.problems.push_back(
+        fmt::format("the archive lacked a pack of {} after its drain, which is repeated",
+                    name_of(state_.ledger.at(txn))));
+  }
   pack_audit_.describe(health);
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {

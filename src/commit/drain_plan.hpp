@@ -23,6 +23,9 @@ class DrainPlan {
   bool tried_archive() const { return checked_ || archive_failed_; }
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
+  PackAudit& pack_audit() { return pack_audit_; }
+  /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
+  bool take_older_archive() { return takes_older_ = behind_; }
   void describe(Health& health) const;
 
  private:
@@ -50,6 +53,9 @@ class DrainPlan {
   bool checked_ = false;
   bool archive_failed_ = false;
   Status trouble_;
+  bool behind_ = false;  ///< Since the last success, a node has found its archive behind the catalog.
+  bool takes_older_ = false;
+  std::set<TxnId> unwhole_;  ///< The publisher lacked a pack of each, so they are drained again.
   /// It publishes next. In a fixed turn, the entry could fall to a node with the wrong archive every time.
   std::optional<NodeId> reached_log_;
 };

@@ -169,7 +169,8 @@ struct DrainTask {
   std::uint32_t shares = 1;
   /// It finds its packs, but leaves the link to older versions until it is released.
   bool held = false;
-  bool first_try = false;  ///< None of its packs can be in the archive, so it need not look.
+  bool first_try = false;     ///< None of its packs can be in the archive, so it need not look.
+  std::uint64_t log_end = 0;  ///< See SweepTask.
 };
 
 /// Appends the records to the archive's log, at or after `position`.
@@ -177,7 +178,9 @@ struct PublishTask {
   Incarnation incarnation = 0;
   std::uint64_t position = 0;
   LogPayload payload;
-  bool appends = true;  ///< Otherwise it only reads to the end.
+  bool appends = true;       ///< Otherwise it only reads to the end.
+  std::set<TxnId> drained;   ///< The records that become persisted. The node first looks for their packs.
+  bool takes_older = false;  ///< It appends even if the log ends before `position`.
 };
 
 /// Looks for a gap in the log, from `start` to before `end`.
@@ -228,6 +231,10 @@ struct SweepTask {
   std::vector<format::FrameRef> kept;  ///< The indexes of versions whose packs must stay.
   std::vector<TxnId> ended;
   std::optional<VersionId> spared_up_to;  ///< The data of these versions stays too.
+  /// Nothing is deleted from an archive whose log ends before this position, or that lacks a pack of this
+  /// version.
+  std::uint64_t log_end = 0;
+  std::optional<Record> fallback;
 };
 
 using TaskId = std::uint64_t;
@@ -245,10 +252,12 @@ struct TaskResult {
   std::vector<TxnId> found;          ///< A sweep's `find`: in order.
   std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
   bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
-  bool unfinished = false;  ///< Publish: it appended nothing, and has more to pass from `position` on.
-  PackFindings packs;       ///< Check.
-  std::string exposure;     ///< Audit: see Archive::exposure.
-  bool abandoned = false;   ///< Its node went out of touch, so the failure says nothing about the work.
+  bool unfinished = false;     ///< Publish: it appended nothing, and has more to pass from `position` on.
+  PackFindings packs;          ///< Check.
+  std::string exposure;        ///< Audit: see Archive::exposure.
+  bool abandoned = false;      ///< Its node went out of touch, so the failure says nothing about the work.
+  std::vector<TxnId> unwhole;  ///< Publish: it appended nothing, as its archive lacks packs of these.
+  bool behind = false;         ///< Publish: it failed because its archive is behind the catalog.
 };
 
 struct Announce {

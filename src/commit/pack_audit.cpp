@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/archive.hpp"
 #include "commit/archive_loss.hpp"
 
 namespace cairn::commit {
@@ -40,6 +41,7 @@ void PackAudit::advance() {
   const Ledger& ledger = state_.ledger;
   std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
   collect();
+  check_fallbacks();
   for (const TxnId txn : ledger.at_risk()) {
     if (!has_place(Scope::whole, true)) break;
     const Record& record = ledger.at(txn);
@@ -77,6 +79,31 @@ bool PackAudit::checked_borrowed(const Record& record) {
     start(record, {.scope = Scope::borrowed, .reads = base != nullptr && base->loss && base->loss->corrupt});
   }
   return false;
+}
+
+bool PackAudit::knows_fallback(const std::string& run) {
+  const Record* fallback = fallback_of(state_.ledger, run);
+  if (fallback == nullptr || fallback->loss || just_whole_.contains(fallback->txn)) return true;
+  doubts_.try_emplace(run, Doubt{state_.random()});
+  return false;
+}
+
+void PackAudit::check_fallbacks() {
+  just_whole_.clear();
+  const auto settle = [this](const std::string& run, Doubt& doubt) {
+    if (state_.now < doubt.due) return false;
+    if (const Record* fallback = fallback_of(state_.ledger, run); fallback != nullptr && !fallback->loss) {
+      const std::optional<Status> checked = outcome({fallback->txn, doubt.call});
+      if (!checked) return false;
+      doubt.due = state_.now + rest_after_loss;
+      if (!checked->ok() && !archive::in_cold_storage(*checked)) return false;
+      just_whole_.insert(fallback->txn);
+    }
+    checked_runs_.insert(run);
+    return true;
+  };
+  for (auto entry = doubts_.begin(); entry != doubts_.end();)
+    entry = settle(entry->first, entry->second) ? doubts_.erase(entry) : std::next(entry);
 }
 
 std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {

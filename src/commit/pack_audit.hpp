@@ -23,6 +23,14 @@ class PackAudit {
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
   /// Call it in every step, once the earlier versions of its lineage are in the archive.
   bool checked_borrowed(const Record& record);
+  /// The publisher has found a pack of that version lacking, which may be a borrowed one.
+  void doubt_borrowed(TxnId txn) { borrowed_checked_.erase(txn); }
+  /// The publisher has just found all of it.
+  void found_whole(TxnId txn) { just_whole_.insert(txn); }
+  /// Whether the run's fallback has just been found whole, or is known not to be. If not, it is checked, and
+  /// take_checked_runs then gives the run.
+  bool knows_fallback(const std::string& run);
+  std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
   void describe(Health& health) const;
@@ -41,6 +49,10 @@ class PackAudit {
     std::optional<Status> outcome;
     Millis asked{0};
   };
+  struct Doubt {
+    std::uint64_t call = 0;
+    Millis due{0};
+  };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
 
   std::ranges::subrange<Requests::iterator> requests_for(TxnId txn);
@@ -51,6 +63,7 @@ class PackAudit {
   void start_samples();
   void choose_samples();
   void collect();
+  void check_fallbacks();
   void conclude(const Record& record, const Check& check);
   void answer(TxnId txn, const Status& status);
 
@@ -61,6 +74,10 @@ class PackAudit {
   std::set<TxnId> wanted_;  ///< They need a whole check that has yet to start.
   /// By run, the packs that were last found lacking. Other versions may borrow them, so samples include them.
   std::map<std::string, std::set<format::PackId>> suspects_;
+
+  std::map<std::string, Doubt> doubts_;  ///< Runs whose rule waits for a check.
+  std::set<TxnId> just_whole_;
+  std::set<std::string> checked_runs_;
 
   std::deque<TxnId> to_sample_;
   std::string sampled_run_;            ///< Runs take turns,

@@ -100,6 +100,8 @@ struct CheckArchived {
   std::uint64_t call = 0;  ///< The same in each repeat.
   bool reads = false;      ///< See CheckTask.
 };
+/// Has the cluster go on in an archive that is behind its catalog. Refused unless it is.
+struct TakeOlderArchive {};
 struct Health {
   StatusOptions lists{.runs = 0};
 };
@@ -108,6 +110,7 @@ struct Advise {
   std::uint64_t bytes = 0;
 };
 
+/// Finds the run's fallback; see archive_loss.hpp.
 struct PlanPrune {
   std::string run;
   Retention rule;
@@ -161,7 +164,7 @@ using Query =
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::Peek, query::CheckArchived, query::NextId, query::Started>;
+                 query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -177,6 +180,7 @@ struct LogHealth {
   std::uint64_t end = 0;
   std::optional<std::uint64_t> gap;  ///< Found, and not yet mended.
   std::string founded_over_gap;
+  bool behind = false;  ///< It ends too early, as in an older copy of the archive.
 };
 
 struct Health {

@@ -85,12 +85,20 @@ PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& 
   const auto reasons = protected_versions(ledger, run);
   const auto kept = multiples(ledger, run, rule.keep_every, counts_steps);
   PruneReport report;
-  // Unfit versions do not count, and stay for as long as an older fit one is among the last.
+  // Unfit versions do not count, and stay for as long as an older fit one is among the last. One that the
+  // archive has lost takes the place of no sound one.
   std::uint64_t fit_later = 0;
-  for (const auto& [version, txn] : run.readable) fit_later += ledger.at(txn).unfit ? 0 : 1;
+  std::uint64_t sound_later = 0;
+  const auto is_sound = [](const Record& record) { return !record.unfit && !record.loss; };
   for (const auto& [version, txn] : run.readable) {
-    if (!ledger.at(txn).unfit) --fit_later;
-    if (fit_later < rule.keep_last || kept.contains(version)) continue;
+    fit_later += ledger.at(txn).unfit ? 0 : 1;
+    sound_later += is_sound(ledger.at(txn)) ? 1 : 0;
+  }
+  for (const auto& [version, txn] : run.readable) {
+    const Record& record = ledger.at(txn);
+    if (!record.unfit) --fit_later;
+    if (is_sound(record)) --sound_later;
+    if ((is_sound(record) ? sound_later : fit_later) < rule.keep_last || kept.contains(version)) continue;
     if (const auto reason = reasons.find(version); reason != reasons.end()) {
       report.spared.emplace_back(*reason);
     } else {
@@ -132,23 +140,31 @@ PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
   return report;
 }
 
-void replace_rule(Ledger& ledger, const std::string& name, const std::optional<Retention>& keep) {
+void replace_rule(CoordinatorState& state, const std::string& name, const std::optional<Retention>& keep) {
+  Ledger& ledger = state.ledger;
   const Ledger::Run& run = ledger.run(name);
   const Rule& old = run.rule;
   Rule rule{keep, old.revision + 1, old.spared_up_to, true};
   const bool narrower = keep && old.revision > 0 && !keeps_all_of(*keep, old);
   if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
+  // A recovery forgets the rules, and with them what they spared.
+  for (const auto& [version, txn] : run.readable) {
+    if (incarnation_of(txn) < state.settings.incarnation && old.revision == 0) rule.spared_up_to = version;
+  }
   ledger.save(name, rule);
 }
 
-void apply_rules(CoordinatorState& state) {
-  for (const std::string& run : state.ledger.take_changed_runs()) {
+void apply_rules(CoordinatorState& state, PackAudit& audit) {
+  std::set<std::string> runs = state.ledger.take_changed_runs();
+  runs.merge(audit.take_checked_runs());
+  for (const std::string& run : runs) {
     const Rule rule = state.ledger.run(run).rule;
     if (!rule.keep) continue;
-    for (const VersionId version :
-         plan(state.ledger, state.ledger.run(run), *rule.keep, rule.counts_steps).pruned) {
-      if (version > rule.spared_up_to) prune(state, run, version);
-    }
+    std::vector<VersionId> due =
+        plan(state.ledger, state.ledger.run(run), *rule.keep, rule.counts_steps).pruned;
+    std::erase_if(due, [&](VersionId version) { return version <= rule.spared_up_to; });
+    if (due.empty() || !audit.knows_fallback(run)) continue;
+    for (const VersionId version : due) prune(state, run, version);
   }
 }
 

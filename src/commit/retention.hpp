@@ -1,6 +1,7 @@
 // Decides which versions of a run are pruned.
 #pragma once
 
+#include "commit/pack_audit.hpp"
 #include "commit/queries.hpp"
 #include "commit/state.hpp"
 
@@ -13,9 +14,11 @@ void check(const Retention& rule);
 PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule);
 /// Reports those of the planned versions that are pruned, now or from before.
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order);
-/// If the new rule could take a version that an earlier one kept, it applies only to later versions.
-void replace_rule(Ledger& ledger, const std::string& run, const std::optional<Retention>& keep);
-/// Prunes the runs that have a rule and have changed since the last call.
-void apply_rules(CoordinatorState& state);
+/// If the new rule could take a version that an earlier one kept, or may have kept before a recovery, it
+/// applies only to later versions.
+void replace_rule(CoordinatorState& state, const std::string& run, const std::optional<Retention>& keep);
+/// Prunes the runs that have a rule and have changed since the last call, once the audit knows that the
+/// archive still has what each keeps.
+void apply_rules(CoordinatorState& state, PackAudit& audit);
 
 }  // namespace cairn::commit

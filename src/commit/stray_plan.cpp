@@ -83,7 +83,11 @@ void StrayPlan::visit_found() {
           record.version > state_.ledger.run(record.run).unknown_base)
         task.ended.push_back(txn);
     }
-    if (!task.ended.empty()) return start(std::move(task));
+    if (task.ended.empty()) continue;
+    const std::string& run = state_.ledger.at(task.ended.front()).run;
+    if (holds_back_deleting(state_.ledger, run)) continue;
+    set_conditions(task, state_.ledger, run);
+    return start(std::move(task));
   }
 }
 

@@ -1,11 +1,14 @@
 #include "commit/sweep_plan.hpp"
 
+#include "commit/archive_loss.hpp"
+
 namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_running = 4;
-// Those that keep failing give their places to others, up to this many in all.
+// Those that keep failing give their places to others, up to this many in all. Beyond that, they take turns.
 constexpr std::size_t most_tried = 32;
+constexpr Millis failing_turn = 2s;
 
 }  // namespace
 
@@ -34,11 +37,25 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
   return patch;
 }
 
+void set_conditions(SweepTask& task, const Ledger& ledger, const std::string& run) {
+  task.log_end = ledger.cluster().log_position;
+  if (const Record* fallback = fallback_of(ledger, run)) {
+    task.fallback = *fallback;
+    task.fallback->loss.reset();  // So that what it borrows counts too.
+  }
+}
+
+bool holds_back_deleting(const Ledger& ledger, const std::string& run) {
+  const Record* fallback = fallback_of(ledger, run);
+  return fallback != nullptr && fallback->loss;
+}
+
 void SweepPlan::start(const Record& record, Sweep& sweep) {
   const bool data = sweep.stage == SweepTask::Stage::data;
   // Each try names the kept versions anew, since one of them may have been swept meanwhile.
   const auto make = [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
     SweepTask task{portion, stage, record.run};
+    set_conditions(task, ledger, record.run);
     if (!data) return task;
     task.kept = patch_of(ledger, record).kept;
     task.spared_up_to = ledger.run(record.run).unknown_base;
@@ -51,20 +68,34 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   }
 }
 
-void SweepPlan::advance() {
-  const auto healthy = [](const auto& entry) { return entry.second.spread->trouble().ok(); };
+void SweepPlan::start_more() {
+  const std::set<TxnId>& unswept = state_.ledger.unswept();
+  const auto healthy = [](const auto& entry) { return !entry.second.failing_since; };
   std::size_t busy = std::ranges::count_if(running_, healthy);
-  for (const TxnId txn : state_.ledger.unswept()) {
+  if (running_.empty()) last_started_ = TxnId::none;
+  for (std::size_t left = std::min(unswept.size(), most_tried); left > 0; --left) {
     if (busy >= most_running || running_.size() == most_tried) break;
-    if (const auto [entry, fresh] = running_.try_emplace(txn); fresh) {
-      start(state_.ledger.at(txn), entry->second);
+    const auto next = unswept.upper_bound(last_started_);
+    last_started_ = next != unswept.end() ? *next : *unswept.begin();
+    if (const auto [entry, fresh] = running_.try_emplace(last_started_); fresh) {
+      start(state_.ledger.at(last_started_), entry->second);
       ++busy;
     }
   }
+}
+
+void SweepPlan::advance() {
+  start_more();
+  const bool others_wait = running_.size() == most_tried && state_.ledger.unswept().size() > most_tried;
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, sweep] = *entry;
-    if (!sweep.spread->advance(state_.tasks, state_.now)) {
-      ++entry;
+    const bool held = holds_back_deleting(state_.ledger, state_.ledger.at(txn).run);
+    if (held || !sweep.spread->advance(state_.tasks, state_.now)) {
+      if (!sweep.failing_since && (held || !sweep.spread->trouble().ok())) sweep.failing_since = state_.now;
+      if (!held && sweep.spread->trouble().ok()) sweep.failing_since.reset();
+      const bool gives_way =
+          others_wait && sweep.failing_since && state_.now - *sweep.failing_since >= failing_turn;
+      entry = gives_way ? running_.erase(entry) : std::next(entry);
     } else if (std::exchange(sweep.stage, SweepTask::Stage::index) == SweepTask::Stage::data) {
       start(state_.ledger.at(txn), sweep);
     } else {
@@ -78,7 +109,11 @@ void SweepPlan::advance() {
 
 void SweepPlan::describe(Health& health) const {
   for (const auto& [txn, sweep] : running_) {
-    if (const Status trouble = sweep.spread->trouble(); !trouble.ok()) {
+    if (holds_back_deleting(state_.ledger, state_.ledger.at(txn).run)) {
+      health.problems.push_back(
+          fmt::format("{} is pruned, but its bytes stay while the archive has no whole version of that run",
+                      name_of(state_.ledger.at(txn))));
+    } else if (const Status trouble = sweep.spread->trouble(); !trouble.ok()) {
       health.problems.push_back(fmt::format("{} is pruned, but its bytes cannot be freed: {}",
                                             name_of(state_.ledger.at(txn)), trouble.message));
     }

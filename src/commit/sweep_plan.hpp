@@ -16,6 +16,11 @@ struct Patch {
 
 Patch patch_of(const Ledger& ledger, const Record& pruned);
 
+/// Names what the node must find in its archive before it deletes anything of that run.
+void set_conditions(SweepTask& task, const Ledger& ledger, const std::string& run);
+/// Whether the archive is known to have no whole version of the run, so that its pruned ones must stay.
+bool holds_back_deleting(const Ledger& ledger, const std::string& run);
+
 class SweepPlan {
  public:
   explicit SweepPlan(CoordinatorState& state) : state_(state) {}
@@ -27,12 +32,15 @@ class SweepPlan {
   struct Sweep {
     SweepTask::Stage stage = SweepTask::Stage::data;
     std::optional<Spread> spread;
+    std::optional<Millis> failing_since;
   };
 
+  void start_more();
   void start(const Record& record, Sweep& sweep);
 
   CoordinatorState& state_;
   std::map<TxnId, Sweep> running_;
+  TxnId last_started_ = TxnId::none;
 };
 
 }  // namespace cairn::commit

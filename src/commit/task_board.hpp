@@ -75,6 +75,10 @@ class Spread {
   bool mostly_done() const { return (portions_ - done_) * std::size_t{4} <= lanes_.size(); }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;
+  /// Whether that is the latest failure of any such portion.
+  bool has_failed_with(Errc code) const {
+    return std::ranges::any_of(lanes_, [code](const Lane& lane) { return lane.trouble.code == code; });
+  }
   std::vector<Holding> holdings() const { return holdings_.joined(); }
   const PackFindings& findings() const { return findings_; }
 

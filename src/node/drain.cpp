@@ -48,13 +48,18 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   std::ranges::transform(packs, std::back_inserter(sizes), size_of);
 
   std::atomic_flag failed;
+  std::mutex mutex;
   Status trouble;
   const auto left = std::make_shared<std::latch>(std::ssize(packs));
   for (std::size_t i = 0; i < packs.size(); ++i) {
     window_.run(sizes[i], Owner::none, [&, i, left](const TransferWindow::Progress& progress) {
       if (!failed.test()) {
         const auto result = attempt([&] { upload(packs[i], progress); });
-        if (!result.ok() && !failed.test_and_set()) trouble = result.failure();
+        if (!result.ok()) {
+          // The next try must learn that a pack of the right size may be wrong.
+          const std::lock_guard lock(mutex);
+          if (!failed.test_and_set() || result.code() == Errc::corrupt) trouble = result.failure();
+        }
       }
       left->count_down();
     });

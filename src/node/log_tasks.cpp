@@ -44,13 +44,48 @@ commit::TaskResult superseded(archive::Archive& archive, const commit::PublishTa
   return {.superseded = true};
 }
 
+// A purge takes the oldest entries first, so it never leaves this. A late write may have put the head back.
+bool ends_before(archive::Archive& archive, const archive::NumberedEntry& latest, std::uint64_t end,
+                 const archive::Patience& patience) {
+  return latest.position + 1 < end && !archive.size_of(archive::log_name(end - 1), patience);
+}
+
+Status behind(std::uint64_t end) {
+  return failure(Errc::refused, "the archive is behind the catalog: its log ends before entry {}", end - 1);
+}
+
+// Reads the log as a recovery would, up to the first entry that it could not get past.
+std::optional<std::uint64_t> find_damage(archive::Archive& archive, const archive::Patience& patience) {
+  std::uint64_t position = 0;
+  const auto scanned = attempt([&] {
+    archive::scan_log(
+        archive, 0, patience, [&](const archive::LogEntry&) { ++position; },
+        [&](std::uint64_t next) { position = next; });
+  });
+  if (scanned.ok()) return std::nullopt;
+  if (scanned.code() != Errc::corrupt) raise(scanned.failure());
+  // The bytes may have been damaged only on their way.
+  const bool again =
+      attempt([&] { return archive::read_log(archive, position, patience); }).code() == Errc::corrupt;
+  return again ? std::optional(position) : std::nullopt;
+}
+
 }  // namespace
+
+void demand_log_end(archive::Archive& archive, std::uint64_t end, const std::stop_token& stop) {
+  const archive::Patience patience{archive_patience, stop};
+  if (end <= 1 || archive.size_of(archive::log_name(end - 1), patience)) return;
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  const auto latest = archive::latest_entry(archive, listed, listed.with_head(), 0, patience);
+  if (!latest || ends_before(archive, *latest, end, patience)) raise(behind(end));
+}
 
 // A taken position stops this cluster as soon as another has entered the log. A purge frees that position
 // again, so the heads are checked too: before the append, and after it in case of a long pause between.
 commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
                            const std::function<void(const archive::Patience&)>& confirm_new_log,
-                           const std::stop_token& stop) {
+                           const std::stop_token& stop,
+                           const std::function<std::vector<TxnId>()>& find_unwhole) {
   const archive::Patience patience{archive_patience, stop};
   // Each request may take a long round trip, so those that do not depend on each other go side by side.
   auto head = std::async(std::launch::async, [&] {
@@ -59,6 +94,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   auto is_free = std::async(std::launch::async, [&] {
     return task.appends && !archive.get(archive::log_name(task.position), patience);
   });
+  std::future<std::vector<TxnId>> unwhole;
+  if (!task.drained.empty()) unwhole = std::async(std::launch::async, find_unwhole);
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
   if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
@@ -66,6 +103,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     confirm_new_log(patience);
   } else if (!is_ours(latest.entry, task)) {
     return superseded(archive, task, patience);
+  } else if (!task.takes_older && ends_before(archive, latest, task.position, patience)) {
+    return {.status = behind(task.position), .behind = true};
   }
 
   commit::TaskResult result{.position = task.position};
@@ -92,6 +131,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     result.unfinished = true;
   }
   if (!task.appends || result.unfinished) return result;
+  if (unwhole.valid()) result.unwhole = unwhole.get();
+  if (!result.unwhole.empty()) return result;
 
   const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
   std::future<archive::Incarnations> listing;
@@ -118,6 +159,12 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop) {
   const archive::Patience patience{archive_patience, stop};
+  // The catalog has all that it said, and readers get past an entry that is absent.
+  if (const auto damaged = find_damage(archive, patience); damaged && *damaged < task.end) {
+    demand_log_end(archive, task.end, stop);
+    spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
+    archive.remove(archive::log_name(*damaged), patience);
+  }
   const auto gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head();

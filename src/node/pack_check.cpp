@@ -1,15 +1,22 @@
 #include "node/pack_check.hpp"
 
 #include <ranges>
+#include <unordered_map>
 
 #include "client/read/open_index.hpp"
+#include "commit/task_board.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
+#include "format/slot_table.hpp"
 
 namespace cairn::node {
 namespace {
 
 constexpr Millis archive_patience = 10s;
+// For more packs than this of one version, listing its folder is quicker than asking for each.
+constexpr std::size_t most_asked = 256;
+// One look serves many portions of a sweep, which spends about a twentieth of its time on looking.
+constexpr int whole_lasts_looks = 20;
 
 using commit::Pack;
 using Packs = std::map<format::PackId, Pack>;
@@ -23,14 +30,22 @@ bool succeeds(const std::function<void()>& work) {
   raise(result.failure());
 }
 
+bool fits(const Pack& segments, std::uint64_t size) {
+  return std::ranges::all_of(
+      segments, [&](const format::SegmentRef& one) { return one.id.offset + one.length <= size; });
+}
+
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
 
 }  // namespace
 
 class PackChecker::Work {
  public:
-  Work(PackChecker& checker, const commit::CheckTask& task, const std::stop_token& stop)
-      : checker_(checker), task_(task), patience_{archive_patience, stop} {}
+  Work(PackChecker& checker, Background& background, commit::CheckTask task, const std::stop_token& stop)
+      : checker_(checker),
+        background_(background),
+        task_(std::move(task)),
+        patience_{archive_patience, stop} {}
 
   commit::PackFindings run() {
     Packs needed;
@@ -49,11 +64,24 @@ class PackChecker::Work {
     return findings_;
   }
 
+  /// Goes through all of a table of about that many segments, a stretch at a time.
+  bool finds_all(std::uint64_t segments, bool borrowed) {
+    format::Stretch& stretch = task_.portion.stretch;
+    stretch.count = static_cast<std::uint32_t>(1 + segments / format::small_table_segments);
+    for (; stretch.number < stretch.count; ++stretch.number) {
+      Packs needed;
+      if (!succeeds([&] { needed = list_needed(borrowed); })) return false;
+      drop_listed(needed);
+      if (!find_lacking(needed).empty()) return false;
+    }
+    return true;
+  }
+
  private:
   Resources& node() { return checker_.node_; }
   void run_all(const std::vector<Background::Job>& jobs) {
     requests_ += jobs.size();
-    checker_.requests_.run_all(jobs, patience_.stop);
+    background_.run_all(jobs, patience_.stop);
   }
 
   // A read through the owner would stage the page, and so bring parts of evicted versions back.
@@ -72,7 +100,7 @@ class PackChecker::Work {
   }
 
   // Each pack comes with those of its segments that the version needs.
-  Packs list_needed() {
+  Packs list_needed(bool borrowed = true) {
     Packs needed;
     std::set<TxnId> owners;
     const auto note = [&](const format::SegmentRef& segment) {
@@ -86,7 +114,7 @@ class PackChecker::Work {
       return client::decode_page(read_page(page));
     });
     if (task_.scope != Scope::borrowed) format::visit_segments(index, note, task_.portion.stretch);
-    format::visit_borrowed(index, note, task_.portion.stretch);
+    if (borrowed) format::visit_borrowed(index, note, task_.portion.stretch);
     return needed;
   }
 
@@ -94,9 +122,7 @@ class PackChecker::Work {
   bool reads(const format::PackId& pack) const { return task_.reads || is_suspect(pack); }
 
   bool is_archived(const format::PackId& id, const Pack& segments) {
-    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
-    const auto fits = [&](const format::SegmentRef& one) { return one.id.offset + one.length <= size; };
-    if (!std::ranges::all_of(segments, fits)) return false;
+    if (!fits(segments, checker_.archive_->size_of(object_name(id), patience_).value_or(0))) return false;
     if (!reads(id) || succeeds([&] {
           for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience_);
         }))
@@ -104,6 +130,36 @@ class PackChecker::Work {
     const std::lock_guard lock(mutex_);
     findings_.corrupt = true;
     return false;
+  }
+
+  // Leaves the packs that must be asked for by name.
+  void drop_listed(Packs& needed) {
+    const std::hash<std::string> hash;
+    std::map<TxnId, std::size_t> counts;
+    std::set<std::string> prefixes;
+    for (const auto& [id, segments] : needed) {
+      // A version's first folder holds the others.
+      const std::string name = object_name(id);
+      const std::string folder = archive::folder_of(name);
+      const bool first = folder == client::folder_name(id.txn);
+      if (++counts[id.txn] > most_asked && !first && listed_folders_.insert(folder).second)
+        prefixes.insert(folder);
+    }
+    std::vector<Background::Job> jobs;
+    jobs.reserve(prefixes.size());
+    for (const std::string& prefix : prefixes) {
+      const auto list = [&] {
+        const auto sizes = checker_.archive_->list_sizes(prefix, patience_);
+        const std::lock_guard lock(mutex_);
+        for (const auto& [name, size] : sizes) listed_[hash(name)] = size;
+      };
+      jobs.push_back({0, list});
+    }
+    run_all(jobs);
+    std::erase_if(needed, [&](const auto& pack) {
+      const auto listed = listed_.find(hash(object_name(pack.first)));
+      return listed != listed_.end() && fits(pack.second, listed->second);
+    });
   }
 
   // By the versions that wrote them.
@@ -131,7 +187,7 @@ class PackChecker::Work {
     jobs.reserve(folders.size());
     for (const std::string& folder : folders)
       jobs.push_back({0, [&] { node().archive->sync(folder, patience_); }});
-    checker_.requests_.run_all(jobs, patience_.stop);
+    background_.run_all(jobs, patience_.stop);
   }
 
   // An heir may borrow only some of a pack. Only the table of the version that wrote it has all its segments.
@@ -175,16 +231,50 @@ class PackChecker::Work {
   }
 
   PackChecker& checker_;
-  const commit::CheckTask& task_;
+  Background& background_;
+  commit::CheckTask task_;
   const archive::Patience patience_;
   client::SegmentReader reader_{checker_.node_.session, {background_patience, patience_.stop}};
   std::uint64_t requests_ = 0;
   std::mutex mutex_;
   commit::PackFindings findings_;
+  std::set<std::string> listed_folders_;
+  std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.
 };
 
 commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
-  return Work(*this, task, stop).run();
+  return Work(*this, requests_, task, stop).run();
+}
+
+std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& records,
+                                             const std::stop_token& stop) {
+  std::vector<TxnId> unwhole;
+  std::vector<Background::Job> jobs;
+  jobs.reserve(records.size());
+  for (const commit::Record& record : records) {
+    const auto look = [&] {
+      const std::uint64_t segments =
+          std::max(commit::segments_of(record), record.totals.bytes / limits::segment_bytes);
+      const bool found = Work(*this, own_requests_, {{record.root}}, stop).finds_all(segments, !record.loss);
+      const std::lock_guard lock(mutex_);
+      if (!found) unwhole.push_back(record.txn);
+    };
+    jobs.push_back({0, look});
+  }
+  versions_.run_all(jobs, stop);
+  return unwhole;
+}
+
+void PackChecker::demand_whole(const commit::Record& record, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (const auto until = found_whole_.find(record.txn); until && Clock::now() < *until) return;
+  lock.unlock();
+  const Instant began = Clock::now();
+  auto unwhole = attempt([&] { return find_unwhole({record}, stop); });
+  if ((unwhole.ok() || !archive::in_cold_storage(unwhole.failure())) && !unwhole.value().empty())
+    fail(Errc::unavailable, "the archive of node {} lacks a pack of {}", node_.self, commit::name_of(record));
+  lock.lock();
+  found_whole_.insert(record.txn, Clock::now() + (Clock::now() - began) * whole_lasts_looks, 1);
 }
 
 }  // namespace cairn::node

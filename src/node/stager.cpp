@@ -71,6 +71,8 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
           node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
       if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
         fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
+      archive::scan_log(
+          *node_.archive, 0, fetch_patience(patience), [](const archive::LogEntry&) {}, [](std::uint64_t) {});
     });
   });
 }

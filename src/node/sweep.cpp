@@ -53,6 +53,12 @@ Packs packs_of(Resources& node, const commit::SweepTask& task, const std::stop_t
   return packs;
 }
 
+bool may_lose_data(Resources& node, const commit::SweepTask& task, TxnId txn, const std::stop_token& stop) {
+  const auto owner = node.session.ask(commit::query::ByTxn{txn}, {patience, stop}).records;
+  return !owner.empty() && owner.front().run == task.run && owner.front().gone_for_good() &&
+         owner.front().version > task.spared_up_to;
+}
+
 void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, const std::stop_token& stop) {
   for (const format::FrameRef& root : task.kept) {
     // It may have been pruned since this task was made, and still have heirs that need its packs.
@@ -75,11 +81,7 @@ void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, 
   std::map<TxnId, bool> gone;
   std::erase_if(packs, [&](const format::PackId& pack) {
     const auto [known, fresh] = gone.try_emplace(pack.txn);
-    if (fresh) {
-      const auto owner = node.session.ask(commit::query::ByTxn{pack.txn}, {patience, stop}).records;
-      known->second = !owner.empty() && owner.front().run == task.run && owner.front().gone_for_good() &&
-                      owner.front().version > task.spared_up_to;
-    }
+    if (fresh) known->second = may_lose_data(node, task, pack.txn, stop);
     return !known->second;
   });
 }
@@ -127,8 +129,11 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
   auto indexed = attempt([&] { return packs_of(node, task, stop); });
   // An index in cold storage can be deleted but not read. What it borrowed is left to the search for strays.
   const bool unreadable = indexed.code() == Errc::refused;
-  if (unreadable && task.stage == Stage::data)
-    return sweep_listed(node, background, {task.portion.root.segment.id.pack.txn}, task.kept, stop);
+  if (unreadable && task.stage == Stage::data) {
+    const TxnId txn = task.portion.root.segment.id.pack.txn;
+    if (may_lose_data(node, task, txn, stop)) sweep_listed(node, background, {txn}, task.kept, stop);
+    return;
+  }
   Packs packs = unreadable ? Packs() : std::move(indexed.value());
   spare_needed(node, task, packs, stop);
   std::set<std::string> names;

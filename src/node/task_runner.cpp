@@ -15,10 +15,11 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
   tasks_.run([this, id, signals, task = std::move(task), done = std::move(done)] {
     const std::stop_source& source = signals.work;
     auto result = attempt([&] { return run(task, signals); });
-    if (!result.ok() && !source.stop_requested()) {
+    const Status status = result.ok() ? result.value().status : result.failure();
+    if (!status.ok() && !source.stop_requested()) {
       constexpr std::array names = {"index build", "repair", "drain",         "publication",
                                     "sweep",       "audit",  "check of packs"};
-      spdlog::warn("{} failed: {}", names.at(task.index()), result.failure().message);
+      spdlog::warn("{} failed: {}", names.at(task.index()), status.message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
     const std::lock_guard ended(mutex_);
@@ -35,19 +36,34 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
   archive_.confirm_url({background_patience, stop});
-  if (const auto* log = std::get_if<commit::PublishTask>(&task))
-    return publish(*node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop);
+  if (const auto* log = std::get_if<commit::PublishTask>(&task)) {
+    const auto find_unwhole = [&] {
+      std::vector<commit::Record> drained = log->payload.records;
+      std::erase_if(drained,
+                    [&](const commit::Record& record) { return !log->drained.contains(record.txn); });
+      return checker_.find_unwhole(drained, stop);
+    };
+    return publish(*node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop,
+                   find_unwhole);
+  }
   const bool is_ours = archive_.names_cluster({background_patience, stop});
   if (const auto* log = std::get_if<commit::AuditTask>(&task))
-    return is_ours ? audit(*node_.archive, *log, stop) : commit::TaskResult{.lacks_head = true};
+    return is_ours ? audit(checker_.archive(), *log, stop) : commit::TaskResult{.lacks_head = true};
   if (!is_ours) {
     fail(Errc::unavailable, "the archive of node {}, {}, has no entry of this cluster; check its url",
          node_.self, node_.config.archive.url);
   }
-  if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) return sweep(node_, sweeps_, *pruned, stop);
+  if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
+    demand_log_end(*node_.archive, pruned->log_end, stop);
+    if (pruned->fallback) checker_.demand_whole(*pruned->fallback, stop);
+    return sweep(node_, sweeps_, *pruned, stop);
+  }
   if (const auto* check = std::get_if<commit::CheckTask>(&task))
     return {.packs = checker_.check(*check, stop)};
-  drain(node_, drains_, std::get<commit::DrainTask>(task), signals.hold, stop);
+  const auto& share = std::get<commit::DrainTask>(task);
+  // Otherwise a node whose archive is an older copy could take the same share in every try.
+  if (!share.first_try) demand_log_end(*node_.archive, share.log_end, stop);
+  drain(node_, drains_, share, signals.hold, stop);
   return {};
 }
 

@@ -1,6 +1,7 @@
 """A bad archive costs time. It never makes a version count as persisted, or as missing."""
 
 import os
+import shutil
 import tomllib
 from pathlib import Path
 
@@ -173,6 +174,28 @@ def test_a_base_in_cold_storage_keeps_what_its_heir_needs(start: Start) -> None:
     wait_for("the index of 1 to go", lambda: not any(pack.exists() for pack in indexes))
     cluster.set_archive("clear=1")
     assert cluster.run("get", "r", 2, "data").out == content("r", 1, MiB)
+
+
+def test_a_cold_base_keeps_what_is_borrowed_across_a_gap(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    bucket = cluster.dir / "archive/cairn"
+    put_cold(cluster, "r", 1, MiB)
+    first, = bucket.glob("data/*")
+    for version in (2, 3):
+        cluster.run("put", "r", version, block(cluster, "extra", b"x"), "--base", version - 1)
+        cluster.run("persist", "r", version)
+    cluster.wipe(*range(4))
+    # Only the record of version 2 shows that version 3 descends from version 1.
+    sorted(bucket.glob("log/0*"))[-2].unlink()
+    shutil.rmtree(bucket / "records", ignore_errors=True)
+    cluster.up()
+    cluster.run("recover", "--yes")
+    move_to_cold_storage(cluster, f"data/{first.name}/*")
+    cluster.run("mark", "r", 1, "unpinned")
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the index of 1 to go", lambda: not list(first.glob("index-*")))
+    cluster.set_archive("clear=1")
+    assert cluster.run("get", "r", 3, "data").out == content("r", 1, MiB)
 
 
 def test_a_log_in_cold_storage_is_named(start: Start) -> None:

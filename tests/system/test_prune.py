@@ -52,6 +52,8 @@ def test_a_base_stays_in_the_archive_until_its_last_heir_is_pruned(cluster: Clus
 
     assert cluster.json("retain", "r", "--keep-last", 1) == {"keep_last": 1, "keep_every": 0}
     put_cold(cluster, "r", 4, MiB)
+    # The rule leaves what is from before the recovery to an order.
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [3]
     wait_archived(cluster, 4)
     cluster.wait_healthy()
 

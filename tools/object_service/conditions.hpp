@@ -31,12 +31,16 @@ enum class Fault : std::uint8_t {
   cold_storage,
   reject_chunks,
   reject_batches,
+  fail_chunks,
+  list_by_marker,
+  clock_ahead,
 };
 constexpr std::array fault_names = {
     "outage",           "error",           "error_in_200",    "proxy_404",       "lost_reply",
     "lost_write",       "damage_upload",   "short_body",      "omit_listing",    "ignore_range",
     "ignore_condition", "ignore_checksum", "reject_checksum", "demand_checksum", "other_region",
-    "range_as_200",     "unmarked_range",  "cold_storage",    "reject_chunks",   "reject_batches"};
+    "range_as_200",     "unmarked_range",  "cold_storage",    "reject_chunks",   "reject_batches",
+    "fail_chunks",      "list_by_marker",  "clock_ahead"};
 
 struct Counters {
   using Counter = std::atomic<std::uint64_t>;

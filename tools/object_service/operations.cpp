@@ -221,6 +221,8 @@ void put_object(const Call& call) {
   if (!given.contains(archive::checksum_kind_header) && !given.contains("content-md5") &&
       call.conditions.strikes(Fault::demand_checksum))
     throw S3Error(400, "InvalidRequest", "A bucket with Object Lock needs a checksum.");
+  if (given.contains("x-amz-trailer") && call.conditions.strikes(Fault::fail_chunks))
+    throw S3Error(500, "InternalError", "An injected fault.");
   FileTree::Upload upload(call.bucket);
   const std::string checksum = receive_body(call, [&](ByteView piece) { upload.write(piece); });
   Reply reply{.headers = {{"etag", "\"gone\""}}};
@@ -320,14 +322,16 @@ void list_objects(const Call& call) {
   }
   const std::vector<std::string> keys = call.bucket.list(request.parameter("prefix"), delimiter.empty());
   const std::uint64_t most = parse_number(request.parameter("max-keys")).value_or(keys_in_page);
-  const auto first = std::ranges::upper_bound(keys, listing_start(request));
+  const bool by_marker = call.conditions.strikes(Fault::list_by_marker);
+  const auto first =
+      std::ranges::upper_bound(keys, by_marker ? request.parameter("marker") : listing_start(request));
   const auto end = first + std::min<std::ptrdiff_t>(keys.end() - first, std::min(most, keys_in_page));
 
   pugi::xml_document document;
   pugi::xml_node page = document.append_child("ListBucketResult");
   const bool more = end != first && end != keys.end();
   add_text(page, "IsTruncated", more ? "true" : "false");
-  if (more) add_text(page, "NextContinuationToken", hex_of(*(end - 1)));
+  if (more && !by_marker) add_text(page, "NextContinuationToken", hex_of(*(end - 1)));
   for (const std::string& key : std::span(first, end)) {
     if (call.conditions.strikes(Fault::omit_listing)) continue;
     if (key.ends_with('/')) {
@@ -343,12 +347,15 @@ void list_objects(const Call& call) {
   call.answer(xml_reply(200, document));
 }
 
-Reply error_reply(const S3Error& error) {
+Reply error_reply(const S3Error& error, std::chrono::system_clock::time_point now) {
   pugi::xml_document document;
   const pugi::xml_node root = document.append_child("Error");
   add_text(root, "Code", error.code);
   add_text(root, "Message", error.what());
-  return xml_reply(error.status, document);
+  Reply reply = xml_reply(error.status, document);
+  reply.headers["date"] =
+      fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::chrono::system_clock::to_time_t(now)));
+  return reply;
 }
 
 }  // namespace cairn::object_service

@@ -24,6 +24,7 @@ void delete_object(const Call& call);
 void delete_objects(const Call& call);
 void list_objects(const Call& call);
 
-Reply error_reply(const S3Error& error);
+Reply error_reply(const S3Error& error,
+                  std::chrono::system_clock::time_point now = std::chrono::system_clock::now());
 
 }  // namespace cairn::object_service

@@ -115,6 +115,12 @@ bool Service::intercept(Connection& connection, const Request& request) {
     connection.send(reply);
     return true;
   }
+  const auto ahead = std::chrono::system_clock::now() + 1h;
+  if (request.header(archive::date_header) < archive::timestamp(ahead - 15min) &&
+      conditions.strikes(Fault::clock_ahead)) {
+    connection.send(error_reply({403, "RequestTimeTooSkewed", "An injected fault."}, ahead));
+    return true;
+  }
   if (!conditions.strikes(Fault::proxy_404)) return false;
   connection.send({404, {{"content-type", "text/html"}}, "<html><body>No route</body></html>"});
   return true;

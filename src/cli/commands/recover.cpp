@@ -3,11 +3,23 @@
 #include "cli/output.hpp"
 #include "cli/target.hpp"
 #include "cli/waiting.hpp"
+#include "client/poll.hpp"
 
 namespace cairn::cli {
 namespace {
 
+void take_older_archive(const Arguments& arguments) {
+  client::Session session(load_client_config(arguments.config_file()), 1);
+  session.require_cluster("recovering");
+  const Millis timeout = arguments.timeout().value_or(StoreOptions().timeout);
+  session.ask(commit::query::TakeOlderArchive{}, {timeout});
+  if (!client::poll(timeout,
+                    [&] { return !session.ask(commit::query::Health{}, {timeout}).health.log.behind; }))
+    fail(Errc::unavailable, "the archive has taken no entry yet; `cairn status` says why");
+}
+
 void recover(const Arguments& arguments) {
+  if (arguments.has("--older-archive")) return take_older_archive(arguments);
   if (!arguments.has("--yes")) {
     fail(Errc::invalid,
          "recover gives up, for good, every version that neither the running nodes nor the archive can "
@@ -56,6 +68,7 @@ Command recover_command() {
           {{"--yes", "Agree that versions which cannot be read are lost"},
            {"--stopped NODE...", "A silent node that you know to be off, not just cut off"},
            {"--disks-gone", "The disks that nodes miss are lost, not just unmounted"},
+           {"--older-archive", "Only go on in an archive that is behind the catalog"},
            json_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
           {"cairn recover --yes"},

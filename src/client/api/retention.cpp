@@ -1,5 +1,6 @@
 #include "commit/retention.hpp"
 #include "client/api/run_handle.hpp"
+#include "client/tiers/tiers.hpp"
 
 #include <cairn/cairn.hpp>
 
@@ -10,9 +11,18 @@ namespace query = commit::query;
 PruneReport Run::prune(const Retention& rule, bool dry_run) const {
   commit::check(rule);
   client::Context& context = *handle_->context;
-  PruneReport plan = context.ask(query::PlanPrune{name(), rule}).prune;
-  if (dry_run || plan.pruned.empty()) return plan;
-  return context.ask(query::Prune{name(), rule, std::move(plan.pruned)}).prune;
+  for (;;) {
+    commit::Answer plan = context.ask(query::PlanPrune{name(), rule});
+    if (dry_run || plan.prune.pruned.empty()) return plan.prune;
+    // A loss of the version that the run would fall back on changes the plan.
+    if (!plan.records.empty() && plan.records.front().archived()) {
+      const auto checked =
+          attempt([&] { client::confirm_archived(context, plan.records.front(), "nothing is pruned"); });
+      if (!checked.ok() && !archive::in_cold_storage(checked.failure())) raise(checked.failure());
+      if (!plan.records.front().archived()) continue;
+    }
+    return context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned)}).prune;
+  }
 }
 
 void Run::set_retention(const std::optional<Retention>& rule) const {

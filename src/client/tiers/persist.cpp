@@ -60,15 +60,18 @@ bool persist(Context& context, commit::Record record, Millis limit) {
        commit::name_of(record), commit::explain(*record.loss));
 }
 
-void demand_persisted(Context& context, commit::Record record) {
-  if (record.archived()) {
-    const Millis allowance(record.totals.bytes / checked_bytes_per_ms);
-    const Millis limit = std::min(context.options.timeout, Millis::max() - allowance) + allowance;
-    if (const Status trouble = check(context, record, random_u64(), limit); !trouble.ok()) {
-      fail(trouble.code, "{} is not evicted, as the archive has not confirmed that it holds it: {}",
-           commit::name_of(record), trouble.message);
-    }
+void confirm_archived(Context& context, commit::Record& record, std::string_view refusal) {
+  if (!record.archived()) return;
+  const Millis allowance(record.totals.bytes / checked_bytes_per_ms);
+  const Millis limit = std::min(context.options.timeout, Millis::max() - allowance) + allowance;
+  if (const Status trouble = check(context, record, random_u64(), limit); !trouble.ok()) {
+    fail(trouble.code, "{}, as the archive has not confirmed that it holds {}: {}", refusal,
+         commit::name_of(record), trouble.message);
   }
+}
+
+void demand_persisted(Context& context, commit::Record record) {
+  confirm_archived(context, record, "it is not evicted");
   if (record.state == State::committed) {
     fail(Errc::refused, "{} is not persisted yet, so it cannot be evicted; persist it first",
          commit::name_of(record));

@@ -7,6 +7,9 @@ namespace cairn::client {
 
 /// As Run::persist.
 bool persist(Context& context, commit::Record record, Millis limit);
+/// Has the archive checked for a version that counts as persisted, and brings the record up to date. Throws
+/// Unavailable, beginning with `refusal`, if the archive does not say.
+void confirm_archived(Context& context, commit::Record& record, std::string_view refusal);
 /// Has the archive checked. Throws Refused if it lacks some of the version, and Unavailable if it does not
 /// say.
 void demand_persisted(Context& context, commit::Record record);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "archive/digest.hpp"
@@ -146,6 +147,39 @@ TEST_F(S3, AStreamIsReadOnceOnlyIfTheServerChecksTrailers) {
     EXPECT_EQ(source.passes, passes);
     EXPECT_TRUE(archive->get("b", patient) == source.bytes);
   }
+}
+
+TEST_F(S3, AServerThatFailsOnlyOnTrailersIsUsedWithoutThem) {
+  archive->check_server(patient);
+  service.fault({"fail_chunks=1"});
+  archive->put("b", one_part("bytes"), {20s});
+  archive = open(service.config);
+  archive->check_server(patient);
+  archive->put("c", one_part("bytes"), patient);
+  EXPECT_LE(service.stats()["injected"]["fail_chunks"], 12);
+}
+
+TEST_F(S3, AnUploadThatWasStoredUncheckedIsNotJustUnavailable) {
+  archive->check_server(patient);
+  service.fault({"ignore_checksum=1", "damage_upload=1"});
+  EXPECT_THROW(archive->put("b", one_part("bytes"), {3s}), Corrupt);
+}
+
+TEST_F(S3, AListingGoesOnFromTheLastKeyIfThereIsNoToken) {
+  fs::create_directory(service.objects() / "many");
+  for (int i = 0; i < 2500; ++i) std::ofstream(service.objects() / fmt::format("many/{:04}", i)) << i;
+  service.fault({"list_by_marker=1"});
+  EXPECT_THAT(archive->list("many/", {20s}), testing::SizeIs(2500));
+  EXPECT_THAT(archive->list_after("many/", "many/2497", patient),
+              testing::ElementsAre("many/2498", "many/2499"));
+  EXPECT_EQ(archive->list_sizes("many/", patient).at("many/1234"), 4);
+}
+
+TEST_F(S3, RequestsAreSignedByTheServersTimeIfTheHostsIsWrong) {
+  service.fault({"clock_ahead=1", "skew_limit_s=7200"});
+  EXPECT_EQ(archive->size_of("a", patient), 6);
+  EXPECT_EQ(archive->get("a", patient), "stored");
+  EXPECT_EQ(service.stats()["injected"]["clock_ahead"], 1);
 }
 
 TEST_F(S3, AStreamThatIsDamagedOrBreaksOffReplacesNothing) {

@@ -26,6 +26,7 @@ class KeepEvery : public testing::Test, public Rig {
     }
     ledger.save("run", rule);
     store(ledger.take_changes());
+    log_answers = packs_are_whole = true;
     fail_over();
   }
 

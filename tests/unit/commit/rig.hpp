@@ -139,6 +139,7 @@ class Rig {
   bool drains_fail = false;
   std::set<TaskId> held;  ///< Drains that have not been released.
   bool log_answers = false;
+  bool packs_are_whole = false;  ///< Otherwise no check of packs ends.
   std::function<TaskResult(const SweepTask&)> sweep;
   std::function<std::optional<TaskResult>(const Task&)> log;  ///< Is given publications and audits.
   std::function<void(NodeId, const Relay::Effects&)> watch;
@@ -167,6 +168,7 @@ class Rig {
     if (log && (std::holds_alternative<PublishTask>(task) || std::holds_alternative<AuditTask>(task)))
       return log(task);
     if (log_answers && std::holds_alternative<PublishTask>(task)) return TaskResult{};
+    if (packs_are_whole && std::holds_alternative<CheckTask>(task)) return TaskResult{};
     if (std::holds_alternative<DrainTask>(task)) {
       ++drains;
       if (drains_fail) return TaskResult{failure(Errc::unavailable, "rejected")};

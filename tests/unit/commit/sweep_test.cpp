@@ -140,6 +140,23 @@ TEST_F(Sweeps, AFailureIsNotHiddenByThePartsOfASearchThatSucceed) {
   EXPECT_THAT(problems(), IsEmpty());
 }
 
+TEST_F(Sweeps, ThoseThatKeepFailingTakeTurnsWithTheRest) {
+  constexpr VersionId last = 100;
+  Ledger ledger({});
+  for (VersionId version = 1; version <= last; ++version) {
+    Record record{txn_of(version), "run", version, "job", 0, 1, State::pruned, version};
+    record.root = root_of(version);
+    record.revision = record.published = 2;
+    ledger.save(record);
+  }
+  rig.store(ledger.take_changes());
+  rig.sweep = [](const SweepTask& task) {
+    return task.portion.root == root_of(last) ? TaskResult{} : TaskResult{{Errc::corrupt, "no kept index"}};
+  };
+  serve(30s);
+  EXPECT_TRUE(rig.ask(query::ByTxn{txn_of(last)}).records.at(0).swept);
+}
+
 TEST_F(Sweeps, NoneSparesPacksForAnHeirThatCanStillBeLost) {
   add(1, State::persisted);
   add(2, State::committed, 1);

@@ -1,0 +1,135 @@
+"""The steps of docs/backup.md, and what becomes of copies that were made otherwise."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import REFUSED, KiB, Start, check, content, info, put, put_cold, wait_state
+
+NODES = (0, 1, 2, 3)
+SIZE = 100 * KiB
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def copy(tmp_path: Path) -> Path:
+    return tmp_path / "copy"
+
+
+@pytest.fixture
+def cluster(start: Start, archive: Path) -> Cluster:
+    """Version 1 is only in the archive, and a rule keeps the last."""
+    cluster = start("--nodes", 4, "--capacity", "256MiB", "--archive", archive)
+    put_cold(cluster, "r", 1, SIZE)
+    cluster.run("retain", "r", "--keep-last", 1)
+    return cluster
+
+
+def cp(source: str | Path, target: Path) -> None:
+    subprocess.run(["cp", "-au", source, target], check=True)
+
+
+def back_up(cluster: Cluster, archive: Path, copy: Path) -> None:
+    cp(f"{archive}/.", copy)
+    cp(archive / "data", copy)
+    cluster.run("verify", "r", "newest", "--archive", copy)
+
+
+def packs(archive: Path) -> set[Path]:
+    return set(archive.glob("data/*/*"))
+
+
+def replace_first(cluster: Cluster, archive: Path) -> None:
+    """Persists version 2, and waits until the rule has freed version 1."""
+    first = packs(archive)
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2)
+    wait_for("the sweep", lambda: not any(pack.parent.exists() for pack in first))
+
+
+def turn_to(cluster: Cluster, archive: Path, copy: Path) -> None:
+    """For a cluster whose nodes are stopped."""
+    config = cluster.dir / "cluster.toml"
+    config.write_text(config.read_text().replace(str(archive), str(copy)))
+    archive.rename(archive.with_name("old"))
+    for node in NODES:
+        cluster.start_node(node)
+
+
+def check_alone(cluster: Cluster, archive: Path, version: int) -> None:
+    assert cluster.run("get", "r", version, "data", "--archive", archive).out == content("r", version, SIZE)
+
+
+def test_a_move(cluster: Cluster, archive: Path, copy: Path) -> None:
+    back_up(cluster, archive, copy)
+    first = packs(copy)
+    replace_first(cluster, archive)
+    cluster.run("evict", "r", 2)
+    cluster.down()
+    back_up(cluster, archive, copy)
+    turn_to(cluster, archive, copy)
+    cluster.run("wait")
+    check(cluster, "r", 2, SIZE)
+    put_cold(cluster, "r", 3, SIZE)
+    check_alone(cluster, copy, 3)
+    wait_for("the first pass's leftovers to go", lambda: not any(pack.exists() for pack in first))
+
+
+def test_going_back_to_a_backup(cluster: Cluster, archive: Path, copy: Path) -> None:
+    back_up(cluster, archive, copy)
+    replace_first(cluster, archive)
+    cluster.wipe(*NODES)
+    turn_to(cluster, archive, copy)
+    cluster.run("recover", "--yes")
+    check(cluster, "r", 1, SIZE)
+    assert not info(cluster, "r", 2)
+
+
+@pytest.mark.parametrize("way_on", ["copy the rest", "keep the catalog"])
+def test_an_older_copy_is_left_alone(cluster: Cluster, archive: Path, copy: Path, way_on: str) -> None:
+    back_up(cluster, archive, copy)
+    first, entries = packs(copy), set(copy.glob("log/*"))
+    replace_first(cluster, archive)
+    cluster.down()
+    turn_to(cluster, archive, copy)
+    status = cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    assert not status["healthy"]
+    cluster.wait_status("a search for strays", lambda now: "stray packs failed" in str(now["problems"]))
+    cluster.run("persist", "r", 2, code=REFUSED)
+    assert packs(copy) == first and set(copy.glob("log/*")) == entries
+    check_alone(cluster, copy, 1)
+
+    if way_on == "copy the rest":
+        back_up(cluster, archive.with_name("old"), copy)
+    else:
+        cluster.run("recover", "--older-archive")
+    cluster.wait_healthy()
+    cluster.run("persist", "r", 2)
+    check_alone(cluster, copy, 2)
+    cluster.run("recover", "--older-archive", code=REFUSED)
+
+
+def test_a_copy_that_a_prune_overtook_loses_no_pack(cluster: Cluster, archive: Path, copy: Path) -> None:
+    cp(f"{archive}/.", copy)
+    first = packs(copy)
+    replace_first(cluster, archive)
+    cluster.wipe(*NODES)
+    for folder in ("incarnations", "log"):
+        shutil.rmtree(copy / folder)
+        cp(archive / folder, copy)
+    cluster.run("verify", "r", "newest", "--archive", copy, code=1)
+    turn_to(cluster, archive, copy)
+    cluster.run("recover", "--yes")
+    wait_state(cluster, "r", 2, "lost")
+    cluster.wait_status("the sweep to be held or over",
+                        lambda now: "its bytes stay" in str(now["problems"]) or packs(copy) != first)
+    assert packs(copy) == first
+
+    put_cold(cluster, "r", 3, SIZE)
+    wait_for("the sweep", lambda: not any(pack.exists() for pack in first))
