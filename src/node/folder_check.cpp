@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/incarnations.hpp"
 #include "base/membership.hpp"
 #include "catalog/sqlite_store.hpp"
 #include "commit/ledger.hpp"
@@ -45,6 +46,13 @@ bool most_agree(const ClusterName& own, const std::vector<ClusterName>& others) 
   return agreeing > 0 && 2 * agreeing >= std::ssize(others);
 }
 
+/// Each recovery draws a new name, so a copy of the archive from before one looks like a stranger's.
+bool predates(archive::Archive& archive, const ClusterName& name, const archive::Patience& patience) {
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  const auto latest = archive::latest_entry(archive, listed, name.incarnation, 0, patience);
+  return latest && latest->entry.incarnation < name.incarnation;
+}
+
 }  // namespace
 
 FolderCheck::FolderCheck(const ClusterConfig& config, NodeId self) : config_(config), self_(self) {
@@ -80,10 +88,15 @@ void FolderCheck::ask_archive(const std::stop_token& stop) {
       const LogOwner owner = owner_of_log(*archive, name, {archive_patience, stop});
       if (owner == LogOwner::none) return Status{Errc::unavailable, "no cluster has written to it"};
       if (owner != LogOwner::other) continue;
-      return failure(Errc::refused,
-                     "{} belongs to another cluster than the archive {}; correct the archive's url, or if "
-                     "that is right, give the node a new folder in its place",
-                     folder.string(), config_.archive.url);
+      if (predates(*archive, name, {archive_patience, stop})) {
+        archive_differs_ = true;
+        return Status{Errc::unavailable, "it may be a copy from before a recovery"};
+      }
+      return failure(
+          Errc::refused,
+          "{} belongs to another cluster than the archive {}; correct the archive's url, or if "
+          "that is right, move the folder aside, as it may have that cluster's only copy of a version",
+          folder.string(), config_.archive.url);
     }
     return std::nullopt;
   };
@@ -111,7 +124,7 @@ bool FolderCheck::archive_confirms(Millis wait, const std::stop_token& stop) {
 bool FolderCheck::await_nodes(const std::stop_token& stop) {
   const std::string problem = fmt::format(
       "node {} waits for the archive or the other nodes to confirm that {} is this cluster's; if it is left "
-      "from another, give the node a new folder",
+      "from another, move it aside",
       self_, names_.rbegin()->second.string());
   spdlog::warn("{}", problem);
   net::Router router;
@@ -137,7 +150,11 @@ bool FolderCheck::await_nodes(const std::stop_token& stop) {
     for (auto& call : calls) {
       if (auto name = call.get(); name.ok() && name.value().founding != 0) others.push_back(name.value());
     }
-    const auto agreed = [&](const auto& own) { return most_agree(own.first, others); };
+    const auto agreed = [&](const auto& own) {
+      if (!archive_differs_) return most_agree(own.first, others);
+      const auto same = [&](const ClusterName& other) { return own.first.fits(other.founding); };
+      return 2 * (std::ranges::count_if(others, same) + 1) > std::ssize(channels) + 1;
+    };
     if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed)) return true;
   }
   return false;

@@ -2,6 +2,7 @@
 // While that cannot tell, the other nodes do.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/result.hpp"
@@ -31,6 +32,8 @@ class FolderCheck {
   const NodeId self_;
   Names names_;
 
+  /// The archive lacks the name, but may be an old copy. Only most of all nodes outweigh that.
+  std::atomic<bool> archive_differs_ = false;
   std::mutex mutex_;
   std::condition_variable_any answered_;
   std::optional<Status> verdict_;  ///< Unavailable while the archive cannot tell.

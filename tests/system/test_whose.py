@@ -215,3 +215,24 @@ def test_a_stranger_on_a_port_counts_as_down(start: Start, tmp_path: Path, stran
     check(cluster, "r", 1, MiB)
     for rank in [start_rank(cluster, "r", 2, rank, 12, "--take-over", size=1000) for rank in range(12)]:
         rank.finish(0)
+
+
+def test_nodes_start_with_an_archive_from_before_their_recovery(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", 4, *SMALL, "--archive", archive)
+    put(cluster, "r", 1, 1000)
+    cluster.run("persist", "r", 1)
+    cluster.wipe(*range(4))
+    shutil.copytree(archive, tmp_path / "backup")
+    cluster.up()
+    cluster.run("recover", "--yes")
+    cluster.wait_healthy()
+    archive.rename(tmp_path / "lost")
+    put(cluster, "r", 2, MiB)
+    cluster.kill(*range(4))
+    (tmp_path / "backup").rename(archive)
+    for node in (0, 1):
+        cluster.start_node(node)
+    cluster.wait_status("the doubt", lambda status: str(status["problems"]).count("this cluster's") == 2)
+    cluster.start_node(2)
+    check(cluster, "r", 2, MiB)
