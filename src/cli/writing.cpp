@@ -150,7 +150,7 @@ files::Member member_of(const Arguments& arguments) {
       fail(Errc::invalid,
            "--per host needs a launcher that says which ranks share a host; "
            "run one rank on each, with --per rank");
-    me = {me.participant, files::Per::host, host->name, host->first};
+    me = {me.participant, files::Per::host, host->name, host->first, host->ranks};
   } else if (per == "rank") {
     me.per = files::Per::rank;
   } else if (per != "job") {

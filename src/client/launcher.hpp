@@ -9,7 +9,8 @@ namespace cairn::client {
 
 struct Host {
   std::string name;
-  bool first = true;  ///< Whether this is the first of the launch's ranks there.
+  bool first = true;                   ///< Whether this is the first of the launch's ranks there.
+  std::optional<std::uint32_t> ranks;  ///< How many it has there. Empty if the launcher does not say.
 };
 
 /// A launch that has, or may have, other processes than this one.

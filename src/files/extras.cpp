@@ -12,7 +12,8 @@ namespace cairn::files {
 namespace {
 
 bool is_no_data(std::string_view path) {
-  return path.starts_with(staging_prefix) || path.starts_with(extra_prefix) || path == "lost+found";
+  return path.starts_with(staging_prefix) || path.starts_with(record_prefix) ||
+         path.starts_with(extra_prefix) || path == "lost+found";
 }
 
 std::string listed(const Folder& target, const std::vector<std::string>& paths) {
@@ -28,10 +29,12 @@ std::vector<std::string> find_extras(Folder& target, const std::vector<Entry>& e
                                      const Patterns& kept) {
   std::set<std::string> lacking;
   std::set<std::string, std::less<>> staying{
-      ""};  // The version's folders, and those above anything that is kept.
+      ""};  // The folders that have a name of the version's, or lie above anything that is kept.
   for (std::vector<std::string> folders{""}; !folders.empty();) {
     const std::string folder = std::move(folders.back());
     folders.pop_back();
+    const std::vector<std::string> subfolders = target.folders_in(folder);
+    const std::set<std::string_view> is_folder(subfolders.begin(), subfolders.end());
     for (const std::string& name : target.names_in(folder)) {
       std::string path = join(folder, name);
       const Entry* entry = find(entries, path);
@@ -40,10 +43,9 @@ std::vector<std::string> find_extras(Folder& target, const std::vector<Entry>& e
         continue;
       }
       if (entry == nullptr) lacking.insert(path);
-      if (entry == nullptr ? kept.all().empty() : entry->kind != Kind::folder) continue;
+      if (!is_folder.contains(name) || (entry == nullptr && kept.all().empty())) continue;
       if (entry != nullptr) staying.insert(path);
-      const auto there = target.status(path);
-      if (there && S_ISDIR(there->st_mode)) folders.push_back(std::move(path));
+      folders.push_back(std::move(path));
     }
   }
   std::vector<std::string> extras;

@@ -85,7 +85,8 @@ void make_folders(const Wanted& wanted, const std::vector<Task>& share, Folder& 
 
 void make_link(Folder& tree, const Entry& entry) {
   const Place place = tree.locate(entry.path);
-  tree.check(symlinkat(entry.target.c_str(), place.folder, place.name.c_str()), "create", entry.path);
+  tree.check(symlinkat(entry.target.c_str(), place.folder, place.name.c_str()), "create the symbolic link",
+             entry.path);
   set_properties(tree, entry);
 }
 

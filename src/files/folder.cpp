@@ -66,7 +66,18 @@ std::optional<struct stat> Folder::status(std::string_view path) {
   return about;
 }
 
-std::vector<std::string> Folder::names_in(std::string_view path) {
+std::vector<std::string> Folder::names_in(std::string_view path) { return list(path, false); }
+
+std::vector<std::string> Folder::folders_in(std::string_view path) {
+  std::vector<std::string> names = list(path, true);
+  std::erase_if(names, [&](const std::string& name) {
+    const auto about = status(join(path, name));
+    return !about || !S_ISDIR(about->st_mode);
+  });
+  return names;
+}
+
+std::vector<std::string> Folder::list(std::string_view path, bool folders_only) {
   const Descriptor folder = open(path, O_RDONLY | O_DIRECTORY);
   std::vector<std::string> names;
   alignas(dirent64) char records[32768];
@@ -74,7 +85,10 @@ std::vector<std::string> Folder::names_in(std::string_view path) {
     check(filled, "list", path);
     for (ssize_t at = 0; at < filled;) {
       const auto* record = reinterpret_cast<const dirent64*>(records + at);
-      if (const std::string_view name = record->d_name; name != "." && name != "..") names.emplace_back(name);
+      const std::string_view name = record->d_name;
+      if (name != "." && name != ".." &&
+          (!folders_only || record->d_type == DT_DIR || record->d_type == DT_UNKNOWN))
+        names.emplace_back(name);
       at += record->d_reclen;
     }
   }
@@ -116,6 +130,7 @@ void Folder::remove(std::string_view top) {
       const Place place = locate(path);
       if (unlinkat(place.folder, place.name.c_str(), emptied ? AT_REMOVEDIR : 0) == 0 || emptied) continue;
       rest.emplace_back(path, true);
+      fchmodat(place.folder, place.name.c_str(), S_IRWXU, AT_SYMLINK_NOFOLLOW);
       for (const std::string& name : names_in(path)) rest.emplace_back(join(path, name), false);
     } catch (const IoError&) {
       continue;
@@ -123,8 +138,6 @@ void Folder::remove(std::string_view top) {
   }
   entered_path_.clear();
 }
-
-void Folder::sync() { check(syncfs(open("", O_RDONLY | O_DIRECTORY).get()), "sync", ""); }
 
 std::string Folder::show(std::string_view path) const { return quote(join(shown_, path)); }
 

@@ -34,6 +34,8 @@ class Folder {
   /// Empty if there is no such name in its folder.
   std::optional<struct stat> status(std::string_view path);
   std::vector<std::string> names_in(std::string_view path);
+  /// The names of the folders among them.
+  std::vector<std::string> folders_in(std::string_view path);
   std::string read_link(std::string_view path);
   /// Whether a file system, or a part of one, is mounted at a path other than the top.
   bool is_mount_point(std::string_view path);
@@ -41,8 +43,6 @@ class Folder {
   bool make_folder(std::string_view path, unsigned mode = 0700);
   /// Removes all that it can of a file or tree, also while others do.
   void remove(std::string_view path);
-  /// Waits until all that this host has written to the folder's file system would outlive a power cut.
-  void sync();
 
   const std::string& path() const { return shown_; }
   /// The whole path in quotes, for a message.
@@ -54,6 +54,7 @@ class Folder {
   Folder(std::shared_ptr<const Descriptor> top, std::string shown)
       : top_(std::move(top)), shown_(std::move(shown)) {}
   int enter(std::string_view path);
+  std::vector<std::string> list(std::string_view path, bool folders_only);
 
   std::shared_ptr<const Descriptor> top_;
   std::string shown_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 
@@ -17,7 +18,8 @@ void complete(const Entry& entry, Folder& tree, Folder& originals) {
   if (entry.kind != Kind::hard_link) return;
   const Place from = originals.locate(entry.target);
   const Place to = tree.locate(entry.path);
-  tree.check(linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0), "create", entry.path);
+  tree.check(linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0), "create the hard link",
+             entry.path);
 }
 
 struct Move {
@@ -44,13 +46,24 @@ void check_writable(Folder& target, std::string_view path, const struct stat& ab
        target.show(path));
 }
 
+void check_own_staging(Folder& target, const std::string& name) {
+  if (faccessat(target.locate(name).folder, name.c_str(), W_OK | X_OK, AT_EACCESS) == 0 || errno != EACCES)
+    return;
+  fail(
+      Errc::refused,
+      "{} is another user's restore, which has not finished; nothing was changed. If it no longer runs, that "
+      "user can remove it",
+      target.show(name));
+}
+
 }  // namespace
 
 void check_can_move(Folder& target, std::string_view path) {
   for (; !path.empty(); path = parent_of(path)) check_not_mounted(target, path);
 }
 
-void check_folders(Folder& target, const std::vector<Entry>& entries) {
+void check_folders(Folder& target, const std::vector<Entry>& entries,
+                   const std::function<bool(const std::string&)>& goes) {
   std::set<std::string_view> parents;
   for (const Entry& entry : entries) parents.insert(parent_of(entry.path));
   std::set<std::string_view> merged{""};
@@ -61,6 +74,18 @@ void check_folders(Folder& target, const std::vector<Entry>& entries) {
     check_not_mounted(target, path);
     check_writable(target, path, *there);
     merged.insert(path);
+  }
+  for (const std::string_view parent : merged) {
+    for (const std::string& name : target.folders_in(parent)) {
+      const std::string path = join(parent, name);
+      if (name.starts_with(staging_prefix) && parent.empty()) check_own_staging(target, path);
+      const Entry* entry = find(entries, path);
+      if (entry == nullptr || entry->kind == Kind::folder) continue;
+      const auto child_goes = [&](const std::string& child) { return goes(join(path, child)); };
+      if (std::ranges::all_of(target.names_in(path), child_goes)) continue;
+      fail(Errc::invalid, "{} is a folder with files in it, where the version has a file or link; remove it",
+           target.show(path));
+    }
   }
 }
 
@@ -80,41 +105,47 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     if (there && (!folder_there || entry.kind != Kind::folder)) check_not_mounted(target, entry.path);
     if (folder_there && entry.kind == Kind::folder) {
       merged.insert(entry.path);
-      // It keeps its mode, but lets in no one whom the saved folder kept out.
-      const unsigned closed = entry.properties ? ~entry.properties->mode & (S_IRWXG | S_IRWXO) : 0;
-      const unsigned mode = there->st_mode & ~closed;
+      const unsigned mode = narrowed_mode(*there, entry);
       if (mode != there->st_mode)
         target.check(try_set_mode(target, entry.path, mode) ? 0 : -1, "set the mode of", entry.path);
       if (make_writable(target, entry.path)) modes_after[entry.path] = mode;
     } else if (folder_there) {
-      if (!target.names_in(entry.path).empty())
-        fail(Errc::invalid,
-             "{} is a folder with files in it, where the version has a file or link; remove it",
-             target.show(entry.path));
       moves.push_back({&entry, AT_REMOVEDIR});
     } else {
       if (entry.was_put() && there && S_ISREG(there->st_mode))
-        tree.check(try_set_mode(tree, entry.path, there->st_mode & ACCESSPERMS) ? 0 : -1, "set the mode of",
-                   entry.path);
+        set_mode(tree, entry.path, tree.open(entry.path, O_RDONLY), there->st_mode & ACCESSPERMS,
+                 there->st_gid);
       moves.push_back({&entry, there && entry.kind == Kind::folder ? std::optional(0) : std::nullopt});
     }
+  }
+
+  // A folder has its mode before it moves, since a later restore would keep the one that it finds. Children
+  // come first, as that may shut us out.
+  const auto children_first = entries | std::views::drop(1) | std::views::reverse;
+  for (const Entry& entry : children_first) {
+    pulse();
+    if (entry.kind == Kind::folder && !merged.contains(entry.path)) set_properties(tree, entry);
   }
 
   before_moving();
   for (const auto& [entry, clear] : moves) {
     pulse();
+    // Moving a folder changes its entry for "..".
+    const bool is_folder = entry->kind == Kind::folder;
+    const auto mode = is_folder ? make_writable(tree, entry->path) : std::nullopt;
     const Place from = tree.locate(entry->path);
     const Place to = target.locate(entry->path);
     if (clear) target.check(unlinkat(to.folder, to.name.c_str(), *clear), "replace", entry->path);
     target.check(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "replace",
                  entry->path);
+    if (mode) target.check(try_set_mode(target, entry->path, *mode) ? 0 : -1, "set the mode of", entry->path);
+    if (is_folder) set_times(target, *entry);
   }
 
-  // Children first, as a folder's mode may shut us out.
-  for (const Entry& entry : entries | std::views::drop(1) | std::views::reverse) {
+  for (const Entry& entry : children_first) {
     pulse();
-    if (entry.kind != Kind::folder) continue;
-    merged.contains(entry.path) ? set_times(target, entry) : set_properties(target, entry);
+    if (!merged.contains(entry.path)) continue;
+    set_times(target, entry);
     if (const auto mode = modes_after.find(entry.path); mode != modes_after.end())
       try_set_mode(target, entry.path, mode->second);
   }

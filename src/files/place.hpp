@@ -11,12 +11,14 @@ namespace cairn::files {
 void check_can_move(Folder& target, std::string_view path);
 
 /// Throws Invalid if a mount point, or a folder that is closed to this user, keeps the entries from moving
-/// in.
-void check_folders(Folder& target, const std::vector<Entry>& entries);
+/// in. So does a folder where the version has a file, unless each path in it `goes`. Throws Refused for
+/// another user's unfinished restore.
+void check_folders(Folder& target, const std::vector<Entry>& entries,
+                   const std::function<bool(const std::string&)>& goes);
 
 /// Completes a tree whose shares are all filled, and moves it into the target. What the target has under the
 /// same names is replaced, never written to or followed; a folder is merged, and the rest stays. Throws
-/// before it moves anything if a file would replace a folder that is not empty, or a mount point. The target
+/// before it moves anything if a file would replace a mount point. The target
 /// must be writable, and its own properties are left to the caller. Calls `pulse` as it goes.
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
            const std::function<void()>& before_moving, const std::function<void()>& pulse);

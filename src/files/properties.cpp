@@ -24,6 +24,8 @@ constexpr const char* access_list = "system.posix_acl_access";
 /// Whether the group may do something that everyone may not.
 bool favours_group(unsigned mode) { return ((mode >> 3) & ~mode & S_IRWXO) != 0; }
 
+bool singles_out_group(unsigned mode) { return (((mode >> 3) ^ mode) & S_IRWXO) != 0; }
+
 }  // namespace
 
 unsigned first_mode(const Entry& entry) {
@@ -59,20 +61,36 @@ std::optional<unsigned> make_writable(Folder& folder, std::string_view path) {
   return try_set_mode(folder, path, about->st_mode | S_IRWXU) ? std::optional(about->st_mode) : std::nullopt;
 }
 
+unsigned narrowed_mode(const struct stat& there, const Entry& entry) {
+  if (!entry.properties) return there.st_mode;
+  const unsigned saved = entry.properties->mode;
+  unsigned closed = ~saved & (S_IRWXG | S_IRWXO);
+  if (there.st_gid != entry.properties->group) closed |= ~(saved << 3) & (S_IRGRP | S_IXGRP);
+  return there.st_mode & ~closed;
+}
+
+void set_mode(const Folder& folder, std::string_view path, const Descriptor& file, unsigned mode,
+              unsigned group) {
+  if (singles_out_group(mode) && fchown(file.get(), -1, group) != 0) {
+    const unsigned both = mode & (mode >> 3) & S_IRWXO;
+    mode = (mode & ~(S_IRWXG | S_IRWXO)) | (both << 3) | both;
+  }
+  folder.check(fchmod(file.get(), mode), "set the mode of", path);
+}
+
 void set_properties(const Folder& folder, const Entry& entry, const Descriptor& file) {
   if (!entry.properties) return;
   const Properties& saved = *entry.properties;
   mode_t mode = saved.mode & ALLPERMS;
-  // What one group was allowed must not pass to another.
-  if (favours_group(mode) && fchown(file.get(), -1, saved.group) != 0) mode &= ~S_IRWXG | (mode << 3);
   if (entry.kind == Kind::file && (mode & (S_ISUID | S_ISGID)) != 0) {
     // A program must not come to run as whoever restored it.
     struct stat about{};
     folder.check(fstat(file.get(), &about), "examine", entry.path);
     if (about.st_uid != saved.owner) mode &= ~S_ISUID;
-    if (about.st_gid != saved.group) mode &= ~S_ISGID;
+    if (about.st_gid != saved.group && (!singles_out_group(mode) || fchown(file.get(), -1, saved.group) != 0))
+      mode &= ~S_ISGID;
   }
-  folder.check(fchmod(file.get(), mode), "set the mode of", entry.path);
+  set_mode(folder, entry.path, file, mode, saved.group);
   folder.check(futimens(file.get(), times_of(saved).data()), "set the times of", entry.path);
 }
 
@@ -85,9 +103,10 @@ void set_properties(Folder& folder, const Entry& entry) {
 void set_times(Folder& folder, const Entry& entry) {
   if (!entry.properties) return;
   const Place place = folder.locate(entry.path);
-  folder.check(
-      utimensat(place.folder, place.name.c_str(), times_of(*entry.properties).data(), AT_SYMLINK_NOFOLLOW),
-      "set the times of", entry.path);
+  const int result =
+      utimensat(place.folder, place.name.c_str(), times_of(*entry.properties).data(), AT_SYMLINK_NOFOLLOW);
+  if (result < 0 && (errno != EPERM || entry.kind != Kind::folder))
+    folder.check(result, "set the times of", entry.path);
 }
 
 }  // namespace cairn::files

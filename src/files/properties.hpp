@@ -20,6 +20,14 @@ bool try_set_mode(Folder& folder, std::string_view path, unsigned mode);
 /// Lets the owner change a folder that is there already. Returns its mode before, if that has changed.
 std::optional<unsigned> make_writable(Folder& folder, std::string_view path);
 
+/// The mode that a folder which is there already may keep: it lets in no one whom the saved one kept out.
+unsigned narrowed_mode(const struct stat& there, const Entry& entry);
+
+/// Sets the mode. The rights of `group` go to that group, or to none.
+void set_mode(const Folder& folder, std::string_view path, const Descriptor& file, unsigned mode,
+              unsigned group);
+
+/// Leaves another user's folder as it is.
 void set_times(Folder& folder, const Entry& entry);
 
 /// `file` is the entry's file or folder, open.

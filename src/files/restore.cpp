@@ -1,5 +1,6 @@
 #include "files/restore.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -7,6 +8,7 @@
 #include "base/ids.hpp"
 #include "base/text.hpp"
 #include "base/threads.hpp"
+#include "client/tree/digest.hpp"
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
@@ -38,8 +40,9 @@ std::optional<unsigned> make_target(const std::string& path, const Entry& top) {
 }
 
 void warn_if_more_open(Folder& target, const Entry& top, const Warn& warn) {
-  const unsigned mode = target.status("").value().st_mode & ALLPERMS;
-  if (!top.properties || (mode & ~top.properties->mode & (S_IXGRP | S_IXOTH)) == 0) return;
+  const struct stat there = target.status("").value();
+  const unsigned mode = there.st_mode & ALLPERMS;
+  if ((mode & ~narrowed_mode(there, top) & (S_IXGRP | S_IXOTH)) == 0) return;
   warn(fmt::format("{} keeps its mode {:o}, which lets in more users than the saved folder's {:o}",
                    target.show(""), mode, top.properties->mode));
 }
@@ -70,42 +73,68 @@ void while_pulsing(Staging& staging, const std::function<void()>& sync) {
   sync();
 }
 
+Meeting meeting_of(const Run& run, const Version& version, const Folder& target, const Member& me,
+                   const RestoreOptions& options) {
+  const auto digest = [](const std::string& text) { return name_for(text).substr(0, 12); };
+  const Participant& team = me.participant;
+  const auto ranks = me.per == Per::host ? me.ranks_on_host : std::optional(team.ranks);
+  if (me.per == Per::rank || team.ranks == 1 || (ranks == 1U && !me.idle()))
+    return {target, random_token(6), digest(""), 0, 1, options.deadline};
+  const std::string which = options.first_decides
+                                ? "newest"
+                                : fmt::format("{} {}", version.id(), version.info().times.opened.count());
+  return {target,
+          digest(fmt::format("{} {} {} {}", team.job, team.attempt, team.ranks, me.host)),
+          digest(fmt::format("{} {}", which, run.name())),
+          team.rank,
+          ranks,
+          options.deadline};
+}
+
 }  // namespace
 
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
   SavedTree tree = load_files(version, options);
   Wanted wanted = select(tree, me);
-  if (me.idle()) return version;
+  if (me.idle()) {
+    const auto find_target = [&]() -> std::optional<Meeting> {
+      auto target = attempt([&] { return Folder(folder); });
+      if (!target.ok()) return std::nullopt;
+      return meeting_of(run, version, target.value(), me, options);
+    };
+    await_restore(find_target, options.deadline);
+    return version;
+  }
 
-  const bool alone = me.per != Per::job || me.participant.ranks == 1;
-  const Participant team = alone ? Participant{0, 1, random_token(8)} : me.participant;
+  const std::uint32_t share_count = me.per == Per::job ? me.participant.ranks : 1;
   std::optional<unsigned> mode_after = make_target(folder, wanted.entries.front());
   Folder target(folder);
   const auto extras = [&] {
     if (options.extra == Extra::keep) return std::vector<std::string>();
-    const Patterns kept(options.keep, folder, tree.excluded);
+    const Patterns kept(options.keep, folder, wanted.excluded);
     std::vector<std::string> found = find_extras(target, wanted.entries, kept);
     if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version.id());
     return found;
   };
-  check_folders(target, wanted.entries);
-  if (options.extra == Extra::refuse) extras();
-
   const auto open_target = [&] {
     if (const auto before = make_writable(target, "")) mode_after = before;
   };
-  Staging staging(target, team, version.id(), options.deadline, open_target);
+  const auto prepare = [&] {
+    check_folders(target, wanted.entries, [&](const std::string&) { return options.extra != Extra::keep; });
+    if (options.extra == Extra::refuse) extras();
+    open_target();
+  };
+  Staging staging(meeting_of(run, version, target, me, options), share_count, version.id(), prepare);
   if (staging.version() != version.id()) {
     version = run.open(staging.version());
     tree = load_files(version, options);
     wanted = select(tree, me);
-    check_folders(target, wanted.entries);
   }
 
   // A lone process has several streams to divide a large file among.
-  cut_large_files(wanted.entries, alone ? most_streams : team.ranks);
-  const auto shares = deal(wanted.entries, team.ranks);
+  cut_large_files(wanted.entries, share_count == 1 ? most_streams : share_count);
+  const auto shares = deal(wanted.entries, share_count);
   const auto fill_share = [&](std::uint32_t share) {
     Syncer syncer(target);
     fill(version, wanted, shares[share], staging.tree(), me.threads, syncer, [&](std::uint64_t bytes) {
@@ -115,21 +144,30 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     while_pulsing(staging, [&] { syncer.finish(); });  // Before any file replaces an old one.
   };
   const auto place_tree = [&] {
+    Syncer syncer(target);
     open_target();
-    const auto clear = [&] { while_pulsing(staging, [&] { move_extras(target, extras(), warn); }); };
+    std::vector<std::string> going;
+    while_pulsing(staging, [&] {
+      going = extras();
+      check_folders(target, wanted.entries,
+                    [&](const std::string& path) { return std::ranges::binary_search(going, path); });
+    });
+    const auto clear = [&] { while_pulsing(staging, [&] { move_extras(target, going, warn); }); };
     place(wanted.entries, staging.tree(), target, clear, [&] { staging.pulse(); });
-    while_pulsing(staging, [&] { target.sync(); });  // Before the target stops looking incomplete.
+    while_pulsing(staging, [&] { syncer.finish(); });  // Before the target stops looking incomplete.
+    open_target();
   };
-  auto outcome = attempt([&] { staging.take_part({fill_share, place_tree}); });
-  if (mode_after && (*mode_after & S_IRWXU) != S_IRWXU) {
-    if (outcome.ok()) staging.wait_until_gone();
-    try_set_mode(target, "", *mode_after);
-  }
+  const Entry& top = wanted.entries.front();
+  const auto finish = [&] {
+    set_times(target, top);
+    target.check(fsync(target.open("", O_RDONLY | O_DIRECTORY).get()), "sync", "");
+  };
+  auto outcome = attempt([&] { staging.take_part({fill_share, place_tree, finish}); });
+  if (mode_after && (*mode_after & S_IRWXU) != S_IRWXU) try_set_mode(target, "", *mode_after);
   outcome.value();
   // Every rank does this, so that none returns before it is done.
-  const Entry& top = wanted.entries.front();
-  if (staging.gone() && target.status("").value().st_uid == geteuid()) set_times(target, top);
-  if (team.rank == 0) {
+  set_times(target, top);
+  if (share_count == 1 || me.participant.rank == 0) {
     warn_if_more_open(target, top, warn);
     warn_of_outside_links(target, wanted.entries, warn);
   }

@@ -15,10 +15,12 @@ struct RestoreOptions {
   Extra extra = Extra::refuse;
   std::vector<std::string> keep;  ///< Patterns for names that stay in any case.
   bool skip_arrays = false;
+  /// The ranks asked for the newest, so they may differ, and all take the version of the first.
+  bool first_decides = false;
 };
 
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless
-/// another rank came first with another. Throws Invalid, having written nothing, if the keys cannot be files,
+/// the first rank decides. Throws Invalid, having written nothing, if the keys cannot be files,
 /// the version has arrays, or a mount point is in the way. It throws Refused likewise for names that the
 /// version lacks. After any other failure the folder holds a name that starts with staging_prefix.
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,

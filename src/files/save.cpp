@@ -304,7 +304,7 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
 
 List Save::take_list(VersionId version) {
   List list{version, me_.per != Per::job};
-  if (me_.participant.rank == 0) list.excluded = exclude_.all();
+  if (me_.participant.rank == 0 || (list.per_rank && !me_.idle())) list.excluded = exclude_.all();
   for (const auto& [entry, text] : links_.relative) entries_[entry].target = text;
   for (std::size_t i = 0; i < tasks_.size(); ++i) {
     if (i == 0 || tasks_[i - 1].entry != tasks_[i].entry)

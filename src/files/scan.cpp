@@ -12,17 +12,16 @@
 namespace cairn::files {
 namespace {
 
+bool left_by_restore(std::string_view path) {
+  return path.starts_with(extra_prefix) || name_in_parent(path).starts_with(record_prefix);
+}
+
 /// Fills in all but the path.
 void examine(Folder& folder, Found& found) {
   Entry& entry = found.entry;
   const auto about = folder.status(entry.path);
   if (!about) fail_changed(folder, entry.path);
   const mode_t mode = about->st_mode;
-  if (entry.path.starts_with(staging_prefix)) {
-    fail(Errc::invalid,
-         "{} shows that a restore into this folder did not finish; restore again, or remove it",
-         folder.show(entry.path));
-  }
   if (S_ISREG(mode)) {
     entry.size = about->st_size;
   } else if (S_ISDIR(mode)) {
@@ -78,7 +77,12 @@ std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads) {
     for (std::size_t i = 0; i < level.size(); ++i) {
       for (const std::string& name : names[i]) {
         std::string path = join(all[level[i]].entry.path, name);
-        if (exclude.match_and_note(folder, path) || path.starts_with(extra_prefix)) continue;
+        if (name.starts_with(staging_prefix)) {
+          fail(Errc::invalid,
+               "{} shows that a restore into this folder did not finish; restore again, or remove it",
+               folder.show(path));
+        }
+        if (exclude.match_and_note(folder, path) || left_by_restore(path)) continue;
         all.push_back({{std::move(path)}});
         ++all[level[i]].names;
       }
@@ -113,7 +117,8 @@ std::vector<std::string> paths_in(Folder& folder, std::string_view path, const P
   std::vector<std::string> paths;
   for (const std::string& name : folder.names_in(path)) {
     std::string child = join(path, name);
-    if (!exclude.match(folder, child) && !child.starts_with(extra_prefix)) paths.push_back(std::move(child));
+    if (name.starts_with(staging_prefix) || (!exclude.match(folder, child) && !left_by_restore(child)))
+      paths.push_back(std::move(child));
   }
   return paths;
 }

@@ -15,7 +15,8 @@ struct Member {
   Per per = Per::job;
   std::string host;
   bool first_on_host = true;
-  unsigned threads = 1;  ///< For calls on the file system.
+  std::optional<std::uint32_t> ranks_on_host;  ///< Empty if the launcher does not say.
+  unsigned threads = 1;                        ///< For calls on the file system.
 
   /// Of a host's ranks, the first does all the work on that host's own folder.
   bool idle() const { return per == Per::host && !first_on_host; }

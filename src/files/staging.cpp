@@ -3,93 +3,106 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <climits>
 #include <set>
-#include <thread>
 
+#include "base/ids.hpp"
 #include "base/units.hpp"
-#include "client/tree/digest.hpp"
 #include "client/tree/tree.hpp"
 
 namespace cairn::files {
 namespace {
 
-/// How long a rank with nothing left to do leaves the others to take their own shares.
-constexpr Millis arrival_grace = 2s;
-constexpr Millis longest_pause = 250ms;
 constexpr int join_tries = 8;
 
-// A note is a symbolic link, which any file system creates at once, whole, and only if its name is free.
-void leave_note(Folder& folder, std::string_view path, const std::string& text) {
-  const Place place = folder.locate(path);
-  const int result = symlinkat(text.substr(0, 1000).c_str(), place.folder, place.name.c_str());
-  if (result < 0 && errno != EEXIST) folder.check(result, "create", path);
+/// For how long the pulse of a staging folder has stood still.
+class Stillness {
+ public:
+  Millis of(const Folder& target, const std::string& staging) {
+    // Opening it makes a network file system fetch its times anew.
+    auto pulse = attempt([&] { return Folder(target).open(join(staging, "pulse"), O_RDONLY); });
+    if (struct stat about{}; pulse.ok() && fstat(pulse.value().get(), &about) == 0) {
+      const std::pair now(about.st_mtim.tv_sec, about.st_mtim.tv_nsec);
+      if (std::exchange(last_, now) != now) since_ = Clock::now();
+    }
+    return std::chrono::floor<Millis>(Clock::now() - since_);
+  }
+
+ private:
+  std::pair<time_t, long> last_;
+  Instant since_ = Clock::now();
+};
+
+void rename_in(Folder& folder, const std::string& from, const std::string& to) {
+  const int top = folder.locate("").folder;
+  folder.check(renameat(top, from.c_str(), top, to.c_str()), "rename", from);
 }
 
-std::optional<std::string> read_note(Folder& folder, std::string_view path) {
-  const Place place = folder.locate(path);
-  refresh_folder(place.folder);
-  char text[PATH_MAX];
-  const ssize_t size = readlinkat(place.folder, place.name.c_str(), text, sizeof text);
-  return size < 0 ? std::nullopt : std::optional(std::string(text, size));
-}
-
-/// For a name that another host may just have changed.
-std::optional<struct stat> fresh_status(Folder& folder, std::string_view path) {
-  refresh_folder(folder.locate(path).folder);
-  return folder.status(path);
-}
-
-void leave_failure(Folder& staging, const Status& why) {
-  // If even this fails, the others end at their deadline.
-  (void)attempt([&] {
-    leave_note(staging, "failed", static_cast<char>('a' + static_cast<int>(why.code)) + why.message);
-  });
+[[noreturn]] void fail_at_deadline(Millis deadline, std::string_view work) {
+  fail(Errc::unavailable, "the deadline of {} passed with no progress on {}", format_duration(deadline),
+       work);
 }
 
 }  // namespace
 
-Staging::Staging(Folder target, const Participant& me, VersionId wanted, Millis deadline,
+Staging::Staging(Meeting meeting, std::uint32_t shares, VersionId wanted,
                  const std::function<void()>& prepare)
-    : target_(std::move(target)),
-      me_(me),
-      deadline_(deadline),
-      name_(std::string(staging_prefix) +
-            name_for(fmt::format("{} {} {}", me.job, me.attempt, me.ranks)).substr(0, 16)) {
-  // The other ranks may finish just as this one joins them. It then starts afresh.
+    : meeting_(std::move(meeting)), shares_(shares) {
+  // The other ranks may finish just as this one looks at the target or joins them.
   for (int tries = 1;; ++tries) {
-    try {
-      prepare();
-      join(wanted);
-      return;
-    } catch (const IoError&) {
-      if (me.ranks == 1 || tries == join_tries) throw;
-    }
+    auto arrived = attempt([&] { return arrive(wanted, prepare); });
+    if (arrived.ok() && arrived.value()) return;
+    if (tries == join_tries && arrived.ok()) fail(Errc::io, "{} keeps changing", target_.show(name_));
+    if (!arrived.ok() && (shares_ == 1 || tries == join_tries ||
+                          (arrived.code() != Errc::io && (tries > 1 || !find_finished(meeting_)))))
+      raise(arrived.failure());
   }
 }
 
-void Staging::join(VersionId wanted) {
-  const bool first = target_.make_folder(name_);
+bool Staging::arrive(VersionId wanted, const std::function<void()>& prepare) {
+  own_.reset();
+  // The only rank with a share is never late.
+  if (const auto finished = shares_ > 1 ? find_finished(meeting_, round_.name) : std::nullopt;
+      finished && was_late(meeting_, *finished)) {
+    round_ = *finished;
+    return true;
+  }
+  prepare();
+  if (shares_ == 1 && target_.status(name_)) rename_in(target_, name_, name_ + random_token(4));
+  return join(wanted);
+}
+
+bool Staging::join(VersionId wanted) {
+  target_.make_folder(name_);
   own_.emplace(target_.below(name_));
   inode_ = own_->status("").value().st_ino;
-  leftover_ = fmt::format("{}-{}", name_, inode_);
-  for (const char* folder : {"tree", "taken", "done"}) own_->make_folder(folder);
-  pulse_ = own_->open("pulse", O_WRONLY | O_CREAT);
-  leave_note(*own_, "version", std::to_string(wanted));
-  const auto note = read_note(*own_, "version");
-  if (!note || ended()) fail(Errc::io, "{} was removed", target_.show(name_));
-  version_ = parse_unsigned(*note, "the version being restored");
-  if (first) supersede_others();
+  if (!Round::read(*own_, "")) {
+    // The name is free again once a round has ended. Another rank that has begun a new one keeps the folder.
+    if (shares_ > 1 && find_finished(meeting_, round_.name) && withdraw_staging(meeting_)) return false;
+    Round::begin(*own_, wanted);
+  }
+  const auto round = Round::read(*own_, "");
+  if (!round) return false;
+  const bool again = round_.name == round->name;
+  round_ = *round;
+  const bool stale = age_of(*own_, "pulse") > meeting_.deadline;
+  if (((!sign_in(*own_, meeting_.rank) && !again) || stale) && round_.version != wanted) {
+    leave_failure(*own_,
+                  failure(Errc::refused, "an earlier restore under this token had begun with version {}",
+                          round_.version));
+  }
+  return true;
 }
 
 // An earlier restore's files may fill the disk. Its folder stays until this one is complete.
 void Staging::supersede_others() {
-  for (const std::string& name : target_.names_in("")) {
-    if (!name.starts_with(staging_prefix) || name.starts_with(name_)) continue;
+  outdate_records(meeting_);
+  for (const std::string& name : fresh_names(target_, "")) {
+    if (!name.starts_with(staging_prefix) || name == name_) continue;
     auto other = attempt([&] { return target_.below(name); });
     if (!other.ok()) continue;
     leave_failure(other.value(), {Errc::refused, "another restore into the same folder has begun"});
-    other.value().remove("tree");
+    // It looks for that note after its last move, so it cannot succeed with what is left of its tree.
+    if (!read_failure(other.value()).ok()) other.value().remove("tree");
   }
 }
 
@@ -101,8 +114,8 @@ bool Staging::ended() {
 void Staging::pulse() {
   const Instant now = Clock::now();
   if (now < next_pulse_.load()) return;
-  next_pulse_ = now + std::min<Millis>(deadline_ / 4, 5s);
-  futimens(pulse_.get(), nullptr);
+  next_pulse_ = now + std::min<Millis>(meeting_.deadline / 4, 5s);
+  touch(*own_, "pulse");
 }
 
 bool Staging::take(const std::string& duty) {
@@ -113,6 +126,7 @@ bool Staging::take(const std::string& duty) {
 void Staging::do_share(std::uint32_t share, const Duties& duties) {
   if (!take(std::to_string(share))) return;
   pulse();
+  if (take("supersede")) supersede_others();
   duties.fill(share);
   own_->make_folder(files::join("done", std::to_string(share)));
   finish_if_last(duties);
@@ -122,28 +136,39 @@ void Staging::cover_for_absent(const Duties& duties) {
   auto names = attempt([&] { return own_->names_in("taken"); });
   if (ended()) return;
   const std::set<std::string> taken(names.value().begin(), names.value().end());
-  for (std::uint32_t step = 1; step < me_.ranks; ++step) {
-    const std::uint32_t share = (me_.rank + step) % me_.ranks;
+  for (std::uint32_t step = 1; step < shares_; ++step) {
+    const std::uint32_t share = (meeting_.rank + step) % shares_;
     if (!taken.contains(std::to_string(share))) do_share(share, duties);
   }
 }
 
 void Staging::finish_if_last(const Duties& duties) {
   auto done = attempt([&] { return own_->names_in("done").size(); });
-  if (ended() || done.value() < me_.ranks || !take("place")) return;
+  if (ended() || done.value() < shares_ || !take("place")) return;
+  const auto require_unbroken = [this] {
+    if (const Status failed = read_failure(*own_); !failed.ok()) raise(failed);
+  };
+  require_unbroken();
   duties.place();
+  require_unbroken();
+  // What began later is still at work. Anything else that has such a name would keep the target incomplete.
   for (const std::string& name : target_.names_in("")) {
-    if (name.starts_with(staging_prefix) && name != name_) target_.remove(name);
+    if (!name.starts_with(staging_prefix) || name == name_) continue;
+    if (Round::read(target_, name) && read_failure(target_, name).ok())
+      fail(Errc::refused, "another restore into the same folder has begun");
+    const std::string aside = std::string(record_prefix) + random_token(8);
+    rename_in(target_, name, aside);
+    target_.remove(aside);
   }
-  const Place from = target_.locate(name_);
-  target_.check(renameat(from.folder, from.name.c_str(), from.folder, leftover_.c_str()), "rename", name_);
-  // A rank that was joining may add a name while the folder is being emptied.
-  for (int tries = 0; tries < join_tries && target_.status(leftover_); ++tries) target_.remove(leftover_);
+  own_->remove("tree");
+  touch(*own_, "left");
+  rename_in(target_, name_, meeting_.record_name(round_.name));
+  duties.finish();
 }
 
 std::string Staging::unfinished_shares() {
   std::string list;
-  for (std::uint32_t share = 0; share < me_.ranks && list.size() < 100; ++share) {
+  for (std::uint32_t share = 0; share < shares_ && list.size() < 100; ++share) {
     if (!own_->status(files::join("done", std::to_string(share))))
       list += fmt::format("{}{}", list.empty() ? "" : ", ", share);
   }
@@ -151,60 +176,61 @@ std::string Staging::unfinished_shares() {
 }
 
 void Staging::wait(const Duties& duties) {
-  const Instant began = Clock::now();
-  Instant progressed = began;
-  timespec last_pulse{};
-  bool covered = false;
-  for (Millis pause = 1ms; !ended(); pause = std::min(pause + pause / 4 + 1ms, longest_pause)) {
-    if (const auto note = read_note(*own_, "failed")) {
-      const auto code = static_cast<Errc>(note->front() - 'a');
-      raise({code > Errc::ok && code <= Errc::io ? code : Errc::io, note->substr(1)});
-    }
-    if (!covered && Clock::now() - began >= std::min(arrival_grace, deadline_)) {
-      cover_for_absent(duties);
-      covered = true;
-      progressed = Clock::now();
-    }
-    // Opening the file makes a network file system fetch its times anew.
-    const Descriptor fresh(openat(own_->locate("pulse").folder, "pulse", O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-    if (struct stat about{};
-        fstat(fresh.get(), &about) == 0 &&
-        (about.st_mtim.tv_sec != last_pulse.tv_sec || about.st_mtim.tv_nsec != last_pulse.tv_nsec)) {
-      last_pulse = about.st_mtim;
-      progressed = Clock::now();
-    }
-    if (Clock::now() - progressed > deadline_) {
-      finish_if_last(duties);
-      if (ended()) return;
-      fail(Errc::unavailable, "the deadline of {} passed with no progress on {}", format_duration(deadline_),
-           unfinished_shares());
-    }
-    std::this_thread::sleep_for(pause);
-  }
-}
-
-void Staging::wait_until_gone() {
-  for (const Instant end = after(deadline_); fresh_status(target_, name_) && until(end) > 0ms;)
-    std::this_thread::sleep_for(2ms);
+  const auto over = [this] {
+    if (ended()) return true;
+    if (const Status failed = read_failure(*own_); !failed.ok()) raise(failed);
+    return false;
+  };
+  if (!poll_for(std::min(arrival_grace, meeting_.deadline), over)) cover_for_absent(duties);
+  Stillness stillness;
+  poll_for(Millis::max(), [&] { return over() || stillness.of(target_, name_) > meeting_.deadline; });
+  finish_if_last(duties);
+  if (!ended()) fail_at_deadline(meeting_.deadline, unfinished_shares());
+  if (!Round::read(target_, meeting_.record_name(round_.name)))
+    fail(Errc::refused, "another restore has taken the folder over, or {} was removed", target_.show(name_));
 }
 
 void Staging::take_part(const Duties& duties) {
-  if (const auto note = read_note(*own_, "failed")) {
+  if (!own_) return leave(meeting_, round_);
+  if (const Status failed = read_failure(*own_); !failed.ok())
     fail(Errc::aborted, "this attempt of the job has failed ({}); raise --attempt to try again",
-         note->substr(1));
-  }
+         failed.message);
   try {
-    do_share(me_.rank, duties);
+    do_share(meeting_.rank % shares_, duties);
     wait(duties);
   } catch (...) {
-    const Status why = current_failure();
-    leave_failure(*own_, why);
+    leave_failure(*own_, current_failure());
+    // The first failure is the cause of the rest.
+    const Status first = read_failure(*own_);
+    const Status why = first.ok() ? current_failure() : first;
+    if (ended()) raise(why);
     fail(why.code, "{}\n{} is incomplete, and holds {} until a restore succeeds", why.message,
          target_.show(""), name_);
   }
-  // The rank that placed the tree is about to clear up.
-  for (const Instant end = after(deadline_); fresh_status(target_, leftover_) && until(end) > 0ms;)
-    std::this_thread::sleep_for(2ms);
+  leave(meeting_, round_);
+}
+
+void await_restore(const std::function<std::optional<Meeting>()>& find_target, Millis deadline) {
+  const Instant trusts_failures =
+      after(arrival_grace);  // One that is there at first may be an earlier try's.
+  Stillness stillness;
+  const Instant target_due = after(deadline);
+  std::optional<Round> round;
+  poll_for(Millis::max(), [&] {
+    std::optional<Meeting> meeting = find_target();
+    if (!meeting) return Clock::now() >= target_due;
+    round = find_finished(*meeting);
+    auto ours = attempt([&] { return round && was_late(*meeting, *round); });
+    if (ours.code() != Errc::io && ours.value()) {
+      leave(*meeting, *round);
+      return true;
+    }
+    round.reset();
+    const Status failed = read_failure(meeting->target, meeting->staging_name());
+    if (!failed.ok() && Clock::now() >= trusts_failures) raise(failed);
+    return stillness.of(meeting->target, meeting->staging_name()) > deadline;
+  });
+  if (!round) fail_at_deadline(deadline, "the restore by this host's first rank");
 }
 
 }  // namespace cairn::files

@@ -1,35 +1,24 @@
 // The folder inside a restore's target in which the tree is built. While it exists, the target is incomplete.
 //
-// It is also where the ranks meet. The work is divided into one share for each rank, and whoever creates a
-// share's name in `taken` does it. Whoever finds all shares in `done` moves the tree into place, and then
-// removes the staging folder.
+// It is also where the ranks meet. The work is divided into shares, and whoever creates a share's name in
+// `taken` does it. Whoever finds all shares in `done` moves the tree into place, and makes the staging folder
+// the meeting's record.
 #pragma once
 
-#include <cairn/types.hpp>
-
 #include <atomic>
-#include <functional>
 
-#include "base/clock.hpp"
-#include "base/result.hpp"
-#include "files/folder.hpp"
+#include "files/meeting.hpp"
 
 namespace cairn::files {
 
 class Staging {
  public:
-  /// Creates the staging folder of the job's attempt, or joins the ranks that have. `prepare` runs before
-  /// each try.
-  Staging(Folder target, const Participant& me, VersionId wanted, Millis deadline,
-          const std::function<void()>& prepare);
+  /// Creates the meeting's staging folder, or joins the ranks that have, or finds that they have finished.
+  /// There is one share, or one for each rank. `prepare` runs before each try, unless the rank is late.
+  Staging(Meeting meeting, std::uint32_t shares, VersionId wanted, const std::function<void()>& prepare);
 
   /// What the first rank wanted, which may have been the newest a moment earlier.
-  VersionId version() const { return version_; }
-
-  /// Whether the target is free of this attempt's staging folder, which a late rank may have created anew.
-  bool gone() { return !target_.status(name_); }
-  /// Waits for that, but no longer than the deadline.
-  void wait_until_gone();
+  VersionId version() const { return round_.version; }
 
   /// Where the tree is built.
   Folder tree() { return own_->below("tree"); }
@@ -38,14 +27,16 @@ class Staging {
 
   struct Duties {
     std::function<void(std::uint32_t share)> fill;
-    std::function<void()> place;  ///< Moves the tree into the target.
+    std::function<void()> place;   ///< Moves the tree into the target.
+    std::function<void()> finish;  ///< Follows that, once the target no longer looks incomplete.
   };
   /// Does this rank's share, and those of ranks that do not come. Returns when the target is complete. Throws
   /// if any rank fails, and Unavailable if none makes progress for the deadline.
   void take_part(const Duties& duties);
 
  private:
-  void join(VersionId wanted);
+  bool arrive(VersionId wanted, const std::function<void()>& prepare);
+  bool join(VersionId wanted);
   void supersede_others();
   bool ended();
   bool take(const std::string& duty);
@@ -55,16 +46,18 @@ class Staging {
   void wait(const Duties& duties);
   std::string unfinished_shares();
 
-  Folder target_;
-  const Participant me_;
-  const Millis deadline_;
-  const std::string name_;
-  std::optional<Folder> own_;
-  Descriptor pulse_;
+  Meeting meeting_;
+  Folder& target_ = meeting_.target;
+  const std::uint32_t shares_;
+  const std::string name_ = meeting_.staging_name();
+  std::optional<Folder> own_;  ///< Empty for a rank that came after the end.
+  Round round_;
   std::atomic<Instant> next_pulse_;
   std::uint64_t inode_ = 0;
-  std::string leftover_;  ///< Its name once the restore has ended.
-  VersionId version_ = 0;
 };
+
+/// For a rank with no share. Returns once the others have restored the target, which may not exist at first.
+/// Throws as take_part does.
+void await_restore(const std::function<std::optional<Meeting>()>& find_target, Millis deadline);
 
 }  // namespace cairn::files

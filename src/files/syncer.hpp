@@ -12,6 +12,8 @@ namespace cairn::files {
 
 class Syncer {
  public:
+  /// Make it before the first write: a descriptor is not told of a failure that came to light before it was
+  /// opened.
   explicit Syncer(const Folder& folder);
 
   /// Safe on any thread.
@@ -21,7 +23,10 @@ class Syncer {
   void finish();
 
  private:
+  void sync() const;
+
   Folder folder_;
+  const Descriptor opened_;
   std::atomic<std::size_t> unsynced_ = 0;
   Status trouble_;
   std::jthread early_;

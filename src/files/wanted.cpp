@@ -42,6 +42,19 @@ std::set<std::uint32_t> own_folders(const SavedTree& tree, const Participant& me
   return own;
 }
 
+// A program that is given an empty folder begins afresh.
+void check_placing(const SavedTree& tree, const Member& me, const std::set<std::uint32_t>& own) {
+  const std::size_t folders = own_folders(tree, {0, 1}).size();
+  if (me.per == Per::rank ? me.participant.ranks <= folders : me.idle() == own.empty()) return;
+  fail(
+      Errc::invalid,
+      "{}: {} ranks saved {} folders. Restore with the ranks placed as then, or with at most {}, one rank on "
+      "each host",
+      me.per == Per::rank ? "some ranks would get no files"
+                          : "the hosts have other ranks than when they saved",
+      tree.ranks, folders, folders);
+}
+
 std::string_view without_top(std::string_view path) {
   const std::size_t slash = path.find('/');
   return slash == std::string_view::npos ? "" : path.substr(slash + 1);
@@ -74,10 +87,7 @@ void add_parents(Sources& sources) {
 Wanted select(const SavedTree& tree, const Member& me) {
   const bool own_only = tree.per_rank && me.per != Per::job;
   const auto own = own_only ? own_folders(tree, me.participant) : std::set<std::uint32_t>();
-  if (me.idle() && !own.empty()) {
-    fail(Errc::invalid,
-         "the hosts have other ranks than when they saved; restore with one rank on each host");
-  }
+  if (own_only) check_placing(tree, me, own);
   if (me.idle()) return {};
 
   Sources sources;
@@ -91,6 +101,10 @@ Wanted select(const SavedTree& tree, const Member& me) {
   add_parents(sources);
 
   Wanted wanted;
+  for (std::uint32_t rank = 0; rank < tree.excluded.size(); ++rank) {
+    if (rank == 0 || own.contains(rank))
+      std::ranges::copy(tree.excluded[rank], std::back_inserter(wanted.excluded));
+  }
   wanted.entries.reserve(sources.size());
   for (const auto& [path, source] : sources) {
     wanted.sources.push_back(source);

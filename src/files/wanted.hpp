@@ -12,6 +12,7 @@ struct Wanted {
   std::vector<Entry> entries;
   /// For each entry, its place in the SavedTree. Null for a folder that is only implied.
   std::vector<const Entry*> sources;
+  std::vector<Pattern> excluded;  ///< What the save left out of these folders.
 };
 
 /// All of the tree, or, if each host or rank saved its own folder and is to get one back, this rank's

@@ -64,8 +64,14 @@ def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> Non
 def test_a_folder_with_files_is_never_replaced(shared: Cluster, run: str, tmp_path: Path) -> None:
     cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": b"new", "b": b"new"}))
     target = write(tmp_path / "target", {"a": b"old", "b/precious": b"old"})
-    assert "folder with files" in cairn(shared, "restore", run, 1, target, code=INVALID).err
-    assert (target / "a").read_bytes() == (target / "b/precious").read_bytes() == b"old"
+    before = describe(target)
+    assert "b/precious" in cairn(shared, "restore", run, 1, target, code=REFUSED).err
+    kept = cairn(shared, "restore", run, 1, target, "--extra", "keep", code=INVALID)
+    assert "folder with files" in kept.err
+    assert describe(target) == before
+    cairn(shared, "restore", run, 1, target, "--extra", "move")
+    assert (target / "b").read_bytes() == b"new"
+    assert (target / ".cairn-extra-1/b/precious").read_bytes() == b"old"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
@@ -130,15 +136,22 @@ def test_a_killed_rank_leaves_the_target_marked(cluster: Cluster, tmp_path: Path
     assert describe(target) == describe(tree)
 
 
+def without_record(described: dict[str, object]) -> dict[str, object]:
+    """A restore's record stays until all its ranks have come."""
+    return {path: what for path, what in described.items() if not path.startswith("./.cairn-restored-")}
+
+
 def test_ranks_need_not_meet(shared: Cluster, run: str, tmp_path: Path) -> None:
     """Whether they come one after another or have folders of their own, exit code 0 means a whole tree."""
     tree = write(tmp_path / "tree", {"large": 12 * MiB, "small": 1})
     cairn(shared, "save", run, 1, tree)
     for rank in range(2):
         cairn(shared, "restore", run, 1, tmp_path / "late", "--rank", rank, "--ranks", 2, "--job", "j")
-        assert describe(tmp_path / "late") == describe(tree)
+        assert without_record(describe(tmp_path / "late")) == describe(tree)
+    assert describe(tmp_path / "late") == describe(tree)
     on_hosts(shared, [0, 0, 1], lambda rank: ["restore", run, 1, tmp_path / f"host-{rank // 2}"])
-    assert describe(tmp_path / "host-0") == describe(tmp_path / "host-1") == describe(tree)
+    for host in range(2):
+        assert without_record(describe(tmp_path / f"host-{host}")) == describe(tree)
 
 
 def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:

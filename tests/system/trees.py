@@ -100,6 +100,7 @@ def on_hosts(cluster: Cluster, hosts: list[int], args: Callable[[int], list[Any]
             "SLURM_NTASKS": str(len(hosts))}
     started = [spawn(cluster, *args(rank), env=step | {
         "SLURM_PROCID": str(rank), "SLURMD_NODENAME": f"host-{host}",
+        "SLURM_GTIDS": ",".join(str(other) for other, its in enumerate(hosts) if its == host),
         "SLURM_LOCALID": str(hosts[:rank].count(host))}) for rank, host in enumerate(hosts)]
     return [command.finish(code) for command in started]
 

@@ -25,13 +25,15 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   return *version;
 }
 
-files::RestoreOptions restore_options(const Arguments& arguments) {
+files::RestoreOptions restore_options(const Arguments& arguments, const files::Member& me) {
+  const std::string word = *arguments.text("VERSION");
   const std::map<std::string, files::Extra> choices{
       {"refuse", files::Extra::refuse}, {"move", files::Extra::move}, {"keep", files::Extra::keep}};
   const std::string extra = arguments.text("--extra").value_or("refuse");
   if (!choices.contains(extra)) fail(Errc::invalid, "--extra must be refuse, move or keep, not '{}'", extra);
   return {arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline), choices.at(extra),
-          arguments.all("--keep"), arguments.has("--skip-arrays")};
+          arguments.all("--keep"), arguments.has("--skip-arrays"),
+          word == "newest" || (word == "restart" && arguments.has("--archive") && me.per == files::Per::job)};
 }
 
 void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
@@ -66,7 +68,7 @@ void check_rank_is_sure(const Arguments& arguments, const files::Member& me) {
 void restore(const Arguments& arguments) {
   const files::Member me = member_of(arguments);
   check_rank_is_sure(arguments, me);
-  const files::RestoreOptions options = restore_options(arguments);
+  const files::RestoreOptions options = restore_options(arguments, me);
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
   try {

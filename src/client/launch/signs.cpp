@@ -219,6 +219,24 @@ std::string host_name(const Launcher& launcher, const Process& process) {
   return name.empty() ? system.nodename : name;
 }
 
+std::optional<std::uint32_t> ranks_on_host(const Launcher& launcher, const Process& process) {
+  if (launcher.is_slurm() && process.has("SLURM_GTIDS"))
+    return std::ranges::count(process.get("SLURM_GTIDS"), ',') + 1;
+  constexpr auto counts = std::to_array<std::pair<std::string_view, const char*>>({
+      {"LOCAL_RANK", "LOCAL_WORLD_SIZE"},
+      {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_SIZE"},
+      {"MV2_COMM_WORLD_LOCAL_RANK", "MV2_COMM_WORLD_LOCAL_SIZE"},
+      {"MVP_COMM_WORLD_LOCAL_RANK", "MVP_COMM_WORLD_LOCAL_SIZE"},
+      {"MPI_LOCALRANKID", "MPI_LOCALNRANKS"},
+      {"JSM_NAMESPACE_LOCAL_RANK", "JSM_NAMESPACE_LOCAL_SIZE"},
+      {"PALS_LOCAL_RANKID", "PALS_LOCAL_SIZE"},
+  });
+  for (const auto& [local_rank, count] : counts) {
+    if (local_rank == launcher.local_rank && number(process, count) > 0) return number(process, count);
+  }
+  return std::nullopt;
+}
+
 std::optional<Sign> sign_of(const Launcher& launcher, const Lineage& lineage) {
   const Process& self = lineage.front();
   if (!launcher.present(self)) return std::nullopt;
@@ -226,7 +244,8 @@ std::optional<Sign> sign_of(const Launcher& launcher, const Lineage& lineage) {
              launcher.level == script ? 1 : count_from(self, launcher.ranks), launcher.token(self)},
             launcher.level};
   sign.local_rank = count_from(self, launcher.local_rank);
-  if (sign.local_rank) sign.host = Host{host_name(launcher, self), sign.local_rank == 0U};
+  if (sign.local_rank)
+    sign.host = Host{host_name(launcher, self), sign.local_rank == 0U, ranks_on_host(launcher, self)};
   const std::size_t holders = generations(lineage, [&](const Process& p) {
     return launcher.present(p) && launcher.shown(p) == sign.sign && launcher.token(p) == sign.job;
   });

@@ -109,7 +109,7 @@ SavedTree load_tree(const Version& version) {
   });
   SavedTree tree{.per_rank = !lists.empty() && lists[0].per_rank,
                  .ranks = static_cast<std::uint32_t>(lists.size())};
-  if (!lists.empty()) tree.excluded = lists[0].excluded;
+  for (List& list : lists) tree.excluded.push_back(std::move(list.excluded));
   const bool own = !lists.empty() && lists[0].version == version.id();
   if (own && tree.ranks != version.info().ranks)
     fail(Errc::corrupt, "version {} lacks the list of rank {}'s files", version.id(), tree.ranks);
@@ -119,6 +119,7 @@ SavedTree load_tree(const Version& version) {
     std::ranges::move(list.entries, std::back_inserter(tree.entries));
   }
   merge_by_path(tree.entries);
+  const std::vector<Entry> inherited = own ? std::vector<Entry>() : tree.entries;
   std::erase_if(tree.entries, [&](Entry& entry) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
@@ -138,6 +139,12 @@ SavedTree load_tree(const Version& version) {
     }
   });
   merge_by_path(tree.entries);
+  // A block that has replaced a private file is private too.
+  for (Entry& entry : tree.entries) {
+    const Entry* replaced = entry.was_put() ? find(inherited, entry.path) : nullptr;
+    if (const Entry* file = replaced != nullptr ? file_behind(inherited, *replaced) : nullptr)
+      entry.properties = file->properties;
+  }
   return tree;
 }
 

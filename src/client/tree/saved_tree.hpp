@@ -14,7 +14,7 @@ struct SavedTree {
   std::vector<Entry> entries;
   /// Pieces of no entry, as when a block was put in place of their file.
   std::vector<std::string> strays;
-  std::vector<Pattern> excluded;  ///< What the save left out.
+  std::vector<std::vector<Pattern>> excluded;  ///< What each rank left out, if it has said so.
   bool per_rank = false;
   std::uint32_t ranks = 0;  ///< How many saved it.
 };

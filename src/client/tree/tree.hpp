@@ -81,13 +81,15 @@ struct List {
   VersionId version = 0;  ///< Tells a version's own lists from those that it inherited.
   bool per_rank = false;  ///< The tree's top holds a folder for each rank that had one of its own.
   std::vector<Entry> entries;
-  std::vector<Pattern> excluded;  ///< In rank 0's list only.
+  std::vector<Pattern> excluded;  ///< In rank 0's list only, unless `per_rank`.
 };
 
 constexpr std::string_view list_prefix = ".cairn/list/";
 constexpr std::string_view piece_prefix = ".cairn/piece/";
 /// How the folder's name starts in which a restore works.
 constexpr std::string_view staging_prefix = ".cairn-incomplete-";
+/// How its name starts once the restore is complete, until every rank has seen that.
+constexpr std::string_view record_prefix = ".cairn-restored-";
 /// How the name of a folder starts into which a restore has moved what the version lacks.
 constexpr std::string_view extra_prefix = ".cairn-extra-";
 

@@ -11,31 +11,44 @@ namespace {
 
 namespace fs = std::filesystem;
 
+Folder made(const fs::path& path) {
+  fs::create_directory(path);
+  return Folder(path);
+}
+
 class StaleNames : public testing::Test {
  protected:
   StaleNames() {
-    fs::create_directory(target);
-    staging.emplace(Folder(target), Participant{0, 2, "job"}, 1, 5s, [] {});
+    staging.emplace(meeting, 2, 1, [] {});
     own = *fs::directory_iterator(target);
     fs::create_directory(own / "taken/1");
   }
   ~StaleNames() override { fs::remove_all(target); }
 
   void take_part() {
-    staging->take_part({[](std::uint32_t) {}, [] { FAIL() << "the other rank places the tree"; }});
+    staging->take_part({[](std::uint32_t) {}, [] { FAIL() << "the other rank places the tree"; }, [] {}});
   }
 
   const fs::path target = fs::canonical(fs::temp_directory_path()) / ("cairn-staging-" + random_token(8));
+  const Meeting meeting{made(target), "job", "run", 0, 2, 5s};
   fs::path own;
   std::optional<Staging> staging;
   test::Spy spy;
 };
 
 TEST_F(StaleNames, TheEndIsSeen) {
+  const std::string record = meeting.record_name(Round::read(Folder(own), "").value().name);
+  spy.on_refresh = [&](const fs::path& folder) {
+    if (folder == target && exists(own / "done/0")) fs::rename(own, target / record);
+  };
+  EXPECT_NO_THROW(take_part());
+}
+
+TEST_F(StaleNames, AStagingFolderThatVanishesIsNoSuccess) {
   spy.on_refresh = [&](const fs::path& folder) {
     if (folder == target && exists(own / "done/0")) fs::remove_all(own);
   };
-  EXPECT_NO_THROW(take_part());
+  EXPECT_THROW(take_part(), Error);
 }
 
 TEST_F(StaleNames, AFailureIsSeen) {

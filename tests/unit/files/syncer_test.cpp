@@ -1,17 +1,20 @@
 #include "files/syncer.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 namespace {
 
 std::atomic<int> syncs = 0;
 std::atomic<bool> next_sync_fails = false;
+std::atomic<int> told_below = 0;  ///< Lower descriptors were open when a write failed.
 
 }  // namespace
 
 // Like the kernel, it reports a failed write once.
-extern "C" int syncfs(int) noexcept {  // NOLINT(readability-inconsistent-declaration-parameter-name)
-  const bool fails = next_sync_fails.exchange(false);
+extern "C" int syncfs(
+    int descriptor) noexcept {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  const bool fails = next_sync_fails.exchange(false) || descriptor < told_below;
   ++syncs;
   syncs.notify_all();
   errno = EIO;
@@ -37,6 +40,14 @@ TEST(Syncer, AFailureThatOnlyAnEarlySyncSawIsThrown) {
   syncer.wrote_files(100'000);
   syncs.wait(0);
   EXPECT_THROW(syncer.finish(), IoError);
+}
+
+TEST(Syncer, AFailureThatAnotherProgramHasSeenIsThrown) {
+  Syncer syncer{Folder(testing::TempDir())};
+  const Descriptor next = open_file(testing::TempDir(), O_RDONLY);
+  told_below = next.get();
+  EXPECT_THROW(syncer.finish(), IoError);
+  told_below = 0;
 }
 
 }  // namespace

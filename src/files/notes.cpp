@@ -1,0 +1,83 @@
+#include "files/notes.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "client/tree/tree.hpp"
+
+namespace cairn::files {
+namespace {
+
+constexpr Millis longest_pause = 250ms;
+
+Millis modified(Folder& folder, std::string_view path) {
+  refresh_folder(folder.below(path).locate("").folder);
+  const auto about = folder.status(path);
+  if (!about) fail(Errc::io, "{} was removed", folder.show(path));
+  return std::chrono::seconds(about->st_mtim.tv_sec) + Millis(about->st_mtim.tv_nsec / 1'000'000);
+}
+
+}  // namespace
+
+// A note is a symbolic link, which is created at once, whole, and only if its name is free.
+void leave_note(Folder& folder, std::string_view path, const std::string& text) {
+  const Place place = folder.locate(path);
+  const int result = symlinkat(text.substr(0, 1000).c_str(), place.folder, place.name.c_str());
+  if (result < 0 && errno != EEXIST) folder.check(result, "create the symbolic link", path);
+}
+
+std::optional<std::string> read_note(const Folder& folder, std::string_view path) {
+  auto text = attempt([&] {
+    Folder anew = folder;
+    refresh_folder(anew.locate(path).folder);
+    return anew.read_link(path);
+  });
+  return text.ok() ? std::optional(text.value()) : std::nullopt;
+}
+
+std::optional<struct stat> fresh_status(Folder& folder, std::string_view path) {
+  refresh_folder(folder.locate(path).folder);
+  return folder.status(path);
+}
+
+std::vector<std::string> fresh_names(Folder& folder, std::string_view path) {
+  refresh_folder(folder.locate(path).folder, std::string(name_in_parent(path)));
+  return folder.names_in(path);
+}
+
+void leave_failure(Folder& folder, const Status& why) {
+  (void)attempt([&] {
+    leave_note(folder, "failed", static_cast<char>('a' + static_cast<int>(why.code)) + why.message);
+  });
+}
+
+Status read_failure(const Folder& folder, std::string_view below) {
+  const auto note = read_note(folder, join(below, "failed"));
+  if (!note) return {};
+  const auto code = static_cast<Errc>(note->front() - 'a');
+  return {code > Errc::ok && code <= Errc::io ? code : Errc::io, note->substr(1)};
+}
+
+// No file is held open: NFS would keep a hidden name for it, and its folder could not be removed.
+void touch(const Folder& folder, const char* name) {
+  utimensat(Folder(folder).locate(name).folder, name, nullptr, AT_SYMLINK_NOFOLLOW);
+}
+
+Millis age_of(Folder& folder, std::string_view path) {
+  const Millis then = modified(folder, path);
+  touch(folder, "pulse");
+  return modified(folder, "pulse") - then;
+}
+
+bool poll_for(Millis time, const std::function<bool()>& done) {
+  const Instant end = after(time);
+  for (Millis pause = 1ms; !done(); pause = std::min(pause + pause / 4 + 1ms, longest_pause)) {
+    if (Clock::now() >= end) return false;
+    std::this_thread::sleep_for(pause);
+  }
+  return true;
+}
+
+}  // namespace cairn::files

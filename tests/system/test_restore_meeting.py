@@ -1,0 +1,150 @@
+"""cairn restore exits 0 only with the version that it named, and undoes nobody's work."""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, Command
+from support import INVALID, REFUSED, UNAVAILABLE, MiB
+from trees import cairn, describe, markers, on_hosts, spawn, write
+
+
+def rank(cluster: Cluster, number: int, *args: object, ranks: int = 2) -> Command:
+    return spawn(cluster, "restore", *args, "--rank", number, "--ranks", ranks, "--job", "j")
+
+
+def on_one_host(cluster: Cluster, number: int, *args: object) -> Command:
+    """One of two tasks of srun."""
+    return spawn(cluster, "restore", *args, "--per", "host", env={
+        "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_GTIDS": "0,1",
+        "SLURM_PROCID": str(number), "SLURM_LOCALID": str(number)})
+
+
+def stopped_at_work(cluster: Cluster, target: Path, *args: object) -> Command:
+    """Rank 0 of 2, paused when it has done its share and waits for the other."""
+    for _ in range(20):
+        shutil.rmtree(target, ignore_errors=True)
+        first = rank(cluster, 0, *args, target)
+        while first.running and not list(target.glob(".cairn-incomplete-*/done/0")):
+            time.sleep(0.002)
+        first.process.send_signal(signal.SIGSTOP)
+        if markers(target) and not list(target.glob(".cairn-incomplete-*/taken/1")):
+            return first
+        first.kill()
+    raise AssertionError("it was never caught at work")
+
+
+@pytest.mark.parametrize("mode", [0o755, 0o555])
+def test_a_late_rank_writes_nothing(shared: Cluster, run: str, tmp_path: Path, mode: int) -> None:
+    tree = write(tmp_path / "tree", {"parts/0": b"1", "parts/1": b"1"})
+    tree.chmod(mode)
+    cairn(shared, "save", run, 1, tree)
+    target = tmp_path / "target"
+    late = (run, 1, target, "--deadline", "10m")
+    rank(shared, 0, *late).finish()
+    write(target, {"parts/0": b"2", "parts/new": b"2"})
+    cairn(shared, "save", run, 2, target)
+    assert [entry["key"] for entry in shared.json("ls", run, 2)] == ["parts/0", "parts/1", "parts/new"]
+    rank(shared, 1, *late).finish()
+    assert (target / "parts/0").read_bytes() == b"2"
+    assert os.listdir(target) == ["parts"] and target.stat().st_mode & 0o777 == mode
+
+
+def test_a_token_that_is_used_again_restores_again(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"file": b"1"})
+    cairn(shared, "save", run, 1, tree)
+    target = tmp_path / "target"
+    for _ in range(2):
+        rank(shared, 0, run, 1, target).finish()
+        assert (target / "file").read_bytes() == b"1"
+        write(target, {"file": b"2"})
+    assert len(list(target.glob(".cairn-*"))) == 1
+    os.utime(next(target.glob(".cairn-restored-*/left")), (0, time.time() - 3600))
+    assert "past the deadline" in rank(shared, 1, run, 1, target).finish(REFUSED).err
+    assert (target / "file").read_bytes() == b"2"
+
+
+def test_a_late_rank_does_not_undo_another_restore(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for version in (1, 2):
+        cairn(shared, "save", run, version, write(tmp_path / "tree", {"file": b"%d" % version}))
+    target = tmp_path / "target"
+    rank(shared, 0, run, 1, target).finish()
+    cairn(shared, "restore", run, 2, target, "--deadline", "10m")
+    assert "another restore" in rank(shared, 1, run, 1, target).finish(REFUSED).err
+    assert (target / "file").read_bytes() == b"2"
+
+
+@pytest.mark.parametrize("other", ["version", "run"])
+def test_what_a_killed_restore_left_is_not_joined(shared: Cluster, run: str, tmp_path: Path,
+                                                  other: str) -> None:
+    wanted = (run, 2) if other == "version" else (f"{run}-other", 1)
+    for name in (run, 1), wanted:
+        tree = write(tmp_path / "tree", {"a": 2 * MiB, "b": 2 * MiB})
+        cairn(shared, "save", *name, tree)
+    stopped_at_work(shared, tmp_path / "target", run, 1).kill()
+    for each in [rank(shared, r, *wanted, tmp_path / "target", "--deadline", "10m") for r in (0, 1)]:
+        each.finish()
+    assert describe(tmp_path / "target") == describe(tree)
+
+
+@pytest.mark.parametrize("event", ["another restore", "a deletion"])
+def test_a_restore_whose_folder_has_gone_does_not_succeed(shared: Cluster, run: str, tmp_path: Path,
+                                                          event: str) -> None:
+    for version in (1, 2):
+        tree = write(tmp_path / "tree", {"a": MiB, "b": MiB})
+        cairn(shared, "save", run, version, tree)
+    target = tmp_path / "target"
+    first = stopped_at_work(shared, target, run, 1)
+    if event == "a deletion":
+        shutil.rmtree(markers(target)[0])
+    else:
+        cairn(shared, "restore", run, 2, target)
+    first.process.send_signal(signal.SIGCONT)
+    assert first.finish(None).code != 0
+    assert event == "a deletion" or describe(target) == describe(tree)
+
+
+def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"file": b"new"})
+    cairn(shared, "save", run, 1, tree)
+    target = write(tmp_path / "target", {"file": b"old"})
+    alone = on_one_host(shared, 1, run, 1, target, "--deadline", "300ms")
+    assert "first rank" in alone.finish(UNAVAILABLE).err
+    for order in (1, 0), (0, 1):
+        for each in [on_one_host(shared, number, run, 1, target, "--deadline", "10m") for number in order]:
+            each.finish()
+            assert (target / "file").read_bytes() == b"new"
+        assert describe(target) == describe(tree)
+        write(target, {"file": b"old"})
+
+
+@pytest.mark.parametrize("per, saved_on, restored_on, codes", [
+    ("host", [0, 0, 1, 1], [0, 1, 2, 3], [0, INVALID, 0, INVALID]),
+    ("host", [0, 1], [0, 1, 2], [0, 0, INVALID]),
+    ("rank", [0, 0], [0, 0, 0], [INVALID] * 3)])
+def test_no_rank_is_given_an_empty_folder(shared: Cluster, run: str, tmp_path: Path, per: str,
+                                          saved_on: list[int], restored_on: list[int],
+                                          codes: list[int]) -> None:
+    tree = write(tmp_path / "tree", {"file": 1})
+    on_hosts(shared, saved_on, lambda _: ["save", run, 1, tree, "--per", per])
+    ranks = on_hosts(shared, restored_on, lambda r: [
+        "restore", run, 1, tmp_path / f"{r}", "--per", per], None)
+    assert [each.code for each in ranks] == codes
+
+
+def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:
+    job = write(tmp_path / "job", {"state/file": 1, "state/.cairn-incomplete-0/tree/other": 1})
+    for args in (job,), (job / "state", "--exclude", ".*"):
+        assert "did not finish" in cairn(shared, "save", run, 1, *args, code=INVALID).err
+
+
+def test_a_rank_that_waits_holds_no_file_open(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """NFS would keep a hidden name for it, so that the mark could not be removed."""
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": MiB, "b": MiB}))
+    waiting = stopped_at_work(shared, tmp_path / "target", run, 1)
+    held = [file.resolve() for file in Path(f"/proc/{waiting.process.pid}/fd").iterdir()]
+    waiting.kill()
+    assert {file.is_dir() for file in held if tmp_path / "target" in file.parents} == {True}

@@ -1,0 +1,80 @@
+"""cairn restore opens nothing to more people than the save did, and works among other users' folders."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from faults.cluster import BIN, Cluster
+from support import REFUSED, block
+from trees import cairn, markers, on_hosts, write
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+
+
+def give(path: Path, owner: int, group: int, mode: int) -> None:
+    os.chown(path, owner, group)
+    path.chmod(mode)
+
+
+def rights(path: Path) -> tuple[int, int]:
+    return path.stat().st_gid, path.stat().st_mode & 0o7777
+
+
+def restore_unprivileged(cluster: Cluster, *args: object) -> subprocess.CompletedProcess[str]:
+    lacking = "-chown,-fowner,-dac_override,-dac_read_search"
+    return subprocess.run(["setpriv", "--bounding-set", lacking, BIN / "cairn", "restore", *map(str, args)],
+                          env=cluster.env, capture_output=True, text=True)
+
+
+def test_a_block_keeps_the_mode_of_the_file_it_replaces(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"token": b"short"})
+    (tree / "token").chmod(0o700)
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "token", b"somewhat longer"))
+    cairn(shared, "restore", run, 2, tmp_path / "copy")
+    assert (tmp_path / "copy/token").read_bytes() == b"somewhat longer"
+    assert rights(tmp_path / "copy/token")[1] == 0o700
+
+
+@needs_root
+def test_one_groups_rights_never_pass_to_another(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"fields/rho": 1, "not for the group": 1})
+    give(tree / "fields", -1, 1234, 0o750)
+    give(tree / "not for the group", -1, 1234, 0o604)
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "results", b"private"))
+    for name in "member", "stranger":
+        write(tmp_path / name, {"fields/rho": 1, "results": 1})
+        give(tmp_path / name / "results", -1, 1234, 0o640)
+    cairn(shared, "restore", run, 2, tmp_path / "member")
+    assert restore_unprivileged(shared, run, 2, tmp_path / "stranger").returncode == 0
+    names = "fields", "results", "not for the group"
+    assert [rights(tmp_path / "member" / name) for name in names] == [
+        (0, 0o700), (1234, 0o640), (1234, 0o604)]
+    assert [rights(tmp_path / "stranger" / name) for name in names] == [(0, 0o700), (0, 0o600), (0, 0o600)]
+
+
+@needs_root
+def test_a_folder_that_a_team_shares(shared: Cluster, run: str, tmp_path: Path) -> None:
+    state = write(tmp_path / "state", {"fields/rho": b"1"})
+    for folder in state, state / "fields":
+        give(folder, 1234, 0, 0o775)
+    cairn(shared, "save", run, 1, state)
+    write(state, {"fields/rho": b"2", ".cairn-incomplete-0/tree/file": 1})
+    give(markers(state)[0], 1234, 0, 0o700)
+    refused = restore_unprivileged(shared, run, 1, state)
+    assert refused.returncode == REFUSED and "another user's restore" in refused.stderr
+    assert (state / "fields/rho").read_bytes() == b"2" and len(markers(state)) == 1
+    markers(state)[0].rename(tmp_path / "removed")
+    assert restore_unprivileged(shared, run, 1, state).returncode == 0
+    assert (state / "fields/rho").read_bytes() == b"1" and os.listdir(state) == ["fields"]
+
+
+def test_what_each_rank_excluded_stays(shared: Cluster, run: str, tmp_path: Path) -> None:
+    folders = [write(tmp_path / f"{rank}", {"state": 1, f"results.{rank}": 1}) for rank in range(2)]
+    on_hosts(shared, [0, 0], lambda rank: [
+        "save", run, 1, folders[rank], "--per", "rank", "--exclude", f"results.{rank}"])
+    on_hosts(shared, [0, 0], lambda rank: [
+        "restore", run, 1, folders[rank], "--per", "rank", "--extra", "move"])
+    assert sorted(os.listdir(folders[1])) == ["results.1", "state"]
