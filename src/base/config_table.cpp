@@ -158,13 +158,18 @@ void ConfigTable::demand_private() const {
     return (fs::status(path, unknown).permissions() & right) != fs::perms::none;
   };
   fs::path path = fs::canonical(place_->file, unknown);
-  if (unknown || !lets_others(path, fs::perms::others_read)) return;
+  const char* allowed = std::getenv("CAIRN_ALLOW_READABLE_SECRET");
+  const bool writable = !unknown && lets_others(path, fs::perms::others_write);
+  const bool readable = !unknown && lets_others(path, fs::perms::others_read);
+  if (!writable && (!readable || (allowed != nullptr && allowed == std::string_view("1")))) return;
   while (path.has_relative_path()) {
     path = path.parent_path();
     if (!lets_others(path, fs::perms::others_exec)) return;
   }
-  fail(Errc::refused, "{0} holds a secret, but every user can read it; run: chmod 600 {0}",
-       place_->file.string());
+  fail(Errc::refused, "{0} holds a secret, but every user can {1} it; run: chmod 600 {0}{2}",
+       place_->file.string(), writable ? "change" : "read",
+       writable ? ""
+                : " (or if it is mounted into a container of your own, set CAIRN_ALLOW_READABLE_SECRET=1)");
 }
 
 ConfigTable ConfigTable::table(std::string_view key) const {

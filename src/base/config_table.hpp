@@ -42,7 +42,7 @@ class ConfigTable {
   /// A word, true or false.
   Tls tls(std::string_view key, Tls fallback) const;
 
-  /// For a file that holds a secret. Throws Refused if every user of the machine can read it.
+  /// For a file that holds a secret. Throws Refused if every user of the machine can read or change it.
   void demand_private() const;
 
   ConfigTable table(std::string_view key) const;

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 from faults.client import Client, Job
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import INVALID, NOT_FOUND, REFUSED, KiB, MiB, Start, block, check, commit, content, put, succeed
 
 
@@ -184,6 +184,17 @@ def test_a_configuration_that_everyone_can_read_is_refused(shared: Cluster) -> N
             shared.run("ls", "--config", file.name)
             os.chmod(file.name, 0o644)
             assert f"chmod 600 {file.name}" in shared.run("ls", "--config", file.name, code=REFUSED).err
+
+
+def test_a_variable_allows_a_readable_secret_but_no_writable_one(shared: Cluster) -> None:
+    with tempfile.NamedTemporaryFile(dir="/tmp", suffix=".toml") as file:
+        Path(file.name).write_text((shared.dir / "client.toml").read_text())
+        allowed = ["CAIRN_ALLOW_READABLE_SECRET=1", BIN / "cairn", "ls", "--config", file.name]
+        os.chmod(file.name, 0o444)
+        assert str(allowed[0]) in shared.run("ls", "--config", file.name, code=REFUSED).err
+        shared.run(*allowed, program="/usr/bin/env")
+        os.chmod(file.name, 0o602)
+        assert "can change it" in shared.run(*allowed, program="/usr/bin/env", code=REFUSED).err
 
 
 def test_changing_the_secret_ends_every_credential_and_keeps_the_data(start: Start) -> None:
