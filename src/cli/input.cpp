@@ -26,13 +26,31 @@ bool is_made_on_reading(const Descriptor& file) {
           system.f_type == CGROUP2_SUPER_MAGIC);
 }
 
+/// A filter must not take an input that it cannot have for an empty one. So it gets put's own if that is a
+/// file, and cannot read at all if that is a pipe, which does not show whether all its data came.
+Descriptor input_for_command() {
+  struct stat about{};
+  const bool open = fstat(STDIN_FILENO, &about) == 0;
+  if (!open || !S_ISREG(about.st_mode))
+    return open_file("/dev/null", open && !S_ISCHR(about.st_mode) ? O_WRONLY : O_RDONLY);
+  Descriptor file(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
+  if (!file) return open_file("/dev/null", O_WRONLY);
+  lseek(file.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
+  return file;
+}
+
 /// With these options, a failure in any part of a list or pipeline is the command's.
 pid_t start_shell(std::string command, const Descriptor& output) {
+  // What the shell's start-up files print is not the command's.
+  constexpr int parked = STDERR_FILENO + 1;
+  command = fmt::format("exec >&{0} {0}>&-; {1}", parked, command);
+  const Descriptor input = input_for_command();
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output.get(), parked);
+  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, parked + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
@@ -40,9 +58,9 @@ pid_t start_shell(std::string command, const Descriptor& output) {
   sigaddset(&signals, SIGPIPE);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
-  std::array<std::string, 3> shell{"bash", "-ceo", "pipefail"};
-  const std::array<char*, 5> words{shell[0].data(), shell[1].data(), shell[2].data(), command.data(),
-                                   nullptr};
+  std::array<std::string, 4> shell{"bash", "--norc", "-ceo", "pipefail"};
+  const std::array<char*, 6> words{shell[0].data(), shell[1].data(), shell[2].data(),
+                                   shell[3].data(), command.data(),  nullptr};
   pid_t child = 0;
   const int error = posix_spawnp(&child, words[0], &files, &attributes, words.data(), environ);
   posix_spawnattr_destroy(&attributes);

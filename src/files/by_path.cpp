@@ -13,8 +13,7 @@ void erase_pieces(Transaction& transaction, const Version& base, const std::vect
 }
 
 std::set<std::string> keys_to_erase(const Version& base, const std::vector<std::string>& paths) {
-  const std::set<std::string> erased(paths.begin(), paths.end());
-  std::set<std::string> keys = erased;
+  std::set<std::string> erased(paths.begin(), paths.end());
   for (const Entry& entry : holds_tree(base) ? load_tree(base).entries : std::vector<Entry>()) {
     if (entry.kind == Kind::file) continue;
     const bool goes = entry.kind == Kind::hard_link && erased.contains(entry.target);
@@ -24,12 +23,11 @@ std::set<std::string> keys_to_erase(const Version& base, const std::vector<std::
            quote(entry.path), entry.kind == Kind::folder ? "folder" : "link", base.id(),
            goes ? "keep without its file" : "remove");
     }
-    keys.erase(entry.path);
   }
-  for (const std::string& key : keys) {
+  for (const std::string& key : erased) {
     if (!base.stat(key)) fail(Errc::invalid, "version {} has no key {} to erase", base.id(), quote(key));
   }
-  return keys;
+  return erased;
 }
 
 void check_has_bytes(const Version& version, const std::string& path) {

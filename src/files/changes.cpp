@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <numeric>
 #include <sstream>
@@ -14,6 +15,31 @@
 #include "base/result.hpp"
 
 namespace cairn::files {
+namespace {
+
+/// Returns 0 or an errno. A read lease is granted only if no process has the file open or mapped for writing.
+int try_lease(const Descriptor& file) {
+  // Should one open it before the lease ends, the kernel sends a signal, and SIGURG is ignored.
+  if (fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno;
+  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return 0;
+}
+
+bool has_own_process_ids() {
+  constexpr ino_t initial_namespace = 0xEFFFFFFC;
+  struct stat about{};
+  return stat("/proc/self/ns/pid", &about) == 0 && about.st_ino != initial_namespace;
+}
+
+/// A network file system refuses leases for reasons of its own.
+bool is_local(const Descriptor& folder) {
+  constexpr std::array<std::int64_t, 6> kinds{TMPFS_MAGIC,     HUGETLBFS_MAGIC,   EXT4_SUPER_MAGIC,
+                                              XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};
+  struct statfs system{};
+  return fstatfs(folder.get(), &system) == 0 && std::ranges::count(kinds, system.f_type) > 0;
+}
+
+}  // namespace
 
 Time time_of(const timespec& time) { return {time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)}; }
 
@@ -45,17 +71,14 @@ void StampTick::wait_out(const std::function<void()>& pulse) const {
 }
 
 bool stamp_shows_changes(const Descriptor& file) {
-  // A read lease is granted only if no process has the file open or mapped for writing. Should one open it
-  // before the lease ends, the kernel sends a signal, and SIGURG is ignored.
-  if (fcntl(file.get(), F_SETSIG, SIGURG) != 0 || fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return false;
-  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  if (try_lease(file) != 0) return false;
   // In memory, even a new mapping's first store need not be noticed.
   struct statfs system{};
   return fstatfs(file.get(), &system) == 0 && system.f_type != TMPFS_MAGIC &&
          system.f_type != HUGETLBFS_MAGIC && system.f_type != RAMFS_MAGIC;
 }
 
-MappedFiles::MappedFiles() {
+MappedFiles::MappedFiles(const Descriptor& folder) : hidden_(has_own_process_ids() && is_local(folder)) {
   std::error_code absent;
   for (const auto& process : std::filesystem::directory_iterator("/proc", absent)) {
     if (std::isdigit(process.path().filename().native().front()) == 0) continue;
@@ -79,7 +102,8 @@ MappedFiles::MappedFiles() {
 }
 
 // Btrfs and overlayfs give another device there than in a file's status.
-bool MappedFiles::contains(const struct stat& about, std::string_view path) const {
+bool MappedFiles::contains(const Descriptor& file, const struct stat& about, std::string_view path) const {
+  if (hidden_ && try_lease(file) == EAGAIN) return true;
   const auto [first, last] = by_inode_.equal_range(about.st_ino);
   return std::any_of(first, last, [&](const auto& one) {
     return one.second.device == about.st_dev || one.second.name == name_in_parent(path);

@@ -49,13 +49,15 @@ class StampTick {
 /// is open for reading.
 bool stamp_shows_changes(const Descriptor& file);
 
-/// The files that this host's processes have mapped for writing, as far as this user may see.
+/// The files that this host's processes have mapped for writing, as far as this user may see. A container
+/// hides the processes outside it, so there any file on a local file system counts that is open for writing.
 class MappedFiles {
  public:
-  MappedFiles();
+  /// For the files below that folder.
+  explicit MappedFiles(const Descriptor& folder);
 
-  bool may_contain(std::uint64_t inode) const { return by_inode_.contains(inode); }
-  bool contains(const struct stat& about, std::string_view path) const;
+  bool may_contain(std::uint64_t inode) const { return hidden_ || by_inode_.contains(inode); }
+  bool contains(const Descriptor& file, const struct stat& about, std::string_view path) const;
 
  private:
   struct Mapping {
@@ -63,6 +65,7 @@ class MappedFiles {
     std::string name;
   };
   std::multimap<std::uint64_t, Mapping> by_inode_;
+  bool hidden_ = false;
 };
 
 }  // namespace cairn::files

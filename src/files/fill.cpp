@@ -52,12 +52,13 @@ class Output {
   }
 
   /// `end` is that of the range.
-  void finish(std::uint64_t end) {
+  void finish(std::uint64_t end, const Syncer& syncer) {
     if (end == entry_.size && offset_ < end)
       tree_.check(ftruncate(file_.get(), static_cast<off_t>(end)), "extend", entry_.path);
     // A network file system reports a failed write when a descriptor is closed.
     tree_.check(close(dup(file_.get())), "write", entry_.path);
     if (entry_.piece_bytes == 0) set_properties(tree_, entry_, file_);
+    syncer.wrote(file_, entry_.path);
   }
 
  private:
@@ -91,7 +92,7 @@ void make_link(Folder& tree, const Entry& entry) {
 }
 
 void write_batch(const Version& version, const Wanted& wanted, const std::vector<Task>& batch, Folder& tree,
-                 const OnBytes& on_bytes) {
+                 const Syncer& syncer, const OnBytes& on_bytes) {
   const Buffer memory = Buffer::allocate(batch_bytes);
   std::vector<ReadRequest> requests;
   std::size_t used = 0;
@@ -104,13 +105,13 @@ void write_batch(const Version& version, const Wanted& wanted, const std::vector
   for (std::size_t i = 0; i < batch.size(); ++i) {
     Output output(tree, wanted.entries[batch[i].entry], 0);
     output.write(0, {static_cast<const std::byte*>(requests[i].into), requests[i].size});
-    output.finish(requests[i].size);
+    output.finish(requests[i].size, syncer);
     on_bytes(requests[i].size);
   }
 }
 
 void write_large(const Version& version, const Wanted& wanted, const Task& task, Folder& tree,
-                 const OnBytes& on_bytes) {
+                 const Syncer& syncer, const OnBytes& on_bytes) {
   const Entry& entry = wanted.entries[task.entry];
   const Range range{entry.offset_of(task.piece), entry.size_of(task.piece)};
   Output output(tree, entry, range.offset);
@@ -118,7 +119,7 @@ void write_large(const Version& version, const Wanted& wanted, const Task& task,
     output.write(offset, bytes);
     on_bytes(bytes.size());
   });
-  output.finish(range.end());
+  output.finish(range.end(), syncer);
 }
 
 }  // namespace
@@ -152,11 +153,11 @@ void fill(const Version& version, const Wanted& wanted, const std::vector<Task>&
   Workers(tree, threads).for_each(stride * threads, 1, [&](std::size_t turn, Folder& own) {
     const std::size_t i = turn % threads * stride + turn / threads;
     if (i >= batches.size()) return;
-    write_batch(version, wanted, batches[i], own, on_bytes);
+    write_batch(version, wanted, batches[i], own, syncer, on_bytes);
     syncer.wrote_files(batches[i].size());
   });
   Workers(tree, std::min(threads, most_streams)).for_each(large.size(), 1, [&](std::size_t i, Folder& own) {
-    write_large(version, wanted, large[i], own, on_bytes);
+    write_large(version, wanted, large[i], own, syncer, on_bytes);
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/text.hpp"
 
 namespace cairn::files {
@@ -44,8 +46,14 @@ LinkSurvey survey_links(Folder& folder, const std::vector<Entry>& entries, const
       if (may_lead_to_data(folder, link.path))
         survey.outside.push_back(fmt::format("{} -> {}", folder.show(link.path), quote(link.target)));
     } else if (climbs_out(written)) {
-      // A link to a link stays one.
-      const fs::path next = (resolved(top, written.parent_path()) / written.filename()).lexically_normal();
+      // The links within the folder that it passes through or leads to stay part of it.
+      fs::path way_in = written.parent_path();
+      fs::path rest = written.filename();
+      for (; way_in.has_filename() && way_in.filename() != ".." &&
+             !climbs_out(resolved(top, way_in.parent_path())) && std::ranges::count(rest, "..") == 0;
+           way_in = way_in.parent_path())
+        rest = way_in.filename() / rest;
+      const fs::path next = (resolved(top, way_in) / rest).lexically_normal();
       survey.relative[i] = (climbs_out(next) ? end : next).lexically_relative(parent);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/limits.hpp"
 
 namespace cairn::files {
@@ -43,6 +45,24 @@ Holes find_holes(const Descriptor& file, const struct stat& about, Range range) 
     if (std::cmp_greater_equal(at - hole, least_hole_bytes)) holes.emplace(hole, at - hole);
   }
   return holes;
+}
+
+// A load from a mapping may also fill a hole, so what has been filled is read.
+bool holes_are_empty(const Descriptor& file, const struct stat& about, Range range,
+                     const std::vector<Range>& data) {
+  Holes not_holes;
+  for (const Range& part : data) not_holes.emplace(part.offset, part.size);
+  for (const Range& hole : data_in(range, not_holes)) {
+    RangeReader filled(file, data_in(hole, find_holes(file, about, hole)));
+    if (filled.complete()) continue;
+    const Buffer scratch = Buffer::allocate(step_bytes);
+    while (const std::size_t count = filled.read(scratch.span())) {
+      if (std::ranges::any_of(scratch.span().first(count),
+                              [](std::byte byte) { return byte != std::byte{0}; }))
+        return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace cairn::files

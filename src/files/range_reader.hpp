@@ -34,4 +34,8 @@ class RangeReader {
 /// The holes within a range of a file, but for short ones. `about` is the file's status.
 Holes find_holes(const Descriptor& file, const struct stat& about, Range range);
 
+/// Whether what were the holes of `range`, beside its `data`, still read as zeros.
+bool holes_are_empty(const Descriptor& file, const struct stat& about, Range range,
+                     const std::vector<Range>& data);
+
 }  // namespace cairn::files

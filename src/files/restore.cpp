@@ -148,13 +148,18 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     open_target();
     std::vector<std::string> going;
     while_pulsing(staging, [&] {
+      syncer.named({});
       going = extras();
       check_folders(target, wanted.entries,
                     [&](const std::string& path) { return std::ranges::binary_search(going, path); });
     });
     const auto clear = [&] { while_pulsing(staging, [&] { move_extras(target, going, warn); }); };
     place(wanted.entries, staging.tree(), target, clear, [&] { staging.pulse(); });
-    while_pulsing(staging, [&] { syncer.finish(); });  // Before the target stops looking incomplete.
+    // Before the target stops looking incomplete.
+    while_pulsing(staging, [&] {
+      syncer.named(wanted.entries);
+      syncer.finish();
+    });
     open_target();
   };
   const Entry& top = wanted.entries.front();

@@ -175,7 +175,8 @@ struct stat Save::check_stamp(Folder& folder, std::size_t entry) const {
 }
 
 // These were read in the scan, perhaps in the tick of their stamps, so they are read again.
-void Save::check_folder_or_link(Folder& folder, std::size_t entry) const {
+void Save::check_folder_or_link(Folder& folder, std::size_t entry, const Pulse& pulse) const {
+  pulse();
   const std::string_view path = path_on_disk(entries_[entry]);
   const bool same_times = stamp_of(check_stamp(folder, entry)) == stamps_[entry];
   if (entries_[entry].kind == Kind::symbolic_link && folder.read_link(path) != entries_[entry].target)
@@ -187,6 +188,7 @@ void Save::check_folder_or_link(Folder& folder, std::size_t entry) const {
     if (known == nullptr) fail_changed(folder, child);
     // It may have been replaced since it was read.
     if (!same_times) check_stamp(folder, known - entries_.data());
+    pulse();
   }
   if (paths.size() != name_counts_[entry]) fail_changed(folder, path);
 }
@@ -202,46 +204,47 @@ bool Save::read(Folder& folder, const Task& task, ByteSpan into) const {
   return stamp_suffices;
 }
 
-std::string Save::digest_on_disk(Folder& folder, std::size_t entry, std::vector<Range> ranges,
-                                 const std::function<void()>& pulse) const {
+std::string Save::digest_on_disk(Folder& folder, std::size_t entry, Range range,
+                                 const std::vector<Range>& data, const Pulse& pulse) const {
   const std::string_view path = path_on_disk(entries_[entry]);
   const Descriptor file = open_scanned(folder, path);
-  RangeReader reader(file, std::move(ranges));
+  RangeReader reader(file, data);
   reading(folder, path, [&] { reader.skim(pulse); });
-  check_unchanged(folder, {entry}, status_of(folder, file, path));
+  const struct stat about = status_of(folder, file, path);
+  check_unchanged(folder, {entry}, about);
+  if (!reading(folder, path, [&] { return holes_are_empty(file, about, range, data); }))
+    fail_changed(folder, path);
+  pulse();
   return reader.digest();
 }
 
 // Ranks may read their shares at different times, so they must agree on what a stamp does not show.
 void Save::digest_mapped_files() {
-  const MappedFiles mapped;
+  const MappedFiles mapped(folder_.open("", O_PATH));
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (entries_[i].kind != Kind::file || !mapped.may_contain(stamps_[i].inode)) continue;
     const Descriptor file = open_scanned(folder_, entries_[i].path);
     const struct stat about = status_of(folder_, file, entries_[i].path);
-    if (!mapped.contains(about, entries_[i].path)) continue;
+    if (!mapped.contains(file, about, entries_[i].path)) continue;
     const Range all{0, entries_[i].size};
     const auto data = data_in(all, find_holes(file, about, all));
-    rechecks_.push_back({i, data, digest_on_disk(folder_, i, data, [] {})});
+    rechecks_.push_back({i, all, data, digest_on_disk(folder_, i, all, data, [] {})});
     fingerprint_ = digest_of(bytes_of(fingerprint_ + rechecks_.back().digest));
   }
 }
 
 // Bytes that are the same at both readings were all there together, at the moment between the two.
-void Save::check_contents(Transaction& transaction, Workers& workers) {
-  std::mutex turn;
-  const auto pulse = [&] {
-    if (const std::unique_lock lock(turn, std::try_to_lock); lock) transaction.advance();
-  };
+void Save::check_contents(Workers& workers, const Pulse& pulse) {
   workers.for_each(rechecks_.size(), divide_up(rechecks_.size() + 1, 4 * me_.threads),
                    [&](std::size_t i, Folder& folder) {
-                     const auto& [entry, ranges, digest] = rechecks_[i];
-                     if (digest_on_disk(folder, entry, ranges, pulse) != digest)
+                     const auto& [entry, range, data, digest] = rechecks_[i];
+                     if (digest_on_disk(folder, entry, range, data, pulse) != digest)
                        fail_changed(folder, path_on_disk(entries_[entry]));
                    });
 }
 
-void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers) {
+void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers,
+                     const Pulse& pulse) {
   struct Loaded {
     ByteSpan bytes;
     std::string digest;
@@ -262,12 +265,14 @@ void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Work
                      loaded[i].digest = digest_of(loaded[i].bytes);
                      const std::string* old = digest_in_base(tasks[i]);
                      loaded[i].in_base = old != nullptr && *old == loaded[i].digest;
+                     pulse();
                    });
   for (std::size_t i = 0; i < tasks.size(); ++i) {
     Entry& entry = entries_[tasks[i].entry];
     auto& [bytes, digest, in_base, stamp_suffices] = loaded[i];
     if (!in_base) transaction.put(entry.key_of(tasks[i].piece), bytes.data(), bytes.size());
-    if (!stamp_suffices) rechecks_.push_back({tasks[i].entry, entry.data_of(tasks[i].piece), digest});
+    const Range range{entry.offset_of(tasks[i].piece), bytes.size()};
+    if (!stamp_suffices) rechecks_.push_back({tasks[i].entry, range, entry.data_of(tasks[i].piece), digest});
     entry.digests[tasks[i].piece] = std::move(digest);
   }
 }
@@ -299,7 +304,7 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
   if (!reader->complete()) fail_changed(folder_, path);
   check_unchanged(folder_, task, status_of(folder_, file, path));
   entry.digests[task.piece] = reader->digest();
-  if (!stamp_suffices) rechecks_.push_back({task.entry, data, reader->digest()});
+  if (!stamp_suffices) rechecks_.push_back({task.entry, range, data, reader->digest()});
 }
 
 List Save::take_list(VersionId version) {
@@ -315,13 +320,17 @@ List Save::take_list(VersionId version) {
 
 void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_bytes) {
   Workers workers(folder_, me_.threads);
-  tick_.wait_out([&] { transaction.advance(); });
+  std::mutex turn;
+  const Pulse pulse = [&] {
+    if (const std::unique_lock lock(turn, std::try_to_lock); lock) transaction.advance();
+  };
+  tick_.wait_out(pulse);
   std::vector<Task> batch;
   std::vector<Task> bare;
   std::uint64_t batched = 0;
   const auto flush = [&] {
     if (batch.empty()) return;
-    put_small(transaction, std::exchange(batch, {}), workers);
+    put_small(transaction, std::exchange(batch, {}), workers, pulse);
     transaction.advance();
     on_bytes(std::exchange(batched, 0));
   };
@@ -339,9 +348,10 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   }
   flush();
   erase_vanished(transaction);
-  check_contents(transaction, workers);
-  workers.for_each(bare.size(), 64,
-                   [&](std::size_t i, Folder& folder) { check_folder_or_link(folder, bare[i].entry); });
+  check_contents(workers, pulse);
+  workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
+    check_folder_or_link(folder, bare[i].entry, pulse);
+  });
   transaction.put(list_key(me_.participant.rank), serial::encode(take_list(version)));
 }
 

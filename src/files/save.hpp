@@ -39,6 +39,9 @@ class Save {
   void write(Transaction& transaction, VersionId version, const OnBytes& on_bytes);
 
  private:
+  /// Tells the store that work goes on. Safe on any thread.
+  using Pulse = std::function<void()>;
+
   std::string_view path_on_disk(const Entry& entry) const;
   void cut_as_in_base();
   void erase_vanished(Transaction& transaction) const;
@@ -46,14 +49,15 @@ class Save {
   const std::string* digest_in_base(const Task& task) const;
   void check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const;
   struct stat check_stamp(Folder& folder, std::size_t entry) const;
-  void check_folder_or_link(Folder& folder, std::size_t entry) const;
+  void check_folder_or_link(Folder& folder, std::size_t entry, const Pulse& pulse) const;
   /// Returns whether a later change would show in the stamp.
   bool read(Folder& folder, const Task& task, ByteSpan into) const;
-  std::string digest_on_disk(Folder& folder, std::size_t entry, std::vector<Range> ranges,
-                             const std::function<void()>& pulse) const;
+  /// Of the `data` of a range, of which the rest must be zeros.
+  std::string digest_on_disk(Folder& folder, std::size_t entry, Range range, const std::vector<Range>& data,
+                             const Pulse& pulse) const;
   void digest_mapped_files();
-  void check_contents(Transaction& transaction, Workers& workers);
-  void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers);
+  void check_contents(Workers& workers, const Pulse& pulse);
+  void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers, const Pulse& pulse);
   void put_large(Transaction& transaction, const Task& task, const OnBytes& on_bytes);
   List take_list(VersionId version);
 
@@ -74,7 +78,8 @@ class Save {
   /// Bytes that could change with no change to their file's stamp.
   struct Recheck {
     std::size_t entry = 0;
-    std::vector<Range> ranges;
+    Range range;
+    std::vector<Range> data;
     std::string digest;
   };
   std::vector<Recheck> rechecks_;

@@ -1,6 +1,8 @@
 #include "files/syncer.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 namespace cairn::files {
@@ -9,11 +11,17 @@ namespace {
 // A sync also hurries other programs' writes, so a few files are not worth one.
 constexpr std::size_t worthwhile_files = 4096;
 
+bool is_fuse(const Descriptor& folder) {
+  struct statfs system{};
+  return fstatfs(folder.get(), &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
+}
+
 }  // namespace
 
 Syncer::Syncer(const Folder& folder)
     : folder_(folder),
       opened_(folder_.open("", O_RDONLY | O_DIRECTORY)),
+      one_by_one_(is_fuse(opened_)),
       early_(start_thread([this](const std::stop_token& stop) {
         while (trouble_.ok() && sleep_for(5ms, stop)) {
           if (unsynced_ < worthwhile_files) continue;
@@ -23,6 +31,21 @@ Syncer::Syncer(const Folder& folder)
       })) {}
 
 void Syncer::sync() const { folder_.check(syncfs(opened_.get()), "sync", ""); }
+
+void Syncer::wrote(const Descriptor& file, std::string_view path) const {
+  if (one_by_one_) folder_.check(fsync(file.get()), "sync", path);
+}
+
+void Syncer::named(const std::vector<Entry>& entries) {
+  if (!one_by_one_) return;
+  for (const Entry& entry : entries) {
+    if (entry.kind != Kind::folder || entry.path.empty()) continue;
+    // Its mode may shut us out.
+    if (auto folder = attempt([&] { return folder_.open(entry.path, O_RDONLY); }); folder.ok())
+      wrote(folder.value(), entry.path);
+  }
+  wrote(opened_, "");
+}
 
 void Syncer::finish() {
   early_.request_stop();

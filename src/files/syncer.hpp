@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "base/threads.hpp"
+#include "client/tree/tree.hpp"
 #include "files/folder.hpp"
 
 namespace cairn::files {
@@ -18,6 +19,11 @@ class Syncer {
 
   /// Safe on any thread.
   void wrote_files(std::size_t count) { unsynced_ += count; }
+  /// A sync of the whole file system does not reach the server of a FUSE one. There, these sync a file that
+  /// is written, and the top with the folders among `entries`. Elsewhere they do nothing. The first is safe
+  /// on any thread.
+  void wrote(const Descriptor& file, std::string_view path) const;
+  void named(const std::vector<Entry>& entries);
   /// Waits until all that was written would outlive a power cut. Throws IoError if this sync or an earlier
   /// one failed, as the kernel reports a failed write only once.
   void finish();
@@ -27,6 +33,7 @@ class Syncer {
 
   Folder folder_;
   const Descriptor opened_;
+  const bool one_by_one_;
   std::atomic<std::size_t> unsynced_ = 0;
   Status trouble_;
   std::jthread early_;

@@ -89,7 +89,8 @@ void Transaction::erase(std::string_view key) {
   if (!files::is_reserved(key)) blocks.push_back(files::pieces_of(key) + '0');
   client::BaseIndex* base = usable(writer_).base();
   const auto in_base = [&](const std::string& block) { return base->has(format::block_key(block)); };
-  if (base != nullptr && std::ranges::none_of(blocks, in_base)) base->fail_lacks("block " + quote(key));
+  if (base != nullptr && std::ranges::none_of(blocks, in_base) && !base->hard_links().contains(key))
+    base->fail_lacks("block " + quote(key));
   for (const std::string& block : blocks) {
     writer_->erase_entry(format::block_key(block));
     writer_->erase_entry(format::extent_key(block, 0));

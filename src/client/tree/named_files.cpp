@@ -14,7 +14,7 @@ const NamedFiles::Files* NamedFiles::all() {
   const std::lock_guard lock(loading_);
   if (!loaded_ && holds_tree(stored_)) {
     const SavedTree tree = load_tree(stored_);
-    files_.emplace();
+    if (tree.ranks > 0) files_.emplace();
     for (const Entry& entry : tree.entries) {
       const Entry* file = file_behind(tree.entries, entry);
       if (file != nullptr && (file != &entry || !file->stored_under_path()))

@@ -65,7 +65,16 @@ std::vector<List> read_lists(const Version& version) {
   version.get_many(requests);
   std::vector<List> lists;
   lists.reserve(encoded.size());
-  for (const std::string& bytes : encoded) lists.push_back(serial::decode<List>(bytes));
+  for (const std::string& bytes : encoded) {
+    auto list = attempt([&] { return serial::decode<List>(bytes); });
+    // Its checksum has held, so it is a block that was put under that key.
+    if (!list.ok() && lists.empty()) {
+      bool of_a_tree = encoded.size() > 1;
+      version.list(piece_prefix, [&](const BlockInfo&) { of_a_tree = true; });
+      if (!of_a_tree) break;
+    }
+    lists.push_back(std::move(list.value()));
+  }
   return lists;
 }
 

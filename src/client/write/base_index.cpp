@@ -1,21 +1,42 @@
 #include "client/write/base_index.hpp"
 
+#include "base/serial.hpp"
 #include "base/text.hpp"
 #include "client/read/open_index.hpp"
+#include "client/read/version_reader.hpp"
+#include "client/tree/tree.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
 
 const format::IndexReader& BaseIndex::index() {
   if (!index_) {
-    const commit::Record base = context_.ask(commit::query::Open{run_, version_}).records.at(0);
-    index_.emplace(open_index(segments_, base.root, &context_.pages));
+    record_ = context_.session.ask(commit::query::Open{run_, version_}, patience_).records.at(0);
+    index_.emplace(open_index(segments_, record_->root, &context_.pages));
   }
   return *index_;
 }
 
 bool BaseIndex::has_any_below(const std::string& prefix) {
   return index().scan(prefix, format::prefix_end(prefix))->next();
+}
+
+const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
+  if (hard_links_) return *hard_links_;
+  decltype(hard_links_)::value_type links;
+  for (std::uint32_t rank = 0; has(format::block_key(files::list_key(rank))); ++rank) {
+    // The context outlives its writers.
+    VersionReader reader({std::shared_ptr<void>(), &context_}, *record_, false);
+    std::string bytes(reader.size_of(files::list_key(rank)), '\0');
+    reader.read(std::array{ReadRequest{files::list_key(rank), 0, bytes.data(), bytes.size()}});
+    auto list = attempt([&] { return serial::decode<files::List>(bytes); });
+    if (!list.ok()) break;
+    for (const files::Entry& entry : list.value().entries) {
+      if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)))
+        links.emplace(entry.path, entry.target);
+    }
+  }
+  return hard_links_.emplace(std::move(links));
 }
 
 void BaseIndex::fail_lacks(std::string_view what) const {

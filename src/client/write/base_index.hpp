@@ -1,4 +1,4 @@
-// What the base of an open version has, so that a writer erases nothing by a wrong name.
+// What the base of an open version has, so that a writer erases or changes nothing by a wrong name.
 #pragma once
 
 #include "client/context.hpp"
@@ -9,15 +9,20 @@ namespace cairn::client {
 /// It reads nothing until it is asked.
 class BaseIndex {
  public:
-  BaseIndex(Context& context, std::string run, VersionId version)
+  BaseIndex(Context& context, std::string run, VersionId version, Patience patience)
       : context_(context),
         run_(std::move(run)),
         version_(version),
-        segments_(context.session, context.patience()) {}
+        patience_(std::move(patience)),
+        segments_(context.session, patience_) {}
 
   /// These take keys of the index.
   bool has(std::string_view key) { return index().find(key, finger_).has_value(); }
   bool has_any_below(const std::string& prefix);
+
+  /// If it is a saved tree, each further name of a file that no block has replaced, with the file's first
+  /// name.
+  const std::map<std::string, std::string, std::less<>>& hard_links();
 
   /// Throws NotFound.
   [[noreturn]] void fail_lacks(std::string_view what) const;
@@ -28,7 +33,10 @@ class BaseIndex {
   Context& context_;
   const std::string run_;
   const VersionId version_;
+  const Patience patience_;
   SegmentReader segments_;
+  std::optional<commit::Record> record_;
+  std::optional<std::map<std::string, std::string, std::less<>>> hard_links_;
   std::optional<format::IndexReader> index_;
   format::IndexReader::Finger finger_;
 };

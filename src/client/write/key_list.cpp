@@ -19,6 +19,14 @@ std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool 
   return blocks_.size() - 1;
 }
 
+KeyList::Keys KeyList::among(const Keys& wanted) const {
+  Keys found;
+  for (const Block& block : blocks_) {
+    if (!block.box && wanted.contains(key_of(block))) found.emplace(key_of(block));
+  }
+  return found;
+}
+
 std::size_t KeyList::add_frame(std::uint32_t offset, std::uint32_t stored) {
   frames_.push_back({static_cast<std::uint32_t>(segments_.size()), offset, stored});
   return frames_.size() - 1;

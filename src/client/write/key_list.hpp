@@ -31,6 +31,9 @@ class KeyList {
   void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);
 
   std::size_t blocks() const { return blocks_.size(); }
+  using Keys = std::set<std::string, std::less<>>;
+  /// Those of `wanted` that a block has.
+  Keys among(const Keys& wanted) const;
   /// Throws Aborted if a key was put twice. `erasures` is empty for a version with no base.
   SortedKeys sort(std::uint32_t rank, commit::PartyId party,
                   const std::optional<Erasures>& erasures = {}) const;

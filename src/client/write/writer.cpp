@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "client/at_exit.hpp"
 #include "client/read/open_index.hpp"
+#include "client/write/hard_links.hpp"
 #include "commit/validate.hpp"
 #include "format/array/box_key.hpp"
 
@@ -45,11 +46,12 @@ Writer::Writer(Context& context, commit::Report report, VersionId version, const
       version_(version),
       me_(me),
       options_(options),
+      run_(report.run),
       name_(fmt::format("version {} of run {}", version, quote(report.run))),
       intake_(context, stop_.get_token()) {
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
   if (options.base) {
-    base_.emplace(context, report.run, *options.base);
+    base_.emplace(context, run_, *options.base, context.patience());
     erasures_.emplace();
   }
   if (me.rank != 0) report.writing->options.attributes.clear();
@@ -261,6 +263,10 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   }
   const KeyList& list = packer.finish();
   const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
+  if (options_.base) {
+    BaseIndex base(context_, run_, *options_.base, {context_.options.timeout, stop_.get_token()});
+    check_hard_links(base, list, *erasures_, me_.rank);
+  }
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 

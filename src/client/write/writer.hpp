@@ -62,6 +62,7 @@ class Writer {
   const VersionId version_;
   const Participant me_;
   const WriteOptions options_;
+  const std::string run_;
   const std::string name_;
   std::stop_source stop_;     ///< Ends the writing: a verdict, an abort or a failure.
   std::stop_source leaving_;  ///< Ends the wait for an outcome too.

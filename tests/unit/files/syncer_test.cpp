@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/magic.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+#include <unistd.h>
 
 namespace {
 
 std::atomic<int> syncs = 0;
+std::atomic<bool> on_fuse = false;
 std::atomic<bool> next_sync_fails = false;
 std::atomic<int> told_below = 0;  ///< Lower descriptors were open when a write failed.
 
@@ -19,6 +24,13 @@ extern "C" int syncfs(
   syncs.notify_all();
   errno = EIO;
   return fails ? -1 : 0;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fstatfs(int descriptor, struct statfs* system) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_fstatfs, descriptor, system));
+  system->f_type = on_fuse ? FUSE_SUPER_MAGIC : EXT4_SUPER_MAGIC;
+  return result;
 }
 
 namespace cairn::files {
@@ -48,6 +60,14 @@ TEST(Syncer, AFailureThatAnotherProgramHasSeenIsThrown) {
   told_below = next.get();
   EXPECT_THROW(syncer.finish(), IoError);
   told_below = 0;
+}
+
+TEST(Syncer, OnFuseEachFileIsSynced) {
+  const Descriptor cannot_be_synced = open_file("/dev/null", O_WRONLY);
+  EXPECT_NO_THROW(Syncer{Folder(testing::TempDir())}.wrote(cannot_be_synced, "file"));
+  on_fuse = true;
+  EXPECT_THROW(Syncer{Folder(testing::TempDir())}.wrote(cannot_be_synced, "file"), IoError);
+  on_fuse = false;
 }
 
 }  // namespace

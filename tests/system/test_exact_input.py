@@ -1,0 +1,110 @@
+"""A version that save or put writes is one state of its input, and nothing else."""
+
+import mmap
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from faults.cluster import BIN, Cluster, Command, wait_for
+from support import ABORTED, NOT_FOUND, MiB, block, newest
+from test_all_or_nothing import keys, shell
+from test_changing_files import aborts_if_changed, change_while_reading, mapped, preloading
+from trees import cairn, describe, spawn, write
+
+
+@pytest.fixture
+def memory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def test_a_put_changes_no_other_name(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"step-100": b"step 100"})
+    os.link(tree / "step-100", tree / "latest")
+    cairn(shared, "save", run, 1, tree)
+    first, further = (block(shared, name, b"step 200") for name in ("latest", "step-100"))
+    refused = shared.run("put", run, 2, "--base", 1, first, code=None)
+    assert refused.code != 0 and "are one file" in refused.err and newest(shared, run) == 1
+    shared.run("put", run, 3, "--base", 1, further)
+    assert shared.run("get", run, 3, "latest").out == b"step 100"
+    shared.run("put", run, 4, "--base", 3, block(shared, "latest", b"step 300"))
+    assert shared.run("get", run, 4, "step-100").out == b"step 200"
+    shared.run("put", run, 5, "--base", 1, first, further)
+
+
+@pytest.mark.parametrize("access", ["store", "load"])
+def test_a_hole_filled_through_a_mapping(shared: Cluster, run: str, memory: Path, access: str) -> None:
+    with (memory / "field").open("w+b") as file:
+        os.pwrite(file.fileno(), os.urandom(8 * MiB), MiB)
+        with mmap.mmap(file.fileno(), 0) as cells:
+            if access == "store":
+                aborts_if_changed(shared, run, "save", memory / "field", lambda: cells.write_byte(1))
+            else:
+                args: list[object] = ["save", run, 1, memory]
+                change_while_reading(shared, args, memory / "field", cells.read_byte).finish()
+
+
+@pytest.mark.parametrize("changes", [True, False])
+def test_ranks_in_containers_agree_on_a_mapped_file(shared: Cluster, run: str, memory: Path,
+                                                    changes: bool) -> None:
+    def rank(number: int) -> Command:
+        shared.commands.append(Command([
+            "unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc", str(BIN / "cairn"),
+            "save", run, "1", str(memory), "--rank", str(number), "--ranks", "2", "--job", "j"], shared.env))
+        return shared.commands[-1]
+
+    with mapped(write(memory, {"field": 9 * MiB}) / "field") as step:
+        first = rank(0)
+        wait_for("its share", lambda: any(
+            each["run"] == run and each["finished"] == 1 for each in shared.status()["open"]))
+        if changes:
+            step(2)
+        for each in rank(1), first:
+            each.finish(ABORTED if changes else 0)
+
+
+def test_a_command_never_takes_its_input_for_empty(shared: Cluster, run: str, tmp_path: Path) -> None:
+    file = write(tmp_path, {"file": b"whole"}) / "file"
+    shell(shared, f"cairn put {run} 1 --command a=cat --command b=cat c=- <{file}")
+    assert [shared.run("get", run, 1, key).out for key in "abc"] == [b"whole"] * 3
+    shell(shared, f"echo piped | cairn put {run} 2 --command a=cat --command 'b=echo other'", code=ABORTED)
+    shell(shared, f"echo piped | cairn put {run} 3 --command 'b=echo other'")
+
+
+def test_what_start_up_files_print_is_not_stored(shared: Cluster, run: str, tmp_path: Path) -> None:
+    home = write(tmp_path, {".bashrc": b"echo Loading\n", "env": b"echo Also; say() { echo data; }\n"})
+    as_sshd = {"HOME": str(home), "SSH_CLIENT": "127.0.0.1 50000 22", "SHLVL": "0"}
+    spawn(shared, "put", run, 1, "--command", "k=echo data", env=as_sshd).finish()
+    spawn(shared, "put", run, 2, "--command", "k=say", env={"BASH_ENV": str(home / "env")}).finish()
+    assert [shared.run("get", run, version, "k").out for version in (1, 2)] == [b"data\n"] * 2
+
+
+def test_a_block_may_have_the_key_of_a_list(shared: Cluster, run: str, tmp_path: Path) -> None:
+    shared.run("put", run, 1, block(shared, ".cairn/list/0", b"no list"))
+    assert keys(shared, run, 1) == [".cairn/list/0"]
+    shared.run("get", run, 1, "absent", code=NOT_FOUND)
+    tree = tmp_path / "tree"
+    cairn(shared, "restore", run, 1, tree)
+    assert (tree / ".cairn/list/0").read_bytes() == b"no list"
+    cairn(shared, "save", run, 2, tree, "--base", 1)
+    cairn(shared, "restore", run, 2, tmp_path / "copy")
+    assert describe(tmp_path / "copy") == describe(tree)
+
+
+def test_a_save_on_a_slow_file_system_makes_progress(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"file": 1})
+    for number in range(60):
+        (tree / f"slow-{number}").mkdir()
+    slow = preloading("slow_status") | {"FAST_LOOKS": "60"}
+    spawn(shared, "save", run, 1, tree, "--deadline", "6s", env=slow).finish()
+
+
+def test_a_link_through_a_link_goes_on_following_it(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"s1/sub/f": 1})
+    (tree / "cur").symlink_to("s1")
+    (tree / "link").symlink_to(tree / "cur/sub/f")
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tmp_path / "copy")
+    assert os.readlink(tmp_path / "copy/link") == "cur/sub/f"
