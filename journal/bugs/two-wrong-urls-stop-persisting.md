@@ -13,3 +13,6 @@ A copy has the entries too, so it still takes a majority.
 **Test.** `test_two_wrong_urls_among_four_stop_no_persisting` in tests/system/test_wrong_archive.py restarts all nodes, so it always meets the case.
 
 **Cost.** The reply to two calls between nodes has three values.
+
+**Tried.** At first one such vote was enough. A tester (a model) showed that two nodes could then persist into a copy, against one node with the real
+archive and one with a new one. Every node must now agree or be such a node. `test_one_new_archive_does_not_let_half_of_the_nodes_use_a_copy` shows it.

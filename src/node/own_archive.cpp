@@ -30,23 +30,25 @@ struct HasUrl {
 };
 
 struct Tally {
+  std::size_t asked = 0;
   std::size_t answered = 0;
   std::size_t yes = 0;
-  bool stranger = false;
+  std::size_t strangers = 0;
 
   bool passes() const { return yes >= catalog::quorum && 2 * yes > answered; }
   /// Enough for an archive that has the cluster's log. Otherwise two wrong urls among four would stop all.
-  bool outlasts_strangers() const { return stranger && answered >= catalog::quorum && 2 * yes >= answered; }
+  bool outlasts_strangers() const { return 2 * yes >= asked && yes + strangers == asked; }
 };
 
 template <class Question>
 Tally poll(client::Links& links, const Question& question, Millis silence) {
   Tally tally;
   for (auto& reply : links.ask_all(question, {10s, silence})) {
+    tally.asked += reply.code() == Errc::not_found ? 0 : 1;
     if (!reply.ok()) continue;
     ++tally.answered;
     tally.yes += reply.value() == Vote::yes ? 1 : 0;
-    tally.stranger |= reply.value() == Vote::stranger;
+    tally.strangers += reply.value() == Vote::stranger ? 1 : 0;
   }
   return tally;
 }

@@ -110,6 +110,23 @@ def test_two_wrong_urls_among_four_stop_no_persisting(start: Start, tmp_path: Pa
     check_unused(wrong)
 
 
+def test_one_new_archive_does_not_let_half_of_the_nodes_use_a_copy(start: Start, tmp_path: Path) -> None:
+    right, copy, new = tmp_path / "right", tmp_path / "copy", tmp_path / "new"
+    cluster = start(*FLAGS, "--archive", right)
+    put(cluster, "r", 1, SIZE)
+    cluster.run("persist", "r", 1)
+    to_new, to_copy = misdirect(cluster, right, new), cluster.dir / "copy.toml"
+    to_copy.write_text(to_new.read_text().replace(str(new), str(copy)))
+    cluster.kill(0, 1, 2, 3)
+    shutil.copytree(right, copy, symlinks=True)
+    for node, config in enumerate([to_copy, to_copy, None, to_new]):
+        cluster.start_node(node, config=config)
+    cluster.wait_serving()
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2, "--timeout", "15s", code=UNAVAILABLE)
+    assert len(list(copy.glob("data/*"))) == 1
+
+
 def test_a_coordinator_with_the_wrong_url_leaves_publishing_to_others(start: Start, tmp_path: Path) -> None:
     right, wrong = tmp_path / "right", tmp_path / "wrong"
     cluster = start(*FLAGS, "--archive", right)
