@@ -290,6 +290,7 @@ struct NodeFacts {
   bool out_of_space = false;           ///< Its file systems refuse shards that its capacity has room for.
   std::vector<Noted> noted;            ///< In the first batch of a session; see notes_to_check.
   std::uint64_t committed_damage = 0;  ///< The part of `damage` that it knows to be of committed versions.
+  bool disk_stalled = false;           ///< A call to one of its disks hangs.
 
   /// Changes when shards are found bad that may be an open version's.
   std::uint64_t open_damage() const { return damage - committed_damage; }

@@ -28,11 +28,13 @@ void compare(OpenVersion& version, NodeId node, const NodeFacts& facts) {
 }
 
 // A node that died just as its first shards came has reported none, so their loss would not show.
-void doubt_restarted(OpenVersion& version, NodeId node, Millis last_up) {
-  if (!version.rises || version.most_bytes.contains(node)) return;
+void doubt_restarted(OpenVersion& version) {
+  if (!version.rises) return;
   const auto [first, last] = *version.rises;
-  if (first <= last_up + timing::node_silence && last + timing::node_silence / 2 >= last_up)
-    raise_most(version, node, perhaps_lost);
+  for (const auto& [node, last_up] : std::exchange(version.restarted, {})) {
+    if (first <= last_up + timing::out_of_touch && last + timing::node_silence / 2 >= last_up)
+      raise_most(version, node, perhaps_lost);
+  }
 }
 
 // Empty if the version lacks nothing.
@@ -71,7 +73,9 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
     compare(version, batch.node, *batch.facts);
     if (version.bytes_rose) version.rises = {version.rises ? version.rises->first : state.now, state.now};
     version.bytes_rose |= rose_before;
-    if (restarted) doubt_restarted(version, batch.node, last_up);
+    if (restarted && !version.most_bytes.contains(batch.node))
+      version.restarted.try_emplace(batch.node, last_up);
+    doubt_restarted(version);
   }
 }
 

@@ -27,7 +27,9 @@ struct OpenVersion {
   bool bytes_known = false;  ///< Those go back to its opening: it opened in this term, or a copy has come.
   bool bytes_rose = false;   ///< Since the copies of those were made.
   std::optional<std::pair<Millis, Millis>> rises;  ///< When those first and last rose.
-  std::set<NodeId> keepers;                        ///< The nodes that have had a copy; see Attendance.
+  std::map<NodeId, Millis>
+      restarted;             ///< With none of its shards, before the first rise. When each was up before.
+  std::set<NodeId> keepers;  ///< The nodes that have had a copy; see Attendance.
 
   std::uint32_t rank_nonce = 0;  ///< For the ranks that this coordinator admits; 0 until it has reserved one.
   std::uint32_t build_nonces = 0;  ///< The first of a reserved block that no build has had, or 0.

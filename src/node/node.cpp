@@ -39,6 +39,7 @@ class Node {
     node_.stopping.request_stop();
     site_.reset();
     missing_disks_.stop();
+    stalls_.stop();
     server_.stop();
     gate_.stop();
     office_.stop();
@@ -59,7 +60,7 @@ class Node {
 
   void start() {
     open_site();
-    server_.listen(node_.own().address, {.on_message = std::bind_front(&Gate::receive, &gate_),
+    server_.listen(node_.own().address, {.on_message = std::bind_front(&Node::receive, this),
                                          .on_close =
                                              [this](std::uint64_t peer, bool expelled) {
                                                relay_.disconnected(peer, expelled);
@@ -97,6 +98,11 @@ class Node {
   }
 
  private:
+  void receive(const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
+    respond = stalls_.watch(in.type, std::move(respond));
+    gate_.receive(peer, std::move(in), std::move(respond));
+  }
+
   // Checkpoints matter more than the page, so the node serves even if another program has the port.
   void open_site() {
     page_ = monitor::page_url(node_.config, node_.self);
@@ -162,6 +168,10 @@ class Node {
     std::vector<std::string> found = missing_disks_.problems();
     for (const std::filesystem::path& folder : node_.store.out_of_space())
       found.push_back(fmt::format("is out of space or over its quota in {}", folder.string()));
+    if (stalls_.stalled()) found.emplace_back(StallWatch::problem);
+    for (const std::string& trouble : {housekeeper_.trouble(), registry_.trouble()}) {
+      if (!trouble.empty()) found.push_back("cannot keep what a recovery needs: " + trouble);
+    }
     if (const std::string refusal = archive_check_.refusal(); !refusal.empty())
       found.push_back("cannot persist versions: " + refusal);
     if (const catalog::CatalogStatus catalog = catalog_.status();
@@ -189,8 +199,9 @@ class Node {
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
   TaskRunner tasks_{node_, own_archive_, indexer_};
-  RelayHost relay_{
-      node_, shelf_, tasks_, housekeeper_, registry_, router_, [this] { return office_.problem(); }};
+  StallWatch stalls_{node_};
+  RelayHost relay_{node_,     shelf_,  tasks_,  housekeeper_,
+                   registry_, stalls_, router_, [this] { return office_.problem(); }};
   Office office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.

@@ -18,12 +18,14 @@ void RelayHost::feed(const Event& event) {
 }
 
 RelayHost::RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper,
-                     Registry& registry, net::Router& router, std::function<std::string()> problem)
+                     Registry& registry, const StallWatch& stalls, net::Router& router,
+                     std::function<std::string()> problem)
     : node_(node),
       shelf_(shelf),
       tasks_(tasks),
       housekeeper_(housekeeper),
       registry_(registry),
+      stalls_(stalls),
       problem_(std::move(problem)),
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
@@ -103,6 +105,7 @@ void RelayHost::run(const std::stop_token& stop) {
     if (const bool due = relay_.heartbeat_due(), alone = ticks && !relay_.in_touch(); due || alone) {
       lock.unlock();
       if (due) facts = housekeeper_.facts();
+      if (facts) facts->disk_stalled = stalls_.stalled();
       if (alone) problem = problem_();
       lock.lock();
     }
@@ -118,6 +121,11 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
   if (effects.batch) channel_->notify(net::pack(*effects.batch));
   for (auto& [peer, notice] : effects.notices) {
     if (!notice.in_touch) notice.problem = problem;
+    // Its writers' keys may need the disk, so they look for another home.
+    if (stalls_.set_aside()) {
+      notice.in_touch = false;
+      notice.problem = fmt::format("it {}", StallWatch::problem);
+    }
     if (const auto writer = writers_.find(peer); writer != writers_.end())
       writer->second->notify(net::pack(notice));
   }

@@ -4,6 +4,7 @@
 #include "commit/relay.hpp"
 #include "node/housekeeper.hpp"
 #include "node/registry.hpp"
+#include "node/stall_watch.hpp"
 #include "node/task_runner.hpp"
 
 namespace cairn::node {
@@ -21,7 +22,7 @@ class RelayHost {
 
   /// `problem` says why there is no coordinator, for writers that ask.
   RelayHost(Resources& node, KeyShelf& shelf, TaskRunner& tasks, Housekeeper& housekeeper, Registry& registry,
-            net::Router& router, std::function<std::string()> problem);
+            const StallWatch& stalls, net::Router& router, std::function<std::string()> problem);
 
   void start() {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
@@ -49,6 +50,7 @@ class RelayHost {
   TaskRunner& tasks_;
   Housekeeper& housekeeper_;
   Registry& registry_;
+  const StallWatch& stalls_;
   const std::function<std::string()> problem_;
 
   mutable std::mutex mutex_;

@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <limits>
 
+#include "base/disk_call.hpp"
 #include "base/file.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
@@ -67,6 +68,7 @@ class PosixHandle final : public Handle {
   }
 
   std::size_t read(ByteSpan out, std::uint64_t offset) override {
+    const DiskCall call;
     std::size_t filled = 0;
     while (filled < out.size()) {
       const std::size_t wanted = std::min(out.size() - filled, transfer_bytes);
@@ -80,6 +82,7 @@ class PosixHandle final : public Handle {
   }
 
   void write(std::span<const ByteView> pieces, std::uint64_t offset) override {
+    const DiskCall call;
     std::size_t skip = 0;  // What is already written of the first piece.
     while (!pieces.empty()) {
       const std::vector<iovec> turn = next_turn(pieces, skip);
@@ -95,10 +98,12 @@ class PosixHandle final : public Handle {
   }
 
   void truncate(std::uint64_t size) override {
+    const DiskCall call;
     if (::ftruncate(file_.get(), static_cast<off_t>(size)) != 0) fail_on("truncate", path_);
   }
 
   void sync() override {
+    const DiskCall call;
     if (::fdatasync(file_.get()) != 0) fail_on("sync", path_);
     // Pages whose write-back once failed stay in the cache as clean, and would hide what the disk lacks.
     if (!direct_) ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -129,16 +134,19 @@ class PosixDisk final : public Disk {
   explicit PosixDisk(fs::path folder) : folder_(std::move(folder)) {}
 
   std::unique_ptr<Handle> open(const std::string& name, Access access) override {
+    const DiskCall call;
     const int flags = access == Access::read ? O_RDONLY : O_RDWR | (access == Access::create ? O_CREAT : 0);
     return std::make_unique<PosixHandle>(folder_ / name, flags);
   }
 
   void remove(const std::string& name) override {
+    const DiskCall call;
     const fs::path path = folder_ / name;
     if (::unlink(path.c_str()) != 0 && trouble_of(errno) != Trouble::missing) fail_on("delete", path);
   }
 
   void rename(const std::string& from, const std::string& to) override {
+    const DiskCall call;
     const fs::path source = folder_ / from;
     const fs::path target = folder_ / to;
     if (::rename(source.c_str(), target.c_str()) != 0) fail_on("rename", source);
@@ -158,6 +166,7 @@ class PosixDisk final : public Disk {
   }
 
   void sync_folder() override {
+    const DiskCall call;
     const Descriptor opened = open_path(folder_, O_RDONLY | O_DIRECTORY);
     if (::fsync(opened.get()) != 0) fail_on("sync", folder_);
   }

@@ -232,6 +232,10 @@ void DiskSet::put_on(Disks disks, const format::ShardId& id, Buffer record, Prio
   });
 }
 
+void DiskSet::abandon_puts(const Status& why) {
+  for (const auto& disk : disks_) disk->abandon_puts(why);
+}
+
 void DiskSet::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
                    Priority priority, Callback<Buffer> done) {
   // What a failed disk still gives is checked like any other bytes.

@@ -25,6 +25,7 @@ class DiskSet {
   void put(Buffer record, Priority priority, Callback<Done> done);
   /// Puts a shard in the place of the one that is held.
   void replace(Buffer record, Callback<Done> done);
+  void abandon_puts(const Status& why);
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
             Priority priority, Callback<Buffer> done);
   bool holds(const format::ShardId& id) const;

@@ -63,6 +63,11 @@ void ShardStore::put(Buffer record, Priority priority, Callback<Done> done) {
   impl_->writer.put(header.value(), kept, priority, std::move(done));
 }
 
+void ShardStore::abandon_puts(const Status& why) {
+  const Guard guard(impl_->state);
+  impl_->writer.abandon_all(why);
+}
+
 void ShardStore::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
                       Priority priority, Callback<Buffer> done) {
   impl_->reader.read(id, offset, length, verify, priority, std::move(done));

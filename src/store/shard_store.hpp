@@ -71,6 +71,9 @@ class ShardStore {
   /// evicts its own transaction's staged copies.
   void put(Buffer record, Priority priority, Callback<Done> done);
 
+  /// Fails the unfinished puts at once, though their shards may still reach the disk.
+  void abandon_puts(const Status& why);
+
   /// A range of a shard's bytes. With `verify`, the whole shard is checked first. Fails with NotFound,
   /// Invalid for a range past the end, or Corrupt, after which the shard is forgotten and can be put again.
   /// IoError means that the disk did not give the bytes: the shard is not held until a read of it succeeds.

@@ -32,11 +32,8 @@ void Writer::put(const format::ShardHeader& header, const Buffer& record, Priori
 
 void Writer::pump() {
   if (state_.stopping || !state_.disk_failure.empty()) {
-    const Status outcome =
-        state_.stopping ? closing() : failure(Errc::io, "the disk has failed: {}", state_.disk_failure);
-    while (!unsettled_.empty()) settle(*unsettled_.begin()->second, outcome);
-    queue_ = {};
-    return;
+    return abandon_all(state_.stopping ? closing()
+                                       : failure(Errc::io, "the disk has failed: {}", state_.disk_failure));
   }
   while (!queue_.empty() && writes_ < state_.tuning.lanes && lanes_.size() < state_.tuning.unsynced_files) {
     Line& line = queue_.next();
@@ -52,6 +49,11 @@ void Writer::abandon(TxnId txn) {
   const Status outcome = failure(Errc::aborted, "the shard's transaction was dropped");
   auto next = unsettled_.lower_bound({{{txn}}});
   while (next != unsettled_.end() && next->second->txn() == txn) settle(*(next++)->second, outcome);
+}
+
+void Writer::abandon_all(const Status& outcome) {
+  while (!unsettled_.empty()) settle(*unsettled_.begin()->second, outcome);
+  queue_ = {};
 }
 
 /// Takes one step for the put at the head of the line. False if it must wait for the disk.
@@ -210,7 +212,7 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
     // The write has its own references, because a put may be settled while the write runs.
     std::vector<Buffer> records;
     records.reserve(batch.size());
-    // Only a drop or a failed disk settles puts that have a lane, and then none of them is written.
+    // Puts that have a lane are abandoned all together, and then none of them is written.
     for (const auto& put : batch) {
       if (!put->settled()) records.push_back(put->record);
     }

@@ -16,6 +16,8 @@ class Writer {
   void pump();
   /// Fails the transaction's unfinished puts.
   void abandon(TxnId txn);
+  /// Fails every unfinished put.
+  void abandon_all(const Status& outcome);
   void finish() { syncs_.finish(); }
 
  private:

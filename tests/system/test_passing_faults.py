@@ -94,6 +94,7 @@ def test_a_note_or_map_that_cannot_be_written_is_written_later(cluster: Cluster,
     start_on_bad_disks(cluster, part)
     with drain_held(cluster):
         put(cluster, "r", 1, SIZE)
+        cluster.wait_status("the fault", lambda status: "what a recovery needs" in str(status["problems"]))
         end_fault(faults)
         wait_for("the files", lambda: len(notes(cluster)) == len(list(cluster.dir.glob("node-*/map"))) == 4)
         cluster.wait_healthy()

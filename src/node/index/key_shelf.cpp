@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/disk_call.hpp"
 #include "base/file.hpp"
 #include "client/write/key_chunks.hpp"
 
@@ -54,6 +55,7 @@ class KeyShelf::List {
     const Chunk& chunk = chunks_[number];
     if (chunk.kept.size() == chunk.length) return client::read_chunk(chunk.kept);
     std::string run(chunk.length, '\0');
+    const DiskCall call;
     read_at(file_, std::as_writable_bytes(std::span(run)), chunk.offset);
     return client::read_chunk(run);
   }
@@ -70,6 +72,7 @@ class KeyShelf::List {
   bool spill(std::string_view run) {
     if (std::exchange(refused_, true)) return false;
     try {
+      const DiskCall call;
       if (!file_) file_ = open_file(shelf_.folder_, O_RDWR | O_TMPFILE);
       write_at(file_, bytes_of(run), file_bytes_);
     } catch (const Error& error) {

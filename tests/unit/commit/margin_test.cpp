@@ -66,6 +66,18 @@ TEST_F(Margin, ANodeThatRestartsJustAsShardsCameMayHaveLostThem) {
               testing::Contains(testing::HasSubstr("perhaps lacks shards")));
 }
 
+TEST_F(Margin, SoMayOneThatIsBackBeforeTheOthersReportTheirs) {
+  report(0, writer_of(1, 1));
+  settle();
+  relays[3] = Relay(3, boot_of(3) + 10, lease);
+  relays[3].follow(term);
+  settle();
+  facts[0].open_bytes[verdicts.at(1).txn] = 100;
+  pass(200ms);
+  EXPECT_THAT(ask(query::Health{}).health.problems,
+              testing::Contains(testing::HasSubstr("perhaps lacks shards")));
+}
+
 TEST_F(Margin, ANodeThatRestartsLongAfterHasLostNone) {
   EXPECT_THAT(problems_of_restart_after(1s), testing::IsEmpty());
 }
