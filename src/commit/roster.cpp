@@ -74,10 +74,29 @@ std::vector<NodeId> Roster::expire(Millis now, Millis flowing) {
 }
 
 void Roster::refresh(NodeId id) {
-  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed && !map_.members[id].retired();
+  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed && !map_.members[id].retired() &&
+                  id != set_aside_;
   if (std::exchange(map_.nodes[id].up, up) == up) return;
   ++map_.stamp.serial;
   ++upheavals_;
+}
+
+// Only one, and only if the others make a stripe. Where storage that many share stalls, waiting is all that
+// helps.
+void Roster::set_stalled_node_aside() {
+  const auto stalled = [this](NodeId id) { return nodes_[id].connected && nodes_[id].facts.disk_stalled; };
+  std::optional<NodeId> chosen = set_aside_ && stalled(*set_aside_) ? set_aside_ : std::nullopt;
+  for (NodeId id = 0; !chosen && id < nodes_.size(); ++id) {
+    if (map_.up(id) && stalled(id)) chosen = id;
+  }
+  if (chosen) {
+    std::vector<NodeId> others = taking_nodes();
+    std::erase(others, *chosen);
+    if (map_.domains.sizes(others).size() <= limits::parity_shards) chosen.reset();
+  }
+  const std::optional<NodeId> before = std::exchange(set_aside_, chosen);
+  if (before) refresh(*before);
+  if (chosen) refresh(*chosen);
 }
 
 // If too few would be left for a stripe, none is avoided, and writers wait for room as in any full buffer.
@@ -172,6 +191,7 @@ Ruling& Roster::ruling(NodeId node) {
 }
 
 void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Millis now) {
+  set_stalled_node_aside();
   avoid_full_nodes();
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
   // out less often.

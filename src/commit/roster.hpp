@@ -105,9 +105,11 @@ class Roster {
 
   void refresh(NodeId node);
   void avoid_full_nodes();
+  void set_stalled_node_aside();
 
   std::vector<Node> nodes_;
   ClusterMap map_;
+  std::optional<NodeId> set_aside_;  ///< It counts as down while its disk hangs.
   std::uint64_t upheavals_ = 1;
   std::uint64_t damages_ = 0;
   Millis fills_shared_{0};

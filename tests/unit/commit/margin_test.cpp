@@ -82,6 +82,21 @@ TEST_F(Margin, ANodeThatRestartsLongAfterHasLostNone) {
   EXPECT_THAT(problems_of_restart_after(1s), testing::IsEmpty());
 }
 
+TEST_F(Margin, OneNodeAtMostIsSetAsideForItsDiskAndOnlyIfItCanBeSpared) {
+  const auto down = [this] {
+    pass(300ms);
+    return relays[0].map().down_nodes();
+  };
+  facts[2].disk_stalled = true;
+  EXPECT_THAT(down(), testing::ElementsAre(2));
+  facts[1].disk_stalled = true;
+  EXPECT_THAT(down(), testing::ElementsAre(2));
+  facts[3].disk_failed = true;
+  EXPECT_THAT(down(), testing::ElementsAre(3));
+  facts.assign(nodes, {GiB});
+  EXPECT_THAT(down(), testing::IsEmpty());
+}
+
 TEST(StandIns, TheOnlySpareServesForASecondNode) {
   const Membership members(17);
   ClusterMap map;
