@@ -92,10 +92,19 @@ void Links::poll_inflow() {
 }
 
 void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-                  const std::weak_ptr<Done>& pending, Millis silence) {
+                  const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since) {
   network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {
     if (pending.expired()) return;
-    if (link->silence() < silence) return watch(node, link, ticket, pending, silence);
+    const Millis silent = link->silence();
+    if (silent < silence) return watch(node, link, ticket, pending, silence, bulk_since);
+    // A full link loses packets, and a reply that is given up comes all the same, so asking others would only
+    // add to the queue. The silence may last as long as replies take, or as this one had been on its way
+    // before.
+    if (bulk_since) {
+      const Millis on_its_way = std::chrono::floor<Millis>(Clock::now() - *bulk_since) - silent;
+      const Millis allowed = std::min(std::max(on_its_way, bulk_replies_.usual()), net::tuning::patience);
+      if (silent < allowed) return watch(node, link, ticket, pending, allowed, bulk_since);
+    }
     suspect(node);
     {
       const std::lock_guard lock(mutex_);

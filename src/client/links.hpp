@@ -6,6 +6,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/node_search.hpp"
+#include "client/reply_times.hpp"
 #include "commit/cluster_map.hpp"
 #include "net/rpc.hpp"
 
@@ -42,17 +43,24 @@ class Links {
   /// and counts as down. This is Refused once all have been tried, most have refused, and none has accepted.
   Status refusal() const;
 
-  /// Fails with Unavailable once the node has been silent for `wait.silence`.
+  /// Fails with Unavailable once the node has been silent for `wait.silence`, or for longer in a bulk read
+  /// on a link that seems full.
   template <class Request>
   void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
             std::vector<Buffer> body = {}, Buffer reply_place = {}) {
     const auto link = channel(node, lane);
     const auto pending = std::make_shared<Done>();
+    const auto bulk_since = lane == Lane::bulk_read ? std::optional(Clock::now()) : std::nullopt;
     const auto ticket = net::call(
         *link, request, wait.timeout,
-        [pending, done = std::move(done)](auto result) { done(std::move(result)); }, std::move(body),
-        std::move(reply_place));
-    watch(node, link, ticket, pending, wait.silence);
+        [this, bulk_since, pending, done = std::move(done)](auto result) {
+          if constexpr (std::is_same_v<net::ReplyOf<Request>, Buffer>) {
+            if (bulk_since && result.ok()) bulk_replies_.note(*bulk_since);
+          }
+          done(std::move(result));
+        },
+        std::move(body), std::move(reply_place));
+    watch(node, link, ticket, pending, wait.silence, bulk_since);
   }
 
   template <class Request>
@@ -88,6 +96,8 @@ class Links {
   /// A node's server shares it, so that checkpoints pass its drain and repair.
   const std::shared_ptr<net::Window>& inflow() const { return inflow_; }
 
+  const ReplyTimes& bulk_replies() const { return bulk_replies_; }
+
   /// Sends the request to every node at once, and returns the results by node. A retired one gives NotFound.
   template <class Request>
   std::vector<Result<net::ReplyOf<Request>>> ask_all(const Request& request, Wait wait) {
@@ -122,13 +132,14 @@ class Links {
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void poll_inflow();
   void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-             const std::weak_ptr<Done>& pending, Millis silence);
+             const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since);
 
   net::Network& network_;
   AddressBook book_;
   const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
       net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
   std::atomic_flag polling_;
+  ReplyTimes bulk_replies_;
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();

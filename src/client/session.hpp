@@ -24,6 +24,7 @@ class Retry {
   /// Longer with each try, so that a node that is only slow gets its chance.
   Millis silence() const;
   Millis left() const { return until(deadline_); }
+  void renew() { deadline_ = after(patience_.timeout); }
   /// Waits a little. Throws Unavailable when the time is up, and any other failure at once.
   void again(const Status& failure);
 

@@ -172,7 +172,10 @@ const char* ServerConnection::stalled() {
   const bool slow = Clock::now() - handle_->process_heard() < tuning::patience;
   if (receiving() && !holding_back() && read_stall() >= (slow ? 2 * tuning::keepalive : tuning::patience))
     return "left a message unfinished";
-  if (replies_.unconfirmed_for(loop()->awake()) >= 2 * tuning::keepalive) return "read nothing";
+  if (const Millis now = loop()->awake();
+      replies_.unconfirmed_for(now) >= 2 * tuning::keepalive &&
+      (!reply_ || reply_->stalled(now, delivered()) >= 2 * tuning::keepalive))
+    return "read nothing";
   const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };
   // A socket reports room only once it has plenty, which a slow link can take long to make.
   if (unread()) flush();

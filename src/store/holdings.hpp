@@ -89,6 +89,7 @@ class Holdings {
 
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
+  const std::set<TxnId>& kept() const { return kept_; }
   void mark_trimmed(TxnId txn);
   bool trimmed(TxnId txn) const;
   bool pinned(const File& file) const;

@@ -49,12 +49,23 @@ std::function<void()> Janitor::mark_trimmed(TxnId txn) {
   state_.holdings.mark_trimmed(txn);
   auto mark = [this, txn, written = std::make_shared<bool>(false)] {
     if (*written) return;
-    const auto error = write_trimmed_marker(txn);
+    const auto error = write_marker(trimmed_marker(txn));
     *written = !error;
     judge(error);
   };
   post(mark);
   return mark;
+}
+
+void Janitor::keep(std::set<TxnId> txns) {
+  for (const TxnId txn : state_.holdings.kept()) {
+    if (!txns.contains(txn))
+      post([this, txn] { judge(error_of([&] { state_.disk->remove(kept_marker(txn)); })); });
+  }
+  for (const TxnId txn : txns) {
+    if (!state_.holdings.kept().contains(txn)) post([this, txn] { judge(write_marker(kept_marker(txn))); });
+  }
+  state_.holdings.keep(std::move(txns));
 }
 
 void Janitor::recycle(File& victim, File& heir, std::function<void()> ready) {
@@ -78,7 +89,8 @@ void Janitor::note_damage(File& file, std::uint32_t slot) {
 }
 
 void Janitor::note_unreadable(File& file, std::uint32_t slot) {
-  if (file.name.staged) return note_damage(file, slot);  // The archive has it.
+  if (file.name.staged && !state_.holdings.kept().contains(file.name.txn))
+    return note_damage(file, slot);  // The archive has it.
   if (!state_.holdings.set_aside(file, slot)) return;
   state_.deferred.emplace_back([name = file.name, offset = file.entries[slot].offset()] {
     spdlog::warn("the shard at byte {} of {} cannot be read, and counts as missing", offset, name.text());
@@ -224,9 +236,9 @@ void Janitor::remove(File& file) {
   state_.wake_writer();
 }
 
-std::optional<DiskError> Janitor::write_trimmed_marker(TxnId txn) {
+std::optional<DiskError> Janitor::write_marker(const std::string& name) {
   return error_of([&] {
-    state_.disk->open(trimmed_marker(txn), Access::create);
+    state_.disk->open(name, Access::create);
     state_.disk->sync_folder();
   });
 }

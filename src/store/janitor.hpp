@@ -18,6 +18,8 @@ class Janitor {
   void evict(File& file, std::function<void()> disposal = {});
   /// Has the marker written. Returns a chore that tries again if that failed.
   std::function<void()> mark_trimmed(TxnId txn);
+  /// Sets the transactions that are not evicted, and has their markers written.
+  void keep(std::set<TxnId> txns);
   /// Evicts a file that is not busy, and gives its blocks to an empty one. Calls `ready`, with the lock,
   /// once the heir may be written.
   void recycle(File& victim, File& heir, std::function<void()> ready);
@@ -50,7 +52,7 @@ class Janitor {
   void unseal(File& file);
   void clear_page(const FileName& name, std::uint64_t offset);
   void remove(File& file);
-  std::optional<DiskError> write_trimmed_marker(TxnId txn);
+  std::optional<DiskError> write_marker(const std::string& name);
 
   State& state_;
   std::condition_variable deleted_;

@@ -58,6 +58,13 @@ std::optional<TxnId> parse_trimmed_marker(std::string_view name) {
   return name == trimmed_marker(txn) ? std::optional(txn) : std::nullopt;
 }
 
+std::string kept_marker(TxnId txn) { return fmt::format("{:016x}.kept", number_of(txn)); }
+
+std::optional<TxnId> parse_kept_marker(std::string_view name) {
+  const TxnId txn{number_at(name, 0, 16)};
+  return name == kept_marker(txn) ? std::optional(txn) : std::nullopt;
+}
+
 std::string FileName::text() const {
   return fmt::format("{:016x}-{:016x}-{:016x}.{}", number_of(txn), serial, salt,
                      staged ? "staged" : "shards");

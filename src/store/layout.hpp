@@ -21,6 +21,10 @@ std::optional<std::uint32_t> parse_format_marker(std::string_view name);
 std::string trimmed_marker(TxnId txn);
 std::optional<TxnId> parse_trimmed_marker(std::string_view name);
 
+/// An empty file, which says that the archive lacks some of the transaction, so its staged copies must stay.
+std::string kept_marker(TxnId txn);
+std::optional<TxnId> parse_kept_marker(std::string_view name);
+
 /// Zeros, written and deleted to see whether a full file system has room again.
 constexpr const char* probe_file = "probe";
 

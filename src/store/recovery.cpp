@@ -173,12 +173,21 @@ void recover(State& state) {
   const std::vector<std::string> names = disk.list();
   check_format(state, names);
 
+  std::set<TxnId> kept;
+  for (const std::string& name : names) {
+    if (const auto txn = parse_kept_marker(name)) kept.insert(*txn);
+  }
+  state.holdings.keep(kept);
+
   std::vector<Found> files;
   for (const std::string& name : names) {
     const auto file = FileName::parse(name);
-    if (file && file->staged) disk.remove(name);  // It was never synced, and the archive has it.
-    if (name == probe_file) disk.remove(name);
-    if (file && !file->staged) files.push_back({*file});
+    // Staged copies have no table, so they are not worth a scan while the archive has them.
+    if (name == probe_file || (file && file->staged && !kept.contains(file->txn))) {
+      disk.remove(name);
+    } else if (file) {
+      files.push_back({*file});
+    }
   }
   std::ranges::sort(files, {}, [](const Found& file) { return file.name.serial; });
   disk.open(format_marker(), Access::create);

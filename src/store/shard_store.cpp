@@ -127,7 +127,7 @@ void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
 
 void ShardStore::keep(std::set<TxnId> txns) {
   const Guard guard(impl_->state);
-  impl_->state.holdings.keep(std::move(txns));
+  impl_->janitor.keep(std::move(txns));
   impl_->writer.pump();
 }
 

@@ -56,8 +56,8 @@ struct Room {
 /// A put or a read fails with Unavailable if the process has run out of descriptors.
 class ShardStore {
  public:
-  /// Finds the shards that earlier runs left, ignoring torn ones, and deletes their staged copies. Creates
-  /// the folder if need be. Throws Refused for a folder of a newer format, and IoError.
+  /// Finds the shards that earlier runs left, ignoring torn ones, and deletes the staged copies that were not
+  /// kept. Creates the folder if need be. Throws Refused for a folder of a newer format, and IoError.
   explicit ShardStore(const StoreOptions& options);
   /// For tests and benchmarks.
   ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning);
@@ -100,7 +100,8 @@ class ShardStore {
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.
   void allow_eviction(TxnId txn, std::uint64_t age);
-  /// Until the next call, nothing of these is evicted, whatever was allowed, and no staged copy either.
+  /// Until the next call, even past a restart, nothing of these is evicted, whatever was allowed, and no
+  /// staged copy either.
   void keep(std::set<TxnId> txns);
   /// Sets the callback for when eviction has taken a transaction's last shards from this store.
   void on_wholly_evicted(std::function<void(TxnId)> tell);

@@ -6,6 +6,7 @@ The nodes live in the caller's namespace and the writers in another. Their packe
 import collections
 import ctypes
 import fcntl
+import json
 import multiprocessing
 import os
 import select
@@ -114,8 +115,25 @@ def crowded(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s:
         check(cluster, "run", 1, size, f"rank-{rank}")
 
 
+def crowded_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s: float) -> None:
+    """Each read takes far longer than its timeout, and the store answers all the while."""
+    size = int(mib_each * MiB)
+    parts = {f"rank-{rank}": content("run", 1, size, f"rank-{rank}") for rank in range(int(ranks))}
+    cluster.run("put", "run", 1, *(block(cluster, key, data) for key, data in parts.items()))
+    subprocess.run(f"tc qdisc add dev near root tbf rate {mbit_s}mbit burst 16k latency 100ms".split(),
+                   check=True)
+    readers = {key: link.spawn(cluster, "get", "run", 1, key, "--timeout", "10s") for key in parts}
+    for key, reader in readers.items():
+        assert reader.finish().out == parts[key]
+    counts = json.loads(subprocess.check_output(["ip", "-j", "-s", "link", "show", "near"]))
+    times = counts[0]["stats64"]["tx"]["bytes"] / (size * ranks)
+    print(f"the link carried the data {times:.2f} times")
+    assert times < 1.8
+
+
 CASES: dict[str, Callable[..., None]] = {
-    "far_away": far_away, "late_for_a_while": late_for_a_while, "crowded": crowded}
+    "far_away": far_away, "late_for_a_while": late_for_a_while, "crowded": crowded,
+    "crowded_readers": crowded_readers}
 
 
 def main(folder: Path, nodes: int, mtu: int, case: str, numbers: list[float]) -> None:

@@ -13,6 +13,7 @@ from support import in_own_network
     (6, 1500, "late_for_a_while 2.5 22"),
     (6, 1500, "late_for_a_while 6 8"),
     (16, 60000, "crowded 64 2 50"),
+    (16, 1500, "crowded_readers 1 28 8"),
 ])
 def test_the_version_is_saved(tmp_path: Path, nodes: int, mtu: int, case: str) -> None:
     assert "saved" in in_own_network("slow_links.py", tmp_path / "cluster", nodes, mtu, *case.split())

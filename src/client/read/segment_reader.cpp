@@ -156,6 +156,7 @@ Buffer SegmentReader::finish(Pending pending) {
     return std::move(read.value());
   }
   Retry retry(patience_);
+  Instant last_reply = Clock::now();
   Result<Buffer> first = first_try(pending);
   if (has_bytes(first)) return first.value();
   const bool buffer_lacks_it =
@@ -183,6 +184,11 @@ Buffer SegmentReader::finish(Pending pending) {
     Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
     if (why.code != Errc::refused && archived.code() == Errc::refused)
       why.message += "; and from the archive: " + archived.failure().message;
+    // While the reader's link is full of replies, the store is answering.
+    if (const ReplyTimes& replies = session_.links.bulk_replies();
+        pending.mode.priority == Priority::checkpoint && replies.usual() > silence_grace &&
+        std::exchange(last_reply, replies.last()) < replies.last())
+      retry.renew();
     retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
     auto asked = attempt(
         [&] { return session_.ask(commit::query::ByTxn{version_or(txn)}, {0ms, patience_.stop}).records; });

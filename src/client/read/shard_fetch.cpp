@@ -131,7 +131,10 @@ bool ShardFetch::avoid_straggler() {
   const bool alone =
       std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
   const Millis grace = alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
-  if (ready_within(last->reply, grace + std::chrono::ceil<Millis>(Clock::now() - began))) return false;
+  // Reading around it would take a reply's usual time at least, and on a full link far more.
+  const Millis usual = options_.priority == Priority::small_read ? 0ms : links_.bulk_replies().usual();
+  if (ready_within(last->reply, grace + 3 * usual + std::chrono::ceil<Millis>(Clock::now() - began)))
+    return false;
   hedged_ = last->avoided = true;
   return true;
 }

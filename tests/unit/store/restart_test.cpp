@@ -121,6 +121,23 @@ TEST_F(Restart, DeletesStagedCopiesAndLeavesStrangersAlone) {
   EXPECT_THAT(disk->list(), ElementsAre("format-2", "notes.shards"));
 }
 
+TEST_F(Restart, KeepsStagedCopiesForAsLongAsTheyAreKept) {
+  {
+    ShardStore store = open_store(disk);
+    ASSERT_EQ(put(store, staged(1, 0), 10), Errc::ok);
+    store.keep({TxnId{1}});
+    ASSERT_TRUE(eventually([&] { return disk->names_ending(".kept").size() == 1; }));
+  }
+  {
+    ShardStore store = open_store(disk);
+    EXPECT_TRUE(serves(store, staged(1, 0), 10));
+    EXPECT_GT(store.usage().pinned_bytes, 0);
+    store.keep({});
+    ASSERT_TRUE(eventually([&] { return disk->names_ending(".kept").empty(); }));
+  }
+  EXPECT_FALSE(open_store(disk).holds(staged(1, 0)));
+}
+
 TEST_F(Restart, RefusesANewerFormat) {
   disk->open(format_marker(buffer_format + 1), Access::create);
   EXPECT_THAT([&] { open_store(disk); }, testing::ThrowsMessage<Refused>(testing::HasSubstr("format 2")));
