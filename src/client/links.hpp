@@ -50,13 +50,13 @@ class Links {
             std::vector<Buffer> body = {}, Buffer reply_place = {}) {
     const auto link = channel(node, lane);
     const auto pending = std::make_shared<Done>();
-    const auto bulk_since = lane == Lane::bulk_read ? std::optional(Clock::now()) : std::nullopt;
+    const auto bulk_since = lane == Lane::bulk_read && std::is_same_v<net::ReplyOf<Request>, Buffer>
+                                ? std::optional(bulk_replies_.began(node))
+                                : std::nullopt;
     const auto ticket = net::call(
         *link, request, wait.timeout,
-        [this, bulk_since, pending, done = std::move(done)](auto result) {
-          if constexpr (std::is_same_v<net::ReplyOf<Request>, Buffer>) {
-            if (bulk_since && result.ok()) bulk_replies_.note(*bulk_since);
-          }
+        [this, node, bulk_since, pending, done = std::move(done)](auto result) {
+          if (bulk_since) bulk_replies_.ended(node, *bulk_since, result.ok());
           done(std::move(result));
         },
         std::move(body), std::move(reply_place));

@@ -4,17 +4,27 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/ids.hpp"
+#include "base/limits.hpp"
 
 namespace cairn::client {
 
 /// Safe on many threads.
 class ReplyTimes {
  public:
-  void note(Instant asked) {
+  /// Returns the time, which must be given to `ended`.
+  Instant began(NodeId node) {
     const std::lock_guard lock(mutex_);
+    return awaited_.emplace(Clock::now(), node)->first;
+  }
+  void ended(NodeId node, Instant asked, bool replied) {
+    const std::lock_guard lock(mutex_);
+    awaited_.erase(awaited_.find({asked, node}));
+    if (!replied) return;
     last_ = Clock::now();
     times_.push_back(std::chrono::floor<Millis>(last_ - asked));
     if (times_.size() > remembered) times_.pop_front();
@@ -27,6 +37,16 @@ class ReplyTimes {
     std::ranges::sort(sorted);
     return sorted[(sorted.size() - 1) / 2];
   }
+  /// Whether more nodes owe a reply for that long than parity could stand in for.
+  bool many_late(Millis time) const {
+    const std::lock_guard lock(mutex_);
+    std::set<NodeId> late;
+    for (const auto& [asked, node] : awaited_) {
+      if (asked + time > Clock::now()) break;
+      if (late.insert(node).second && late.size() > limits::parity_shards) return true;
+    }
+    return false;
+  }
   /// When the latest came.
   Instant last() const {
     const std::lock_guard lock(mutex_);
@@ -37,6 +57,7 @@ class ReplyTimes {
   static constexpr std::size_t remembered = 15;
 
   mutable std::mutex mutex_;
+  std::multiset<std::pair<Instant, NodeId>> awaited_;
   std::deque<Millis> times_;
   Instant last_;
 };

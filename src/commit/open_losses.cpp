@@ -38,12 +38,19 @@ void doubt_restarted(OpenVersion& version) {
 }
 
 // Empty if the version lacks nothing.
-std::string name_loss(const Membership& members, const OpenVersion& version) {
+std::string name_loss(const CoordinatorState& state, const OpenVersion& version) {
+  const Membership& members = state.ledger.members();
+  const auto perhaps = [](NodeId node) {
+    return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
+  };
   for (const auto& [node, most] : version.most_bytes) {
-    if (most == perhaps_lost)
-      return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
+    if (most == perhaps_lost) return perhaps(node);
     if (most == some_lost || (node < members.size() && members[node].retired()))
       return fmt::format("node {} lacks shards of an open version", node);
+  }
+  // The others may be about to report their first shards.
+  for (const auto& [node, last_up] : version.restarted) {
+    if (state.now <= last_up + timing::out_of_touch) return perhaps(node);
   }
   if (version.bytes_known) return {};
   return "after a restart it is not known whether a node lacks shards of an open version";
@@ -70,18 +77,18 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
         if (node < roster.size() && roster.connected(node)) compare(version, node, roster.facts(node));
       }
     }
+    if (restarted && !version.most_bytes.contains(batch.node))
+      version.restarted.try_emplace(batch.node, last_up);
     compare(version, batch.node, *batch.facts);
     if (version.bytes_rose) version.rises = {version.rises ? version.rises->first : state.now, state.now};
     version.bytes_rose |= rose_before;
-    if (restarted && !version.most_bytes.contains(batch.node))
-      version.restarted.try_emplace(batch.node, last_up);
     doubt_restarted(version);
   }
 }
 
 void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health) {
   for (const auto& [txn, version] : versions.all()) {
-    const std::string loss = name_loss(state.ledger.members(), version);
+    const std::string loss = name_loss(state, version);
     if (loss.empty()) continue;
     ++health.versions_awaiting_repair;
     health.problems.push_back(

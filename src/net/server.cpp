@@ -176,7 +176,9 @@ const char* ServerConnection::stalled() {
       replies_.unconfirmed_for(now) >= 2 * tuning::keepalive &&
       (!reply_ || reply_->stalled(now, delivered()) >= 2 * tuning::keepalive))
     return "read nothing";
-  const auto unread = [&] { return !outbox().empty() && write_stall() >= tuning::patience; };
+  // On a full link, what the socket already has may take longer than that to arrive.
+  const bool arriving = reply_ && reply_->silent(loop()->awake()) < tuning::patience;
+  const auto unread = [&] { return !arriving && !outbox().empty() && write_stall() >= tuning::patience; };
   // A socket reports room only once it has plenty, which a slow link can take long to make.
   if (unread()) flush();
   return unread() ? "read nothing" : nullptr;

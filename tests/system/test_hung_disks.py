@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Iterator
 
 from faults.cluster import Cluster, wait_for
-from support import MiB, Start, begin_and_put, check, commit, digests, job_of, put, put_cold, succeed
+from support import MiB, Start, begin_and_put, check, commit, digests, job_of, put_cold, succeed
 from test_disks import restart_on_bad_disk
 
 SIZE = 48 * MiB
@@ -42,12 +42,10 @@ def test_a_commit_that_needs_a_survey_does_not_wait_for_the_node(cluster: Cluste
     sick, restarted = ((cluster.coordinator() + step) % 6 for step in (1, 2))
     restart_on_bad_disk(cluster, sick)
     with hung(cluster, sick), job_of(cluster, "r", 1) as job:
-        parts = begin_and_put(job, 1, 4 * MiB)
-        succeed(job.step("finish", version=1) + job.step("wait", version=1))
-        more = begin_and_put(job, 2, SIZE)
+        parts = begin_and_put(job, 1, SIZE)
+        wait_for("its shards", lambda: cluster.status()["nodes"][restarted]["unpersisted_bytes"] > 4 * MiB)
         cluster.stop(restarted)
         cluster.start_node(restarted)
-        succeed(commit(job, 2))
-        put(cluster, "other", 1, MiB)
-        cluster.run("persist", "r", 2)
-        assert (digests(cluster, "r", 1), digests(cluster, "r", 2)) == (parts, more)
+        succeed(commit(job, 1))
+        cluster.run("persist", "r", 1)
+        assert digests(cluster, "r", 1) == parts
