@@ -44,16 +44,19 @@ std::string name_loss(const CoordinatorState& state, const OpenVersion& version)
     return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
   };
   for (const auto& [node, most] : version.most_bytes) {
-    if (most == perhaps_lost) return perhaps(node);
     if (most == some_lost || (node < members.size() && members[node].retired()))
       return fmt::format("node {} lacks shards of an open version", node);
+  }
+  if (!version.bytes_known)
+    return "after a restart it is not known whether a node lacks shards of an open version";
+  for (const auto& [node, most] : version.most_bytes) {
+    if (most == perhaps_lost) return perhaps(node);
   }
   // The others may be about to report their first shards.
   for (const auto& [node, last_up] : version.restarted) {
     if (state.now <= last_up + timing::out_of_touch) return perhaps(node);
   }
-  if (version.bytes_known) return {};
-  return "after a restart it is not known whether a node lacks shards of an open version";
+  return {};
 }
 
 }  // namespace
