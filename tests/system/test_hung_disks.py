@@ -20,6 +20,10 @@ def hung(cluster: Cluster, node: int) -> Iterator[None]:
         fault.unlink()
 
 
+def held_by(cluster: Cluster, node: int) -> int:
+    return int(cluster.status()["nodes"][node]["unpersisted_bytes"])
+
+
 def test_a_staged_version_is_read_and_the_node_comes_back(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "1GiB")
     put_cold(cluster, "r", 1, SIZE)
@@ -32,10 +36,10 @@ def test_a_staged_version_is_read_and_the_node_comes_back(start: Start) -> None:
         cluster.wait_status("the node to be named", lambda status: not status["healthy"] and (
             f"node {sick} has a disk that has not answered" in str(status["problems"])))
     cluster.wait_healthy()
-    before = cluster.status()["nodes"][sick]["unpersisted_bytes"]
+    before = held_by(cluster, sick)
     with job_of(cluster, "r", 1) as job:
         begin_and_put(job, 2, SIZE)
-        wait_for("its shards", lambda: cluster.status()["nodes"][sick]["unpersisted_bytes"] > before)
+        wait_for("its shards", lambda: held_by(cluster, sick) > before)
 
 
 def test_a_commit_that_needs_a_survey_does_not_wait_for_the_node(cluster: Cluster) -> None:
@@ -43,7 +47,7 @@ def test_a_commit_that_needs_a_survey_does_not_wait_for_the_node(cluster: Cluste
     restart_on_bad_disk(cluster, sick)
     with hung(cluster, sick), job_of(cluster, "r", 1) as job:
         parts = begin_and_put(job, 1, SIZE)
-        wait_for("its shards", lambda: cluster.status()["nodes"][restarted]["unpersisted_bytes"] > 4 * MiB)
+        wait_for("its shards", lambda: held_by(cluster, restarted) > 4 * MiB)
         cluster.stop(restarted)
         cluster.start_node(restarted)
         succeed(commit(job, 1))
