@@ -1,6 +1,6 @@
 # Two wrong urls among four nodes stop all persisting
 
-**Found by** CI, as a timeout of `test_no_node_publishes_in_a_new_archive_in_an_outage[2]`.
+**Found by** CI, as a timeout of `test_no_node_publishes_in_a_new_archive_in_an_outage[2]`. On one crowded core it repeated in 6 of 40 runs.
 
 **How it showed.** Two of four nodes named a new, empty archive. Every node's drain failed with "is seen by only 2 of the 4 nodes", for good.
 

@@ -11,6 +11,8 @@ constexpr const char* packs_prefix = "data/";
 constexpr const char* log_prefix = "log/";
 constexpr const char* volumes_prefix = "log/volumes/";
 constexpr const char* incarnations_prefix = "incarnations/";
+/// Room that is set aside for the log's entry of a prune, should the archive be full.
+constexpr const char* reserve_name = "reserve";
 
 /// Names sort as their positions do.
 std::string log_name(std::uint64_t position);

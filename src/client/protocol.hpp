@@ -73,7 +73,7 @@ struct VerifyLog {
 /// Has the owner node keep a copy of the segment on its disk.
 struct StageSegment {
   static constexpr std::uint16_t type = 15;
-  using Reply = Done;
+  using Reply = bool;  ///< Whether it lacked the copy.
   format::SegmentRef segment;
   Millis patience = 20s;
   bool read_ahead = false;  ///< Only a hint, which the node ignores unless it is sure of the room.

@@ -19,7 +19,8 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   const auto map = session.links.map();
   status.coordinator = map->coordinator;
   const auto in_service = [&](const NodeStatus& node) { return node.serving && map->up(node.node); };
-  if (full_strength && health.versions_awaiting_repair == 0 && std::ranges::all_of(status.nodes, in_service))
+  if (full_strength && health.versions_awaiting_repair + health.restart_points_lost == 0 &&
+      std::ranges::all_of(status.nodes, in_service))
     status.survives = name_of(health.crowded ? DomainKind::node : map->domains.kind);
   status.changes = health.changes;
   for (const NodeStatus& node : status.nodes) {

@@ -73,13 +73,20 @@ void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& fin
   state.events.emplace_back(event::LossChanged{record});
 }
 
+std::vector<const Record*> only_buffered(const Ledger& ledger) {
+  std::vector<const Record*> records;
+  for (const TxnId txn : ledger.at_risk()) {
+    if (is_worth_keeping(ledger, ledger.at(txn))) records.push_back(&ledger.at(txn));
+  }
+  return records;
+}
+
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
   std::map<std::string, std::pair<VersionId, VersionId>> spans;
-  for (const TxnId txn : ledger.at_risk()) {
-    const Record& record = ledger.at(txn);
-    const ArchiveLoss& loss = *record.loss;
-    if (loss.first > loss.last || !is_worth_keeping(ledger, record)) continue;
-    auto& [first, last] = spans.try_emplace(record.run, loss.first, loss.last).first->second;
+  for (const Record* record : only_buffered(ledger)) {
+    const ArchiveLoss& loss = *record->loss;
+    if (loss.first > loss.last) continue;
+    auto& [first, last] = spans.try_emplace(record->run, loss.first, loss.last).first->second;
     first = std::min(first, loss.first);
     last = std::max(last, loss.last);
   }
@@ -94,6 +101,7 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
 
 void describe_archive_losses(const Ledger& ledger, Health& health) {
   if (ledger.losses().empty()) return;
+  health.unpersisted_versions += std::ranges::count(only_buffered(ledger), State::persisted, &Record::state);
   for (const auto& [name, run] : ledger.runs()) {
     const Record* point = newest_fit(ledger, run, [](const Record&) { return true; });
     if (point != nullptr && point->loss && ++health.restart_points_lost <= most_named)

@@ -12,6 +12,9 @@ void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& fin
 /// The transactions that no node may evict, since the buffer may have the only copy of their packs.
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
 
+/// The versions that only the buffer may have, and that are worth keeping there.
+std::vector<const Record*> only_buffered(const Ledger& ledger);
+
 /// The run's newest fit version among those that are `wanted`, or null.
 const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
                          const std::function<bool(const Record&)>& wanted);

@@ -21,6 +21,9 @@ constexpr std::size_t versions_per_round = 16;
 constexpr std::uint64_t packs_per_sample = 1024;
 constexpr std::uint64_t usual_pack_bytes = 32 * MiB;
 constexpr std::size_t most_suspects = 16;
+constexpr std::uint64_t looks_per_buffer = 16;
+// A node that is down holds up a mend's verdict, and each try looks for every pack.
+constexpr Millis mend_rest_with_node_down = 5s;
 
 // A client may poll as seldom as it saves.
 constexpr Millis request_life = 1h;
@@ -42,6 +45,8 @@ void PackAudit::advance() {
   std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
   collect();
   check_fallbacks();
+  review_losses();
+  sample_next_evicted();
   for (const TxnId txn : ledger.at_risk()) {
     if (!has_place(Scope::whole, true)) break;
     const Record& record = ledger.at(txn);
@@ -164,7 +169,13 @@ void PackAudit::start(const Record& record, CheckTask task) {
 }
 
 void PackAudit::start_whole(const Record& record) {
-  CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
+  CheckTask task{.mends = record.loss.has_value()};
+  // It may borrow the wrong bytes that another version was found with.
+  for (const auto& [order, txn] : state_.ledger.losses()) {
+    const Record& other = state_.ledger.at(txn);
+    const bool shares = record.base && other.run == record.run && other.loss->first <= record.version;
+    task.reads |= other.loss->corrupt && (txn == record.txn || (shares && !suspects_.contains(record.run)));
+  }
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
     request.started = true;
@@ -187,10 +198,55 @@ void PackAudit::start_samples() {
     choose_samples();
   }
   for (; !to_sample_.empty() && has_place(Scope::sample, false); to_sample_.pop_front()) {
-    // A sample goes by sizes, so it cannot tell whether wrong bytes have been put right.
     const Record& record = state_.ledger.at(to_sample_.front());
-    if (is_persisted(record) && !running_.contains(record.txn) && !(record.loss && record.loss->corrupt))
+    if (!is_persisted(record) || running_.contains(record.txn)) continue;
+    // A sample reads only the suspects, so without them it cannot tell that wrong bytes have been put right.
+    if (record.loss && record.loss->corrupt && !suspects_.contains(record.run)) {
+      wanted_.insert(record.txn);
+    } else {
       start(record, {.scope = Scope::sample});
+    }
+  }
+}
+
+// What the buffer has of a lost version changes as nodes come and go.
+void PackAudit::review_losses() {
+  const Roster& roster = state_.roster;
+  if (upheavals_ == roster.upheavals() || !roster.map().down_nodes().empty()) return;
+  upheavals_ = roster.upheavals();
+  for (const Record* record : only_buffered(state_.ledger)) {
+    if (!record->draining_again()) wanted_.insert(record->txn);
+  }
+}
+
+// Nodes evict the oldest first, and ask nobody. So the restart points that will go next are looked for as
+// fast as the buffer fills.
+void PackAudit::sample_next_evicted() {
+  const Ledger& ledger = state_.ledger;
+  std::uint64_t pinned = 0;
+  for (NodeId node = 0; node < state_.roster.size(); ++node) pinned += state_.roster.facts(node).pinned_bytes;
+  written_bytes_ += pinned - std::min(pinned, std::exchange(pinned_bytes_, pinned));
+  if (written_bytes_ == 0) return;
+  const std::uint64_t capacity = state_.roster.full_capacity();
+  if (written_bytes_ < capacity / looks_per_buffer) return;
+  written_bytes_ = 0;
+
+  std::map<std::uint64_t, const Record*> by_order;
+  for (const auto& [txn, record] : ledger.records()) {
+    if (record.state == State::persisted || record.state == State::pruned) by_order[record.order] = &record;
+  }
+  std::deque<TxnId> next;
+  std::uint64_t later = pinned;
+  for (const Record* record : by_order | std::views::values | std::views::reverse) {
+    if (later >= capacity) break;
+    later += record->totals.footprint;
+    if (later < capacity / 2 || !record->archived() || fallback_of(ledger, record->run) != record) continue;
+    next.push_back(record->txn);
+    if (next.size() > runs_per_round) next.pop_front();
+  }
+  for (const TxnId txn : next) {
+    std::erase(to_sample_, txn);
+    to_sample_.push_front(txn);
   }
 }
 
@@ -225,17 +281,19 @@ void PackAudit::choose_samples() {
 }
 
 void PackAudit::collect() {
+  if (running_.empty()) return;
+  const Millis rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, check] = *entry;
     const Record& record = state_.ledger.at(txn);
     bool ended = !record.readable();
-    if (!ended && check.spread.advance(state_.tasks, state_.now)) {
+    if (!ended && check.spread.advance(state_.tasks, state_.now, check.mends ? rest : 0ms)) {
       conclude(record, check);
       ended = true;
     } else if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
       // A client asks again for as long as it cares, and the samples wait for their next round.
       if (check.scope == Scope::whole) answer(txn, trouble);
-      if (check.scope == Scope::sample) to_sample_.clear();
+      if (check.scope == Scope::sample && !archive::in_cold_storage(trouble)) to_sample_.clear();
       ended |= check.scope != Scope::borrowed && !(check.mends && record.draining_again());
     }
     entry = ended ? running_.erase(entry) : std::next(entry);
@@ -244,9 +302,13 @@ void PackAudit::collect() {
 
 void PackAudit::conclude(const Record& record, const Check& check) {
   const PackFindings& findings = check.spread.findings();
+  if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
+    std::set<format::PackId>& suspects = suspects_[record.run];
+    if (suspects.size() > 3 * most_suspects) suspects.clear();
+    std::ranges::copy(findings.lacking | std::views::take(most_suspects),
+                      std::inserter(suspects, suspects.end()));
+  }
   if (!findings.lacking.empty() && !record.loss) {
-    auto first = findings.lacking | std::views::take(most_suspects);
-    suspects_[record.run] = {first.begin(), first.end()};
     least_rest_ = rest_after_loss;
     const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
     if (point != nullptr && point != &record && point->base && !point->loss)

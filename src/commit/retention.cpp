@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "commit/archive_loss.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -20,6 +22,10 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   // A restart needs these if the whole buffer is lost.
   spare_newest(false, true, "it is the newest that is persisted");
   spare_newest(true, true, "it is the newest that is fit and persisted");
+  // If the archive can give none, the packs of this one may yet be drained again or put back.
+  if (const Record* fallback =
+          run.readable.empty() ? nullptr : fallback_of(ledger, ledger.at(run.readable.begin()->second).run))
+    reasons.emplace(fallback->version, "no later one is persisted");
 
   // Until its heir is in the archive, only the base's record keeps the inherited bytes there.
   const auto spare_base_of = [&](const Record& heir) {

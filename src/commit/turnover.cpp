@@ -4,6 +4,7 @@
 
 #include "base/units.hpp"
 #include "catalog/head.hpp"
+#include "commit/archive_loss.hpp"
 #include "commit/groups.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
@@ -180,6 +181,9 @@ std::string Turnover::obstacle(NodeId leaving) const {
   for (const auto& [txn, version] : versions_.all()) {
     if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }
+  // No repair moves the shards of a version that had been persisted.
+  if (const auto kept = only_buffered(state_.ledger); !kept.empty() && state_.roster.map().up(leaving))
+    return name_of(*kept.front()) + ", which the archive has lost, to be persisted again or replaced";
   const auto due = repair_.first_due();
   return due ? name_of(state_.ledger.at(*due)) + " to be persisted, or whole on other nodes" : "";
 }

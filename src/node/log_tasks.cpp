@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <random>
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Millis archive_patience = 10s;
 constexpr std::size_t most_met = 256;
+constexpr std::size_t reserve_bytes = 128 * KiB;
 
 bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
@@ -54,6 +56,27 @@ Status behind(std::uint64_t end) {
   return failure(Errc::refused, "the archive is behind the catalog: its log ends before entry {}", end - 1);
 }
 
+// Nothing is freed until its prune is in the log, which takes room itself.
+void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
+                        const archive::Patience& patience, const std::function<void()>& write) {
+  const auto written = attempt(write);
+  if (written.ok()) return;
+  if (std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) == 0 ||
+      !archive.size_of(archive::reserve_name, patience))
+    raise(written.failure());
+  archive.remove(archive::reserve_name, patience);
+  write();
+}
+
+// Its bytes are random, since a file system may compress.
+void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
+  if (archive.size_of(archive::reserve_name, patience)) return;
+  std::vector<std::uint64_t> words(reserve_bytes / sizeof(std::uint64_t));
+  std::ranges::generate(words, std::mt19937_64(random_u64()));
+  const Buffer bytes = Buffer::copy_of(std::as_bytes(std::span(words)));
+  (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
+}
+
 // Reads the log as a recovery would, up to the first entry that it could not get past.
 std::optional<std::uint64_t> find_damage(archive::Archive& archive, const archive::Patience& patience) {
   std::uint64_t position = 0;
@@ -72,8 +95,7 @@ std::optional<std::uint64_t> find_damage(archive::Archive& archive, const archiv
 
 }  // namespace
 
-void demand_log_end(archive::Archive& archive, std::uint64_t end, const std::stop_token& stop) {
-  const archive::Patience patience{archive_patience, stop};
+void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience) {
   if (end <= 1 || archive.size_of(archive::log_name(end - 1), patience)) return;
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
   const auto latest = archive::latest_entry(archive, listed, listed.with_head(), 0, patience);
@@ -101,10 +123,13 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
   if (latest.entry.incarnation == 0) {
     confirm_new_log(patience);
-  } else if (!is_ours(latest.entry, task)) {
-    return superseded(archive, task, patience);
-  } else if (!task.takes_older && ends_before(archive, latest, task.position, patience)) {
-    return {.status = behind(task.position), .behind = true};
+  } else {
+    const bool ours = is_ours(latest.entry, task);
+    // A copy from before a recovery has the name of an earlier catalog.
+    const bool older = (ours || latest.entry.incarnation < task.incarnation) &&
+                       ends_before(archive, latest, task.position, patience);
+    if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
+    if (!older && !ours) return superseded(archive, task, patience);
   }
 
   commit::TaskResult result{.position = task.position};
@@ -137,16 +162,20 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
   std::future<archive::Incarnations> listing;
   bool absent = latest.position < task.position && is_free.get();
-  for (bool entered = false; !entered && !result.superseded; absent = false) {
+  for (bool entered = false; !entered && !result.superseded;) {
     const std::uint64_t position = result.position++;
-    const archive::LogEntry there = archive::create_entry(archive, position, own, absent, patience);
+    archive::LogEntry there;
+    write_with_reserve(archive, task, patience, [&] {
+      there = archive::create_entry(archive, position, own, std::exchange(absent, false), patience);
+    });
     entered = there == own;
     if (entered) {
       listing = std::async(std::launch::async, [&] { return archive::list_incarnations(archive, patience); });
     } else {
       meet(there);
     }
-    archive::copy_entry(archive, {position, there}, entered, patience);
+    write_with_reserve(archive, task, patience,
+                       [&] { archive::copy_entry(archive, {position, there}, entered, patience); });
   }
   if (result.superseded) return result;
   const archive::Incarnations known = listing.get();
@@ -161,12 +190,13 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   const archive::Patience patience{archive_patience, stop};
   // The catalog has all that it said, and readers get past an entry that is absent.
   if (const auto damaged = find_damage(archive, patience); damaged && *damaged < task.end) {
-    demand_log_end(archive, task.end, stop);
+    demand_log_end(archive, task.end, patience);
     spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
     archive.remove(archive::log_name(*damaged), patience);
   }
   const auto gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
+  if (!gap) keep_reserve(archive, patience);
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
   return {.gap = gap,
           .lacks_head = listed > task.incarnation ||

@@ -13,7 +13,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                            const std::stop_token& stop,
                            const std::function<std::vector<TxnId>()>& find_unwhole = {});
 /// Throws Refused if the log ends before `end`, as that of an older copy does.
-void demand_log_end(archive::Archive& archive, std::uint64_t end, const std::stop_token& stop);
+void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience);
 /// Deletes an entry that is damaged, and reports it as a gap.
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop);

@@ -8,6 +8,7 @@
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
 #include "node/archive_check.hpp"
+#include "node/archive_watch.hpp"
 #include "node/folder_check.hpp"
 #include "node/gate.hpp"
 #include "node/missing_disks.hpp"
@@ -44,6 +45,7 @@ class Node {
     gate_.stop();
     office_.stop();
     relay_.stop();
+    archive_watch_.stop();
     tasks_.stop();
     indexer_.stop();
     shared_reads_.stop();
@@ -161,7 +163,12 @@ class Node {
     status.serving = status.problem.empty();
     status.needs_operator =
         !status.serving && (contact.in_touch || catalog.needs_recovery || !usage.disk_failure.empty());
-    return {status, contact.in_touch, catalog.full_strength, problems(), office_.notice()};
+    NodeReport report{status, contact.in_touch, catalog.full_strength, problems(), office_.notice()};
+    if (const ArchiveWatch::Fault fault = archive_watch_.fault(); !fault.cause.empty()) {
+      const std::string text = "cannot use the archive, though others can: " + fault.cause;
+      fault.wrong_url ? void(report.notice = text) : report.problems.push_back(text);
+    }
+    return report;
   }
 
   std::vector<std::string> problems() const {
@@ -189,16 +196,17 @@ class Node {
   net::Network server_{node_.config.secret, network_threads(node_.config, node_.self), node_.config.tls};
   Gate gate_{node_, router_};
   OwnArchive own_archive_{node_, router_};
+  ArchiveWatch archive_watch_{node_, own_archive_, router_};
   Registry registry_{node_, router_};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
   Housekeeper housekeeper_{node_, catalog_, router_};
   ShardService shards_{node_, housekeeper_, router_};
-  Stager stager_{node_, shards_, router_};
+  Stager stager_{node_, shards_, archive_watch_, router_};
   SharedReads shared_reads_{node_, router_};
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
-  TaskRunner tasks_{node_, own_archive_, indexer_};
+  TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_};
   StallWatch stalls_{node_};
   RelayHost relay_{node_,     shelf_,  tasks_,  housekeeper_,
                    registry_, stalls_, router_, [this] { return office_.problem(); }};

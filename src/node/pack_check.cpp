@@ -203,16 +203,14 @@ class PackChecker::Work {
     return packs;
   }
 
-  // Only a segment's owner is asked for a staged copy, and another stands in for one that is avoided.
-  bool avoids_a_node() {
-    const auto map = node().links().map();
-    return std::ranges::any_of(std::views::iota(NodeId{0}, static_cast<NodeId>(map->nodes.size())),
-                               [&](NodeId other) { return map->up(other) && !node().links().usable(other); });
+  bool misses_a_node() {
+    return !std::ranges::all_of(present_nodes(*node().links().book().read()),
+                                [this](NodeId other) { return node().links().usable(other); });
   }
 
   // Leaves the packs that it has not uploaded.
   void mend(TxnId owner, Packs& lacking) {
-    const bool doubted = avoids_a_node();
+    const bool doubted = misses_a_node();
     std::vector<Pack> packs;
     for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
     const auto stored = [&](const Pack& pack) {
@@ -226,8 +224,8 @@ class PackChecker::Work {
           for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
             reader_.read(whole(segment), background_read);
         });
-    if (!lacking.empty() && (doubted || avoids_a_node()))
-      fail(Errc::unavailable, "a node that may have staged copies is slow to answer");
+    if (!lacking.empty() && (doubted || misses_a_node()))
+      fail(Errc::unavailable, "a node that may have some of it does not answer; start it, or retire it");
   }
 
   PackChecker& checker_;

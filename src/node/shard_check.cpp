@@ -8,6 +8,7 @@
 #include "format/entry.hpp"
 #include "format/parity.hpp"
 #include "node/peer_protocol.hpp"
+#include "node/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {
@@ -70,11 +71,22 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   return counts;
 }
 
+ShardCounts verify_with_copies(Resources& node, const VerifyShards& order) {
+  ShardCounts counts = verify_shards(node, order);
+  const format::SegmentRef& segment = order.segment;
+  for (const NodeId holder : holders_of_copy(node, segment.id)) {
+    const auto copy = attempt([&] { return read_copy(node, holder, {segment, 0, segment.length}, true); });
+    if (copy.code() == Errc::corrupt) ++counts.bad;
+    if (copy.code() == Errc::unavailable) raise(copy.failure());
+  }
+  return counts;
+}
+
 }  // namespace
 
 void serve_shard_checks(Resources& node, Pool& pool, net::Router& router) {
   serve_on<VerifyShards>(pool, router,
-                         [&node](const VerifyShards& request) { return verify_shards(node, request); });
+                         [&node](const VerifyShards& request) { return verify_with_copies(node, request); });
 }
 
 }  // namespace cairn::node

@@ -3,6 +3,7 @@
 #include "archive/log.hpp"
 #include "format/frame.hpp"
 #include "node/budget_wait.hpp"
+#include "node/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {
@@ -10,7 +11,9 @@ namespace {
 using namespace protocol;
 
 constexpr Millis shortest_patience = 1s;
-constexpr Millis longest_patience = 20s;
+constexpr Millis usual_patience = 20s;
+constexpr Millis utmost_patience = 10min;
+constexpr Millis doubt_after = 2s;
 // With a longer queue, the readers' own requests fill the window.
 constexpr std::size_t most_queued = 4096;
 // An error's text is no progress.
@@ -24,6 +27,12 @@ void check(const format::FrameRef& range) {
 
 ByteSpan payload_of(const Buffer& record) { return record.span().subspan(format::shard_header_bytes); }
 
+Buffer record_with(const Buffer& bytes) {
+  Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), payload_of(record).begin());
+  return record;
+}
+
 void write_header(const format::SegmentRef& segment, const Buffer& record) {
   format::write_shard_header({segment.id, format::staged_copy}, payload_of(record), record.span());
 }
@@ -35,16 +44,17 @@ void Stager::take_order(const Order& order, const net::Call<Order>& call, Pool& 
   const Millis patience = std::max(order.patience, shortest_patience);
   pool.run(
       [this, work, segment = order.segment, patience, due = after(patience),
-       reply = impatience_.bound<Done>(patience, call.reply)] {
+       reply = impatience_.bound<typename Order::Reply>(patience, call.reply)] {
         reply(attempt([&] {
           check_due(due);
-          work(segment, patience);
+          return work(segment, patience);
         }));
       },
       call.client);
 }
 
-Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : node_(node), shards_(shards) {
+Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router)
+    : node_(node), shards_(shards), watch_(watch), longest_patience_(usual_patience) {
   router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
     check(request.range);
     const bool hot =
@@ -55,7 +65,7 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
     check(whole(order.segment));
     if (order.read_ahead) {
       read_ahead(order, call.client);
-      return call.reply(Done{});
+      return call.reply(false);
     }
     take_order(order, call, stage_orders_, std::bind_front(&Stager::stage, this));
   });
@@ -67,6 +77,7 @@ Stager::Stager(Resources& node, ShardService& shards, net::Router& router) : nod
   });
   router.on_call<VerifyLog>([this](const VerifyLog& order, const net::Call<VerifyLog>& call) {
     take_order(order, call, verify_orders_, [this](const format::SegmentRef&, Millis patience) {
+      watch_.demand_usable();
       const commit::LogHealth log =
           node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
       if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
@@ -107,13 +118,12 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const format::FrameRef fetched =
       cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
   const Millis patience = std::max(request.patience, shortest_patience);
-  if (patience < longest_patience) done = impatience_.bound(patience, std::move(done));
+  if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
   const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
                                                      const TransferWindow::Progress& progress) {
-    check_due(due);
     Budget::Share memory;
-    const Buffer record = download(fetched, fetch_patience(patience, progress), [&] {
+    const Buffer record = fetch(fetched, due, fetch_patience(patience, progress), [&] {
       if (!small) memory = await_share(fetch_memory_, fetched.length);
     });
     // The readers have their bytes whether or not the copy can be kept.
@@ -127,11 +137,11 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
         bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
       });
   if (!is_new) return;
-  const auto fetch = [this, fetched, load](const TransferWindow::Progress& progress) {
+  const auto start = [this, fetched, load](const TransferWindow::Progress& progress) {
     cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
   };
-  small ? small_fetches_.run([fetch] { fetch({}); }, client)
-        : bulk_fetches_.run(fetched.length, client, fetch);
+  small ? small_fetches_.run([start] { start({}); }, client)
+        : bulk_fetches_.run(fetched.length, client, start);
 }
 
 // What is fetched ahead and then finds no room would be fetched twice.
@@ -143,9 +153,9 @@ void Stager::read_ahead(const StageSegment& order, Owner client) {
   read_archive({whole(order.segment), true, order.patience}, client, [](const Result<Buffer>&) {});
 }
 
-void Stager::stage(const format::SegmentRef& segment, Millis patience) {
+bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
   const format::ShardId copy{segment.id, format::staged_copy};
-  if (node_.store.holds(copy)) return;
+  if (node_.store.holds(copy)) return false;
   if (!has_room(segment))
     fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
   const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
@@ -156,15 +166,16 @@ void Stager::stage(const format::SegmentRef& segment, Millis patience) {
   const Buffer bytes = future.get().value();
   cache_.await_load(whole(segment), node_.stop());
   check_stop(node_.stop());
-  if (node_.store.holds(copy)) return;
-  const Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
-  std::copy_n(bytes.data(), bytes.size(), payload_of(record).begin());
+  if (node_.store.holds(copy)) return true;
+  const Buffer record = record_with(bytes);
   write_header(segment, record);
   keep(record).value();
+  return true;
 }
 
 archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
-  return {std::min(patience, longest_patience), node_.stop(), [this, progress](std::uint64_t bytes) {
+  return {std::min(patience, longest_patience_.load()), watch_.until_fault(),
+          [this, progress](std::uint64_t bytes) {
             if (bytes <= longest_error_bytes) return;
             impatience_.heard();
             if (progress) progress(bytes);
@@ -182,11 +193,47 @@ Buffer Stager::download(const format::FrameRef& range, const archive::Patience& 
     }
     return payload_of(record);
   };
+  watch_.demand_usable();
+  const auto running = std::make_shared<Done>();
+  node_.session.network.schedule(doubt_after, [this, weak = std::weak_ptr(running)] {
+    if (!weak.expired()) watch_.doubt();
+  });
+  const Instant began = Clock::now();
   const auto got = attempt([&] { client::download(*node_.archive, range, memory, patience); });
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();
-  if (!got.ok()) raise(got.failure());
-  return record;
+  if (got.ok() && Clock::now() - began < usual_patience / 2) longest_patience_ = usual_patience;
+  if (got.ok()) return record;
+  if (got.code() == Errc::unavailable) {
+    watch_.doubt();
+    if (Clock::now() - began >= patience.without_progress && patience.without_progress >= usual_patience)
+      longest_patience_ = std::min(2 * patience.without_progress, utmost_patience);
+  } else {
+    // The reader would take a refusal or an absence as the archive's word.
+    watch_.look();
+  }
+  watch_.demand_usable();
+  raise(got.failure());
+}
+
+Buffer Stager::fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
+                     const std::function<void()>& before_memory) {
+  const bool borrows_first = unanswered_;
+  if (auto copy = borrows_first ? borrow(range) : std::nullopt) return std::move(*copy);
+  auto downloaded = attempt([&] {
+    check_due(due);
+    return download(range, patience, before_memory);
+  });
+  if (auto copy = downloaded.ok() || borrows_first ? std::nullopt : borrow(range)) return std::move(*copy);
+  return std::move(downloaded.value());
+}
+
+std::optional<Buffer> Stager::borrow(const format::FrameRef& range) {
+  for (const NodeId holder : holders_of_copy(node_, range.segment.id)) {
+    auto bytes = attempt([&] { return read_copy(node_, holder, range, false); });
+    if (bytes.ok()) return record_with(bytes.value());
+  }
+  return std::nullopt;
 }
 
 // A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.

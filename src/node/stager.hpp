@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/protocol.hpp"
+#include "node/archive_watch.hpp"
 #include "node/fetch_cache.hpp"
 #include "node/impatience.hpp"
 #include "node/shard_service.hpp"
@@ -11,7 +12,7 @@ namespace cairn::node {
 
 class Stager {
  public:
-  Stager(Resources& node, ShardService& shards, net::Router& router);
+  Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router);
 
   void forget(TxnId txn) { cache_.forget(txn); }
   void stop();
@@ -22,25 +23,32 @@ class Stager {
   template <class Order, class Work>
   void take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work);
   void read_ahead(const protocol::StageSegment& order, Owner client);
-  void stage(const format::SegmentRef& segment, Millis patience);
+  bool stage(const format::SegmentRef& segment, Millis patience);
   archive::Patience fetch_patience(Millis patience, const TransferWindow::Progress& progress = {});
   /// Returns the frames after room for a shard's header. Throws NotFound or Corrupt if the archive lacks
   /// them.
   Buffer download(
       const format::FrameRef& range, const archive::Patience& patience,
       const std::function<void()>& before_memory = [] {});
+  /// The same. If the archive fails, it tries a copy that another node has staged.
+  Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
+               const std::function<void()>& before_memory);
+  std::optional<Buffer> borrow(const format::FrameRef& range);
   void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
   Result<Done> keep(const Buffer& record);
 
   Resources& node_;
   ShardService& shards_;
+  ArchiveWatch& watch_;
   FetchCache cache_{node_.memory.archive_cache};
   HotSpots hot_;
   Impatience impatience_{node_.session.network};
   std::atomic<bool> unanswered_ = false;  ///< The last fetch that ended got no answer from the archive.
-  // A cell read must not queue behind a restart's segments. These threads wait only for the archive and the
-  // disk, never for another node, so nodes that stage from each other cannot deadlock.
+  /// For one try. It grows while the archive takes longer than that to answer.
+  std::atomic<Millis> longest_patience_;
+  // A cell read must not queue behind a restart's segments. These threads wait only for the archive and for
+  // disks, never for another node's fetch, so nodes that stage from each other cannot deadlock.
   Pool small_fetches_{16};
   Budget fetch_memory_{node_.memory.archive_fetches};
   TransferWindow bulk_fetches_{

@@ -7,6 +7,11 @@
 #include "node/sweep.hpp"
 
 namespace cairn::node {
+namespace {
+
+constexpr Millis log_patience = 10s;
+
+}  // namespace
 
 void TaskRunner::start(commit::TaskId id, commit::Task task,
                        std::function<void(commit::TaskResult, const std::stop_token&)> done) {
@@ -17,6 +22,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     auto result = attempt([&] { return run(task, signals); });
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
+      watch_.doubt();
       constexpr std::array names = {"index build", "repair", "drain",         "publication",
                                     "sweep",       "audit",  "check of packs"};
       spdlog::warn("{} failed: {}", names.at(task.index()), status.message);
@@ -35,6 +41,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, mend->portion, stop)};
   }
+  watch_.demand_usable();
   archive_.confirm_url({background_patience, stop});
   if (const auto* log = std::get_if<commit::PublishTask>(&task)) {
     const auto find_unwhole = [&] {
@@ -54,7 +61,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
          node_.self, node_.config.archive.url);
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
-    demand_log_end(*node_.archive, pruned->log_end, stop);
+    demand_log_end(*node_.archive, pruned->log_end, {log_patience, stop});
     if (pruned->fallback) checker_.demand_whole(*pruned->fallback, stop);
     return sweep(node_, sweeps_, *pruned, stop);
   }
@@ -62,7 +69,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     return {.packs = checker_.check(*check, stop)};
   const auto& share = std::get<commit::DrainTask>(task);
   // Otherwise a node whose archive is an older copy could take the same share in every try.
-  if (!share.first_try) demand_log_end(*node_.archive, share.log_end, stop);
+  if (!share.first_try) demand_log_end(*node_.archive, share.log_end, {log_patience, stop});
   drain(node_, drains_, share, signals.hold, stop);
   return {};
 }

@@ -1,6 +1,7 @@
 // Runs the tasks that the coordinator gives this node.
 #pragma once
 
+#include "node/archive_watch.hpp"
 #include "node/drain.hpp"
 #include "node/index/indexer.hpp"
 #include "node/own_archive.hpp"
@@ -12,8 +13,8 @@ namespace cairn::node {
 /// Safe on many threads.
 class TaskRunner {
  public:
-  TaskRunner(Resources& node, OwnArchive& archive, Indexer& indexer)
-      : node_(node), archive_(archive), indexer_(indexer) {}
+  TaskRunner(Resources& node, OwnArchive& archive, ArchiveWatch& watch, Indexer& indexer)
+      : node_(node), archive_(archive), watch_(watch), indexer_(indexer) {}
 
   /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
   void start(commit::TaskId id, commit::Task task,
@@ -35,6 +36,7 @@ class TaskRunner {
 
   Resources& node_;
   OwnArchive& archive_;
+  ArchiveWatch& watch_;
   Indexer& indexer_;
   std::mutex mutex_;
   std::map<commit::TaskId, Signals> running_;

@@ -253,6 +253,56 @@ def test_packs_that_are_put_back_end_the_loss(cluster: Cluster) -> None:
     assert info(cluster, "r", 1)["state"] == "persisted"
 
 
+def test_wrong_bytes_that_are_put_right_end_the_loss(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    pack, = packs(cluster, "0-*")
+    right = pack.read_bytes()
+    damage(pack)
+    cluster.run("verify", "r", 1, code=1)
+    wait_state(cluster, "r", 1, "lost")
+    pack.write_bytes(right)
+    wait_state(cluster, "r", 1, "persisted")
+
+
+def test_a_rule_spares_a_lost_version_until_a_later_one_is_persisted(cluster: Cluster) -> None:
+    cluster.run("retain", "r", "--keep-last", 1)
+    put_cold(cluster, "r", 1, MiB)
+    pack, = packs(cluster, "0-*")
+    backup = pack.rename(cluster.dir / "backup")
+    cluster.run("persist", "r", 1, code=1)
+    with drain_held(cluster):
+        put(cluster, "r", 2, MiB)
+        backup.rename(pack)
+        cluster.run("verify", "r", 1)
+
+
+def test_no_version_is_called_lost_while_a_node_is_away(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    cluster.run("stage", "r", 1)
+    copy = max(cluster.dir.rglob("*.staged"), key=lambda file: file.stat().st_size)
+    with cluster.paused(next(node for node in NODES if cluster.node_dir(node) in copy.parents)):
+        delete(packs(cluster, "0-*"))
+        cluster.wait_status("a try to drain it again", lambda now: any(
+            "cannot be drained again" in line or "lacks too" in line for line in now["problems"]))
+        assert info(cluster, "r", 1)["state"] == "committed"
+    wait_state(cluster, "r", 1, "persisted")
+    check_alone(cluster, 1, MiB)
+
+
+def test_a_node_retires_only_when_what_it_keeps_is_drained_again(start: Start) -> None:
+    cluster = start("--nodes", 5, "--capacity", "128MiB")
+    put_persisted(cluster, 1)
+    blocker = block_uploads(cluster)
+    wait_state(cluster, "r", 1, "committed")
+    assert cluster.status()["unpersisted_versions"] == 1
+    retire = cluster.spawn("retire", 4, "--config", cluster.dir / "cluster.toml")
+    cluster.wait_status("the wait", lambda now: "has lost" in str(now["changes"]) or not retire.running)
+    assert retire.running
+    blocker.unlink()
+    retire.finish()
+    check_alone(cluster, 1, MiB)
+
+
 def test_what_verify_finds_damaged_is_drained_again(cluster: Cluster) -> None:
     put_persisted(cluster, 1)
     damage(packs(cluster, "0-*")[0])

@@ -40,6 +40,7 @@ void Conditions::change(const archive::Query& settings) {
   std::uint64_t reads = prefix_reads.per_second;
   std::uint64_t writes = prefix_writes.per_second;
   std::uint32_t skew = skew_limit_s;
+  std::uint64_t most_bytes = quota_bytes;
   for (const auto& [name, text] : settings) {
     if (const auto* fault = std::ranges::find(fault_names, name); fault != fault_names.end()) {
       chances[fault - fault_names.begin()] = parse_chance(name, text);
@@ -54,12 +55,14 @@ void Conditions::change(const archive::Query& settings) {
       (name == "prefix_reads" ? reads : writes) = parse_unsigned(text, name);
     } else if (name == "skew_limit_s") {
       skew = std::min<std::uint64_t>(parse_unsigned(text, name), UINT32_MAX);
+    } else if (name == "quota_bytes") {
+      most_bytes = parse_unsigned(text, name);
     } else if (name == "latency_ms") {
       latency = parse_unsigned(text, name);
     } else {
       fail(Errc::invalid,
            "\"{}\" is not one of clear, rate, latency_ms, stream_rate, prefix_reads, prefix_writes, "
-           "skew_limit_s, {}",
+           "skew_limit_s, quota_bytes, {}",
            name, fmt::join(fault_names, ", "));
     }
   }
@@ -68,6 +71,7 @@ void Conditions::change(const archive::Query& settings) {
   latency_ms = latency;
   stream_rate = stream;
   skew_limit_s = skew;
+  quota_bytes = most_bytes;
   prefix_reads.per_second = reads;
   prefix_writes.per_second = writes;
 }

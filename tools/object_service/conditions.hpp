@@ -64,6 +64,7 @@ class Conditions {
   std::atomic<std::uint64_t> latency_ms = 0;
   std::atomic<std::uint64_t> stream_rate = 0;         ///< For each transfer, in bytes a second; 0 for no cap.
   std::atomic<std::uint32_t> skew_limit_s = 15 * 60;  ///< The greatest age of a signature.
+  std::atomic<std::uint64_t> quota_bytes = 0;         ///< For each bucket; 0 for none.
   PrefixLimit prefix_reads, prefix_writes;
   Counters counters;
 

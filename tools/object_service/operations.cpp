@@ -196,6 +196,16 @@ std::optional<Range> parse_range(std::string_view header, std::uint64_t object_s
   return Range{offset, end - offset};
 }
 
+void check_quota(const Call& call) {
+  const std::uint64_t quota = call.conditions.quota_bytes;
+  if (quota == 0) return;
+  std::uint64_t used = call.request.body_bytes;
+  for (const std::string& key : call.bucket.list("")) {
+    if (const auto object = call.bucket.find(key)) used += object->size;
+  }
+  if (used > quota) throw S3Error(403, "QuotaExceeded", "The bucket is full.");
+}
+
 std::string listing_start(const Request& request) {
   if (!request.query.contains("continuation-token")) return request.parameter("start-after");
   try {
@@ -223,6 +233,7 @@ void put_object(const Call& call) {
     throw S3Error(400, "InvalidRequest", "A bucket with Object Lock needs a checksum.");
   if (given.contains("x-amz-trailer") && call.conditions.strikes(Fault::fail_chunks))
     throw S3Error(500, "InternalError", "An injected fault.");
+  check_quota(call);
   FileTree::Upload upload(call.bucket);
   const std::string checksum = receive_body(call, [&](ByteView piece) { upload.write(piece); });
   Reply reply{.headers = {{"etag", "\"gone\""}}};

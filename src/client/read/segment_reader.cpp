@@ -86,7 +86,7 @@ void SegmentReader::read_ahead(const format::SegmentRef& segment) {
   if (!evicted(segment.id.pack.txn)) return;
   session_.links.call(owner_of(session_.links, segment.id), Lane::bulk_read,
                       protocol::StageSegment{segment, patience_.timeout, true}, {},
-                      [](const Result<Done>&) {});
+                      [](const Result<bool>&) {});
 }
 
 bool SegmentReader::evicted(TxnId txn) {

@@ -4,6 +4,36 @@
 #include "client/tiers/walk.hpp"
 
 namespace cairn::client {
+namespace {
+
+// Each node's own window sets the pace, so it only needs enough orders never to run out.
+constexpr std::uint32_t orders_per_node = 128;
+constexpr int least_passes = 4;
+
+/// Returns how many segments had to be fetched.
+std::uint64_t stage_lacking(Context& context, const commit::Record& record) {
+  Census census(context);
+  if (!record.base && census.holds_all_of(record.txn)) return 0;
+  Owners owners(context);
+  std::uint64_t fetched = 0;
+  const auto start = [&](const format::SegmentRef& segment) -> Finish {
+    const TxnId owner = segment.id.pack.txn;
+    if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
+      return [] {};
+    return [&, staged = call_owner<protocol::StageSegment>(context, segment)] {
+      Result<bool> lacked = staged();
+      if (lacked.ok()) return void(fetched += lacked.value() ? 1 : 0);
+      const Status status = lacked.failure();
+      if (status.code == Errc::not_found) check_not_pruned(context, record);
+      fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
+           commit::name_of(record), status.message);
+    };
+  };
+  for_segments(context, record, start, orders_per_node);
+  return fetched;
+}
+
+}  // namespace
 
 void evict(Context& context, const commit::Record& record) {
   context.session.require_cluster("evicting");
@@ -21,26 +51,17 @@ void evict(Context& context, const commit::Record& record) {
   }
 }
 
+// A new copy can push out another part of the same version, so it ends only with a pass that fetches nothing.
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
-  Census census(context);
-  if (!record.base && census.holds_all_of(record.txn)) return;
-  Owners owners(context);
-  const auto start = [&](const format::SegmentRef& segment) -> Finish {
-    const TxnId owner = segment.id.pack.txn;
-    if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
-      return [] {};
-    return [&, staged = ask_owner<protocol::StageSegment>(context, segment)] {
-      const Status status = staged();
-      if (status.ok()) return;
-      if (status.code == Errc::not_found) check_not_pruned(context, record);
-      fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
-           commit::name_of(record), status.message);
-    };
-  };
-  // Each node's own window sets the pace, so it only needs enough orders never to run out.
-  constexpr std::uint32_t orders_per_node = 128;
-  for_segments(context, record, start, orders_per_node);
+  std::uint64_t before = 0;
+  for (int pass = 1; const std::uint64_t fetched = stage_lacking(context, record); ++pass) {
+    if (fetched >= std::exchange(before, fetched) && pass >= least_passes) {
+      fail(Errc::buffer_full,
+           "{} cannot be staged: it does not fit in the buffer beside the unpersisted data",
+           commit::name_of(record));
+    }
+  }
 }
 
 }  // namespace cairn::client

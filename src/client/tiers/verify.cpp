@@ -80,11 +80,11 @@ void verify_log(Context& context, const commit::Record& record) {
 VerifyReport verify(Context& context, const commit::Record& record) {
   const VerifyReport report =
       context.session.archive ? verify_bare(context, record) : verify_tiers(context, record);
-  if (report.bad_archive_segments > 0) {
-    check_not_pruned(context, record);
-    // The cluster takes no client's word for a loss. It looks for itself, and then mends what it can.
-    if (!context.session.archive) context.ask(commit::query::CheckArchived{record.txn, random_u64(), true});
-  }
+  if (report.bad_archive_segments > 0) check_not_pruned(context, record);
+  // The cluster takes no client's word for a loss, or for its end. It looks for itself, and mends what it
+  // can.
+  if (!context.session.archive && (report.bad_archive_segments > 0 || record.loss))
+    context.ask(commit::query::CheckArchived{record.txn, random_u64(), true});
   const bool whole = report.bad_shards + report.bad_archive_segments + report.unreadable_segments == 0;
   if (whole && record.state == State::persisted) verify_log(context, record);
   return report;

@@ -7,6 +7,8 @@
 
 namespace cairn::client {
 
+constexpr std::uint32_t most_full_owners = 2;
+
 using Finish = std::function<void()>;
 
 /// Calls `start` for each segment that the version needs, and later the function that it returned, with
@@ -18,6 +20,7 @@ void for_segments(Context& context, const commit::Record& record,
 void check_not_pruned(Context& context, const commit::Record& record);
 
 /// Sends the request to the segment's owner, and when waited for, to others if that one cannot be reached.
+/// It also goes around a few that have no room.
 template <class Request>
 std::function<Result<typename Request::Reply>()> call_owner(Context& context,
                                                             const format::SegmentRef& segment) {
@@ -29,11 +32,16 @@ std::function<Result<typename Request::Reply>()> call_owner(Context& context,
   return [&context, send, first = send(0, context.options.timeout)] {
     Retry retry(context.patience());
     Result<typename Request::Reply> result = await(first);
-    for (std::uint32_t tries = 1; result.code() == Errc::unavailable; ++tries) {
-      retry.again(result.failure());
+    for (std::uint32_t tries = 1, full = 0;; ++tries) {
+      if (result.code() == Errc::buffer_full && ++full <= most_full_owners) {
+        tries += tries % 2;
+      } else if (result.code() == Errc::unavailable) {
+        retry.again(result.failure());
+      } else {
+        return result;
+      }
       result = await(send(tries, retry.left()));
     }
-    return result;
   };
 }
 

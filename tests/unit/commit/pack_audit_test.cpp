@@ -89,6 +89,20 @@ TEST_F(LostPacks, ANewCoordinatorKeepsWhatTheLastOneKept) {
   EXPECT_TRUE(record_of(3).archived());
 }
 
+TEST_F(LostPacks, ARestartPointIsLookedForBeforeWritersPushItOut) {
+  bool purged = false;
+  look = [&](const CheckTask& task) {
+    if (task.mends) return TaskResult{failure(Errc::unavailable, "the archive is slow")};
+    return purged ? TaskResult{.packs = {{{txn_of(1)}}}} : TaskResult{};
+  };
+  serve(1);
+  rig.pass(1s);
+  purged = true;
+  for (NodeFacts& facts : rig.facts) facts.pinned_bytes = facts.capacity_bytes / 4 * 3;
+  rig.pass(500ms);
+  EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
+}
+
 TEST_F(LostPacks, AClientIsAnsweredOnlyByACheckThatBeganAfterItAsked) {
   int whole = 0;
   look = [&](const CheckTask& task) { return whole += task.scope == Scope::whole ? 1 : 0, TaskResult{}; };

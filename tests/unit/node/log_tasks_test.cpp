@@ -140,9 +140,23 @@ TEST_F(Publishing, TheHeadOfAnOlderReleaseCountsUntilItIsReplaced) {
   EXPECT_FALSE(store.get("incarnations/0000000001.head", {}));
 }
 
+TEST_F(Publishing, AnOlderCopyTakesAnEntryOnlyIfToldTo) {
+  // The second is the copy from before a recovery.
+  for (const Incarnation incarnation : {1, 2}) {
+    const std::uint64_t position = std::uint64_t{10} * incarnation;
+    EXPECT_TRUE(append(incarnation, position).behind);
+    EXPECT_THROW(demand_log_end(store, position, {}), Refused);
+    EXPECT_FALSE(store.get(log_name(position), {}));
+    const commit::PublishTask task{incarnation, position, payload_of(incarnation), true, {}, true};
+    EXPECT_EQ(publish(store, task, {}, {}).position, position + 1);
+    EXPECT_EQ(append(incarnation, position + 1).position, position + 2);
+  }
+}
+
 TEST_F(Publishing, AnotherClustersArchiveOrAnEmptyOneIsLeftAlone) {
   EXPECT_THROW(publish(store, {1, 9, {.founding = 999}}, {}, {}), Refused);
-  EXPECT_THROW(append(2, 9), Refused);
+  EXPECT_EQ(append(2, 9).status.code, Errc::refused);
+  EXPECT_FALSE(store.get(log_name(9), {}));
   enter(2, 2);
   EXPECT_THROW(publish(store, {1, 9, {.founding = 999}}, {}, {}), Refused);
   for (const std::string& name : store.list("", {})) store.remove(name, {});

@@ -1,0 +1,69 @@
+"""One node that cannot use the archive, or an archive that is slow or full, costs only time."""
+
+import re
+import socket
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import KiB, MiB, Start, check, put, put_cold
+
+VERSIONS = range(1, 17)
+SIZE = 100 * KiB
+
+
+def restart_with(cluster: Cluster, node: int, key: str, value: str) -> None:
+    config = cluster.dir / "own.toml"
+    usual = (cluster.dir / "cluster.toml").read_text()
+    config.write_text(re.sub(f'(?m)^{key} = .*', f'{key} = "{value}"', usual))
+    cluster.stop(node)
+    cluster.start_node(node, config=config)
+    cluster.wait_serving()
+
+
+@pytest.mark.parametrize("fault", ["no mount", "closed port", "silence", "wrong keys", "wrong prefix"])
+def test_reads_go_around_a_node_without_the_archive(start: Start, tmp_path: Path, fault: str) -> None:
+    directory = ("--archive", tmp_path / "archive") if fault == "no mount" else ()
+    cluster = start("--nodes", 4, "--capacity", "128MiB", *directory)
+    for version in VERSIONS:
+        put_cold(cluster, "r", version, SIZE)
+    (tmp_path / "mount-point").mkdir()
+    with socket.socket() as server:
+        server.bind(("127.0.0.1", 0))
+        if fault == "silence":
+            server.listen(1000)
+        settings = {"no mount": ("url", str(tmp_path / "mount-point")), "wrong keys": ("secret_key", "wrong"),
+                    "wrong prefix": ("url", "s3://cairn/other")}
+        endpoint = f"http://127.0.0.1:{server.getsockname()[1]}"
+        restart_with(cluster, 3, *settings.get(fault, ("endpoint", endpoint)))
+        for version in VERSIONS:
+            check(cluster, "r", version, SIZE)
+        status = cluster.wait_status("the node to be named",
+                                     lambda now: "node 3 cannot use the archive" in str(now["problems"]))
+        assert fault == "wrong prefix" or not status["healthy"]
+        put_cold(cluster, "r", 100, SIZE)
+        cluster.stop(3)
+    cluster.start_node(3)
+    cluster.wait_healthy()
+
+
+def test_a_reader_with_time_outwaits_a_slow_archive(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    put_cold(cluster, "r", 1, SIZE)
+    cluster.set_archive("latency_ms=21000")
+    assert len(cluster.run("get", "r", 1, "data", "--timeout", "170s").out) == SIZE
+
+
+def test_a_prune_frees_room_in_a_full_archive(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    bucket = cluster.dir / "archive/cairn"
+    for version in (1, 2, 3):
+        put_cold(cluster, "r", version, 2 * MiB)
+    wait_for("the reserve", (bucket / "reserve").exists)
+    used = sum(file.stat().st_size for file in bucket.rglob("*") if file.is_file())
+    cluster.set_archive(f"quota_bytes={used}")
+    put(cluster, "r", 4, MiB)
+    cluster.wait_status("the drain to fail", lambda now: "QuotaExceeded" in str(now["problems"]))
+    cluster.run("prune", "r", "--keep-last", 1)
+    cluster.run("persist", "r", 4, "--timeout", "120s")
+    wait_for("a new reserve", (bucket / "reserve").exists)

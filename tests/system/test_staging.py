@@ -1,0 +1,104 @@
+"""What `stage` brings into the buffer is there, is found by readers, and is checked by `verify`."""
+
+import re
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster
+from support import FULL, MiB, Start, block, check, content, damage, info, put, put_cold
+
+SIZE = 12 * MiB
+MANY_SEGMENTS = [f"key-{number}" for number in range(24)]
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def cluster(start: Start, archive: Path) -> Cluster:
+    return start("--nodes", 4, "--capacity", "128MiB", "--archive", archive)
+
+
+def take_away(archive: Path) -> None:
+    archive.rename(archive.with_name("away"))
+
+
+def put_heir(cluster: Cluster, version: int, size: int) -> None:
+    key = f"more-{version}"
+    cluster.run("put", "r", version, block(cluster, key, content("r", version, size, key)),
+                "--base", version - 1)
+    cluster.run("persist", "r", version)
+    cluster.run("evict", "r", version)
+
+
+def put_spread(cluster: Cluster) -> None:
+    """Version 1 is only in the archive, and has so many segments that every node owns some."""
+    ranks = [cluster.spawn("put", "r", 1, block(cluster, key, content("r", 1, MiB, key)), "--job", "job",
+                           "--rank", rank, "--ranks", len(MANY_SEGMENTS))
+             for rank, key in enumerate(MANY_SEGMENTS)]
+    for rank in ranks:
+        rank.finish()
+    cluster.run("persist", "r", 1)
+    cluster.run("evict", "r", 1)
+
+
+def check_spread(cluster: Cluster) -> None:
+    for key in MANY_SEGMENTS:
+        check(cluster, "r", 1, MiB, key)
+
+
+def test_an_heir_does_not_push_out_its_base(cluster: Cluster, archive: Path) -> None:
+    put(cluster, "r", 1, SIZE)
+    put_heir(cluster, 2, SIZE)
+    for version in range(1, 5):
+        put(cluster, "other", version, SIZE)
+        cluster.run("persist", "other", version)
+    cluster.run("stage", "r", 2)
+    take_away(archive)
+    assert cluster.run("get", "r", 2, "data").out == content("r", 1, SIZE)
+    check(cluster, "r", 2, SIZE, "more-2")
+
+
+def test_a_chain_that_does_not_fit_is_refused(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "32MiB")
+    put_cold(cluster, "r", 1, 4 * MiB)
+    for version in range(2, 11):
+        put_heir(cluster, version, 4 * MiB)
+    cluster.run("stage", "r", 10, code=FULL)
+
+
+def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, archive: Path) -> None:
+    put_spread(cluster)
+    cluster.run("stage", "r", 1)
+    cluster.up("--nodes", 6)
+    assert info(cluster, "r", 1)["buffered"]
+    take_away(archive)
+    check_spread(cluster)
+
+
+def test_a_node_with_no_room_is_left_out(cluster: Cluster, archive: Path) -> None:
+    put_spread(cluster)
+    config = cluster.dir / "small.toml"
+    usual = (cluster.dir / "cluster.toml").read_text()
+    config.write_text(re.sub(r'(?m)^capacity = .*', 'capacity = "2MiB"', usual))
+    cluster.stop(3)
+    cluster.start_node(3, config=config)
+    cluster.wait_serving()
+    cluster.run("stage", "r", 1)
+    take_away(archive)
+    check_spread(cluster)
+
+
+def test_verify_reads_staged_copies(cluster: Cluster) -> None:
+    cluster.down()
+    config = cluster.dir / "cluster.toml"
+    config.write_text('scrub_rate = "1kB/s"\n' + re.sub(r"(?m)^scrub_rate = .*", "", config.read_text()))
+    cluster.up()
+    put_cold(cluster, "r", 1, SIZE)
+    cluster.run("stage", "r", 1)
+    damage(max(cluster.dir.rglob("*.staged"), key=lambda file: file.stat().st_size))
+    cluster.run("verify", "r", 1, code=1)
+    cluster.run("stage", "r", 1)
+    cluster.run("verify", "r", 1)
