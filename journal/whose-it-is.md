@@ -11,8 +11,10 @@
 | **The list of nodes** | Chosen. Every file has one, numbers and addresses never change, and two clusters cannot both have most of it |
 
 Lists need not be equal, since a client may know hosts by other names. So two lists are one cluster's if most addresses agree, or none.
+The first version refused all in between, and so refused right files. One node cannot tell those from a twin, but the rest of the client's list can: such a node passes once most
+listed nodes have shown a list like its own. That is why the client judges. Passing it when the others are merely silent would let a twin answer while the real cluster is down.
 What remains: a twin with the same secret passes if the client knows every host by another name, or if it has most of the listed
-hosts under the same numbers. Nothing in an old file could tell those apart. The cost is up to 320 bytes in each hello.
+hosts under the same numbers. Nothing in an old file could tell those apart. The cost is up to 320 bytes in each node's hello.
 
 A refusal is turned into "unavailable" in one place, `Links`, so no caller has to know. At the first one it greets all other nodes, so a wrong secret is still reported at once.
 

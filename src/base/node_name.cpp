@@ -11,6 +11,7 @@ using Digests = std::vector<std::uint32_t>;
 
 /// So many fit in a handshake.
 constexpr std::size_t most_listed = 64;
+constexpr std::size_t most_former = 16;
 
 Digests digests_of(const Membership& members, std::size_t most) {
   Digests digests;
@@ -30,32 +31,56 @@ std::optional<NodeId> first_misplaced(const Digests& list, const Digests& other)
   return std::nullopt;
 }
 
+enum class Common : std::uint8_t { none, few, most };
+
+Common common(const Digests& one, const Digests& other) {
+  std::size_t same = 0;
+  std::size_t different = 0;
+  for (std::size_t node = 0; node < std::min(one.size(), other.size()); ++node) {
+    if (one[node] != 0 && other[node] != 0) ++(one[node] == other[node] ? same : different);
+  }
+  if (same == 0) return Common::none;
+  return same > different ? Common::most : Common::few;
+}
+
 }  // namespace
 
 NodeName name_in(const Membership& members, NodeId number) {
-  return {number, digests_of(members, most_listed)};
+  NodeName name{number, digests_of(members, most_listed)};
+  for (NodeId node = number; node-- > 0 && name.former.size() < most_former;) {
+    if (members[node].address == members.at(number).address) name.former.push_back(node);
+  }
+  return name;
 }
 
 std::optional<NodeId> first_misplaced(const Membership& list, const Membership& other) {
   return first_misplaced(digests_of(list, list.size()), digests_of(other, other.size()));
 }
 
-void require_same_node(const NodeName& wanted, const NodeName& own) {
+NodeCheck::NodeCheck(const Membership& configured)
+    : listed_(digests_of(configured, most_listed)), present_(present_nodes(configured).size()) {}
+
+void NodeCheck::require(NodeId wanted, const NodeName& answered) {
   constexpr std::string_view advice =
       "the client's configuration must list this cluster's nodes in the order of their numbers, with "
       "\"retired\" for one that has left";
-  if (wanted.number != own.number)
-    fail(Errc::refused, "this is node {}, not node {}; {}", own.number, wanted.number, advice);
-  if (const auto node = first_misplaced(wanted.listed, own.listed))
+  if (wanted != answered.number && std::ranges::count(answered.former, wanted) == 0)
+    fail(Errc::refused, "this is node {}, not node {}; {}", answered.number, wanted, advice);
+  if (const auto node = first_misplaced(listed_, answered.listed))
     fail(Errc::refused, "the address given for node {} is another node's; {}", *node, advice);
-  std::size_t same = 0;
-  std::size_t different = 0;
-  for (std::size_t node = 0; node < std::min(wanted.listed.size(), own.listed.size()); ++node) {
-    if (wanted.listed[node] != 0 && own.listed[node] != 0)
-      ++(wanted.listed[node] == own.listed[node] ? same : different);
-  }
-  if (same > 0 && different >= same)
+  const std::lock_guard lock(mutex_);
+  shown_[wanted] = answered.listed;
+  if (common(listed_, answered.listed) != Common::few) return;
+  const std::size_t witnesses = std::ranges::count_if(
+      shown_, [&](const auto& other) { return common(other.second, answered.listed) == Common::most; });
+  if (2 * witnesses <= present_)
     fail(Errc::refused, "this node is in a cluster with other nodes than the client's configuration lists");
+  vouched_ = true;
+}
+
+bool NodeCheck::vouched() const {
+  const std::lock_guard lock(mutex_);
+  return vouched_;
 }
 
 }  // namespace cairn

@@ -46,8 +46,8 @@ std::shared_ptr<net::Channel> Catalog::channel(const Request& request) {
   const std::lock_guard lock(channels_mutex_);
   auto& channel = channels_[{request.to, is_bulk(request.body)}];
   if (!channel)
-    channel =
-        network_.connect(book_.at(request.to).address, {.wanted = name_in(book_.configured(), request.to)});
+    channel = network_.connect(book_.at(request.to).address,
+                               {.check_node = std::bind_front(&NodeCheck::require, node_check_, request.to)});
   return channel;
 }
 

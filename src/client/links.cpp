@@ -27,7 +27,7 @@ std::shared_ptr<net::Channel> Links::connect(NodeId node, net::ChannelHooks hook
 }
 
 net::ChannelHooks Links::hooks_for(NodeId node, net::ChannelHooks hooks) {
-  hooks.wanted = name_in(book_.configured(), node);
+  hooks.check_node = std::bind_front(&NodeCheck::require, node_check_, node);
   hooks.heeds_refusal = std::bind_front(&Links::heeds_refusal, this, node);
   hooks.on_connected = [this, node, then = std::move(hooks.on_connected)] {
     {

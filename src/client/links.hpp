@@ -42,6 +42,7 @@ class Links {
   /// A node that refuses a handshake may be the one with the wrong configuration, or a stranger on its port,
   /// and counts as down. This is Refused once all have been tried, most have refused, and none has accepted.
   Status refusal() const;
+  const NodeCheck& node_check() const { return *node_check_; }
 
   /// Fails with Unavailable once the node has been silent for `wait.silence`, or for longer in a bulk read
   /// on a link that seems full.
@@ -136,6 +137,7 @@ class Links {
 
   net::Network& network_;
   AddressBook book_;
+  const std::shared_ptr<NodeCheck> node_check_ = std::make_shared<NodeCheck>(book_.configured());
   const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
       net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
   std::atomic_flag polling_;

@@ -17,10 +17,10 @@ NodeId first_to_answer(Links& links, Retry& retry) {
   }
 }
 
-void require_disks(Links& links, Retry& retry) {
+void require_disks(Links& links, Retry& retry, bool gone) {
   for (;;) {
     const auto reply =
-        await(links.start(first_to_answer(links, retry), Lane::small, RequireDisks{}, {20s, 2s}));
+        await(links.start(first_to_answer(links, retry), Lane::small, RequireDisks{gone}, {30s, 2s}));
     if (reply.ok()) return;
     retry.again(reply.failure());
   }
@@ -33,7 +33,7 @@ RecoverReport recover(Session& session, const Patience& patience, const std::set
   session.require_cluster("recovering");
   Links& links = session.links;
   Retry retry(patience);
-  if (!disks_gone) require_disks(links, retry);
+  require_disks(links, retry, disks_gone);
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;

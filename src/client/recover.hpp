@@ -13,6 +13,7 @@ namespace cairn::client {
 struct RequireDisks {
   static constexpr std::uint16_t type = 50;
   using Reply = Done;
+  bool gone = false;  ///< The nodes are first to give those disks up.
 };
 
 /// `stopped` are silent nodes that the administrator knows not to be running. `disks_gone` says that the

@@ -100,12 +100,14 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
 
 ClusterStatus survey_cluster(Session& session, const StatusOptions& options, CredentialId caller) {
   session.require_cluster("a status");
-  // The coordinator's answer may show that the nodes are not those that were asked.
+  // The coordinator's answer may show that the nodes are not those that were asked, and the later nodes'
+  // answers that the first were refused in vain.
   for (AddressBook& book = session.links.book();;) {
     const std::vector<NodeId> asked = present_nodes(*book.read());
+    const bool vouched = session.links.node_check().vouched();
     ClusterStatus status = survey(session, options, caller);
     const auto members = book.read();
-    if (asked != present_nodes(*members)) continue;
+    if (asked != present_nodes(*members) || vouched != session.links.node_check().vouched()) continue;
     add_details(*members, status);
     return status;
   }

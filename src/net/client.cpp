@@ -104,9 +104,8 @@ class ClientConnection final : public Connection {
     });
   }
 
-  std::optional<NodeName> wanted() const override { return link_->hooks.wanted; }
-
-  void on_trusted(const Caller&) override {
+  void on_trusted(const Caller& server) override {
+    if (server.name && link_->hooks.check_node) link_->hooks.check_node(*server.name);
     if (link_->hooks.on_connected && !link_->dropped) link_->hooks.on_connected();
   }
 

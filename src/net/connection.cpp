@@ -47,7 +47,7 @@ void Connection::attach(std::unique_ptr<Stream> stream, TlsContext serving) {
 
 void Connection::start_handshake(const TlsContext& tls) {
   handshake_ = std::make_unique<Handshake>(role_, *identity_, tls ? Binding{} : Binding::to(ends(), role_),
-                                           protocol_version, wanted());
+                                           protocol_version, own_name());
   if (tls) stream_ = encrypt(std::move(stream_), *loop_, tls, role_, *identity_);
 }
 

@@ -23,8 +23,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
  protected:
   Connection(std::shared_ptr<Loop> loop, Role role, std::shared_ptr<const Identity> identity);
 
-  /// Whom a client means to reach.
-  virtual std::optional<NodeName> wanted() const { return std::nullopt; }
+  /// For this end's hello.
+  virtual std::optional<NodeName> own_name() const { return std::nullopt; }
   /// The peer has proved its credential. An exception rejects it.
   virtual void on_trusted(const Caller&) {}
   /// A message from a peer that has proved its credential. An exception rejects the peer.

@@ -15,7 +15,7 @@ struct Hello {
   std::string nonce;
   CredentialId credential{};
   std::uint64_t process = 0;
-  std::optional<NodeName> wanted;
+  std::optional<NodeName> name;
 };
 
 const std::uint64_t salt = random_u64();
@@ -40,13 +40,14 @@ Binding Binding::to(const Stream::Ends& ends, Role own) {
 }
 
 Handshake::Handshake(Role role, const Identity& own, Binding binding, std::uint32_t version,
-                     const std::optional<NodeName>& wanted)
+                     const std::optional<NodeName>& name)
     : role_(role),
       own_(own),
       binding_(std::move(binding)),
       version_(version),
-      hello_(serial::encode(
-          Hello{version, random_token(nonce_bytes), own.credential.id, own_process(), wanted})) {}
+      hello_(
+          serial::encode(Hello{version, random_token(nonce_bytes), own.credential.id, own_process(), name})) {
+}
 
 std::optional<std::string> Handshake::receive(std::string_view head) {
   const bool client = role_ == Role::client;
@@ -81,7 +82,7 @@ void Handshake::take_hello(std::string_view head) {
   }
   if (hello.nonce.size() != 2 * nonce_bytes) fail(Errc::invalid, "a handshake's nonce has the wrong size");
   other_hello_ = head;
-  other_ = {hello.credential, hello.process, hello.wanted};
+  other_ = {hello.credential, hello.process, hello.name};
 }
 
 std::string Handshake::transcript(Role prover) const {

@@ -29,8 +29,8 @@ struct Binding {
 /// Who is at the other end.
 struct Caller {
   CredentialId credential{};
-  std::uint64_t process = 0;       ///< The same on all connections of one process.
-  std::optional<NodeName> wanted;  ///< Whom it means to reach.
+  std::uint64_t process = 0;     ///< The same on all connections of one process.
+  std::optional<NodeName> name;  ///< Of a node that serves.
 };
 
 /// One end of a handshake: heads in, heads out, no I/O. The client proves first, so a stranger gets
@@ -39,7 +39,7 @@ class Handshake {
  public:
   /// The identity must outlive it.
   Handshake(Role role, const Identity& own, Binding binding, std::uint32_t version = protocol_version,
-            const std::optional<NodeName>& wanted = {});
+            const std::optional<NodeName>& name = {});
 
   /// The client sends this first. The server's is the answer that receive gives to it.
   const std::string& hello() const { return hello_; }

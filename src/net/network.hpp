@@ -75,7 +75,7 @@ struct ServerHooks {
   std::function<bool()> short_of_memory;
   /// How many to share among connections. Zero is as many as the process may have.
   std::size_t descriptors = 0;
-  /// A client that wants another node is refused.
+  /// Tells clients which node this is.
   std::optional<NodeName> name;
 };
 
@@ -118,8 +118,9 @@ struct ChannelHooks {
   /// For a server that takes the connection's end for this process's death. The channel then never gives up
   /// on a connection that is only slow or silent.
   bool waits_forever = false;
-  /// The node that the server must be.
-  std::optional<NodeName> wanted;
+  /// The server has proved itself, and says that it is this node. An exception ends the connection, with
+  /// nothing sent. It may be called after the channel is dropped.
+  std::function<void(const NodeName&)> check_node;
   /// The server has refused the handshake. If this returns false, that fails the calls as Unavailable.
   std::function<bool(const Status&)> heeds_refusal;
 };

@@ -64,7 +64,6 @@ void ServerConnection::answer(std::uint64_t call, std::size_t head_bytes, Result
 
 void ServerConnection::on_trusted(const Caller& caller) {
   const CredentialId credential = caller.credential;
-  if (caller.wanted && server_->hooks.name) require_same_node(*caller.wanted, *server_->hooks.name);
   if (server_->hooks.admit) server_->hooks.admit(credential);
   const Owner client = client_of(credential, ends());
   server_->seats.prove(seat_, client);

@@ -79,6 +79,7 @@ class ServerConnection final : public Connection {
   void grant(std::size_t bytes, Budget::Share share);
 
  private:
+  std::optional<NodeName> own_name() const override { return server_->hooks.name; }
   void on_trusted(const Caller& caller) override;
   void on_closed() override;
   void on_message(Message message) override;

@@ -136,10 +136,12 @@ bool FolderCheck::await_nodes(const std::stop_token& stop) {
   };
   const Membership members = membership_of(config_.nodes);
   network.listen(config_.nodes.at(self_).address, {.on_message = receive, .name = name_in(members, self_)});
+  const auto check = std::make_shared<NodeCheck>(members);
   std::vector<std::shared_ptr<net::Channel>> channels;
   for (const NodeId node : present_nodes(members)) {
     if (node != self_)
-      channels.push_back(network.connect(members[node].address, {.wanted = name_in(members, node)}));
+      channels.push_back(network.connect(members[node].address,
+                                         {.check_node = std::bind_front(&NodeCheck::require, check, node)}));
   }
   for (; !stop.stop_requested(); sleep_for(node_retry, stop)) {
     std::vector<std::future<Result<ClusterName>>> calls;

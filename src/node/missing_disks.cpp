@@ -15,7 +15,13 @@ struct GetMissingDisks {
   using Reply = std::vector<std::string>;
 };
 
-Done require_all_disks(client::Links& links) {
+struct ForgetDisks {
+  static constexpr std::uint16_t type = 151;
+  using Reply = Done;
+};
+
+Done require_all_disks(client::Links& links, bool gone) {
+  if (gone) links.ask_all(ForgetDisks{}, {10s, 2s});
   auto replies = links.ask_all(GetMissingDisks{}, {10s, 2s});
   std::vector<std::string> missing;
   for (NodeId node = 0; node < replies.size() && missing.size() < most_named; ++node) {
@@ -35,14 +41,26 @@ Done require_all_disks(client::Links& links) {
 MissingDisks::MissingDisks(Resources& node, OwnDisks& disks, const RelayHost& relay, net::Router& router)
     : node_(node), disks_(disks), relay_(relay) {
   net::serve_now<GetMissingDisks>(router, [this](GetMissingDisks) { return disks_.missing(); });
-  net::serve_on<client::RequireDisks>(
-      checks_, router, [this](client::RequireDisks) { return require_all_disks(node_.links()); });
-  if (!disks_.missing().empty()) watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
+  net::serve_on<client::RequireDisks>(checks_, router, [this](client::RequireDisks request) {
+    return require_all_disks(node_.links(), request.gone);
+  });
+  net::serve_on<ForgetDisks>(marks_, router, [this](ForgetDisks) {
+    forget();
+    return Done{};
+  });
+  node_.misses_disk = !disks_.missing().empty();
+  if (node_.misses_disk) watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
 }
 
 void MissingDisks::stop() {
   watcher_ = {};
   checks_.stop();
+  marks_.stop();
+}
+
+void MissingDisks::forget() {
+  node_.misses_disk = false;
+  disks_.forget_missing();
 }
 
 void MissingDisks::watch(const std::stop_token& stop) {
@@ -56,9 +74,9 @@ void MissingDisks::watch(const std::stop_token& stop) {
     auto found = attempt(condition);
     return found.ok() && found.value();
   };
-  while (!returned_ && sleep_for(watch_period, stop)) {
+  while (node_.misses_disk && !returned_ && sleep_for(watch_period, stop)) {
     returned_ = holds([this] { return disks_.missing_has_returned(); });
-    if (!returned_ && holds(repaired)) return disks_.forget_missing();
+    if (!returned_ && holds(repaired)) forget();
   }
 }
 

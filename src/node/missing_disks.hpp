@@ -18,6 +18,7 @@ class MissingDisks {
   void stop();
 
  private:
+  void forget();
   void watch(const std::stop_token& stop);
 
   Resources& node_;
@@ -25,6 +26,7 @@ class MissingDisks {
   const RelayHost& relay_;
   std::atomic<bool> returned_ = false;
   Pool checks_{1};
+  Pool marks_{1};
   std::jthread watcher_;
 };
 

@@ -45,7 +45,7 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
     // Any other failure is the disk's, which the store reports.
     auto lock = attempt([&] { return lock_folder(disk); });
     if (lock.code() == Errc::refused) raise(lock.failure());
-    if (lock.ok()) disks_.push_back({disk, std::move(lock.value()), read_mark(disk)});
+    disks_.push_back({disk, lock.ok() ? std::move(lock.value()) : Descriptor(), read_mark(disk)});
   }
 }
 
@@ -136,6 +136,7 @@ bool OwnDisks::missing_has_returned() const {
 }
 
 void OwnDisks::forget_missing() {
+  const std::lock_guard marking(marking_);
   {
     const std::lock_guard lock(mutex_);
     missing_.clear();

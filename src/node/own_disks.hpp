@@ -28,7 +28,7 @@ class OwnDisks {
   std::vector<std::string> missing() const;
   /// Whether one of those has been mounted since. It reads the disks.
   bool missing_has_returned() const;
-  /// For when no version depends on them.
+  /// For when no version depends on them, or they are given up.
   void forget_missing();
 
  private:
@@ -46,7 +46,7 @@ class OwnDisks {
   };
   struct Place {
     std::filesystem::path path;
-    Descriptor lock;
+    Descriptor lock;           ///< Empty if the disk cannot be written.
     std::optional<Mark> mark;  ///< Empty if it cannot be read.
   };
 
@@ -57,8 +57,9 @@ class OwnDisks {
   const ClusterConfig& config_;
   const NodeId self_;
   Place folder_;
-  std::vector<Place> disks_;  ///< Those that could be locked, but for the folder.
+  std::vector<Place> disks_;  ///< But for the folder.
   Paths found_;
+  std::mutex marking_;
   mutable std::mutex mutex_;
   Paths missing_;
 };

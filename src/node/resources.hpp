@@ -46,6 +46,7 @@ struct Resources {
   const BootId boot = random_u64();
   const MemoryPlan memory{config.node_memory_bytes};
   std::stop_source stopping;
+  std::atomic<bool> misses_disk = false;          ///< A shard that it lacks may only be out of reach.
   AddressBook book{membership_of(config.nodes)};  ///< For the catalog. It learns only what is on this disk.
 
   const std::unique_ptr<archive::Archive> archive;

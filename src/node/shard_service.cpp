@@ -56,6 +56,8 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
     if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
+    if (node_.misses_disk && !node_.store.holds(request.id))
+      return call.reply(failure(Errc::io, "node {} misses a disk that may have the shard", node_.self));
     Callback<Buffer> done = std::move(call.reply);
     if (request.with_checksum) {
       done = [reply = std::move(done)](Result<Buffer> bytes) {
@@ -69,7 +71,14 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
   serve_now<ListHeld>(router,
                       [this](ListHeld request) { return held_page(node_.store.usage().txns, request); });
   serve_now<FindShards>(router, [this](const FindShards& request) {
-    return FindShards::Reply{node_.store.find(request.shards), node_.store.find_doubtful(request.shards)};
+    std::vector<std::uint32_t> held = node_.store.find(request.shards);
+    if (!node_.misses_disk)
+      return FindShards::Reply{std::move(held), node_.store.find_doubtful(request.shards)};
+    std::vector<std::uint32_t> rest;
+    for (std::uint32_t place = 0; place < request.shards.size(); ++place) {
+      if (!std::ranges::binary_search(held, place)) rest.push_back(place);
+    }
+    return FindShards::Reply{std::move(held), std::move(rest)};
   });
 }
 

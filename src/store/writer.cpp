@@ -76,7 +76,11 @@ bool Writer::start_write(Line& line) {
     return evict_for(*head, needed - std::min(needed, slack_of(file)));
 
   if (file == nullptr) {
-    file = &holdings.add_file({head->txn(), holdings.next_serial(), random_u64(), head->staged()});
+    // A disk may be mounted over the folder at any moment, and its files' serials must not be repeated.
+    const std::uint64_t now_us =
+        std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+    file = &holdings.add_file(
+        {head->txn(), std::max(holdings.next_serial(), now_us), random_u64(), head->staged()});
   }
   if (victim == nullptr) {
     prepare_write(*file, take_batch(line, *file))();

@@ -39,8 +39,9 @@ def test_a_hole_filled_through_a_mapping(shared: Cluster, run: str, memory: Path
     with (memory / "field").open("w+b") as file:
         os.pwrite(file.fileno(), os.urandom(8 * MiB), MiB)
         with mmap.mmap(file.fileno(), 0) as cells:
-            if access == "store":
-                aborts_if_changed(shared, run, "save", memory / "field", lambda: cells.write_byte(1))
+            if access == "store":  # After a load, it does not change the file's times.
+                aborts_if_changed(shared, run, "save", memory / "field",
+                                  lambda: cells.write_byte(cells[0] + 1))
             else:
                 args: list[object] = ["save", run, 1, memory]
                 change_while_reading(shared, args, memory / "field", cells.read_byte).finish()

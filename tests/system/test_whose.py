@@ -1,5 +1,6 @@
 """Each folder, disk and port says whose it is, so that a slip in a configuration costs no version."""
 
+import contextlib
 import re
 import shutil
 import tomllib
@@ -7,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, MiB, Start, check, drain_held, keep_unpersisted, newest, put, shard_files,
-                     start_rank)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, newest, put,
+                     shard_files, start_rank)
 
 SMALL = ("--capacity", "256MiB")
 HEADING = "\n[[node]]\n"
@@ -118,10 +119,18 @@ def test_recover_waits_for_disks_that_are_missing(start: Start, tmp_path: Path, 
         mount("bare")
         for node in range(4):
             cluster.start_node(node)
-        status = cluster.wait_status("the survey", lambda status: "cannot be repaired" in str(status))
+        cluster.wait_serving()
+        status = cluster.wait_status("the doubt", lambda status: status["versions_awaiting_repair"] == 1)
         assert f"node 3 misses the disk that it had at {disk}/node-3" in str(status["problems"])
+    cluster.run("get", "r", 1, "data", "--timeout", "1s", code=UNAVAILABLE)
     assert f"{disk}/node-0 of node 0" in cluster.run("recover", "--yes", code=REFUSED).err
     if returns:
+        # A node may write to the disk before it sees that it is another.
+        put(cluster, "other", 1, 4 * MiB)
+        for file in tmp_path.glob("bare/*/shards/*.shards"):
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(file, tmp_path / "real" / file.relative_to(tmp_path / "bare"))
+        cluster.run("persist", "other", 1)
         mount("real")
     else:
         assert "lost: version 1 of r" in cluster.run("recover", "--yes", "--disks-gone").text
@@ -184,7 +193,7 @@ def test_a_client_whose_list_is_out_of_order_is_told_so(shared: Cluster, run: st
 
 def test_a_client_may_know_the_hosts_by_other_names(shared: Cluster, run: str, tmp_path: Path) -> None:
     text = (shared.dir / "client.toml").read_text()
-    for version, count in enumerate((1, 5), 1):
+    for version, count in enumerate((1, 3, 4, 5), 1):
         edited = private_file(tmp_path / "edited.toml", text.replace('"127.0.0.1:', '"localhost:', count))
         put(shared, run, version, MiB, "--config", edited)
         status = shared.run("status", "--json", "--config", edited, code=None)
@@ -236,3 +245,32 @@ def test_nodes_start_with_an_archive_from_before_their_recovery(start: Start, tm
     cluster.wait_status("the doubt", lambda status: str(status["problems"]).count("this cluster's") == 2)
     cluster.start_node(2)
     check(cluster, "r", 2, MiB)
+
+
+def test_a_disk_that_cannot_be_locked_is_not_missing(start: Start, tmp_path: Path) -> None:
+    cluster = with_disks(start, tmp_path / "disk")
+    put_unpersisted(cluster)
+    cluster.kill(1)
+    (tmp_path / "disk/node-1/lock").unlink()
+    (tmp_path / "disk/node-1/lock").mkdir()  # It cannot be opened for writing, as on a read-only disk.
+    cluster.start_node(1)
+    cluster.wait_healthy()
+    assert "is missing" not in (cluster.dir / "logs/node-1.log").read_text()
+
+
+def test_an_old_client_finds_a_host_under_its_new_number(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 5, *SMALL)
+    put(cluster, "r", 1, MiB)
+    first = addresses(cluster)[0]
+    old = (cluster.dir / "client.toml").read_text()
+    admin = ("--config", cluster.dir / "cluster.toml")
+    cluster.run("retire", 0, *admin)
+    cluster.up()
+    cluster.run("add", first, *admin)
+    cluster.up()
+    cluster.wait_healthy()
+    cluster.env["CAIRN_CONFIG"] = str(private_file(tmp_path / "old.toml", old))
+    with cluster.paused(*range(1, 5)):
+        status = cluster.status()
+    assert [node["address"] for node in status["nodes"] if node["reachable"]] == [first]
+    check(cluster, "r", 1, MiB)

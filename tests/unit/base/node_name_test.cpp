@@ -12,18 +12,26 @@ Membership listing(std::string_view hosts) {
   return membership_of(addresses);
 }
 
+bool passes(NodeCheck& check, std::string_view own, NodeId number, NodeId wanted) {
+  return attempt([&] { check.require(wanted, name_in(listing(own), number)); }).ok();
+}
+
 bool accepts(std::string_view own, std::string_view clients, NodeId number = 0, NodeId wanted = 0) {
-  const auto compare = [&] {
-    require_same_node(name_in(listing(clients), wanted), name_in(listing(own), number));
-  };
-  return attempt(compare).ok();
+  NodeCheck check(listing(clients));
+  return passes(check, own, number, wanted);
 }
 
 TEST(NodeName, OlderAndLaterListsAreTheSameCluster) {
   EXPECT_TRUE(accepts("abcdefghij", "abcd"));
   EXPECT_TRUE(accepts("abcd", "a--defghij"));
-  EXPECT_TRUE(accepts("abcdb", "a-cdb"));  // A host has come back under a new number.
+  EXPECT_TRUE(accepts("abcdb", "a-cdb"));
   EXPECT_TRUE(accepts("abcdb", "abcd"));
+}
+
+TEST(NodeName, AHostThatHasReturnedAnswersForItsOldNumberButNotTheReverse) {
+  EXPECT_TRUE(accepts("abcdb", "abcd", 4, 1));
+  EXPECT_FALSE(accepts("abcdb", "abcd", 4, 2));
+  EXPECT_FALSE(accepts("abcdb", "a-cdb", 1, 4));
 }
 
 TEST(NodeName, HostsMayHaveOtherNames) {
@@ -32,14 +40,25 @@ TEST(NodeName, HostsMayHaveOtherNames) {
   EXPECT_FALSE(accepts("abcd", "BCDE", 1, 0));
 }
 
+TEST(NodeName, AListWithFewAddressesInCommonPassesOnceMostOfItsNodesHaveAnswered) {
+  NodeCheck check(listing("ABCDe"));
+  EXPECT_FALSE(passes(check, "abcde", 0, 0));
+  EXPECT_FALSE(passes(check, "abcde", 0, 0));
+  EXPECT_FALSE(passes(check, "abcde", 1, 1));
+  EXPECT_TRUE(passes(check, "abcde", 2, 2));
+  EXPECT_TRUE(passes(check, "abcde", 0, 0));
+  EXPECT_FALSE(passes(check, "wxyze", 4, 4)) << "they do not vouch for a stranger";
+}
+
 TEST(NodeName, AListOutOfOrderIsRefusedAlsoWhereTheNumberIsRight) {
   EXPECT_FALSE(accepts("abcdef", "abcdf"));
   EXPECT_FALSE(accepts("abcdef", "abcdfe"));
 }
 
 TEST(NodeName, AClusterThatTookOverHostsIsAnother) {
-  EXPECT_FALSE(accepts("axyz", "abcdef"));
-  EXPECT_FALSE(accepts("abyz", "abcdef"));
+  NodeCheck check(listing("abcdef"));
+  for (NodeId node = 2; node < 6; ++node) EXPECT_TRUE(passes(check, "abcdef", node, node));
+  for (NodeId node = 0; node < 2; ++node) EXPECT_FALSE(passes(check, "abyz", node, node));
 }
 
 }  // namespace
