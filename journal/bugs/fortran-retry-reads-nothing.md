@@ -4,8 +4,9 @@
 - **How it showed:** After `cairn_unavailable`, a second `cairn_get_many` or `cairn_read_many` gave 0 and left the
   values as they were.
 - **Cause:** The call emptied its list, whatever the outcome.
-- **Fix:** A list survives a failure. One that has been read is refused, as the memory that it names may be gone.
-  `cairn_add` starts a new list after either, so programs that fill it again work as before.
+- **Fix:** A list survives a failure. `cairn_add` then starts a new one, so programs that fill it again work as before.
 - **Test:** tests/installed/fortran/lists.f90.
-- **Cost:** A program that uses a list again with no read in it must assign it an empty one. blocks.F90 expected the
-  silent second call, and now expects the refusal.
+- **Cost:** None.
+- **Tried:** A list that had been read was at first refused, to catch a program that means to read it twice. A tester (a
+  model) showed that this stopped a right restart, on a rank with no box in one level. The two cannot be told apart, so
+  a list that was read is empty, as the manual now says.

@@ -10,7 +10,7 @@ module cairn_reading
   type :: cairn_reads
     private
     integer(int64) :: count = 0, used = 0
-    integer :: state = list_untried
+    logical :: failed = .false.  !< It is kept for another try, unless cairn_add starts a new list.
     type(c_section_request), allocatable :: requests(:)
     !> Each request's shape, strides and key. This moves as it grows, so the requests point into it only when
     !> they are all there.
@@ -140,7 +140,7 @@ contains
     integer(int64) :: start, words
     integer :: code
 
-    if (reads%state /= list_untried) reads = cairn_reads()
+    if (reads%failed) reads = cairn_reads()
     start = reads%used + 1
     words = 2 * place%dimensions + len_trim(key) / 8 + 1
     call make_room(reads, words)
@@ -181,7 +181,7 @@ contains
     call move_alloc(longer, numbers)
   end subroutine
 
-  !> Does all the reads at once, fetching each frame one time. After a failure it may be called again.
+  !> Does all the reads at once, fetching each frame one time, and empties `reads` if that succeeds.
   subroutine cairn_get_many(version, reads, stat, errmsg)
     type(cairn_version), intent(in) :: version
     type(cairn_reads), intent(inout), target :: reads
@@ -198,11 +198,9 @@ contains
         request%key = c_loc(reads%words(start + 2 * request%into%dimensions))
       end associate
     end do
-    code = check_unread(reads%state)
-    if (code == cairn_ok) then
-      code = c_get_sections(version%handle, reads%requests, reads%count)
-      if (reads%count > 0) reads%state = merge(list_read, list_failed, code == cairn_ok)
-    end if
+    code = c_get_sections(version%handle, reads%requests, reads%count)
+    reads%failed = code /= cairn_ok
+    if (code == cairn_ok) reads = cairn_reads()
     call finish(code, stat, errmsg)
   end subroutine
 

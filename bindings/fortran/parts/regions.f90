@@ -13,7 +13,8 @@ module cairn_region_reads
   !> Regions that cairn_add has gathered for cairn_read_many.
   type :: cairn_regions
     private
-    integer :: count = 0, state = list_untried
+    integer :: count = 0
+    logical :: failed = .false.  !< It is kept for another try, unless cairn_add starts a new list.
     type(region), allocatable :: items(:)
   end type
 
@@ -57,7 +58,7 @@ contains
     type(region) :: added
     integer :: code
 
-    if (regions%state /= list_untried) regions = cairn_regions()
+    if (regions%failed) regions = cairn_regions()
     call locate_box(place, lower, ghost, added%request%region, added%request%into, code)
     if (code == cairn_ok) then
       added%strides = place%strides(:cairn_dimensions)
@@ -85,7 +86,7 @@ contains
     call finish(code, stat, errmsg)
   end subroutine
 
-  !> Reads all the regions at once, fetching each frame one time. After a failure it may be called again.
+  !> Reads all the regions at once, fetching each frame one time, and empties `regions` if that succeeds.
   subroutine cairn_read_many(array, regions, gaps, stat, errmsg)
     type(cairn_array), intent(in) :: array
     type(cairn_regions), intent(inout), target :: regions
@@ -103,12 +104,10 @@ contains
       requests(i) = regions%items(i)%request
       requests(i)%into%strides = c_loc(regions%items(i)%strides)
     end do
-    code = check_unread(regions%state)
-    if (code == cairn_ok) then
-      code = c_read_many(array%handle, requests, size(requests, kind=c_size_t), &
-        merge(c_loc(result), c_null_ptr, present(gaps)))
-      if (regions%count > 0) regions%state = merge(list_read, list_failed, code == cairn_ok)
-    end if
+    code = c_read_many(array%handle, requests, size(requests, kind=c_size_t), &
+      merge(c_loc(result), c_null_ptr, present(gaps)))
+    regions%failed = code /= cairn_ok
+    if (code == cairn_ok) regions%count = 0
     if (code == cairn_ok .and. present(gaps)) then
       call c_f_pointer(result, list)
       call c_f_pointer(list%items, boxes, [list%count])

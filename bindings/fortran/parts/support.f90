@@ -6,10 +6,7 @@ module cairn_support
   implicit none
   private
   public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, id_from, read_id, ask, tell
-  public :: pointers_in, numbers_in, check_unread
-
-  !> What became of a list of reads. After either kind of try, cairn_add starts a new list.
-  integer, parameter, public :: list_untried = 0, list_failed = 1, list_read = 2
+  public :: pointers_in, numbers_in
 
 contains
 
@@ -138,15 +135,6 @@ contains
     logical(c_bool), allocatable, intent(in) :: answer
     if (present(found)) found = answer
   end subroutine
-
-  !> The memory that a list names may be gone once it has been read.
-  integer function check_unread(state) result(code)
-    integer, intent(in) :: state
-
-    code = cairn_ok
-    if (state == list_read) code = failure(cairn_invalid, 'this list has been read already; fill it again with '// &
-      'cairn_add, or assign it an empty one')
-  end function
 
   function pointers_in(list) result(items)
     type(c_list), intent(in) :: list

@@ -263,8 +263,7 @@ contains
     call cairn_get_many(version, reads)
     call check(all([(all(boxes(1:64, 1:64, i) == i), i=1, n)]) .and. count(boxes /= 0) == n * 64 * 64, 'many')
     boxes = 0
-    call cairn_get_many(version, reads, stat, message)
-    call failed(cairn_invalid, 'read already')
+    call cairn_get_many(version, reads)
     call check(all(boxes == 0), 'the reads are done once')
     call cairn_list_blocks(version, listed, 'none')
     call check(size(listed) == 0, 'an empty listing')

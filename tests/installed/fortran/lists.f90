@@ -26,10 +26,7 @@ program lists
   call failed(cairn_not_found, '"u"')
   call cairn_get_many(version, reads)
   call check(all(u == 1.5), 'a list of blocks is read at the second try')
-  call cairn_get_many(version, reads, stat, message)
-  call failed(cairn_invalid, 'read already')
-  reads = cairn_reads()
-  call cairn_get_many(version, reads)
+  call cairn_get_many(lacking, reads)  ! As on a rank that has no box in this level.
   call cairn_add(reads, 'absent', u)
   call cairn_get_many(version, reads, stat, message)
   call failed(cairn_not_found, '"absent"')
@@ -43,8 +40,7 @@ program lists
   call check(stat == cairn_not_found, 'the first version lacks cells')
   call cairn_read_many(array, regions)
   call check(all(rho == 2.5), 'a list of regions is read at the second try')
-  call cairn_read_many(array, regions, stat=stat, errmsg=message)
-  call failed(cairn_invalid, 'read already')
+  call cairn_read_many(narrow, regions)
 
   call cairn_get(version, 'u', turned, stat=stat, errmsg=message)
   call failed(cairn_invalid, 'has the shape [4, 6]')
