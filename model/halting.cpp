@@ -1,7 +1,8 @@
 // A catalog that goes back to an earlier state, and what its coordinator then does with one version.
 //
 // The register is taken to be right until then; catalog.cpp checks that. All nodes restart. Some come up with
-// the catalog, and the others at any later time. The archive is fast, slow or down.
+// the catalog, and the others at any later time. The archive is fast, slow, or down for a
+// time. To serve is to name the newest version, and the operator never says to go on without the archive.
 #include <array>
 
 #include "search.hpp"
@@ -16,7 +17,8 @@ constexpr unsigned kAll = (1U << kNodes) - 1;
 #define HALTING_RULES(RULE)                                                                    \
   RULE(compare_notes)     /* A note of a commit or mark that the catalog lacks halts it. */    \
   RULE(await_nodes)       /* After a cold start it first hears the nodes that are up. */       \
-  RULE(await_archive)     /* And the archive, however slow, unless that fails. */              \
+  RULE(await_archive)     /* And the archive, however slow. */                                 \
+  RULE(await_its_return)  /* And if that fails, it waits on. */                                \
   RULE(cold_until_served) /* A start is cold until some coordinator has served. */             \
   RULE(no_deadlines)      /* A halted catalog aborts nothing. */                               \
   RULE(no_listing)        /* It does not send its own revision of the version to the nodes. */ \
@@ -46,7 +48,7 @@ class Halting {
     bool halted;
     bool was_served;
     // What only the checker knows.
-    uint8_t proven;  // By the archive if it answers, or by a node that was up from the start or was heard in
+    uint8_t proven;  // By the archive, or by a node that was up from the start or was heard in
                      // time.
     bool went_back;
     bool stale;
@@ -100,7 +102,7 @@ class Halting {
             after.archive = archive;
             after.up = up;
             after.cold = true;
-            after.proven = archive == fast_or_slow ? s.logged : none;
+            after.proven = s.logged;
             for (int node = 0; node < kNodes; ++node) {
               if ((up >> node & 1) != 0) after.proven = std::max(after.proven, s.notes[node]);
             }
@@ -122,9 +124,10 @@ class Halting {
         next.add(s, {"a node gets the record"}).notes[node] = s.record;
       }
     }
+    if (s.archive != fast_or_slow) next.add(s, {"the archive is back"}).archive = fast_or_slow;
     if (!s.compared) {
       State& after = next.add(s, {"the archive answers or fails"});
-      after.compared = true;
+      after.compared = s.archive == fast_or_slow || !with(Rule::await_its_return);
       after.halted |= s.archive == fast_or_slow ? s.archive_ahead || s.logged > revision(s.record)
                                                 : s.archive == anothers && !with(Rule::wrong_archive);
     }

@@ -59,7 +59,7 @@ class Archive {
   virtual ~Archive() = default;
 
   /// Stores the content, all or nothing, and returns when the object is surely whole and durable.
-  /// Only a head (see incarnations.hpp) is ever given other bytes than before.
+  /// Only a head (see incarnations.hpp) or a copy of a record is ever given other bytes than before.
   /// Throws Corrupt if it may have left other bytes of the same size, which surely_holds cannot tell.
   /// The time that the content takes to come does not count against the patience.
   virtual void put_stream(const std::string& name, const Content& content, const Patience& patience) = 0;

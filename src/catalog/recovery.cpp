@@ -37,8 +37,10 @@ bool would_elect(Replies replies) {
 
 Status overtaken() {
   return failure(Errc::refused,
-                 "the catalog's members or another recovery have been active since this recovery began, so "
-                 "nothing was replaced; bring back every node that can return, and see `cairn status`");
+                 "the catalog's members, a cluster on the same archive or another recovery have been active "
+                 "since this recovery began, so "
+                 "nothing was replaced; bring back every node that can return, and see `cairn status`. To "
+                 "try a recovery out, use a copy of the archive");
 }
 
 void Recovery::tick(std::shared_ptr<const Membership> members, Calls& calls, Millis now) {

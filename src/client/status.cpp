@@ -1,6 +1,7 @@
 #include "client/status.hpp"
 
 #include "client/protocol.hpp"
+#include "commit/doubts.hpp"
 
 namespace cairn::client {
 namespace {
@@ -30,6 +31,7 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   if (const auto due = health.versions_awaiting_repair; due > 0)
     status.problems.push_back(due == 1 ? "1 version awaits repair"
                                        : fmt::format("{} versions await repair", due));
+  if (health.uncompared) status.problems.emplace_back(commit::uncompared_message);
   if (health.log.gap) {
     status.problems.push_back(
         fmt::format("the archive's log has a gap at entry {}, which is not yet mended", *health.log.gap));

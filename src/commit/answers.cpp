@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "commit/advice.hpp"
 #include "commit/archive_loss.hpp"
+#include "commit/doubts.hpp"
 #include "commit/history.hpp"
 #include "commit/lookups.hpp"
 #include "commit/loss.hpp"
@@ -49,6 +50,8 @@ void mark_heirs_unfit(CoordinatorState& state, const Record& base) {
     if (state.ledger.at(line[i]).readable()) mark(state, line[i], {.unfit = true});
   }
 }
+
+Answer not_yet() { return {.status = {Errc::unavailable, std::string(uncompared_message)}, .not_yet = true}; }
 
 struct Answerer : Lookups {
   CoordinatorState& state;
@@ -111,7 +114,7 @@ struct Answerer : Lookups {
   Answer operator()(const query::Lose& query) {
     const Record record = known(query.txn);
     if (record.state != State::committed && record.state != State::lost) return found(query.txn);
-    std::vector<Record> lost = lose_with_heirs(state, versions, query.txn, query.reason);
+    std::vector<Record> lost = lose_with_heirs(state, versions, query.txn, query.reason, query.spared);
     if (lost.size() > page_size) lost.erase(lost.begin() + page_size, lost.end() - 1);
     return {.records = std::move(lost)};
   }
@@ -153,10 +156,25 @@ struct Answerer : Lookups {
   Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }
   Answer operator()(const query::Retire& query) { return dismiss(state, versions, query.nodes), Answer{}; }
 
+  Answer operator()(const query::GoOn& query) {
+    state.need_not_compare |= query.without_archive;
+    if (ClusterRecord cluster = ledger.cluster();
+        query.over_gap && std::exchange(cluster.gap_in_doubt, false))
+      state.ledger.save(cluster);
+    return {};
+  }
+
   Answer operator()(const query::Health& query) const {
-    Answer answer{.health = {.open_versions = versions.all().size()}};
+    Answer answer{.health = {.open_versions = versions.all().size(), .uncompared = state.uncompared}};
     for (const auto& [name, run] : ledger.runs()) answer.health.readable_versions += run.readable.size();
     plans.drain.describe(answer.health);
+    answer.health.log.left_behind = caller.all_runs() ? ledger.cluster().left_behind : "";
+    if (ledger.cluster().gap_in_doubt) {
+      answer.health.problems.emplace_back(
+          "the cluster was recovered over a gap in the archive's log, so a run that it does not know cannot "
+          "be "
+          "restarted afresh until `cairn recover --accept-gap`");
+    }
     plans.repair.describe(answer.health);
     describe_open_losses(state, versions, answer.health);
     plans.sweep.describe(answer.health);
@@ -186,6 +204,8 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     reached = true;
     const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
     check_spelling(state.ledger, lookups.caller, ask.query);
+    if (state.uncompared && tells_newest(ask.query)) return not_yet();
+    check_gap(state.ledger, ask.query);
     given = state.orders.pass(
         state.ledger, ask, [&] { return std::visit(Answerer{lookups, state, versions, plans}, ask.query); });
     for (Record& record : given.records) {
@@ -194,6 +214,7 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
   } catch (const Error&) {
     given = {.status = current_failure()};
   }
+  if (state.uncompared && given.status.code == Errc::not_found) return not_yet();
   if (reached) given.high_water = high_water(state);
   return given;
 }

@@ -1,5 +1,9 @@
 #include "commit/archived_catalog.hpp"
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "base/text.hpp"
 #include "commit/lookups.hpp"
 #include "commit/run_names.hpp"
@@ -7,9 +11,13 @@
 namespace cairn::commit {
 namespace {
 
+constexpr std::size_t most_named = 32;
+
 Ledger fold(const Remains& remains) {
   Ledger ledger({});
   found(ledger, remains, Membership(limits::min_nodes));
+  // This class words its own doubts.
+  ledger.save(ClusterRecord{.founded = true});
   (void)ledger.take_changes();
   return ledger;
 }
@@ -21,7 +29,8 @@ bool is_one_of(const Query& query) {
 
 }  // namespace
 
-ArchivedCatalog::ArchivedCatalog(const Remains& remains) : ledger_(fold(remains)), gap_(remains.gap) {}
+ArchivedCatalog::ArchivedCatalog(const Remains& remains)
+    : ledger_(fold(remains)), gap_(remains.gap), has_nameless_packs_(!remains.unlogged.nameless.empty()) {}
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
@@ -43,6 +52,7 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
     fail(Errc::corrupt, "the newest version of run {} is not known, as {}", quote(newest->run),
          gap_->describe());
   }
+  if (gap_ && has_nameless_packs_) check_whole(query, answer);
   return answer;
 } catch (const Refused&) {
   // The marks may only stand for what the gap could have held.
@@ -52,6 +62,24 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
 } catch (const NotFound& absent) {
   if (gap_ && may_be_in_gap(query)) fail(Errc::corrupt, "{}, but {}", absent.what(), gap_->describe());
   fail(Errc::not_found, "{} (in the archive, which has only what was persisted)", absent.what());
+}
+
+void ArchivedCatalog::check_whole(const Query& query, const Answer& answer) const {
+  const auto check = [&](const std::string& run, std::optional<VersionId> after) {
+    if (!gap_->may_hide(run, after ? *after + 1 : 0)) return;
+    fail(Errc::corrupt, "not all versions of run {} are known, as {}{}", quote(run), gap_->describe(),
+         answer.records.empty() ? ""
+                                : fmt::format("; the next that is known is {}, and can be read by its ID",
+                                              answer.records.front().version));
+  };
+  if (const auto* versions = std::get_if<query::Versions>(&query)) check(versions->run, versions->after);
+  if (const auto* next = std::get_if<query::Next>(&query)) check(next->run, next->after);
+  if (std::holds_alternative<query::Runs>(query)) {
+    fail(Errc::corrupt, "not all runs are known, as {}; these are: {}", gap_->describe(),
+         fmt::join(answer.runs | std::views::take(most_named) |
+                       std::views::transform([](const std::string& run) { return quote(run); }),
+                   ", "));
+  }
 }
 
 bool ArchivedCatalog::may_be_in_gap(const Query& query) const {

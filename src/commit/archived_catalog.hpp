@@ -16,10 +16,13 @@ class ArchivedCatalog {
   Answer answer(const Query& query) const;
 
  private:
+  /// Throws Corrupt for a listing that may pass over a version.
+  void check_whole(const Query& query, const Answer& answer) const;
   bool may_be_in_gap(const Query& query) const;
 
   const Ledger ledger_;
   const std::optional<Remains::Gap> gap_;
+  const bool has_nameless_packs_;  ///< If not, whatever the gap hides has no data left.
 };
 
 /// Throws Refused. `deed` is like "writing a version".

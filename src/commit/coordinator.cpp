@@ -39,6 +39,7 @@ void Coordinator::receive(Batch batch) {
   }
   batch.more ? void(behind_.insert(node)) : void(behind_.erase(node));
   if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
+  state_.need_not_compare |= batch.was_served;
   if (batch.facts) halting_.compare(node, batch.facts->noted);
   if (batch.facts && wants_fates && deciding()) {
     for (const TxnId txn : batch.facts->unsettled) {
@@ -51,7 +52,7 @@ void Coordinator::receive(Batch batch) {
   for (Report& report : batch.reports) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
     if (party == nullptr) continue;
-    if (serving_) {
+    if (admitting_) {
       admission_.consider(*party);
     } else if (!std::exchange(party->unread, true)) {
       unread_.push_back(party->report.party);
@@ -86,7 +87,7 @@ void Coordinator::pass(Millis elapsed) {
   }
   if (std::exchange(flushes_seen_, outbox_.done()) != outbox_.done() || !outbox_.writing())
     flowed_ = state_.now;
-  if (!serving_) return;
+  if (!admitting_) return;
 
   for (const PartyId id : state_.parties.take_lapsed(state_.now)) {
     Party* party = state_.parties.find(id);
@@ -103,7 +104,8 @@ void Coordinator::pass(Millis elapsed) {
 
 bool Coordinator::may_serve() const {
   const Settings& settings = state_.settings;
-  const bool compared = state_.halted() ? !halting_.rechecking() : drain_.tried_archive();
+  const bool compared =
+      state_.halted() ? !halting_.rechecking() : !state_.uncompared || drain_.tried_archive();
   if (settings.cold_start && !compared && state_.now < timing::cold_archive_check) return false;
   // The nodes' notes come with their first batches. A quorum has just answered, however slow it is now.
   const auto connected = [this](NodeId node) { return state_.roster.connected(node); };
@@ -143,8 +145,10 @@ void Coordinator::list_unpersisted() {
 void Coordinator::step() {
   halting_.advance();
   if (!state_.halted()) drain_.collect();
-  if (!serving_ && may_serve()) {
-    serving_ = true;
+  state_.uncompared &= !drain_.checked() && !state_.need_not_compare;
+  serving_ = serving_ || may_serve();
+  if (!admitting_ && serving_ && (!state_.uncompared || state_.halted())) {
+    admitting_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.
     std::vector<PartyId> rivals;
     for (const PartyId id : std::exchange(unread_, {})) {
@@ -157,7 +161,13 @@ void Coordinator::step() {
       if (Party* party = state_.parties.find(id)) admission_.consider(*party);
     }
   }
-  if (deciding()) {
+  if (deciding() && state_.uncompared) {
+    // The versions that it has are kept safe meanwhile.
+    list_unpersisted();
+    turnover_.advance();
+    repair_.observe();
+    repair_.advance(versions_);
+  } else if (deciding()) {
     list_unpersisted();
     admission_.reconsider();
     turnover_.advance();
@@ -178,7 +188,7 @@ void Coordinator::step() {
   if (state_.parties.take_refused()) outbox_.confirm_first();
   versions_.hold_until(outbox_.last_write());
   tell_events();
-  state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.now);
+  state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.uncompared, state_.now);
 }
 
 void Coordinator::tell_events() {

@@ -53,7 +53,8 @@ class Coordinator {
   Outbox outbox_;
 
   bool serving_ = false;
-  std::vector<PartyId> unread_;  ///< Parties whose reports came before it was serving.
+  bool admitting_ = false;       ///< It serves, and no longer waits for the archive.
+  std::vector<PartyId> unread_;  ///< Parties whose reports came before it was admitting.
   std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;

@@ -21,6 +21,7 @@ class DrainPlan {
   DrainPace pace() const;
   /// Whether this term has read the log to its end, or has tried and failed.
   bool tried_archive() const { return checked_ || archive_failed_; }
+  bool checked() const { return checked_; }
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
   PackAudit& pack_audit() { return pack_audit_; }

@@ -1,5 +1,8 @@
 #include "commit/founding.hpp"
 
+#include <fmt/format.h>
+
+#include <ranges>
 #include <set>
 
 #include "commit/groups.hpp"
@@ -13,6 +16,8 @@ bool Remains::Gap::may_hide(const std::string& run, VersionId version) const {
 }
 
 std::string Remains::Gap::describe() const {
+  if (first == next)
+    return fmt::format("the archive's log has a gap, as entries after {} are gone or replaced", first - 1);
   return fmt::format("the archive's log has a gap from entry {} to {}", first, next - 1);
 }
 
@@ -26,6 +31,43 @@ void Remains::allow_for(const Survivors& survivors) {
   // A lost end of the log becomes a gap, which the new catalog then mends.
   log_position = std::max(log_position, survivors.log_position);
   if (gap && gap->next <= survivors.log_position) gap.reset();
+}
+
+std::set<TxnId> Remains::settled() const {
+  std::set<TxnId> txns;
+  for (std::size_t place = 0; place < archived.size(); ++place) {
+    if (!gap || place >= gap->records_before || !archived[place].readable()) txns.insert(archived[place].txn);
+  }
+  return txns;
+}
+
+void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
+  for (const Record& record : found.records) {
+    if (gap && record.state == State::pruned) gap->pruned.insert(record.txn);
+  }
+  std::set<TxnId> known;
+  for (const Record& record : archived) known.insert(record.txn);
+  for (const Record& record : survivors.versions) {
+    if (record.published > 0) known.insert(record.txn);
+  }
+  // A mended log lacks the versions whose IDs a later catalog has written again.
+  std::map<std::pair<std::string_view, VersionId>, Incarnation> written;
+  for (const Record& record : archived) {
+    Incarnation& last = written[{record.run, record.version}];
+    last = std::max(last, incarnation_of(record.txn));
+  }
+  std::erase_if(found.records, [&](const Record& record) {
+    const auto rival = written.find({record.run, record.version});
+    return known.contains(record.txn) ||
+           (rival != written.end() && rival->second > incarnation_of(record.txn));
+  });
+  std::erase_if(found.nameless, [&](TxnId txn) { return known.contains(txn); });
+  unlogged = std::move(found);
+  const auto in_gap = [this](const Record& record) {
+    return gap && gap->may_hide(record.run, record.version);
+  };
+  if (!std::ranges::all_of(unlogged.records, in_gap))
+    gap = Gap{log_position, log_position, archived.size(), {}, gap ? gap->pruned : std::set<TxnId>()};
 }
 
 void Remains::take(Incarnation incarnation, std::string_view payload, std::uint64_t founding,
@@ -45,9 +87,12 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   if (gap) {
     gap->pruned.insert(parsed.unswept.begin(), parsed.unswept.end());
     for (const Record& record : parsed.records) {
-      if (record.state == State::persisted &&
-          (record.revision == 1 || std::ranges::count(parsed.marked_early, record.txn) > 0))
-        gap->known_from.try_emplace(record.run, record.version);
+      if (parsed.persists(record)) gap->known_from.try_emplace(record.run, record.version);
+    }
+  }
+  for (const auto* records : {&parsed.records, &parsed.copies}) {
+    for (const Record& record : *records) {
+      if (record.revision > 1) last_revised[record.txn] = incarnation;
     }
   }
   std::ranges::move(parsed.records, std::back_inserter(archived));
@@ -57,6 +102,7 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
 namespace {
 
 constexpr std::size_t adopted_per_entry = 16'384;
+constexpr std::size_t most_named = 16;
 
 bool has_adopted(const Remains& remains, Incarnation incarnation, TxnId txn) {
   const auto found = remains.adopted.find(incarnation);
@@ -70,9 +116,13 @@ void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
   for (const Record& record : std::span(remains.archived).subspan(gap.records_before))
     seen_since.insert(record.txn);
   for (auto& [txn, record] : latest) {
-    if (record.state != State::persisted) continue;
     const Record before = record;
-    if (gap.pruned.contains(txn)) {
+    if (record.state == State::committed) {
+      // The note may be stale, and the version long since persisted, marked or followed by others.
+      record.unfit |= gap.may_hide(record.run, record.version);
+    } else if (record.state != State::persisted) {
+      continue;
+    } else if (gap.pruned.contains(txn)) {
       record.state = State::pruned;
     } else {
       record.pinned |= !seen_since.contains(txn);
@@ -82,14 +132,18 @@ void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
   }
 }
 
-// An entry in the log does not show that an incarnation served: its founding may have been cut short.
-Incarnation last_to_serve(const Remains& remains, const Survivors& survivors) {
-  Incarnation served = 0;
-  for (const auto* records : {&remains.archived, &survivors.versions}) {
-    for (const Record& record : *records) served = std::max(served, incarnation_of(record.txn));
+// For each run, the last incarnation that is known to have written it. One that has left a run alone has not
+// gone on without that run's unpublished versions. It may never have heard the nodes that have them.
+std::map<std::string, Incarnation> last_to_write(const Remains& remains, const Survivors& survivors) {
+  std::map<std::string, Incarnation> last;
+  const auto note = [&](const Record& record, Incarnation incarnation) {
+    last[record.run] = std::max(last[record.run], std::min(incarnation, remains.last_incarnation));
+  };
+  for (const auto* records : {&remains.archived, &remains.unlogged.records, &survivors.versions}) {
+    for (const Record& record : *records) note(record, incarnation_of(record.txn));
   }
-  for (const Testimony& testimony : remains.testimonies) served = std::max(served, testimony.incarnation);
-  return std::min(served, remains.last_incarnation);
+  for (const auto& [incarnation, record] : remains.testimonies) note(record, incarnation);
+  return last;
 }
 
 // Adds what the survivor knows beyond the log's record of the same attempt.
@@ -106,9 +160,37 @@ void amend(Record& logged, const Record& survivor) {
   logged.times = before.times;
 }
 
+template <class Names>
+std::string some_of(const Names& names) {
+  const std::string more =
+      names.size() > most_named ? fmt::format(" and {} more", names.size() - most_named) : "";
+  return fmt::format("{}{}", fmt::join(names | std::views::take(most_named), ", "), more);
+}
+
+std::string describe_left_behind(const Ledger& ledger, const Remains& remains,
+                                 const std::set<std::string>& given_up,
+                                 const std::vector<std::string>& ruled) {
+  std::vector<std::string> parts;
+  if (!given_up.empty())
+    parts.push_back("versions whose runs have gone on without them, or whose bases are gone: " +
+                    some_of(given_up));
+  if (!ruled.empty())
+    parts.push_back("retention rules that may have been ended, of the runs " + some_of(ruled));
+  std::vector<std::string> folders;
+  for (const TxnId txn : remains.unlogged.nameless) {
+    if (ledger.find(txn) == nullptr) folders.push_back(fmt::format("data/{:016x}", number_of(txn)));
+  }
+  if (!folders.empty()) {
+    parts.push_back(
+        "packs that no record names, of versions that were being drained or whose records are lost: " +
+        some_of(folders));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
 }  // namespace
 
-void restore_versions(Ledger& ledger, const Remains& remains) {
+std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
   std::map<TxnId, Record> latest;
   std::vector<TxnId> first_seen;
   const auto take = [&](const Record& record) {
@@ -117,25 +199,42 @@ void restore_versions(Ledger& ledger, const Remains& remains) {
     if (record.revision > known->second.revision) known->second = record;
   };
   for (const Record& record : remains.archived) take(record);
-  // What an earlier incarnation had yet to publish was either taken over by the last one that served, or
-  // given up.
+  for (const Record& record : remains.unlogged.records) take(record);
+  // What an earlier incarnation had yet to publish was either taken over by the last one that wrote the run,
+  // or given up.
   const Survivors& survivors = ledger.survivors();
-  const Incarnation served = last_to_serve(remains, survivors);
-  const bool current = survivors.incarnation >= served;
+  const std::map<std::string, Incarnation> writers = last_to_write(remains, survivors);
+  const auto counts = [&](Incarnation incarnation, const Record& record) {
+    // A later incarnation may have marked the version without writing the run.
+    const auto revised = remains.last_revised.find(record.txn);
+    return incarnation >= writers.at(record.run) &&
+           (revised == remains.last_revised.end() || incarnation >= revised->second);
+  };
   for (const Record& record : survivors.versions) {
     if (const auto logged = latest.find(record.txn); logged != latest.end()) {
-      if (current || record.published >= record.revision) amend(logged->second, record);
-    } else if (record.state != State::committed && (current || record.published > 0)) {
+      if (counts(survivors.incarnation, record) || record.published >= record.revision)
+        amend(logged->second, record);
+    } else if (record.state != State::committed &&
+               (counts(survivors.incarnation, record) || record.published > 0)) {
       take(record);
     }
   }
-  if (remains.gap) allow_for_gap(remains, latest);
+  for (const auto& [incarnation, record] : remains.testimonies) {
+    const auto logged = latest.find(record.txn);
+    if (logged != latest.end() && logged->second.readable() && counts(incarnation, record))
+      amend(logged->second, record);
+  }
 
   // Each incarnation numbers the commits afresh.
   std::multimap<std::pair<Incarnation, std::uint64_t>, const Record*> attested;
+  std::vector<const Record*> passed_over;
   const auto attest = [&](Incarnation incarnation, const Record& record) {
-    if ((incarnation >= served || has_adopted(remains, served, record.txn)) && !latest.contains(record.txn))
+    if (latest.contains(record.txn)) return;
+    if (counts(incarnation, record) || has_adopted(remains, writers.at(record.run), record.txn)) {
       attested.emplace(std::pair(incarnation, record.order), &record);
+    } else if (record.readable()) {
+      passed_over.push_back(&record);
+    }
   };
   for (const auto& [incarnation, record] : remains.testimonies) attest(incarnation, record);
   // A survivor may be of a write that was never acknowledged, and was then made again with another index.
@@ -149,8 +248,9 @@ void restore_versions(Ledger& ledger, const Remains& remains) {
     // A run is persisted in order, so this one's entry was in the gap, and the testimony is out of date.
     const bool passed = remains.gap && remains.gap->known_from.contains(record->run) &&
                         remains.gap->may_hide(record->run, record->version);
-    if (!passed) take(*record);
+    passed ? passed_over.push_back(record) : take(*record);
   }
+  if (remains.gap) allow_for_gap(remains, latest);
 
   // An ID is written again only by a catalog that has lost or forgotten its holder. A mended log repeats
   // records in any order, so their places decide only where nothing else does.
@@ -165,12 +265,17 @@ void restore_versions(Ledger& ledger, const Remains& remains) {
     if (claim(txn) >= claim(holder)) holder = txn;
   }
 
+  const auto may_be_logged = [&](const Record& heir) {
+    return remains.gap && remains.gap->may_hide(heir.run, heir.base->version);
+  };
   for (const auto& [id, txn] : by_id) {
     if (ledger.find(txn) != nullptr || ledger.run(id.first).readable.contains(id.second)) continue;
     Record record = latest.at(txn);
     record.order = ledger.next_order();
+    // A gap may have taken the base's record and left its packs, which the heir's drain then looks for.
     if (const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
-        record.state == State::committed && record.base && (base == nullptr || !base->readable())) {
+        record.state == State::committed && record.base &&
+        (base != nullptr ? !base->readable() : !may_be_logged(record))) {
       record.state = State::lost;
       record.ending = failure(Errc::lost, "{} is lost: its base, version {}, is gone", name_of(record),
                               record.base->version);
@@ -178,6 +283,15 @@ void restore_versions(Ledger& ledger, const Remains& remains) {
     }
     ledger.save(record);
   }
+
+  std::set<std::string> given_up;
+  for (const auto& [order, record] : attested) passed_over.push_back(record);
+  for (const Record* record : passed_over) {
+    const Record* kept = ledger.find(record->txn);
+    if (record->readable() && (kept == nullptr || kept->state == State::lost))
+      given_up.insert(name_of(*record));
+  }
+  return given_up;
 }
 
 std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& remains, Incarnation own) {
@@ -190,13 +304,15 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 }
 
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
-  restore_versions(ledger, remains);
-  allow_for_lag(ledger);
+  const std::set<std::string> given_up = restore_versions(ledger, remains);
+  restore_fences(ledger);
+  const std::vector<std::string> ruled = allow_for_lag(ledger);
   ledger.save(members);
   ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
   ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
                             std::string(remains.superseded ? superseded_message : ""), remains.log_start,
-                            remains.gap ? remains.gap->describe() : ""});
+                            remains.gap ? remains.gap->describe() : "", std::nullopt, remains.gap.has_value(),
+                            describe_left_behind(ledger, remains, given_up, ruled)});
   ledger.save(Survivors{});
 }
 

@@ -5,6 +5,12 @@
 
 namespace cairn::commit {
 
+/// The archive's folders of packs that the log does not account for.
+struct Unlogged {
+  std::vector<Record> records;  ///< From their copies.
+  std::vector<TxnId> nameless;  ///< These have none.
+};
+
 struct Remains {
   std::vector<Record> archived;  ///< From the archive's log, in its order.
   std::vector<Testimony> testimonies;
@@ -14,6 +20,7 @@ struct Remains {
   std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   bool entered = false;       ///< The log has the new catalog's own entry.
   std::map<Incarnation, std::set<TxnId>> adopted;  ///< What each has said that it took over.
+  std::map<TxnId, Incarnation> last_revised;       ///< Who last logged a mark, loss or prune of the version.
 
   /// The last stretch of the log that is gone, unless a later copy of all records makes up for it.
   struct Gap {
@@ -29,11 +36,18 @@ struct Remains {
   };
   std::optional<Gap> gap;
   std::uint64_t log_start = 0;  ///< No entry before this is needed.
+  Unlogged unlogged;
+
+  /// The versions of which the copy of a record could tell nothing new.
+  std::set<TxnId> settled() const;
 
   /// The entries before this position, and after those taken in, are gone.
   void skip(std::uint64_t next);
   /// Call it at the log's end. The survivors make up for a gap that their catalog had passed.
   void allow_for(const Survivors& survivors);
+  /// Call it after that, with what was found before the log's end was read. A record that no gap accounts for
+  /// shows that the log has lost its end.
+  void take_unlogged(Unlogged found, const Survivors& survivors = {});
   /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
   /// Corrupt, or Refused for a newer format, and then changes nothing.
   void take(Incarnation incarnation, std::string_view payload, std::uint64_t founding = 0,
@@ -42,8 +56,8 @@ struct Remains {
 
 /// Saves the versions that the log, the notes or the ledger's survivors prove to have committed. It may be
 /// repeated after a crash. A version that a gap may have marked, or hidden a newer one than, gets the safe
-/// marks.
-void restore_versions(Ledger& ledger, const Remains& remains);
+/// marks. Returns the names of the committed versions that it gives up.
+std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains);
 
 /// The next entry that the new catalog must append before it serves, if there is one. These name the
 /// unpersisted versions that it has restored, which the nodes' notes show as its own only some time later.

@@ -15,7 +15,8 @@ struct HighWater {
   /// These tell the latest commit from any that a cluster makes after a roll-back.
   TxnId last_commit = TxnId::none;
   Millis decided{0};
-  std::uint64_t order = 0;  ///< Of that commit.
+  std::uint64_t order = 0;    ///< Of that commit.
+  std::uint64_t reviser = 0;  ///< The coordinator that made the last of those revisions, or 0.
 
   /// Of two marks of one coordinator.
   bool later_than(const HighWater& other) const { return order > other.order || revisions > other.revisions; }
@@ -25,6 +26,8 @@ struct HighWater {
 struct CoordinatorState;
 
 HighWater high_water(const CoordinatorState& state);
+/// Call it before a version is marked, lost or pruned.
+void note_reviser(CoordinatorState& state);
 /// Throws Lost if the catalog lacks some of what it had then, and no recovery has accepted that since.
 void check_reached(const CoordinatorState& state, const HighWater& seen);
 

@@ -119,6 +119,10 @@ void Ledger::index(const Record& record) {
       run.unknown_base = std::max(run.unknown_base, record.base_id());
   } else {
     const Record& old = place->second;
+    if (old.base != record.base) {
+      std::erase_if(run.heirs, [&](const auto& heir) { return heir.second == record.txn; });
+      if (record.base) run.heirs.emplace(record.base->txn, record.txn);
+    }
     if (old.state == State::open) run.open.erase(old.version);
     if (old.readable()) run.readable.erase(old.version);
     if (old.state == State::committed) {

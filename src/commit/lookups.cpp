@@ -30,6 +30,14 @@ TxnId Lookups::newest(const std::string& run, bool fit) const {
 Answer Lookups::operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
 
 Answer Lookups::operator()(const query::Next& query) const {
+  if (const Record* seen = ledger.find(query.seen);
+      query.seen != TxnId::none && (seen == nullptr || seen->state == State::lost)) {
+    fail(
+        Errc::lost,
+        "version {} of run {} has been lost since this reader saw it, and IDs up to it may be written again; "
+        "go on from an earlier version",
+        query.after.value_or(0), quote(query.run));
+  }
   const auto& readable = ledger.run(query.run).readable;
   const auto next = query.after ? readable.upper_bound(*query.after) : readable.begin();
   return next == readable.end() ? Answer{} : found(next->second);

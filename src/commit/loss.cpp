@@ -36,8 +36,16 @@ bool lost_for_good(const Ledger& ledger, const Record& record) {
 }
 
 std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
-                                    std::string_view reason) {
+                                    std::string_view reason, const std::set<TxnId>& spared) {
   const Record& base = state.ledger.at(txn);
+  for (const TxnId one : spared) {
+    const Record* heir = state.ledger.find(one);
+    if (heir == nullptr || heir->state != State::committed || !heir->base || heir->base->txn != txn) continue;
+    Record record = *heir;
+    record.base = base.base;
+    ++record.revision;
+    state.announce(record);
+  }
   const std::vector<TxnId> line = with_heirs(state.ledger, base);
   // Heirs go first, so that a crash leaves none without its base.
   const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);

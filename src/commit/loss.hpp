@@ -8,9 +8,10 @@ namespace cairn::commit {
 /// Whether the archive's log has its loss and those of all its heirs, so that no recovery brings one back.
 bool lost_for_good(const Ledger& ledger, const Record& record);
 
-/// Marks a committed version and all that inherit from it as lost, and aborts its open heirs. Returns the
-/// records of those that are lost, now or from before, with the version's own last.
+/// Marks a committed version and all that inherit from it as lost, and aborts its open heirs. Those that are
+/// `spared` inherit from its base instead. Returns the records of those that are lost, now or from before,
+/// with the version's own last.
 std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
-                                    std::string_view reason);
+                                    std::string_view reason, const std::set<TxnId>& spared = {});
 
 }  // namespace cairn::commit

@@ -328,6 +328,7 @@ struct Batch {
   std::map<TxnId, OpenCopy> copies;  ///< In the first batch of a session: all that it keeps.
   bool more = false;                 ///< It has filled the node's SendWindow, so the rest waits for a ruling.
   std::uint64_t groups = 0;          ///< As in the stamp of its map.
+  bool was_served = false;           ///< See Relay::was_served.
 };
 
 /// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
@@ -336,6 +337,13 @@ struct Fate {
   bool persisted = false;
   std::uint64_t order = 0;
   bool in_lineage = false;  ///< It has a base or an heir, so reads of later versions may need it.
+  Incarnation incarnation = 0;
+  std::uint32_t published = 0;
+
+  /// A note of a mark stays until the archive has that.
+  bool ends(const Testimony& note) const {
+    return !persisted || note.incarnation < incarnation || note.record.revision <= published;
+  }
 };
 
 /// Coordinator to node.
@@ -363,7 +371,8 @@ struct Ruling {
   bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
   /// All the transactions that it may not evict, whatever their fates, as the archive has lost their packs.
   std::optional<std::vector<TxnId>> kept;
-  Millis clock{0};  ///< The coordinator's.
+  Millis clock{0};          ///< The coordinator's.
+  bool uncompared = false;  ///< See doubts.hpp.
 };
 
 }  // namespace cairn::commit

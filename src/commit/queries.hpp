@@ -18,6 +18,8 @@ struct Newest {
 struct Next {
   std::string run;
   std::optional<VersionId> after;
+  TxnId seen =
+      TxnId::none;  ///< What the asker knows as version `after`. If that is gone, it fails with Lost.
 };
 struct Restart {
   std::string run;
@@ -92,6 +94,7 @@ struct Mark {
 struct Lose {
   TxnId txn = TxnId::none;
   std::string reason;
+  std::set<TxnId> spared;  ///< Heirs that need nothing of it. They inherit from its base instead.
 };
 /// Has the archive checked for all that a persisted version needs. It is repeated until `checked` is
 /// answered.
@@ -156,6 +159,12 @@ struct Retire {
   std::vector<NodeId> nodes;
 };
 
+/// Ends these doubts; see doubts.hpp.
+struct GoOn {
+  bool without_archive = false;
+  bool over_gap = false;
+};
+
 }  // namespace query
 
 /// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
@@ -164,7 +173,8 @@ using Query =
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive>;
+                 query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
+                 query::GoOn>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -180,7 +190,8 @@ struct LogHealth {
   std::uint64_t end = 0;
   std::optional<std::uint64_t> gap;  ///< Found, and not yet mended.
   std::string founded_over_gap;
-  bool behind = false;  ///< It ends too early, as in an older copy of the archive.
+  bool behind = false;      ///< It ends too early, as in an older copy of the archive.
+  std::string left_behind;  ///< See ClusterRecord.
 };
 
 struct Health {
@@ -195,6 +206,7 @@ struct Health {
   LogHealth log;
   bool crowded = false;  ///< An unpersisted version is not spread over today's failure domains.
   std::uint64_t restart_points_lost = 0;  ///< Runs whose restart point the archive cannot give.
+  bool uncompared = false;                ///< See doubts.hpp.
 };
 
 struct Answer {
@@ -211,6 +223,7 @@ struct Answer {
   VersionId next_id = 0;
   std::optional<Status> checked;   ///< How a CheckArchived ended. What it found is in the record.
   std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
+  bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
 };
 
 /// Client to any node, which passes it to the coordinator.

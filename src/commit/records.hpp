@@ -3,6 +3,8 @@
 
 #include <cairn/types.hpp>
 
+#include <algorithm>
+
 #include "base/serial.hpp"
 #include "format/segment.hpp"
 
@@ -149,6 +151,12 @@ struct Rule {
 using Slot = std::vector<NodeId>;
 using Group = std::vector<Slot>;
 
+/// A coordinator that has marked, lost or pruned a version. See high_water.hpp.
+struct Reviser {
+  std::uint64_t coordinator = 0;
+  std::uint64_t revisions_before = 0;
+};
+
 struct ClusterRecord {
   std::uint64_t founding = 0;      ///< Random; tells this catalog's entry in the log from another cluster's.
   bool founded = false;            ///< The archive's versions have been taken in.
@@ -157,6 +165,9 @@ struct ClusterRecord {
   std::uint64_t log_start = 0;     ///< No entry of the log before it is needed.
   std::string founded_over_gap;    ///< Describes the gap that the log had then, if any.
   std::optional<Millis> log_mended;  ///< When a gap last was, since 1970.
+  bool gap_in_doubt = false;         ///< Nobody has yet agreed that what that gap may hide counts as absent.
+  std::string left_behind;           ///< Describes what its founding came upon, and could not take in.
+  std::vector<Reviser> revisers;     ///< The latest, oldest first.
 };
 
 constexpr std::string_view superseded_message =
@@ -190,6 +201,12 @@ struct LogPayload {
   std::vector<Record> copies;    ///< Of records in earlier entries.
   std::uint64_t whole_from = 0;  ///< The entries from there to this one have every record. 0 says nothing.
   std::vector<TxnId> adopted;    ///< Unpersisted versions that a new catalog has taken over from the last.
+
+  /// Whether this is the entry in which that one of its records becomes persisted.
+  bool persists(const Record& record) const {
+    return record.state == State::persisted &&
+           (record.revision == 1 || std::ranges::count(marked_early, record.txn) > 0);
+  }
 };
 
 constexpr std::uint8_t record_format = 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commit/doubts.hpp"
 #include "commit/holding_set.hpp"
 #include "commit/timing.hpp"
 #include "commit/validate.hpp"
@@ -53,7 +54,8 @@ void Relay::receive(Ruling ruling) {
   owes_batch_ |= ruling.more;
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
-  was_served_ |= ruling.serving && halted_.empty();
+  uncompared_ = ruling.uncompared && halted_.empty();
+  was_served_ |= ruling.serving && halted_.empty() && !uncompared_;
   if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
@@ -228,6 +230,7 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
   owes_batch_ = false;
   Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
   batch.groups = map_.stamp.groups;
+  batch.was_served = was_served_;
   if (mark_.number++ == 0) batch.copies = copies_;
   window_.begin();
   for (; window_.open() && !results_.empty(); results_.pop_front())
@@ -273,7 +276,8 @@ void Relay::pass_on(PartyId party, Batch& batch) {
 }
 
 void Relay::notify(PartyId party, Entry& entry) {
-  VerdictNotice notice{party, entry.verdict, in_touch(), lease_, entry.has_keys};
+  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_, entry.has_keys};
+  if (in_touch() && uncompared_) notice.problem = uncompared_message;
   notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.
   if (entry.map < map_.stamp) notice.map = map_.news_for(entry.map);

@@ -54,7 +54,7 @@ class Relay {
   /// Since the last ruling.
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
-  /// Whether any coordinator has served since this node started.
+  /// Whether any coordinator has served, with no doubt about the archive, since this node started.
   bool was_served() const { return was_served_; }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
@@ -115,6 +115,7 @@ class Relay {
   SendWindow window_;
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
+  bool uncompared_ = false;
   bool was_served_ = false;
   bool owes_batch_ = false;  ///< The coordinator waits for one.
   /// The session's `committed`, `fates` and `doubted`, until its list of versions is whole. A recovery takes

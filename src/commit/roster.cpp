@@ -190,7 +190,7 @@ Ruling& Roster::ruling(NodeId node) {
   return draft ? *draft : draft.emplace();
 }
 
-void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Millis now) {
+void Roster::send(Outbox& outbox, bool serving, const std::string& halted, bool uncompared, Millis now) {
   set_stalled_node_aside();
   avoid_full_nodes();
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
@@ -227,6 +227,7 @@ void Roster::send(Outbox& outbox, bool serving, const std::string& halted, Milli
       Ruling& ready = ruling(id);
       ready.serving = serving;
       ready.halted = halted;
+      ready.uncompared = uncompared;
       node.queue.push(std::move(ready));
       node.draft.reset();
     }

@@ -85,7 +85,7 @@ class Roster {
   /// Whether the node has kept up with its rulings.
   bool idle(NodeId node) const { return nodes_[node].queue.idle(); }
   /// Passes on every ruling that has news or answers a heartbeat.
-  void send(Outbox& outbox, bool serving, const std::string& halted, Millis now);
+  void send(Outbox& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);
 
  private:
   struct Node {

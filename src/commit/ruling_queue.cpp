@@ -17,7 +17,8 @@ void RulingQueue::deal(Ruling& first, List Ruling::* list) {
   }
   for (auto& item : std::exchange(first.*list, {})) {
     if (waiting_.back().bytes >= piece_bytes)
-      waiting_.push_back({{.serving = first.serving, .halted = first.halted}});
+      waiting_.push_back(
+          {{.serving = first.serving, .halted = first.halted, .uncompared = first.uncompared}});
     Piece& piece = waiting_.back();
     piece.bytes += serial::encode(item).size();
     (piece.ruling.*list).insert((piece.ruling.*list).end(), std::move(item));

@@ -1,9 +1,12 @@
 #include "commit/state.hpp"
 
+#include "commit/high_water.hpp"
+
 namespace cairn::commit {
 
 void CoordinatorState::change(const Record& record) {
   if (ledger.at(record.txn).state != record.state) events.emplace_back(event::Changed{record});
+  if (ledger.at(record.txn).revision != record.revision && record.revision > 1) note_reviser(*this);
   ledger.save(record);
 }
 
@@ -11,11 +14,9 @@ void CoordinatorState::announce(const Record& record) {
   change(record);
   const std::optional<Fate> fate = fate_of(record.txn);
   for (NodeId node = 0; node < roster.size(); ++node) {
-    if (fate) {
-      roster.ruling(node).fates.push_back(*fate);
-    } else {
+    if (fate) roster.ruling(node).fates.push_back(*fate);
+    if (!fate || (record.state == State::persisted && record.revision > record.published))
       roster.ruling(node).committed.push_back({settings.incarnation, record});
-    }
   }
 }
 
@@ -27,8 +28,12 @@ std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
     return std::nullopt;
   }
   if (record->state == State::open || record->state == State::committed) return std::nullopt;
-  return Fate{txn, record->state == State::persisted || record->state == State::pruned, record->order,
-              record->base || ledger.run(record->run).heirs.contains(txn)};
+  return Fate{txn,
+              record->state == State::persisted || record->state == State::pruned,
+              record->order,
+              record->base || ledger.run(record->run).heirs.contains(txn),
+              settings.incarnation,
+              record->published};
 }
 
 }  // namespace cairn::commit

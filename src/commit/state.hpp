@@ -53,9 +53,11 @@ struct CoordinatorState {
   Millis since(Millis moment) const { return moment > 0ms ? std::max(0ms, wall - moment) : 0ms; }
 
   const Settings settings;
-  Millis wall{0};                        ///< Since 1970. It is only shown to users, and decides nothing.
-  Millis now{0};                         ///< Since taking office, its own pauses apart.
-  std::optional<Millis> last_persisted;  ///< When a version was, in this term.
+  bool uncompared = settings.cold_start;  ///< See doubts.hpp.
+  bool need_not_compare = false;          ///< The operator has said so, or a node has stayed up since it was.
+  Millis wall{0};                         ///< Since 1970. It is only shown to users, and decides nothing.
+  Millis now{0};                          ///< Since taking office, its own pauses apart.
+  std::optional<Millis> last_persisted;   ///< When a version was, in this term.
   Ledger ledger;
   Roster roster;
   TaskBoard tasks;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -51,18 +53,44 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
   return records;
 }
 
-void allow_for_lag(Ledger& ledger) {
-  if (!is_behind(ledger)) return;
+void restore_fences(Ledger& ledger) {
+  std::set<TxnId> adopted;
+  for (const Record& record : ledger.survivors().versions) adopted.insert(record.txn);
+  for (const auto& [name, run] : ledger.runs()) {
+    if (run.readable.empty()) continue;
+    const Record& newest = ledger.at(run.readable.rbegin()->second);
+    std::set<std::string> jobs;
+    for (const auto& [version, txns] : run.attempts) {
+      if (version <= newest.version) jobs.insert(ledger.at(txns.back()).job);
+    }
+    // Adopted records that have the newest version also know who has taken the run since.
+    std::string owner = run.record.owner;
+    if (!run.fenced.contains(newest.job) && (owner.empty() || !adopted.contains(newest.txn))) {
+      if (!owner.empty()) jobs.insert(owner);
+      owner = newest.job;
+    }
+    for (const std::string& job : jobs) {
+      if (job != owner && !run.fenced.contains(job)) ledger.fence(name, job);
+    }
+    if (owner != run.record.owner) ledger.save(name, RunRecord{owner});
+  }
+}
+
+std::vector<std::string> allow_for_lag(Ledger& ledger) {
+  std::vector<std::string> ruled;
+  if (!is_behind(ledger)) return ruled;
   for (const auto& [id, kept] : ledger.grants()) {
     Grant grant = kept;
     if (!std::exchange(grant.revoked, true)) ledger.save(grant);
   }
   for (const auto& [name, run] : ledger.runs()) {
-    if (!run.rule.keep || run.readable.empty()) continue;
+    if (!run.rule.keep) continue;
     Rule rule = run.rule;
-    rule.spared_up_to = run.readable.rbegin()->first;
+    rule.keep.reset();
     ledger.save(name, rule);
+    ruled.push_back(quote(name));
   }
+  return ruled;
 }
 
 }  // namespace cairn::commit

@@ -9,8 +9,12 @@ namespace cairn::commit {
 /// compared them with the archive's log. Throws Corrupt, or Refused for a newer format.
 catalog::Records carry_over(const catalog::Adopted& adopted);
 
+/// Call it once the versions are restored. A job that wrote a version owned the run, so each that another has
+/// followed is fenced.
+void restore_fences(Ledger& ledger);
+
 /// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
-/// of a rule. So their credentials end, and their rules spare the versions that exist.
-void allow_for_lag(Ledger& ledger);
+/// of a rule. So their credentials and rules end. Returns the runs of those rules, in quotes.
+std::vector<std::string> allow_for_lag(Ledger& ledger);
 
 }  // namespace cairn::commit

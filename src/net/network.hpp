@@ -105,9 +105,6 @@ class Channel {
   virtual Millis silence() const = 0;
 };
 
-/// Whether a call failed because the host answered that no program has the port.
-bool nobody_listens(const Status& failure);
-
 struct ChannelHooks {
   /// An exception from it breaks the connection.
   std::function<void(Incoming)> on_notice;

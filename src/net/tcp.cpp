@@ -308,9 +308,4 @@ std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept
   return endpoint.port();
 }
 
-bool nobody_listens(const Status& failure) {
-  return failure.message.ends_with("cannot connect: " +
-                                   error_code(asio::error::connection_refused).message());
-}
-
 }  // namespace cairn::net

@@ -1,6 +1,7 @@
 #include "node/founding.hpp"
 
 #include "archive/log.hpp"
+#include "client/read/record_copies.hpp"
 #include "commit/founding.hpp"
 #include "node/cluster_name.hpp"
 #include "node/testimonies.hpp"
@@ -29,6 +30,10 @@ void found_catalog(Resources& node, OwnArchive& own_archive, Registry& registry,
     take(archive::append_log(*node.archive, remains.log_position, own, patience));
   };
   while (!remains.entered && !remains.superseded) append({founding});
+  // No earlier cluster adds to the log any more.
+  if (remains.entered)
+    remains.take_unlogged(client::find_unlogged(*node.archive, remains.settled(), patience),
+                          ledger.survivors());
 
   // The members come first, since they say whom to ask.
   const Registry::Legacy legacy = registry.gather();

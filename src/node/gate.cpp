@@ -15,6 +15,15 @@ using namespace protocol;
 using commit::Access;
 using commit::Grant;
 
+// Less than `cairn status` waits, or it would call this node silent.
+constexpr Millis status_wait = 1500ms;
+
+Status unchecked(Errc code) {
+  return {code,
+          "the node runs, but no catalog answers to vouch for this credential; the owner's, in the cluster's "
+          "own client.toml or cluster.toml, needs none"};
+}
+
 template <class Message, class Change>
 void amend(net::Incoming& in, const Change& change) {
   auto message = net::parse<Message>(in);
@@ -101,10 +110,17 @@ void Gate::consider(Arrival arrival) {
 
 void Gate::park(Arrival arrival, std::vector<TxnId> txns) {
   const auto parked = std::make_shared<Arrival>(std::move(arrival));
-  vouchers_.fetch(parked->peer->credential(), std::move(txns), [this, parked](const Status& fetched) {
-    parked->peer->resume(
-        [=, this] { fetched.ok() ? consider(std::move(*parked)) : turn_away(*parked, fetched); });
-  });
+  const auto end_wait = [this, parked, ended = std::make_shared<std::atomic<bool>>()](const Status& fetched) {
+    if (ended->exchange(true)) return;
+    parked->peer->resume([=, this] {
+      if (fetched.ok()) return consider(std::move(*parked));
+      // The catalog that would vouch for the caller is the one to be recovered.
+      turn_away(*parked, parked->in.type == Recover::type ? unchecked(Errc::refused) : fetched);
+    });
+  };
+  if (parked->in.type == GetStatus::type)
+    node_.session.network.schedule(status_wait, [end_wait] { end_wait(unchecked(Errc::unavailable)); });
+  vouchers_.fetch(parked->peer->credential(), std::move(txns), end_wait);
 }
 
 void Gate::confine(Arrival& arrival, const std::shared_ptr<const Grant>& grant) {

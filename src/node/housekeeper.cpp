@@ -85,7 +85,9 @@ void Housekeeper::settle(const commit::Fate& fate) {
   arrears_.forget(txn);
   const std::lock_guard lock(mutex_);
   if (fate.persisted && fate.in_lineage) in_lineage_.insert(txn);
-  if (const fs::path file = file_of(txn); testimonies_.erase(txn) + unread_.erase(file) > 0)
+  const auto note = testimonies_.find(txn);
+  if (const fs::path file = file_of(txn); (note == testimonies_.end() || fate.ends(note->second)) &&
+                                          testimonies_.erase(txn) + unread_.erase(file) > 0)
     files_.run(file, [file] { fs::remove(file); });
   if (fate.persisted && !std::exchange(eviction_due_, true)) chore([this] { evict_small_versions(); });
   if (fate.persisted || !dropping_.insert(txn).second) return;
@@ -143,7 +145,10 @@ commit::NodeFacts Housekeeper::facts() {
     if (!testimonies_.contains(txn.txn)) open[txn.txn] = txn.shard_bytes;
   }
   for (const auto& [txn, testimony] : testimonies_) unsettled.insert(txn);
-  damage_.update(usage, [this](TxnId txn) { return testimonies_.contains(txn); });
+  damage_.update(usage, [this](TxnId txn) {
+    const auto note = testimonies_.find(txn);
+    return note != testimonies_.end() && note->second.record.state == State::committed;
+  });
   return {usage.capacity_bytes,
           usage.pinned_bytes,
           usage.damage - damage_.persisted,

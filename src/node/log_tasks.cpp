@@ -7,6 +7,7 @@
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
+#include "client/read/record_copies.hpp"
 #include "node/cluster_name.hpp"
 
 namespace cairn::node {
@@ -182,6 +183,9 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   result.superseded = known.with_head() > task.incarnation;
   if (!result.superseded && known.reserved > task.incarnation)
     archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
+  if (result.superseded) return result;
+  write_with_reserve(archive, task, patience,
+                     [&] { client::write_record_copies(archive, task.incarnation, task.payload, patience); });
   return result;
 }
 

@@ -1,11 +1,15 @@
 #include "node/recovery.hpp"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "archive/incarnations.hpp"
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
+#include "base/text.hpp"
 #include "commit/founding.hpp"
 #include "commit/survivors.hpp"
+#include "node/roll_call.hpp"
 #include "node/unreadable.hpp"
 #include "upgrade/pending.hpp"
 
@@ -21,7 +25,10 @@ constexpr Millis probe_wait = 500ms;
 constexpr Millis founding_wait = 10min;
 // A node that is named as stopped may start, and serve unseen until the number is reserved.
 constexpr Millis names_last = 30s;
-constexpr Millis guard_period = 4s;
+constexpr Millis guard_period = 3s;
+// From a reservation to its verdict, so that a cluster which serves from this archive can make it void.
+constexpr Millis veto_wait = 10s;
+constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
 catalog::Records first_records(catalog::Adopted adopted) {
@@ -47,17 +54,6 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       archive, 0, {.stop = stop},
       [](const archive::LogEntry& entry) { commit::Remains().take(entry.incarnation, entry.payload); },
       [](std::uint64_t) {});
-}
-
-/// Adds those that refuse connections. From another host, that may be a firewall's doing.
-catalog::Nodes stopped_nodes(Resources& node, catalog::Nodes stopped) {
-  const auto replies = node.links().ask_all(protocol::GetStatus{}, {10s, 2s});
-  for (NodeId other = 0; other < replies.size(); ++other) {
-    if (replies[other].code() == Errc::unavailable && net::nobody_listens(replies[other].failure()) &&
-        node.links().address(other).host == node.links().address(node.self).host)
-      stopped.insert(other);
-  }
-  return stopped;
 }
 
 }  // namespace
@@ -89,16 +85,24 @@ void Recoveries::stop() {
   thread_.stop();
 }
 
-// Safety rests on this only if a node is wrongly named as stopped.
+// Those nodes may be cut off and wrongly named as stopped, or be another cluster that this one knows nothing
+// of.
 void Recoveries::guard() {
   const RelayHost::Contact contact = relay_.contact();
   if (!contact.in_touch || contact.coordinator.coordinator != node_.self || !contact.halted.empty() ||
-      Clock::now() < next_guard_.load() || node_.links().map()->down_nodes().size() < catalog::quorum)
+      Clock::now() < next_guard_.load())
     return;
   next_guard_ = Instant::max();
   guard_thread_.run([this, own = catalog_.status().incarnation] {
-    (void)attempt(
-        [&] { return archive::settle_recoveries(*node_.archive, own, 0, true, {2s, node_.stop()}); });
+    (void)attempt([&] {
+      const archive::Patience patience{2s, node_.stop()};
+      const Incarnation reserved = archive::list_incarnations(*node_.archive, patience).reserved;
+      if (reserved <= std::max(own, settled_) || !archive_.names_cluster(patience) ||
+          !catalog_answers(node_.stop()))
+        return;
+      archive::settle_recoveries(*node_.archive, own, reserved, true, patience);
+      settled_ = reserved;
+    });
     next_guard_ = after(guard_period);
   });
 }
@@ -110,14 +114,14 @@ bool Recoveries::catalog_answers(const std::stop_token& stop) {
 }
 
 // A pause of this node does not count towards the wait.
-bool Recoveries::is_lost(const std::stop_token& stop) {
+bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
   bool checked = false;
   for (Millis waited = 0ms; waited < catalog_wait;) {
     const Instant begun = Clock::now();
     checked = checked || check_format(catalog_, stop);
     sleep_for(20ms, stop);
     if (catalog_answers(stop)) return false;
-    if (catalog_.status().needs_recovery || !relay_.contact().halted.empty()) break;
+    if (waited >= least_wait && (catalog_.status().needs_recovery || !relay_.contact().halted.empty())) break;
     waited += std::min(std::chrono::floor<Millis>(Clock::now() - begun), 6 * probe_wait);
   }
   return true;
@@ -125,7 +129,8 @@ bool Recoveries::is_lost(const std::stop_token& stop) {
 
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
-  if (!is_lost(stop)) return false;
+  if (!is_lost(veto_wait, stop)) return false;
+  call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;
   catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));
   if (const RelayHost::Contact contact = relay_.contact();
@@ -144,8 +149,11 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
   const Instant names_end = after(names_last);
   Incarnation next = 0;
   auto replaced = attempt([&] {
-    auto poll = attempt([&] { return catalog_.begin_recovery(stopped_nodes(node_, named), stop); });
-    if (!poll.ok() && !is_lost(stop)) return false;
+    auto poll = attempt([&] {
+      call_roll(node_.links(), named, catalog_stake, stop);
+      return catalog_.begin_recovery(named, stop);
+    });
+    if (!poll.ok() && !is_lost(0ms, stop)) return false;
     const Incarnation last = poll.value();
     if (!archive::has_log(*node_.archive, {.stop = stop}))
       fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
@@ -153,7 +161,7 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
     next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
     if (!named.empty() && Clock::now() > names_end)
       fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");
-    return decide(next, stopped_nodes(node_, named), stop);
+    return decide(next, named, stop);
   });
   // This spares the next election a write to the archive.
   if (next != 0 && !(replaced.ok() && replaced.value()))
@@ -170,17 +178,27 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
 }
 
 protocol::Recovered Recoveries::recover(const protocol::Recover& request, const std::stop_token& stop) {
-  RecoverReport report;
+  if (request.which == protocol::Recover::Try::first) done_ = {};
+  auto ended = attempt([&] { try_recovery(request, stop); });
+  if (ended.ok()) return std::exchange(done_, {});
+  std::string changed = done_.report.rebuilt_catalog ? "the catalog has been rebuilt, " : "";
+  for (const auto& [run, versions] : done_.lost)
+    changed += fmt::format("versions {} of run {} are given up, ", fmt::join(versions, ", "), quote(run));
+  fail(ended.code(), "{}{}{}", changed, changed.empty() ? "" : "but ", ended.failure().message);
+}
+
+void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_token& stop) {
+  RecoverReport& report = done_.report;
   if (!catalog_answers(stop)) {
     if (request.which == protocol::Recover::Try::first) {
       report.rebuilt_catalog = replace_catalog(request.stopped, stop);
-    } else if (is_lost(stop)) {
+    } else if (is_lost(0ms, stop)) {
       fail(Errc::aborted, "no catalog serves");
     }
   }
 
   const client::Patience patience{catalog_wait, stop};
-  auto lost = lose_unreadable(node_, patience);
+  lose_unreadable(node_, request.stopped, patience, done_.lost);
   const commit::Health health = node_.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
   if (report.rebuilt_catalog) {
@@ -190,8 +208,8 @@ protocol::Recovered Recoveries::recover(const protocol::Recover& request, const 
         "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
         "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
         "`cairn retain` and `cairn credential list`";
+    if (!health.log.left_behind.empty()) report.unknown += ". Not taken in: " + health.log.left_behind;
   }
-  return {std::move(report), std::move(lost)};
 }
 
 }  // namespace cairn::node

@@ -120,7 +120,7 @@ void RelayHost::run(const std::stop_token& stop) {
 void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& problem) {
   if (effects.batch) channel_->notify(net::pack(*effects.batch));
   for (auto& [peer, notice] : effects.notices) {
-    if (!notice.in_touch) notice.problem = problem;
+    if (!notice.in_touch && notice.problem.empty()) notice.problem = problem;
     // Its writers' keys may need the disk, so they look for another home.
     if (stalls_.set_aside()) {
       notice.in_touch = false;

@@ -1,6 +1,5 @@
 #include "node/sweep.hpp"
 
-#include <charconv>
 #include <random>
 #include <ranges>
 #include <set>
@@ -8,6 +7,7 @@
 
 #include "client/read/archived_frames.hpp"
 #include "client/read/open_index.hpp"
+#include "client/read/record_copies.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -143,18 +143,13 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
     const std::string name = object_name(task.portion.root.segment.id.pack);
     const std::string prefix = name.substr(0, name.find('-') + 1);
     std::ranges::move(node.archive->list(prefix, {patience, stop}), std::inserter(names, names.end()));
+    names.insert(client::record_copy_name(task.portion.root.segment.id.pack.txn));
   }
   remove_all(node, background, names, stop);
 }
 
 std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
-  std::vector<TxnId> all;
-  for (const std::string& folder :
-       node.archive->list_folders(std::string(client::packs_folder), {patience, stop})) {
-    std::uint64_t number = 0;
-    std::from_chars(&folder[client::packs_folder.size()], &folder.back(), number, 16);
-    if (client::folder_name(TxnId{number}) == folder) all.push_back(TxnId{number});
-  }
+  const std::vector<TxnId> all = client::list_pack_folders(*node.archive, {patience, stop});
   std::vector<TxnId> found;
   std::ranges::sample(all, std::back_inserter(found), most_found, std::mt19937_64(random_u64()));
   return found;

@@ -43,7 +43,11 @@ void TermHost::ask(commit::Ask ask, Callback<commit::Answer> reply) {
 
 void TermHost::send(commit::Output output) {
   for (const auto& [node, ruling] : output.rulings) links_.at(node).peer->notify(net::pack(ruling));
-  for (auto& [ticket, answer] : output.answers) askers_.extract(ticket).mapped()(std::move(answer));
+  for (auto& [ticket, answer] : output.answers) {
+    using Reply = Result<commit::Answer>;
+    askers_.extract(ticket).mapped()(answer.not_yet ? Reply(std::move(answer.status))
+                                                    : Reply(std::move(answer)));
+  }
   for (const commit::Event& event : output.events) {
     monitor::log_event(event);
     metrics_.count(event);

@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/crew.hpp"
 #include "client/read/open_index.hpp"
 #include "format/entry.hpp"
 #include "node/background.hpp"
+#include "node/roll_call.hpp"
 
 namespace cairn::node {
 namespace {
@@ -17,7 +20,7 @@ constexpr client::Wait wait{.silence = 2s};
 constexpr unsigned archive_requests = 32;
 
 bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record& record,
-                 const client::Patience& patience) {
+                 const std::set<TxnId>& unreadable, const client::Patience& patience) {
   // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
   client::SegmentReader reader(node.session, patience);
   const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
@@ -26,6 +29,11 @@ bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record&
     return client::decode_page(reader.read(page, background_read));
   });
   const auto visited = attempt([&] {
+    if (record.base && !unreadable.empty()) {
+      format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
+        if (unreadable.contains(segment.id.pack.txn)) fail(Errc::lost, "it borrows from a lost version");
+      });
+    }
     format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
     check.settle();
   });
@@ -45,10 +53,12 @@ std::vector<commit::Record> list_unpersisted(Resources& node, const client::Pati
 
 }  // namespace
 
-ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience)
+ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
+                                   std::set<NodeId> stopped)
     : links_(links),
       in_archive_(std::move(in_archive)),
       patience_(std::move(patience)),
+      stopped_(std::move(stopped)),
       survey_(links, links.map(), std::bind_front(&client::Links::usable, &links), wait,
               std::bind_front(&ReadabilityCheck::judge, this)) {
   note_nodes_up();
@@ -71,9 +81,12 @@ void ReadabilityCheck::judge(Findings findings) {
     note_nodes_up();
     Status doubt;
     for (const Survey::Finding& finding : findings) {
-      const auto awaited = std::ranges::find_if(
-          finding.unanswered, [this](const auto& entry) { return seen_up_.contains(entry.first); });
+      const auto awaited = std::ranges::find_if(finding.unanswered, [this](const auto& entry) {
+        return seen_up_.contains(entry.first) || !stopped_.contains(entry.first);
+      });
       if (awaited != finding.unanswered.end()) {
+        if (doubt.ok() && !seen_up_.contains(awaited->first))
+          call_roll(links_, stopped_, "versions that they have shards of", patience_.stop);
         doubt = awaited->second;
       } else if (std::cmp_less(std::popcount(finding.held | finding.doubtful),
                                finding.segment.placement.data_shards())) {
@@ -119,30 +132,33 @@ void ReadabilityCheck::erase_archived(Findings& findings) {
   });
 }
 
-std::map<std::string, std::set<VersionId>> lose_unreadable(Resources& node,
-                                                           const client::Patience& patience) {
+void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, const client::Patience& patience,
+                     std::map<std::string, std::set<VersionId>>& lost) {
   const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
   const auto in_archive = [&](const format::PackId& pack) {
     return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
   };
-  ReadabilityCheck check(node.links(), in_archive, patience);
-  std::set<TxnId> lost;
-  std::map<std::string, std::set<VersionId>> names;
-  const auto note = [&](const commit::Record& record) {
-    if (!lost.insert(record.txn).second) return;
-    spdlog::warn("{} is lost", commit::name_of(record));
-    names[record.run].insert(record.version);
-  };
+  ReadabilityCheck check(node.links(), in_archive, patience, stopped);
+  std::set<TxnId> unreadable;
+  std::set<TxnId> spared;
   for (const commit::Record& record : unpersisted) {
-    // An answer names only a page of the heirs that were lost with their base.
-    if (record.base && lost.contains(record.base->txn)) note(record);
-    if (lost.contains(record.txn) || can_be_read(node, check, record, patience)) continue;
-    const query::Lose lose{record.txn, "more nodes failed than its parity covers before it was persisted"};
-    for (const commit::Record& given_up : node.session.ask(lose, patience).records) {
-      if (given_up.state == State::lost) note(given_up);
+    if (!can_be_read(node, check, record, unreadable, patience)) {
+      unreadable.insert(record.txn);
+    } else if (record.base && unreadable.contains(record.base->txn)) {
+      spared.insert(record.txn);
     }
   }
-  return names;
+  // Heirs go first, so that each that is spared has come to inherit from the next to be lost.
+  for (const commit::Record& record : std::views::reverse(unpersisted)) {
+    if (!unreadable.contains(record.txn)) continue;
+    const query::Lose lose{
+        record.txn, "more nodes failed than its parity covers before it, or what it inherits, was persisted",
+        spared};
+    for (const commit::Record& given_up : node.session.ask(lose, patience).records) {
+      if (given_up.state == State::lost && lost[given_up.run].insert(given_up.version).second)
+        spdlog::warn("{} is lost", commit::name_of(given_up));
+    }
+  }
 }
 
 }  // namespace cairn::node

@@ -1,5 +1,5 @@
 // Finds the unpersisted versions that can no longer be read, and gives them up. That is for good, so a node
-// that has been up and gives no answer is never taken to hold nothing, and nor is a disk that has failed.
+// that gives no answer is not taken to hold nothing, and nor is a disk that has failed.
 #pragma once
 
 #include "client/tiers/survey.hpp"
@@ -7,15 +7,16 @@
 
 namespace cairn::node {
 
-/// Checks that segments can be read from the nodes or from the archive. Only a node that has been down since
-/// it was made, and does not answer, counts as holding nothing.
+/// Checks that segments can be read from the nodes or from the archive. Only a node that is named as stopped,
+/// has been down since it was made, and does not answer, counts as holding nothing.
 class ReadabilityCheck {
  public:
   /// Is called on several threads at once.
   using InArchive = std::function<bool(const format::PackId&)>;
 
   /// `patience` is for the other nodes that do not answer.
-  ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience);
+  ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
+                   std::set<NodeId> stopped);
 
   /// These throw Lost if a segment that was added is in neither tier, and another failure if that is not
   /// known. Either way, the check can go on with other segments.
@@ -34,12 +35,14 @@ class ReadabilityCheck {
   client::Links& links_;
   const InArchive in_archive_;
   const client::Patience patience_;
+  const std::set<NodeId> stopped_;
   std::set<NodeId> seen_up_;
   client::Survey survey_;
 };
 
-/// Marks as lost each unpersisted version that cannot be read, with its heirs, and returns them by run.
-/// Throws if it cannot tell.
-std::map<std::string, std::set<VersionId>> lose_unreadable(Resources& node, const client::Patience& patience);
+/// Marks as lost each unpersisted version that cannot be read or borrows from one that cannot, and adds it to
+/// `lost` under its run. Throws before it gives up any if it cannot tell.
+void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, const client::Patience& patience,
+                     std::map<std::string, std::set<VersionId>>& lost);
 
 }  // namespace cairn::node

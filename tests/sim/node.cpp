@@ -147,7 +147,9 @@ void Node::start(commit::TaskId task_id, commit::Task task) {
 void Node::settle(const commit::Fate& fate) {
   world_.oracle.settled(fate);
   Disk& disk = world_.tiers.disks[id];
-  disk.testimonies.erase(fate.txn);
+  if (const auto note = disk.testimonies.find(fate.txn);
+      note != disk.testimonies.end() && fate.ends(note->second))
+    disk.testimonies.erase(note);
   if (!fate.persisted) {
     disk.txns.erase(fate.txn);
   } else if (const auto held = disk.txns.find(fate.txn); held != disk.txns.end()) {

@@ -177,6 +177,7 @@ void Office::step() {
   for (auto& [ticket, answer] : output.answers) {
     for (const commit::Record& record : answer.records) world_.oracle.shown(incarnation, record);
     auto [asker, reply] = std::move(held_->askers.extract(ticket).mapped());
+    if (answer.not_yet) continue;
     world_.schedule.send(
         node_.process, *asker,
         [reply = std::move(reply), answer = std::move(answer), incarnation] { reply(answer, incarnation); });

@@ -98,6 +98,11 @@ def fill(cluster: Cluster, run: str, first: int, size: int = LARGE) -> list[int]
     raise AssertionError("the buffer never filled")
 
 
+def stopped(*nodes: int) -> list[object]:
+    """The flags that name these nodes to `cairn recover`."""
+    return [word for node in nodes for word in ("--stopped", node)]
+
+
 def used_bytes(cluster: Cluster) -> int:
     return sum(node["used_bytes"] for node in cluster.json("status")["nodes"])
 
@@ -122,13 +127,13 @@ def drain_held(cluster: Cluster) -> Iterator[None]:
     cluster.set_archive("clear=1")
 
 
-def keep_unpersisted(cluster: Cluster) -> list[Path]:
+def keep_unpersisted(cluster: Cluster, archive: Path | None = None) -> list[Path]:
     """Puts files in the place of the committed versions' folders in the archive, and returns them.
 
     Unlike drain_held, this lasts through a restart, and lets the log and other versions in.
     """
     notes = wait_for("a note", lambda: list(cluster.dir.glob("node-*/committed/" + "?" * 16)))
-    blockers = list({cluster.dir / "archive/cairn/data" / note.name for note in notes})
+    blockers = list({(archive or cluster.dir / "archive/cairn") / "data" / note.name for note in notes})
     for blocker in blockers:
         blocker.parent.mkdir(exist_ok=True)
         blocker.touch(exist_ok=False)

@@ -100,6 +100,7 @@ def test_an_older_copy_is_left_alone(cluster: Cluster, archive: Path, copy: Path
     turn_to(cluster, archive, copy)
     status = cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
     assert not status["healthy"]
+    cluster.run("recover", "--without-archive")
     cluster.wait_status("a search for strays", lambda now: "stray packs failed" in str(now["problems"]))
     cluster.run("persist", "r", 2, code=REFUSED)
     assert packs(copy) == first and set(copy.glob("log/*")) == entries

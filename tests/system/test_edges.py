@@ -88,6 +88,6 @@ def test_recover_does_not_take_a_failing_read_for_a_loss(cluster: Cluster) -> No
         lose_all_shards(cluster)
         cluster.kill(5)
         cluster.run("recover", "--yes", "--timeout", "3s", code=UNAVAILABLE)
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", "--stopped", 5)
     assert info(cluster, "r", 1)["state"] == "lost"
     check(cluster, "r", 2, MiB)

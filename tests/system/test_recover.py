@@ -7,7 +7,7 @@ import pytest
 from faults.cluster import Cluster, wait_for
 from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit,
                      content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest, put,
-                     shard_files, succeed)
+                     shard_files, stopped, succeed)
 
 
 def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
@@ -26,17 +26,8 @@ def test_recover_does_not_replace_a_catalog_that_may_be_running(start: Start) ->
         check(cluster, "r", 1, MiB)
     cluster.run("persist", "r", 1)
     with cluster.paused(0, 1, 2, 3, 4):
-        cluster.run("recover", "--yes", *(word for node in range(5) for word in ("--stopped", node)))
+        cluster.run("recover", "--yes", *stopped(*range(5)))
         cluster.kill(0, 1, 2, 3, 4)
-    check(cluster, "r", 1, MiB)
-
-
-def test_nodes_whose_hosts_refuse_connections_need_not_be_named(start: Start) -> None:
-    cluster = start("--nodes", 8, "--capacity", "256MiB")
-    put(cluster, "r", 1, MiB)
-    cluster.run("persist", "r", 1)
-    cluster.kill(0, 1, 2, 3, 4)
-    assert cluster.json("recover", "--yes")["rebuilt_catalog"]
     check(cluster, "r", 1, MiB)
 
 
@@ -82,7 +73,8 @@ def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Sta
     put(old, "r", 1, MiB)
     old.run("persist", "r", 1)
     new = start(*flags)
-    new.run("recover", "--yes")
+    with old.paused(0, 1, 2, 3):
+        new.run("recover", "--yes")
     put(new, "r", 2, 2 * MiB)
     new.run("persist", "r", 2)
     new.run("evict", "r", 2)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import KiB, REFUSED, UNAVAILABLE, MiB, Start, check, content, newest, put
+from support import KiB, REFUSED, UNAVAILABLE, MiB, Start, check, content, newest, put, stopped
 
 MEMBERS, SPARES = (0, 1, 2, 3, 4), (5, 6, 7)
 SLOW_ARCHIVE = ("--capacity", "256MiB", "--archive-rate", "100kB/s", "--archive-latency", "200ms")
@@ -23,12 +23,12 @@ def await_archived(cluster: Cluster, name: str) -> None:
     wait_for(name, lambda: list(cluster.dir.glob(f"archive/**/incarnations/{name}")))
 
 
-def begin_recovery(cluster: Cluster, *stopped: int) -> Command:
+def begin_recovery(cluster: Cluster, *nodes: int) -> Command:
     """Persists version 1, kills those nodes, and returns once `cairn recover` has reserved its number."""
     put(cluster, "r", 1, KiB, "--job", "job")
     cluster.run("persist", "r", 1)
-    cluster.kill(*stopped)
-    recovery = cluster.spawn("recover", "--yes", *(word for node in stopped for word in ("--stopped", node)))
+    cluster.kill(*nodes)
+    recovery = cluster.spawn("recover", "--yes", *stopped(*nodes))
     await_archived(cluster, "0000000002.held")
     return recovery
 
@@ -118,7 +118,7 @@ def test_a_recovery_keeps_all_that_three_whole_members_have(start: Start, tmp_pa
     (tmp_path / "away").rename(archive)
 
     start_nodes(cluster, 2, 3, 4, 5)
-    assert cluster.json("recover", "--yes")["rebuilt_catalog"]
+    assert cluster.json("recover", "--yes", *stopped(0, 1))["rebuilt_catalog"]
     check(cluster, "late", 1, KiB)
     assert cluster.run("get", "r", "restart", "data").out == content("r", 1, KiB)
     check_rights(cluster, tmp_path)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import UNAVAILABLE, KiB, Start, content, put
+from support import UNAVAILABLE, KiB, Start, content, put, stopped
 
 FLAGS = ("--nodes", 4, "--capacity", "256MiB")
 SIZE = 100 * KiB
@@ -174,7 +174,7 @@ def test_a_new_archive_lets_no_replaced_catalog_serve(start: Start, tmp_path: Pa
     put(cluster, "r", 1, SIZE)
     cluster.run("persist", "r", 1)
     cluster.kill(0, 1, 2, 3, 4)
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", *stopped(0, 1, 2, 3, 4))
     cluster.kill(5, 6, 7)
     for node in range(5):
         cluster.start_node(node, config=config if node == 0 else None)

@@ -73,6 +73,8 @@ def test_one_folder_of_another_cluster_costs_nothing(start: Start, tmp_path: Pat
         (tmp_path / "archive").rename(tmp_path / "unmounted")
 
     start_nodes(cluster, 2, 0, 1, 3)
+    if not archive_answers:
+        cluster.run("recover", "--without-archive")
     assert cluster.run("newest", "r", "--timeout", "30s").text == "1\n"
     assert cluster.json("retain", "r")["keep_last"] == 1000
     if not archive_answers:
@@ -157,7 +159,8 @@ def test_a_start_with_the_wrong_archive_leaves_no_trace(start: Start, tmp_path: 
 
 def test_a_superseded_cluster_stays_stopped_when_it_starts_again(start: Start, tmp_path: Path) -> None:
     old, new = (with_own_archive(start, tmp_path / "archive") for _ in range(2))
-    new.run("recover", "--yes")
+    with old.paused(*range(4)):
+        new.run("recover", "--yes")
     for _ in range(2):
         old.kill(*range(4))
         start_nodes(old, *range(4))
@@ -183,6 +186,7 @@ def test_ids_that_were_pruned_and_written_again_survive_a_mended_log(start: Star
     wait_for("the sweep", lambda: len(list(archive.glob("data/*/*"))) <= 2)
     cluster.kill(*range(4))
     third.unlink()
+    shutil.rmtree(archive / "records")
     lose_all_and_recover()
     cluster.wait_status("a whole log", lambda status: "has been mended" in str(status))
     old = entries()

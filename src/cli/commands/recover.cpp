@@ -18,9 +18,20 @@ void take_older_archive(const Arguments& arguments) {
     fail(Errc::unavailable, "the archive has taken no entry yet; `cairn status` says why");
 }
 
+/// Returns whether a flag asked for it.
+bool end_doubts(const Arguments& arguments) {
+  const commit::query::GoOn go_on{arguments.has("--without-archive"), arguments.has("--accept-gap")};
+  if (!go_on.without_archive && !go_on.over_gap) return false;
+  client::Session session(load_client_config(arguments.config_file()), 1);
+  session.require_cluster("recovering");
+  session.ask(go_on, {arguments.timeout().value_or(StoreOptions().timeout)});
+  return true;
+}
+
 void recover(const Arguments& arguments) {
   if (arguments.has("--older-archive")) return take_older_archive(arguments);
   if (!arguments.has("--yes")) {
+    if (end_doubts(arguments)) return;
     fail(Errc::invalid,
          "recover gives up, for good, every version that neither the running nodes nor the archive can "
          "supply. "
@@ -35,11 +46,13 @@ void recover(const Arguments& arguments) {
     return client::recover(session, {arguments.timeout().value_or(StoreOptions().timeout)}, stopped,
                            arguments.has("--disks-gone"));
   });
+  end_doubts(arguments);
   if (!report.log_gap.empty()) {
-    tell(
-        fmt::format("{}. Versions that only those entries recorded are gone. Older ones that remain are "
-                    "marked unfit, and pinned where a pin may have been lost; check them with `cairn ls`",
-                    report.log_gap));
+    tell(fmt::format(
+        "{}. Versions whose records went with those entries are gone. Others are "
+        "marked unfit, or pinned, where such a mark may have been lost; check them with `cairn ls`. "
+        "Then `cairn recover --accept-gap` lets a run that is not known count as new",
+        report.log_gap));
   }
   if (!report.unknown.empty()) tell(report.unknown);
 
@@ -69,6 +82,8 @@ Command recover_command() {
            {"--stopped NODE...", "A silent node that you know to be off, not just cut off"},
            {"--disks-gone", "The disks that nodes miss are lost, not just unmounted"},
            {"--older-archive", "Only go on in an archive that is behind the catalog"},
+           {"--without-archive", "Let a cluster that has just started serve before the archive answers"},
+           {"--accept-gap", "Let what a gap in the archive's log may hide count as absent"},
            json_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
           {"cairn recover --yes"},

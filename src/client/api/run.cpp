@@ -64,7 +64,11 @@ std::optional<Version> Run::restart(const Participant& given) const {
   return Version(reader_of(*handle_, *record, true));
 }
 
-std::optional<VersionId> Run::newest() const { return id_of(find(*handle_, query::Newest{name(), false})); }
+std::optional<VersionId> Run::newest() const {
+  const auto record = find(*handle_, query::Newest{name(), false});
+  if (record) handle_->note_shown(*record);
+  return id_of(record);
+}
 
 std::optional<VersionId> Run::newest_fit() const {
   return id_of(find(*handle_, query::Newest{name(), true}));
@@ -77,12 +81,15 @@ Version Run::open(VersionId version) const {
 std::optional<VersionId> Run::wait_next(std::optional<VersionId> seen, Millis limit) const {
   client::Context& context = *handle_->context;
   const Instant end = after(limit);
+  const query::Next question{name(), seen, seen ? handle_->shown_as(*seen) : TxnId::none};
   std::optional<VersionId> next;
   poll(limit, [&] {
     const Millis patience = std::min(context.options.timeout, std::max<Millis>(until(end), 1s));
-    const auto records = context.session.ask(query::Next{name(), seen}, {patience}).records;
-    if (!records.empty()) next = records.front().version;
-    return next.has_value();
+    const auto records = context.session.ask(question, {patience}).records;
+    if (records.empty()) return false;
+    handle_->note_shown(records.front());
+    next = records.front().version;
+    return true;
   });
   return next;
 }

@@ -22,6 +22,16 @@ std::string RunHandle::default_token() {
   return claims_.size() == 1 ? claims_.begin()->first : context->token;
 }
 
+void RunHandle::note_shown(const commit::Record& record) {
+  const std::lock_guard lock(mutex_);
+  shown_.insert(record.version, record.txn, 1);
+}
+
+TxnId RunHandle::shown_as(VersionId version) {
+  const std::lock_guard lock(mutex_);
+  return shown_.find(version).value_or(TxnId::none);
+}
+
 std::string RunHandle::origin_of(const Participant& me) const {
   // A serial program may connect anew for each checkpoint, or leave it to a forked child.
   // Not a string, which would be destroyed before the program's exit handlers save.

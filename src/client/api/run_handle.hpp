@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lru.hpp"
 #include "base/turns.hpp"
 #include "client/context.hpp"
 
@@ -27,6 +28,11 @@ class RunHandle {
   /// The same, and waits until the job owns the run.
   void take_run(const commit::Report& report);
 
+  /// Remembers which attempt a reader has been given as that version, for the latest few.
+  void note_shown(const commit::Record& record);
+  /// TxnId::none if it does not remember.
+  TxnId shown_as(VersionId version);
+
   const std::shared_ptr<Context> context;
   const std::string name;
   /// Threads of a lone rank must not be given one ID.
@@ -35,6 +41,7 @@ class RunHandle {
  private:
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Home::Seat>> claims_;
+  Lru<VersionId, TxnId> shown_{256};
 };
 
 }  // namespace cairn::client

@@ -1,5 +1,7 @@
 #include "client/read/archived_frames.hpp"
 
+#include <charconv>
+
 #include "base/result.hpp"
 #include "format/frame.hpp"
 #include "format/pack_numbers.hpp"
@@ -7,6 +9,16 @@
 namespace cairn::client {
 
 std::string folder_name(TxnId txn) { return fmt::format("{}{:016x}/", packs_folder, number_of(txn)); }
+
+std::vector<TxnId> list_pack_folders(archive::Archive& archive, const archive::Patience& patience) {
+  std::vector<TxnId> all;
+  for (const std::string& folder : archive.list_folders(std::string(packs_folder), patience)) {
+    std::uint64_t number = 0;
+    std::from_chars(&folder[packs_folder.size()], &folder.back(), number, 16);
+    if (folder_name(TxnId{number}) == folder) all.push_back(TxnId{number});
+  }
+  return all;
+}
 
 std::string object_name(const format::PackId& pack) {
   const std::string writer = pack.rank == format::index_rank ? "index" : std::to_string(pack.rank);

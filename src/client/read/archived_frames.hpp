@@ -11,6 +11,8 @@ constexpr std::string_view packs_folder = archive::packs_prefix;
 
 /// The folder of a transaction's packs in the archive.
 std::string folder_name(TxnId txn);
+/// The transactions that have such a folder. A listing may omit some.
+std::vector<TxnId> list_pack_folders(archive::Archive& archive, const archive::Patience& patience);
 /// The name of a pack's object in the archive.
 std::string object_name(const format::PackId& pack);
 

@@ -2,6 +2,7 @@
 
 #include "archive/log.hpp"
 #include "client/read/archived_frames.hpp"
+#include "client/read/record_copies.hpp"
 
 namespace cairn::client {
 namespace {
@@ -20,6 +21,7 @@ archive::Patience BareArchive::patience(Millis timeout) const {
 commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
   commit::ArchivedCatalog::check_answerable(query);
   catch_up(std::holds_alternative<commit::query::Newest>(query), patience(timeout));
+  look_beyond_log(patience(timeout));
   const std::lock_guard lock(mutex_);
   if (!catalog_) catalog_.emplace(remains_);
   return catalog_->answer(query);
@@ -54,8 +56,25 @@ void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
   proved_end_ = began;
 }
 
+// It takes a listing of the archive's folders, so it is done at first, and then only for a new gap.
+void BareArchive::look_beyond_log(const archive::Patience& patience) {
+  const auto gap_end = [this] { return remains_.gap ? remains_.gap->next : 0; };
+  std::unique_lock lock(mutex_);
+  if (looked_for_ && *looked_for_ >= gap_end()) return;
+  const std::set<TxnId> settled = remains_.settled();
+  lock.unlock();
+  commit::Unlogged found = find_unlogged(*archive_, settled, patience);
+  // A cluster may have persisted them meanwhile.
+  if (!found.records.empty()) catch_up(true, patience);
+  lock.lock();
+  remains_.take_unlogged(std::move(found));
+  looked_for_ = gap_end();
+  catalog_.reset();
+}
+
 Status BareArchive::check_log(Millis timeout) {
   catch_up(true, patience(timeout));
+  look_beyond_log(patience(timeout));
   const std::lock_guard lock(mutex_);
   return remains_.gap ? Status{Errc::corrupt, remains_.gap->describe()} : Status{};
 }

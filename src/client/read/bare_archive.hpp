@@ -30,6 +30,7 @@ class BareArchive {
  private:
   archive::Patience patience(Millis timeout) const;
   void catch_up(bool prove_end, const archive::Patience& patience);
+  void look_beyond_log(const archive::Patience& patience);
 
   const std::string url_;
   const std::unique_ptr<archive::Archive> archive_;
@@ -38,6 +39,7 @@ class BareArchive {
   std::mutex mutex_;
   commit::Remains remains_;
   Instant proved_end_;
+  std::optional<std::uint64_t> looked_for_;         ///< Where the gap ended then, or 0 if there was none.
   std::optional<commit::ArchivedCatalog> catalog_;  ///< Empty while it is behind the remains.
 
   Pool fetches_{64};

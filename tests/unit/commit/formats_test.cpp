@@ -51,8 +51,10 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7}})), "010108036a6f6202627907");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
-  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms})),
-            "010e0501060377687904036761700109");
+  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}})),
+            "0115050106037768790403676170010901017801020708");
+  EXPECT_EQ(encode_stored(decode_stored<ClusterRecord>(format::unhex("010e0501060377687904036761700109"))),
+            encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms}));
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("010705010603776879")).halted, "why");
   EXPECT_EQ(hex(encode_stored(LogPayload{5, {}, {TxnId{1}}, {TxnId{2}}, {}, 3, {TxnId{4}}})),
             "010a05000101010200030104");

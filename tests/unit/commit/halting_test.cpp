@@ -120,6 +120,7 @@ TEST(Halting, ACatalogThatLacksANotedCommitOrMarkAnswersNothingAndChangesNothing
 TEST(Halting, ANodeThatReturnsLateHaltsItToo) {
   const std::vector<Moment> moments = history();
   ColdStart cluster(moments[3].catalog, {});
+  cluster.archive = TaskResult{.position = 1};
   for (const NodeId node : {0, 1, 2}) cluster.start(node);
   cluster.run(2 * Rig::lease);
   ASSERT_TRUE(cluster.answered && cluster.relays[1].was_served());
@@ -161,6 +162,52 @@ TEST(Halting, AColdStartWaitsForASlowArchive) {
   cluster.run(1s);
   EXPECT_FALSE(cluster.answered);
   EXPECT_THAT(cluster.halted(), HasSubstr("behind the archive"));
+}
+
+TEST(Halting, AColdStartNamesNoNewestAndTakesNoVersionUntilTheArchiveHasAnswered) {
+  const Records records = history()[2].catalog;
+  const Record saved = Ledger(records).records().begin()->second;
+  const std::vector<std::function<void(ColdStart&)>> ways_on{
+      [](ColdStart& cluster) { cluster.archive = TaskResult{.position = 1}; },
+      [](ColdStart& cluster) { cluster.ask(query::GoOn{.without_archive = true}); }};
+  for (const auto& go_on : ways_on) {
+    ColdStart cluster(records, {});
+    cluster.start_all();
+    cluster.run(2s);
+    cluster.report(0, writer_of(2, 2));
+    cluster.run(1s);
+    for (const Query& doubted : std::vector<Query>{query::Newest{saved.run}, query::Versions{saved.run},
+                                                   query::Open{saved.run, 2}}) {
+      cluster.ask(doubted);
+      EXPECT_TRUE(cluster.answer.not_yet);
+    }
+    cluster.ask(query::Open{saved.run, 1});
+    EXPECT_EQ(cluster.answer.records.size(), 1U);
+    EXPECT_EQ(Ledger(cluster.catalog).records().size(), 1U);
+    EXPECT_FALSE(cluster.relays[1].was_served());
+
+    go_on(cluster);
+    cluster.run(1s);
+    cluster.ask(query::Newest{saved.run});
+    EXPECT_EQ(cluster.answer.records.size(), 1U);
+    EXPECT_EQ(Ledger(cluster.catalog).records().size(), 2U);
+  }
+}
+
+TEST(Halting, AStartIsNotColdWhileOneNodeHasStayedUp) {
+  ColdStart cluster(history()[2].catalog, {});
+  cluster.start_all();
+  cluster.run(1s);
+  cluster.ask(query::GoOn{.without_archive = true});
+  cluster.run(1s);
+  cluster.coordinator.emplace(Settings{0, ++cluster.term, 1, {}, true, Rig::lease, 600s, 2},
+                              Ledger(cluster.catalog));
+  for (const NodeId node : {0, 1, 2}) cluster.relays[node] = Relay(node, 70 + node, Rig::lease);
+  cluster.archive.reset();
+  cluster.start_all();
+  cluster.run(500ms);
+  cluster.ask(query::Newest{writer_of(1, 1).run});
+  EXPECT_EQ(cluster.answer.records.size(), 1U);
 }
 
 TEST(Halting, OnlyItsOwnEntryAtTheEndOfTheLogRevivesASupersededCluster) {

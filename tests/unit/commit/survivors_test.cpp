@@ -49,7 +49,8 @@ class Surviving : public testing::Test {
   }
 
   static bool trusts_rights(const Ledger& ledger) {
-    EXPECT_EQ(ledger.grants().at(credential).revoked, ledger.run("r").rule.spared_up_to.has_value());
+    EXPECT_EQ(ledger.grants().at(credential).revoked, !ledger.run("r").rule.keep);
+    EXPECT_EQ(ledger.grants().at(credential).revoked, ledger.cluster().left_behind.ends_with("runs \"r\""));
     return !ledger.grants().at(credential).revoked;
   }
 
@@ -74,7 +75,7 @@ TEST_F(Surviving, MarksAndCommitsThatOnlyTheyHaveAreKept) {
   EXPECT_TRUE(trusts_rights(fresh));
 }
 
-TEST_F(Surviving, ANoteOfACommitThatTheyLackEndsTheirCredentialsAndSparesTheVersions) {
+TEST_F(Surviving, ANoteOfACommitThatTheyLackEndsTheirCredentialsAndRules) {
   old.save(version(1, State::aborted, 0));
   remains.testimonies = {{1, version(1, State::committed)}};
   const Ledger fresh = recover();
@@ -95,6 +96,7 @@ TEST_F(Surviving, WhatALaterCatalogGaveUpStaysSo) {
   const Ledger fresh = recover();
   EXPECT_FALSE(fresh.at(version(1, State::persisted).txn).unfit);
   EXPECT_FALSE(fresh.run("r").readable.contains(2));
+  EXPECT_NE(fresh.cluster().left_behind.find("version 2 of run"), std::string::npos);
 }
 
 TEST_F(Surviving, APruneCountsOnlyOnceTheLogHasIt) {
@@ -113,6 +115,17 @@ TEST_F(Surviving, TheyMakeUpForAGapThatTheirCatalogHadPassed) {
   const Ledger fresh = recover();
   EXPECT_FALSE(fresh.at(version(1, State::persisted).txn).unfit);
   EXPECT_EQ(fresh.cluster().founded_over_gap, "");
+}
+
+TEST_F(Surviving, ACopyOfARecordShowsAPruneThatAGapHides) {
+  const Record pruned = version(1, State::pruned, 2);
+  remains.archived = {version(1, State::persisted), version(2, State::persisted)};
+  remains.skip(9);
+  EXPECT_FALSE(remains.settled().contains(pruned.txn));
+  remains.take_unlogged({{pruned}});
+  const Ledger fresh = recover();
+  EXPECT_EQ(fresh.at(pruned.txn).state, State::pruned);
+  EXPECT_TRUE(fresh.run("r").readable.contains(2));
 }
 
 TEST_F(Surviving, ManyTakeManyRecords) {

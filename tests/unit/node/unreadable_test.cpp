@@ -48,7 +48,7 @@ class Readability : public testing::Test {
 
   Errc check(const std::function<void()>& once_begun = [] {}) {
     const auto in_archive = [this](const format::PackId&) { return ++archive_requests, archived; };
-    ReadabilityCheck check(cluster.links, in_archive, {0ms});
+    ReadabilityCheck check(cluster.links, in_archive, {0ms}, {0, 1, 2});
     once_begun();
     return attempt([&] {
              for (std::uint32_t number = 0; number < count; ++number) check.add(segment(number));
@@ -114,7 +114,7 @@ TEST_F(Readability, ANodeThatGoesDownMeanwhileIsNoLoss) {
   EXPECT_EQ(check(go_down), Errc::unavailable);
 }
 
-TEST_F(Readability, ANodeThatIsDownCountsIfItAnswers) {
+TEST_F(Readability, ANodeThatIsNamedAsStoppedCountsIfItAnswers) {
   map.nodes[0].up = false;
   publish();
   EXPECT_EQ(check(), Errc::ok);

@@ -1,0 +1,64 @@
+#include "client/read/record_copies.hpp"
+
+#include "archive/log_format.hpp"
+#include "base/crew.hpp"
+#include "client/read/archived_frames.hpp"
+
+namespace cairn::client {
+namespace {
+
+void side_by_side(std::size_t count, const std::function<void(std::size_t)>& request) {
+  Crew(std::clamp<std::size_t>(count, 1, 32)).for_each(count, [&](std::size_t item, unsigned) {
+    request(item);
+  });
+}
+
+std::optional<commit::Record> read_copy(archive::Archive& archive, TxnId txn,
+                                        const archive::Patience& patience) {
+  auto records = attempt([&] {
+    const auto bytes = archive.get(record_copy_name(txn), patience);
+    if (!bytes) return std::vector<commit::Record>();
+    return commit::parse_log_payload(archive::decode_log_entry(number_of(txn), *bytes).payload).records;
+  });
+  if (records.code() == Errc::corrupt || records.value().empty()) return std::nullopt;
+  return std::move(records.value().front());
+}
+
+}  // namespace
+
+std::string record_copy_name(TxnId txn) { return fmt::format("records/{:016x}", number_of(txn)); }
+
+void write_record_copies(archive::Archive& archive, Incarnation incarnation,
+                         const commit::LogPayload& payload, const archive::Patience& patience) {
+  std::vector<commit::Record> fresh;
+  std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
+    return payload.persists(record) || record.state == State::pruned;
+  });
+  side_by_side(fresh.size(), [&](std::size_t item) {
+    const TxnId txn = fresh[item].txn;
+    const archive::LogEntry copy{incarnation,
+                                 commit::encode_stored(commit::LogPayload{payload.founding, {fresh[item]}})};
+    archive.put(record_copy_name(txn),
+                {Buffer::copy_of(bytes_of(archive::encode_log_entry(number_of(txn), copy)))}, patience);
+  });
+}
+
+commit::Unlogged find_unlogged(archive::Archive& archive, const std::set<TxnId>& settled,
+                               const archive::Patience& patience) {
+  std::vector<TxnId> txns = list_pack_folders(archive, patience);
+  std::erase_if(txns, [&](TxnId txn) { return settled.contains(txn); });
+  std::vector<std::optional<commit::Record>> copies(txns.size());
+  side_by_side(txns.size(),
+               [&](std::size_t item) { copies[item] = read_copy(archive, txns[item], patience); });
+  commit::Unlogged found;
+  for (std::size_t item = 0; item < txns.size(); ++item) {
+    if (copies[item]) {
+      found.records.push_back(std::move(*copies[item]));
+    } else {
+      found.nameless.push_back(txns[item]);
+    }
+  }
+  return found;
+}
+
+}  // namespace cairn::client

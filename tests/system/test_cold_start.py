@@ -1,0 +1,68 @@
+"""A cluster whose nodes have all restarted names no newest version until it has heard the archive."""
+
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster
+from support import KiB, UNAVAILABLE, Start, check, newest, put, start_put
+
+NODES = range(4)
+
+
+@pytest.fixture
+def cluster(start: Start, tmp_path: Path) -> Cluster:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", tmp_path / "archive")
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    return cluster
+
+
+def start_without_archive(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "archive").rename(tmp_path / "away")
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("what it waits for", lambda status: "--without-archive" in str(status["problems"]))
+
+
+def test_old_disks_do_not_pass_for_the_newest_while_the_archive_is_away(cluster: Cluster,
+                                                                        tmp_path: Path) -> None:
+    old = [cluster.snapshot(node) for node in NODES]
+    put(cluster, "r", 2, KiB)
+    cluster.run("persist", "r", 2)
+    cluster.kill(*NODES)
+    for node in NODES:
+        cluster.roll_back(node, old[node])
+    start_without_archive(cluster, tmp_path)
+
+    assert not cluster.status()["healthy"]
+    for command in (["newest", "r"], ["ls", "r"], ["get", "r", "restart", "data"], ["get", "r", "2", "data"]):
+        cluster.run(*command, "--timeout", "1s", code=UNAVAILABLE)
+    put(cluster, "r", 3, KiB, "--timeout", "2s", code=UNAVAILABLE)
+    check(cluster, "r", 1, KiB)
+    (tmp_path / "away").rename(tmp_path / "archive")
+    cluster.wait_status("the halt", lambda status: all(node["needs_recovery"] for node in status["nodes"]))
+
+
+@pytest.mark.parametrize("way_on", ["the archive", "the operator"])
+def test_a_job_waits_and_goes_on(cluster: Cluster, tmp_path: Path, way_on: str) -> None:
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    writer = start_put(cluster, "r", 2, KiB)
+    cluster.run("newest", "r", "--timeout", "2s", code=UNAVAILABLE)
+    assert writer.running
+    if way_on == "the archive":
+        (tmp_path / "away").rename(tmp_path / "archive")
+    else:
+        cluster.run("recover", "--without-archive")
+    writer.finish()
+    assert newest(cluster, "r") == 2
+
+
+def test_restarts_in_turn_do_not_wait_for_the_archive(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "archive").rename(tmp_path / "away")
+    for node in NODES:
+        cluster.kill(node)
+        cluster.start_node(node)
+        cluster.wait_healthy()
+    put(cluster, "r", 2, KiB)
+    assert newest(cluster, "r") == 2

@@ -1,0 +1,117 @@
+"""What a recovery, or a reader of the archive alone, makes of versions whose entries in the log are lost."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import KiB, NOT_FOUND, REFUSED, Start, block, check, content, info, keep_unpersisted, newest, put
+
+NODES = range(4)
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def cluster(start: Start, archive: Path) -> Cluster:
+    return start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+
+
+def persist(cluster: Cluster, archive: Path, run: str, version: int, *flags: object) -> dict[str, list[Path]]:
+    """Returns the files that this adds to each of the archive's folders."""
+    before = set(archive.glob("*/*"))
+    put(cluster, run, version, KiB, *flags)
+    cluster.run("persist", run, version)
+    return {folder: sorted(set(archive.glob(f"{folder}/*")) - before)
+            for folder in ("log", "records", "data")}
+
+
+def lose(cluster: Cluster, *files: Path) -> None:
+    """The whole buffer is lost, and so are these files of the archive."""
+    cluster.wipe(*NODES)
+    for file in files:
+        file.unlink()
+
+
+def recover(cluster: Cluster) -> str:
+    cluster.up()
+    return cluster.run("recover", "--yes").err
+
+
+def test_a_version_outlives_its_entry(cluster: Cluster, archive: Path) -> None:
+    added = [persist(cluster, archive, "r", version) for version in (1, 2, 3)]
+    lose(cluster, *added[1]["log"])
+    assert [entry["version"] for entry in cluster.json("ls", "r", "--archive", archive)] == [1, 2, 3]
+    assert cluster.run("get", "r", 2, "data", "--archive", archive).out == content("r", 2, KiB)
+    recover(cluster)
+    check(cluster, "r", 2, KiB)
+    assert [info(cluster, "r", version)["unfit"] for version in (2, 3)] == [True, False]
+
+    cluster.run("mark", "r", 2, "unpinned")
+    assert 2 in cluster.json("prune", "r", "--keep-last", 1)["pruned"]
+    wait_for("its copy to go", lambda: not added[1]["records"][0].exists())
+
+
+def test_the_lost_end_of_the_log_is_a_gap(cluster: Cluster, archive: Path) -> None:
+    added = [persist(cluster, archive, "r", version) for version in (1, 2)]
+    lose(cluster, *added[1]["log"], *archive.glob("incarnations/*.head"))
+    assert "gap" in cluster.run("newest", "r", "--archive", archive, code=1).err
+    assert "gap" in recover(cluster)
+    assert newest(cluster, "r") == 2
+    check(cluster, "r", 2, KiB)
+    cluster.run("get", "r", "restart", "data", code=REFUSED)
+
+
+def test_what_a_gap_may_hide_is_never_absent(cluster: Cluster, archive: Path) -> None:
+    persist(cluster, archive, "r", 1)
+    hidden = [persist(cluster, archive, "r", 2), persist(cluster, archive, "hidden", 1)]
+    persist(cluster, archive, "r", 3)
+    lose(cluster, *(file for added in hidden for file in added["log"] + added["records"]))
+    for command in (["ls"], ["ls", "r"], ["watch", "r", "--all", "--count", "2"]):
+        assert "gap" in cluster.run(*command, "--archive", archive, code=1).err
+    assert cluster.run("watch", "r", "--after", 2, "--count", 1, "--archive", archive).text == "3\n"
+
+    said = recover(cluster)
+    assert all(f"data/{added['data'][0].name}" in said for added in hidden)
+    doubted = (["get", "r", "2", "data"], ["get", "hidden", "restart", "data"], ["newest", "hidden"])
+    for command in doubted:
+        assert "--accept-gap" in cluster.run(*command, code=1).err
+    cluster.run("get", "r", 4, "data", code=NOT_FOUND)
+    cluster.run("recover", "--accept-gap")
+    for command in doubted:
+        cluster.run(*command, code=NOT_FOUND)
+
+
+def test_an_unpersisted_heir_outlives_its_bases_record(cluster: Cluster, archive: Path) -> None:
+    base = persist(cluster, archive, "r", 1)
+    persist(cluster, archive, "other", 1)
+    wait_for("the notes to go", lambda: not list(cluster.dir.glob("node-*/committed/*")))
+    away = archive.rename(archive.with_name("away"))
+    cluster.run("put", "r", 2, block(cluster, "own", b"x"), "--base", 1)
+    blockers = keep_unpersisted(cluster, away)
+    cluster.kill(*NODES)
+    for blocker in blockers:
+        blocker.unlink()
+    away.rename(archive)
+    for file in base["log"] + base["records"]:
+        file.unlink()
+    for node in NODES:
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+
+    recover(cluster)
+    cluster.run("persist", "r", 2)
+    assert cluster.run("get", "r", 2, "data").out == content("r", 1, KiB)
+    # Nothing shows that its note is not an old one, of a version that has since been marked or followed.
+    assert info(cluster, "r", 2)["unfit"]
+
+
+def test_a_job_that_another_has_followed_stays_fenced(cluster: Cluster, archive: Path) -> None:
+    persist(cluster, archive, "r", 1, "--job", "old")
+    persist(cluster, archive, "r", 2, "--job", "new", "--take-over")
+    lose(cluster)
+    recover(cluster)
+    assert "for good" in put(cluster, "r", 3, KiB, "--job", "old", code=REFUSED).err
+    put(cluster, "r", 3, KiB, "--job", "new")

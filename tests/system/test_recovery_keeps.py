@@ -1,0 +1,98 @@
+"""What `cairn recover` keeps of unpersisted versions and marks, and how clients learn of what it does not."""
+
+import shutil
+from pathlib import Path
+
+from faults.cluster import Cluster, wait_for
+from support import (KiB, REFUSED, MiB, Start, block, check, content, drain_held, fail, info, job_of, put,
+                     shard_files, stopped, succeed)
+
+
+def test_no_version_is_given_up_for_nodes_that_are_only_down(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 9 * MiB)
+        cluster.kill(3, 4, 5)
+        assert "3, 4, 5 are silent" in cluster.run("recover", "--yes", code=REFUSED).err
+        cluster.up()
+        check(cluster, "r", 1, 9 * MiB)
+        cluster.wait_healthy()
+        cluster.kill(3, 4, 5)
+        assert cluster.json("recover", "--yes", *stopped(3, 4, 5))["lost"] == [{"run": "r", "version": 1}]
+
+
+def test_an_heir_that_needs_nothing_of_a_lost_base_is_kept(cluster: Cluster) -> None:
+    def inherit(version: int, size: int, *keys: str) -> None:
+        own = [block(cluster, key, content("r", version, size, key)) for key in keys]
+        cluster.run("put", "r", version, *own, "--base", version - 1)
+
+    def files() -> set[Path]:
+        return {file for node in range(3) for file in shard_files(cluster, node)}
+
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    with drain_held(cluster):
+        earlier = files()
+        inherit(2, 9 * MiB, "field")
+        doomed = files() - earlier
+        inherit(3, KiB, "extra")
+        inherit(4, KiB, "field", "extra")
+        cluster.kill(0, 1, 2)
+        for file in doomed:
+            file.unlink()
+        cluster.up()
+        assert [lost["version"] for lost in cluster.json("recover", "--yes")["lost"]] == [2, 3]
+    cluster.run("persist", "r", 4)
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]
+    wait_for("the sweep", lambda: len(list(cluster.dir.glob("archive/cairn/records/*"))) == 1)
+    cluster.run("evict", "r", 4)
+    check(cluster, "r", 4, KiB, "field")
+    assert cluster.run("get", "r", 4, "data").out == content("r", 1, KiB)
+
+
+def test_a_mark_that_the_archive_lacks_outlives_the_catalog(cluster: Cluster) -> None:
+    def notes() -> list[Path]:
+        return list(cluster.dir.glob("node-*/committed/" + "?" * 16))
+
+    for version in (1, 2):
+        put(cluster, "r", version, KiB)
+    cluster.run("persist", "r", 2)
+    wait_for("the notes of the commits to go", lambda: not notes())
+    with drain_held(cluster):
+        cluster.run("mark", "r", 2, "unfit")
+        wait_for("notes of the mark", lambda: len(notes()) == 6)
+        cluster.kill(*range(6))
+    for node in range(6):
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    cluster.up()
+    cluster.run("recover", "--yes")
+    assert info(cluster, "r", 2)["unfit"]
+    wait_for("the notes of the mark to go", lambda: not notes())
+
+
+def test_a_watch_fails_when_a_version_that_it_has_shown_is_lost(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    with drain_held(cluster):
+        put(cluster, "r", 1, KiB)
+        watch = cluster.spawn("watch", "r", "--all", "--count", 2)
+        assert watch.process.stdout and watch.process.stdout.readline() == b"1\n"
+        cluster.wipe(*range(4))
+    cluster.up()
+    cluster.run("recover", "--yes")
+    for version in (1, 2):
+        put(cluster, "r", version, KiB)
+    assert "has been lost" in watch.finish(1).err
+
+
+def test_the_marks_of_others_do_not_hide_the_loss_of_a_mark(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    with drain_held(cluster), job_of(cluster, "r", 1) as marker:
+        for version in (1, 2):
+            put(cluster, "r", version, KiB)
+        old = [cluster.snapshot(node) for node in range(4)]
+        succeed(marker.step("mark", version=2, mark="unfit"))
+        cluster.kill(*range(4))
+        for node in range(4):
+            cluster.roll_back(node, old[node])
+        cluster.up()
+        cluster.run("mark", "r", 1, "pinned")
+        fail(marker.step("newest"), "lost")
