@@ -14,4 +14,6 @@ Rules spare the run's fallback even with a loss. Such a version counts as unpers
 
 **Cost.** With a dead node that is not retired, a lost version stays `committed`, and `persist` of it waits.
 
+**Tried.** At first `retire` waited only for a node that was up. A coordinator that has just handed over counts as down for a moment, and slipped through.
+
 **Not covered.** Such a version's shards are still not repaired.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Millis round_period = 250ms;
 constexpr Millis drain_trusted_for = 60s;  // After it has persisted a version.
+constexpr Millis restart_time = 60s;
 
 void save(CoordinatorState& state, const Membership& members) {
   if (members == state.ledger.members()) return;
@@ -181,8 +182,10 @@ std::string Turnover::obstacle(NodeId leaving) const {
   for (const auto& [txn, version] : versions_.all()) {
     if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }
-  // No repair moves the shards of a version that had been persisted.
-  if (const auto kept = only_buffered(state_.ledger); !kept.empty() && state_.roster.map().up(leaving))
+  // No repair moves the shards of a version that had been persisted. A dead node has none to give.
+  const bool dead =
+      !state_.roster.map().up(leaving) && state_.now - state_.roster.last_up(leaving) > restart_time;
+  if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
     return name_of(*kept.front()) + ", which the archive has lost, to be persisted again or replaced";
   const auto due = repair_.first_due();
   return due ? name_of(state_.ledger.at(*due)) + " to be persisted, or whole on other nodes" : "";

@@ -32,7 +32,8 @@ def cluster(start: Start, archive: Path) -> Cluster:
 
 
 def cp(source: str | Path, target: Path) -> None:
-    subprocess.run(["cp", "-au", source, target], check=True)
+    """It may complain of files that vanish."""
+    subprocess.run(["cp", "-au", source, target], check=False)
 
 
 def back_up(cluster: Cluster, archive: Path, copy: Path) -> None:
@@ -107,7 +108,8 @@ def test_an_older_copy_is_left_alone(cluster: Cluster, archive: Path, copy: Path
     check_alone(cluster, copy, 1)
 
     if way_on == "copy the rest":
-        back_up(cluster, archive.with_name("old"), copy)
+        with cluster.paused(*NODES):
+            back_up(cluster, archive.with_name("old"), copy)
     else:
         cluster.run("recover", "--older-archive")
     cluster.wait_healthy()

@@ -295,7 +295,7 @@ def test_a_node_retires_only_when_what_it_keeps_is_drained_again(start: Start) -
     blocker = block_uploads(cluster)
     wait_state(cluster, "r", 1, "committed")
     assert cluster.status()["unpersisted_versions"] == 1
-    retire = cluster.spawn("retire", 4, "--config", cluster.dir / "cluster.toml")
+    retire = cluster.spawn("retire", cluster.coordinator(), "--config", cluster.dir / "cluster.toml")
     cluster.wait_status("the wait", lambda now: "has lost" in str(now["changes"]) or not retire.running)
     assert retire.running
     blocker.unlink()
