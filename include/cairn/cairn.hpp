@@ -213,10 +213,12 @@ class CAIRN_API Run {
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
   /// Claims the run and opens its newest fit version, the same for all ranks of the job. Empty only if
-  /// there surely is no version. Throws Refused if every version is unfit.
+  /// there surely is no version. Ranks that call it must do so equally often, with no commit under way.
+  /// Throws Refused if every version is unfit, or if the ranks might differ; all then raise their attempt.
   std::optional<Version> restart(const Participant& me = {}) const;
   /// The same without claiming the run. Throws Refused if the job was given a version that is no longer the
-  /// newest fit one. Its ranks then ask again with a higher attempt.
+  /// newest fit one. Its ranks then ask again with a higher attempt. Prunes spare the version while it is
+  /// open.
   std::optional<Version> peek(const Participant& me = {}) const;
 
   /// Empty only if there surely is none.

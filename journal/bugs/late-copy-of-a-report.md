@@ -15,3 +15,5 @@ Remembering alone leaves the bug after a failover or a long pause.
 
 **Cost.** One more round trip to the home for a `Store`'s first claim, and for one after a failover or a long rest. About 150 bytes at the coordinator for each party that ended in the last two minutes.
 Reports, notices and rulings have a new field.
+
+Another tester found that a process which went on reading kept such a copy alive for good (`closed-run-is-held-while-its-process-reads`). A `Store` with no parties now closes its connections to former homes.

@@ -31,9 +31,10 @@ std::uint64_t read_size(const ConfigTable& table, std::string_view key, std::uin
   return bytes;
 }
 
-Millis read_silence(const ConfigTable& table, std::string_view key, Millis fallback) {
+Millis read_silence(const ConfigTable& table, std::string_view key, Millis fallback,
+                    Millis least = shortest_silence) {
   const Millis duration = table.duration(key, fallback);
-  if (duration < shortest_silence) table.reject(key, "must be at least " + format_duration(shortest_silence));
+  if (duration < least) table.reject(key, "must be at least " + format_duration(least));
   return duration;
 }
 
@@ -148,7 +149,7 @@ ClusterConfig read_cluster(const ConfigTable& top) {
     top.reject("secret", fmt::format("must have at least {} characters", min_secret_bytes));
   }
   config.node_memory_bytes = read_size(top, "node_memory", min_node_memory_bytes, config.node_memory_bytes);
-  config.lease = read_silence(top, "lease", config.lease);
+  config.lease = read_silence(top, "lease", config.lease, shortest_lease);
   config.replace_after = read_silence(top, "replace_after", config.replace_after);
   config.scrub_bytes_per_s = top.rate("scrub_rate", config.scrub_bytes_per_s);
   if (config.scrub_bytes_per_s == 0) top.reject("scrub_rate", "must be above zero");

@@ -94,5 +94,7 @@ std::string to_toml(const std::vector<Address>& nodes);
 
 /// The least `lease` and `replace_after`.
 constexpr Millis shortest_silence = 100ms;
+/// A client's heartbeats are too far apart to keep a shorter one.
+constexpr Millis shortest_lease = 1s;
 
 }  // namespace cairn

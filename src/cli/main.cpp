@@ -8,6 +8,7 @@
 #include "cli/command.hpp"
 #include "cli/completion.hpp"
 #include "cli/output.hpp"
+#include "cli/target.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -69,7 +70,7 @@ void declare(CLI::App& app, const Command& command) {
   parser.callback([options, run = command.run] {
     std::map<std::string, std::vector<std::string>> values;
     for (const auto& [name, option] : options) values[name] = option->results();
-    run(Arguments(std::move(values)));
+    run_minding_prunes([&] { run(Arguments(std::move(values))); });
   });
 }
 

@@ -17,7 +17,36 @@ std::optional<VersionId> id_in(const std::string& word, std::string_view what) {
   return parse_unsigned(word, fmt::format("{}, unless it is newest or restart,", what));
 }
 
+/// Set while a command runs.
+std::vector<Target>* chosen = nullptr;
+
+std::optional<VersionId> choose_newest(const Run& run, bool fit) {
+  const auto found = fit ? run.newest_fit() : run.newest();
+  if (found) note_chosen(run, *found);
+  return found;
+}
+
 }  // namespace
+
+void run_minding_prunes(const std::function<void()>& command) {
+  std::vector<Target> targets;
+  const std::unique_ptr<decltype(targets), void (*)(void*)> while_running(chosen = &targets,
+                                                                          [](void*) { chosen = nullptr; });
+  try {
+    command();
+  } catch (const NotFound& error) {
+    for (const Target& target : targets) {
+      if (attempt([&] { target.run.open(target.version); }).ok()) continue;
+      fail(Errc::unavailable, "{}\nThe run has gone on from {} meanwhile, so run the command again",
+           error.what(), target.label());
+    }
+    throw;
+  }
+}
+
+void note_chosen(const Run& run, VersionId version) {
+  if (chosen != nullptr) chosen->push_back({run, version});
+}
 
 Store connect(const Arguments& arguments, bool alone) {
   StoreOptions options;
@@ -62,7 +91,7 @@ Target find_target(const Arguments& arguments) {
 
 std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what) {
   if (const auto id = id_in(word, what)) return id;
-  return word == "restart" ? run.newest_fit() : run.newest();
+  return choose_newest(run, word == "restart");
 }
 
 VersionId existing_version(const Run& run, const std::string& word, std::string_view what) {
@@ -72,7 +101,7 @@ VersionId existing_version(const Run& run, const std::string& word, std::string_
 
 VersionId find_newest(const Run& run, bool fit) {
   const Progress progress("finding the newest version");
-  const auto found = fit ? run.newest_fit() : run.newest();
+  const auto found = choose_newest(run, fit);
   if (!found) fail_no_version(run);
   return *found;
 }

@@ -32,6 +32,12 @@ struct Target {
 /// Outside a batch job only a token can show that, if the user or a launcher gave one.
 void note_start(const Run& run, VersionId version, bool restores = false, const std::string& token = "");
 
+/// Runs a command. Exit code 3 tells a script to start afresh, so if a version that the command has chosen as
+/// the newest is pruned meanwhile, NotFound becomes Unavailable.
+void run_minding_prunes(const std::function<void()>& command);
+/// For a version that was chosen by other means than those below.
+void note_chosen(const Run& run, VersionId version);
+
 /// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
 Target find_target(const Arguments& arguments);
 /// From an ID, newest or restart. `what` names the word in a message. Empty if the run surely has no such

@@ -186,6 +186,7 @@ void write_version(const Arguments& arguments, const Run& run, const Part& part)
   const Instant began = Clock::now();
   // What this command has opened, as a base, is not where its data came from.
   client::RunHandle::of(run).context->forget_opened(run.name());
+  client::RunHandle::of(run).brief = true;
   Transaction transaction = begin_version(arguments, run, part);
   const Target target{run, transaction.id()};
   const std::string advice =

@@ -9,12 +9,16 @@
 namespace cairn::client {
 namespace {
 
+struct Rank {
+  VersionId highest = 0;
+  commit::PickId pick = 0;
+};
+
 struct Table {
   OwningProcess owner;
   std::mutex mutex;
   /// By cluster, run, job, rank and rank count.
-  std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, VersionId>
-      highest;
+  std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, Rank> ranks;
 };
 
 /// Never destroyed, and a child leaves its parent's alone, whose lock may be held.
@@ -26,22 +30,31 @@ Table& table() {
   return current.compare_exchange_strong(known, fresh.get()) ? *fresh.release() : *known;
 }
 
+template <class Use>
+auto with_rank(const std::string& cluster, const std::string& run, const Participant& me, const Use& use) {
+  Table& all = table();
+  const std::lock_guard lock(all.mutex);
+  return use(all.ranks[{cluster, run, me.job, me.rank, me.ranks}]);
+}
+
 }  // namespace
 
 BegunVersions::BegunVersions(const ClientConfig& config) : cluster_(serial::encode(config.nodes)) {}
 
 VersionId BegunVersions::highest(const std::string& run, const Participant& me) const {
-  Table& all = table();
-  const std::lock_guard lock(all.mutex);
-  const auto found = all.highest.find({cluster_, run, me.job, me.rank, me.ranks});
-  return found == all.highest.end() ? 0 : found->second;
+  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.highest; });
 }
 
 void BegunVersions::note(const std::string& run, const Participant& me, VersionId version) const {
-  Table& all = table();
-  const std::lock_guard lock(all.mutex);
-  VersionId& highest = all.highest[{cluster_, run, me.job, me.rank, me.ranks}];
-  highest = std::max(highest, version);
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.highest = std::max(rank.highest, version); });
+}
+
+commit::PickId BegunVersions::pick(const std::string& run, const Participant& me) const {
+  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.pick; });
+}
+
+void BegunVersions::note_pick(const std::string& run, const Participant& me, commit::PickId pick) const {
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.pick = pick; });
 }
 
 }  // namespace cairn::client

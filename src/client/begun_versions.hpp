@@ -1,10 +1,12 @@
-// The highest ID that each rank in this process has begun. It outlives a Store, so that a rank which connects
-// anew after an abort begins a new version. A forked child starts with none.
+// The highest ID that each rank in this process has begun, and what its last restart gave it. These outlive a
+// Store, so that a rank which connects anew is still in step with the others. A forked child starts with
+// none.
 #pragma once
 
 #include <cairn/types.hpp>
 
 #include "base/config.hpp"
+#include "commit/records.hpp"
 
 namespace cairn::client {
 
@@ -16,6 +18,9 @@ class BegunVersions {
   /// 0 if it has begun none.
   VersionId highest(const std::string& run, const Participant& me) const;
   void note(const std::string& run, const Participant& me, VersionId version) const;
+  /// 0 if it has not restarted.
+  commit::PickId pick(const std::string& run, const Participant& me) const;
+  void note_pick(const std::string& run, const Participant& me, commit::PickId pick) const;
 
  private:
   std::string cluster_;

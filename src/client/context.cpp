@@ -71,14 +71,11 @@ void Context::finish_commits() {
   for (const auto& writer : writers) writer->finish_unawaited();
 }
 
-std::uint32_t Context::restart_round(const std::string& run, const std::string& job) {
+Turns& Context::lone_begin(const std::string& run) {
   const std::lock_guard lock(mutex_);
-  return restart_rounds_[{run, job}];
-}
-
-void Context::count_restart(const std::string& run, const std::string& job) {
-  const std::lock_guard lock(mutex_);
-  ++restart_rounds_[{run, job}];
+  return lone_begins_
+      .try_emplace(run, "a signal handler called begin_next while the program was in that call")
+      .first->second;
 }
 
 std::optional<VersionId> Context::highest_opened(const std::string& run) {

@@ -4,6 +4,7 @@
 #include <cairn/cairn.hpp>
 
 #include "base/crew.hpp"
+#include "base/turns.hpp"
 #include "client/begun_versions.hpp"
 #include "client/read/page_cache.hpp"
 #include "client/write/effort_budget.hpp"
@@ -25,9 +26,8 @@ class Context : public std::enable_shared_from_this<Context> {
   void keep(std::shared_ptr<Writer> writer);
   /// Lets the commits end that nobody waits for. The destructor does so, and else the program's exit.
   void finish_commits();
-  /// How many restarts of this run this job has made through this Store.
-  std::uint32_t restart_round(const std::string& run, const std::string& job);
-  void count_restart(const std::string& run, const std::string& job);
+  /// Threads of a lone rank must not be given one ID, so each holds this while it begins a version.
+  Turns& lone_begin(const std::string& run);
 
   /// The highest version of the run that has been opened through this Store. A save may continue it.
   std::optional<VersionId> highest_opened(const std::string& run);
@@ -52,7 +52,7 @@ class Context : public std::enable_shared_from_this<Context> {
   std::once_flag noted_for_exit_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<Writer>> writers_;
-  std::map<std::pair<std::string, std::string>, std::uint32_t> restart_rounds_;
+  std::map<std::string, Turns> lone_begins_;
   std::map<std::string, std::optional<VersionId>> opened_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "commit/history.hpp"
+#include "commit/lookups.hpp"
 #include "commit/permission.hpp"
 #include "commit/run_names.hpp"
 #include "commit/timing.hpp"
@@ -25,7 +26,21 @@ Status check_base_is_fit(const Ledger& ledger, const Report& report) {
                  *base, quote(report.run));
 }
 
+Status check_purpose(const Ledger& ledger, const Report& claim) {
+  if (!claim.restarts) return check_history(ledger, claim);
+  const auto newest =
+      attempt([&] { return Lookups{ledger, grant_of(ledger, claim.caller)}.newest(claim.run, true); });
+  return newest.ok() ? Status{} : newest.failure();
+}
+
 }  // namespace
+
+Admission::Admission(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {
+  for (const auto& [name, run] : state.ledger.runs()) {
+    if (run.record.held) held_.insert(name);
+    if (run.record.held || !run.open.empty()) inherited_.insert(name);
+  }
+}
 
 void Admission::consider(Party& party) {
   const Report& report = party.report;
@@ -33,6 +48,9 @@ void Admission::consider(Party& party) {
   const TxnId known = report.writing ? report.writing->txn : TxnId::none;
   const auto checked = attempt([&] { check_report(report); });
   if (!checked.ok()) return refuse(party, checked.failure());
+
+  if (report.gone && !report.left && party.admitted && report.job == ledger.run(report.run).record.owner)
+    returns_by_[report.run] = state_.now + timing::return_grace;
 
   const bool halted = !ledger.cluster().halted.empty();
   if (known != TxnId::none && (ledger.find(known) == nullptr || halted)) {
@@ -50,7 +68,6 @@ void Admission::consider(Party& party) {
   if (known != TxnId::none && party.txn == TxnId::none) return continue_version(party, ledger.at(known));
   if (halted) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
   if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
-  if (report.gone && party.admitted) returns_by_[report.run] = state_.now + timing::return_grace;
   if (report.gone) return state_.parties.dismiss(party);
 
   if (ledger.run(report.run).attempts.empty()) {
@@ -81,9 +98,10 @@ void Admission::consider(Party& party) {
   // These checks come before the claim, so that a refused begin fences no one.
   if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
   const Status unfit = check_base_is_fit(state_.ledger, report);
-  if (!unfit.ok() && writing.ranks == 1) return refuse(party, unfit);
-  if (!claim(party)) return;
   const auto& open = ledger.run(report.run).open;
+  const bool beside_owner = ledger.run(report.run).record.owner != report.job && (fenced || !open.empty());
+  if (!unfit.ok() && (writing.ranks == 1 || beside_owner)) return refuse(party, unfit);
+  if (unfit.ok() && !claim(party)) return;
   if (const auto old = open.find(writing.version); old != open.end()) {
     versions_.abort(old->second, Errc::aborted, fmt::format("attempt {} replaced it", writing.attempt));
   }
@@ -96,6 +114,7 @@ void Admission::consider(Party& party) {
 
 void Admission::reconsider() {
   std::erase_if(returns_by_, [this](const auto& entry) { return entry.second <= state_.now; });
+  release_deserted();
   for (const PartyId id : std::exchange(waiting_, {})) {
     Party* party = state_.parties.find(id);
     if (party != nullptr && party->standing == Standing::present) consider(*party);
@@ -155,26 +174,9 @@ bool Admission::claim(Party& party) {
                           quote(report.job), quote(report.run), quote(owner)));
     return false;
   }
-  if (owner == report.job) {
-    // With none of its processes left, this is a new launch under an old token. It must see new marks.
-    const auto& pick = run.record.pick;
-    const Record* picked = pick ? state_.ledger.find(pick->txn) : nullptr;
-    const bool deserted = !report.admitted && owners(Standing::present) + owners(Standing::orphaned) == 0;
-    if (picked == nullptr || !picked->unfit || !deserted) return true;
-    if (state_.now <= state_.settings.lease || returns_by_.contains(report.run)) {
-      // Its processes may be on their way to this coordinator, or from one home to another.
-      waiting_.insert(report.party);
-      return false;
-    }
-    state_.ledger.save(report.run, RunRecord{owner});
-    return true;
-  }
+  if (owner == report.job) return note_owner(report), true;
 
-  // After a failover, the owner's processes may be on their way from a home that failed too.
-  const Settings& settings = state_.settings;
-  const bool unheard = !owner.empty() && settings.predecessor && !settings.cold_start &&
-                       !claimed_.contains(report.run) && state_.now <= timing::out_of_touch;
-  if (!report.take_over && (unheard || owners(Standing::present) + owners(Standing::orphaned) > 0)) {
+  if (!report.take_over && (owners(Standing::present) > 0 || may_return(report.run))) {
     if (owners(Standing::present) > 0 && state_.now - party.arrived >= timing::exit_grace) {
       refuse(party,
              failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
@@ -184,8 +186,8 @@ bool Admission::claim(Party& party) {
     }
     return false;
   }
-  // A job whose save will be refused must not fence the one that goes on.
-  if (Status refusal = report.admitted ? Status{} : check_history(state_.ledger, report); !refusal.ok()) {
+  // A job whose call will be refused must not fence the one that goes on.
+  if (Status refusal = report.admitted ? Status{} : check_purpose(state_.ledger, report); !refusal.ok()) {
     refuse(party, std::move(refusal));
     return false;
   }
@@ -194,9 +196,39 @@ bool Admission::claim(Party& party) {
                     fmt::format("job {} took the run", quote(report.job)));
   }
   if (!owner.empty()) state_.ledger.fence(report.run, owner);
-  state_.ledger.save(report.run, RunRecord{report.job});
-  if (state_.now <= timing::out_of_touch) claimed_.insert(report.run);
+  inherited_.erase(report.run);
+  returns_by_.erase(report.run);
+  note_owner(report);
   return true;
+}
+
+bool Admission::may_return(const std::string& name) const {
+  const Ledger::Run& run = state_.ledger.run(name);
+  // After a failover or a restart, its processes have a lease's time to find this coordinator.
+  return (state_.now <= state_.settings.lease && inherited_.contains(name) &&
+          (run.record.held || !run.open.empty())) ||
+         returns_by_.contains(name) || state_.parties.count(name, run.record.owner, Standing::orphaned) > 0;
+}
+
+void Admission::note_owner(const Report& report) {
+  RunRecord record = state_.ledger.run(report.run).record;
+  if (record.owner == report.job && (record.held || report.brief)) return;
+  if (record.owner != report.job) record = {report.job};
+  record.held = !report.brief;
+  state_.ledger.save(report.run, record);
+  record.held ? void(held_.insert(report.run)) : void(held_.erase(report.run));
+}
+
+void Admission::release_deserted() {
+  if (state_.now - released_ < timing::node_beat) return;
+  released_ = state_.now;
+  std::erase_if(held_, [this](const std::string& name) {
+    RunRecord record = state_.ledger.run(name).record;
+    if (state_.parties.count(name, record.owner, Standing::present) > 0 || may_return(name)) return false;
+    record.held = false;
+    state_.ledger.save(name, record);
+    return true;
+  });
 }
 
 void Admission::refuse(Party& party, Status why) {

@@ -7,7 +7,7 @@ namespace cairn::commit {
 
 class Admission {
  public:
-  Admission(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {}
+  Admission(CoordinatorState& state, OpenVersions& versions);
 
   /// Acts on a party's newest report.
   void consider(Party& party);
@@ -19,12 +19,20 @@ class Admission {
   Status check_new_version(const Report& report) const;
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);
+  /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.
+  bool may_return(const std::string& run) const;
+  /// Stores that the report's job has the run, and whether a program may go on holding it.
+  void note_owner(const Report& report);
+  /// Stores which runs are no longer held.
+  void release_deserted();
   void refuse(Party& party, Status why);
 
   CoordinatorState& state_;
   OpenVersions& versions_;
   std::set<PartyId> waiting_;
-  std::set<std::string> claimed_;  ///< Runs that changed hands early in this term.
+  std::set<std::string> inherited_;  ///< Runs whose owner may have had processes before this term.
+  std::set<std::string> held_;       ///< See RunRecord.
+  Millis released_{0};
   /// By run: until when a process whose connection has closed may turn up at another home.
   std::map<std::string, Millis> returns_by_;
 };

@@ -10,7 +10,6 @@
 #include "commit/next_id.hpp"
 #include "commit/open_losses.hpp"
 #include "commit/overview.hpp"
-#include "commit/peeks.hpp"
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
 #include "commit/run_names.hpp"
@@ -57,6 +56,7 @@ struct Answerer : Lookups {
   CoordinatorState& state;
   OpenVersions& versions;
   const Plans& plans;
+  const Turn& turn;
 
   using Lookups::operator();
 
@@ -67,16 +67,16 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Restart& query) {
-    check_owner(ledger, query.run, query.job);
-    RunRecord run = ledger.run(query.run).record;
-    if (!run.pick || run.pick->round < query.round) {
-      run.pick = {query.round, newest(query.run, true)};
+    check_owner(ledger, query.run, query.asker.job);
+    Answer given = plans.picks.choose({*this, query.run, query.asker, turn, true});
+    if (given.records.empty()) return given;
+    const Record& picked = given.records.front();
+    if (RunRecord run = ledger.run(query.run).record; !run.pick || run.pick->txn != picked.txn) {
+      run.pick = {.txn = picked.txn};
       state.ledger.save(query.run, run);
     }
-    confirm_pick(ledger, query.run, query.job, run.pick->txn);
-    if (const Record* picked = ledger.find(run.pick->txn))
-      (*this)(query::Started{query.run, {query.job, query.origin, picked->version}});
-    return found(run.pick->txn);
+    (*this)(query::Started{query.run, {query.asker.job, query.origin, picked.version}, true});
+    return given;
   }
 
   Answer operator()(const query::Started& query) {
@@ -89,7 +89,14 @@ struct Answerer : Lookups {
     return {};
   }
 
-  Answer operator()(const query::Peek& query) { return found(peek(state.ledger, *this, query)); }
+  Answer operator()(const query::Peek& query) {
+    Answer given = plans.picks.choose({*this, query.run, query.asker, turn});
+    for (const Record& picked : given.records)
+      plans.picks.note({query.run, picked.txn, query.asker.call, given.pick});
+    return given;
+  }
+
+  Answer operator()(const query::Reading& query) { return plans.picks.note(query), Answer{}; }
   Answer operator()(const query::NextId& query) { return {.next_id = next_id(ledger, versions, query)}; }
 
   Answer operator()(const query::Abort& query) {
@@ -188,7 +195,12 @@ struct Answerer : Lookups {
 
   Answer operator()(const query::Vouch& query) const { return vouch(ledger, query); }
   Answer operator()(const query::SaveGrant& query) { return save_grant(state.ledger, query.grant), Answer{}; }
-  Answer operator()(const query::Revoke& query) { return revoke(state.ledger, query.id), Answer{}; }
+
+  Answer operator()(const query::Revoke& query) {
+    revoke(state.ledger, query.id);
+    versions.revoked(query.id);
+    return {};
+  }
 };
 
 }  // namespace
@@ -206,8 +218,9 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     check_spelling(state.ledger, lookups.caller, ask.query);
     if (state.uncompared && tells_newest(ask.query)) return not_yet();
     check_gap(state.ledger, ask.query);
-    given = state.orders.pass(
-        state.ledger, ask, [&] { return std::visit(Answerer{lookups, state, versions, plans}, ask.query); });
+    given = state.orders.pass(state.ledger, ask, [&] {
+      return std::visit(Answerer{lookups, state, versions, plans, ask.turn}, ask.query);
+    });
     for (Record& record : given.records) {
       if (record.state == State::open) show_progress(versions.all().at(record.txn), record);
     }

@@ -2,6 +2,7 @@
 
 #include "commit/drain_plan.hpp"
 #include "commit/open_versions.hpp"
+#include "commit/picks.hpp"
 #include "commit/queries.hpp"
 #include "commit/repair_plan.hpp"
 #include "commit/stray_plan.hpp"
@@ -10,13 +11,14 @@
 
 namespace cairn::commit {
 
-/// The background work, which some answers describe.
+/// The coordinator's duties that some answers describe or change.
 struct Plans {
   DrainPlan& drain;
   const RepairPlan& repair;
   const SweepPlan& sweep;
   const StrayPlan& strays;
   const Turnover& turnover;
+  Picks& picks;
 };
 
 /// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map

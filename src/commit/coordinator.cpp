@@ -176,6 +176,7 @@ void Coordinator::step() {
     share_room(state_, versions_);
     repair_.advance(versions_);
     apply_rules(state_, drain_.pack_audit());
+    picks_.advance();
     sweep_.advance();
     strays_.advance();
     attendance_.tell();
@@ -205,7 +206,7 @@ void Coordinator::tell_events() {
 
 void Coordinator::answer_all() {
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, strays_, turnover_}, ask);
+    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, strays_, turnover_, picks_}, ask);
     if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
     outbox_.add(ticket, std::move(reply));
   }

@@ -6,6 +6,7 @@
 #include "commit/attendance.hpp"
 #include "commit/drain_plan.hpp"
 #include "commit/halting.hpp"
+#include "commit/picks.hpp"
 #include "commit/stray_plan.hpp"
 #include "commit/sweep_plan.hpp"
 #include "commit/turnover.hpp"
@@ -44,6 +45,7 @@ class Coordinator {
   OpenVersions versions_;
   Admission admission_;
   Attendance attendance_{state_, versions_};
+  Picks picks_{state_, versions_};
   DrainPlan drain_;
   RepairPlan repair_;
   Turnover turnover_{state_, versions_, repair_};

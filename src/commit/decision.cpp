@@ -1,5 +1,7 @@
 #include "commit/decision.hpp"
 
+#include "commit/history.hpp"
+
 #include "commit/lookups.hpp"
 #include "commit/timing.hpp"
 
@@ -166,6 +168,8 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     Status fatal = version.indexed() ? Status{} : build_index(state, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
     if (next) fatal = check_data(state.ledger, version);
+    if (next && fatal.ok() && version.judged)
+      fatal = check_history_again(state.ledger, version.record, *version.judged);
     if (next && fatal.ok() && !safe_to_commit(state.roster, version)) fatal = repair_first(state, version);
     // Waiting for a lower version is no trouble of its own.
     if (version.indexed() && !next) version.trouble = {};

@@ -93,19 +93,37 @@ Status check_history(const Ledger& ledger, const Report& report) {
                  " If the job has that state by other means, give --history trust.");
 }
 
+Status check_history_again(const Ledger& ledger, const Record& version, const Report& report) {
+  const Record* point = restart_point(ledger, ledger.run(version.run));
+  // Two copies of a script may give one token, and then both count as the owner.
+  if (point == nullptr || point->order < version.order || saved_by(*point, report)) return {};
+  return check_history(ledger, report);
+}
+
 void note_start(Ledger& ledger, const std::string& name, const Start& start, bool restores) {
   const Ledger::Run& run = ledger.run(name);
   const Record* point = restart_point(ledger, run);
   const auto its_own = [&](const Start& known) {
     return known.job == start.job && known.origin == start.origin;
   };
-  const auto covers = [&](const Start& known) { return known.version >= start.version && its_own(known); };
+  const auto covers = [&](const Start& known) {
+    return known.version >= start.version && known.restores >= restores && its_own(known);
+  };
   const bool counts = restores || (point != nullptr && start.version >= point->version);
   if (!counts || std::ranges::any_of(run.starts, covers)) return;
   std::vector<Start> starts = run.starts;
-  std::erase_if(starts, its_own);
-  if (starts.size() == remembered_starts) starts.erase(starts.begin());
-  starts.push_back(start);
+  Start noted{start.job, start.origin, start.version, restores};
+  if (const auto own = std::ranges::find_if(starts, its_own); own != starts.end()) {
+    noted.version = std::max(noted.version, own->version);
+    noted.restores |= own->restores;
+    starts.erase(own);
+  }
+  starts.push_back(noted);
+  // Of those that matter least, the oldest goes. So jobs that only look never push out one that has restored.
+  const auto weight = [&](const Start& known) {
+    return std::pair(point == nullptr || known.version >= point->version, known.restores);
+  };
+  if (starts.size() > remembered_starts) starts.erase(std::ranges::min_element(starts, {}, weight));
   ledger.save(name, starts);
 }
 

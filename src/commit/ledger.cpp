@@ -13,6 +13,7 @@ constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
+constexpr std::string_view pick_prefix = "pick/";
 constexpr std::string_view peeks_prefix = "peeks/";
 constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view fence_prefix = "fence/";
@@ -26,6 +27,11 @@ constexpr std::size_t survivor_page_bytes = 256 * KiB;
 using Fence = std::pair<std::string, std::string>;
 
 std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, number_of(txn)); }
+
+std::string key_of(const JobPick& pick) {
+  return fmt::format("{}{}/{}/{}/{}/{}", pick_prefix, pick.run.size(), pick.run, pick.job, pick.attempt,
+                     pick.ranks);
+}
 
 // Only a user's order changes such a record again.
 bool settled(const Record& record) {
@@ -50,8 +56,11 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
     } else if (key.starts_with(rule_prefix)) {
       runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
+    } else if (key.starts_with(pick_prefix)) {
+      const auto pick = decode_stored<JobPick>(value);
+      runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
     } else if (key.starts_with(peeks_prefix)) {
-      runs_[key.substr(peeks_prefix.size())].peeks = decode_stored<std::vector<Peek>>(value);
+      // Releases up to 0.3.0 kept these for launches, of which none outlives an upgrade.
     } else if (key.starts_with(starts_prefix)) {
       runs_[key.substr(starts_prefix.size())].starts = decode_stored<std::vector<Start>>(value);
     } else if (key.starts_with(fence_prefix)) {
@@ -190,9 +199,20 @@ void Ledger::save(const std::string& run, const Rule& rule) {
   changed_runs_.insert(run);
 }
 
-void Ledger::save(const std::string& run, const std::vector<Peek>& peeks) {
-  changes_.push_back({std::string(peeks_prefix) + run, encode_stored(peeks)});
-  runs_[run].peeks = peeks;
+void Ledger::save(const JobPick& pick) {
+  changes_.push_back({key_of(pick), encode_stored(pick)});
+  runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
+}
+
+void Ledger::drop(const JobPick& pick) {
+  changes_.push_back({key_of(pick)});
+  runs_[pick.run].picks.erase({pick.job, pick.attempt, pick.ranks});
+}
+
+void Ledger::set_being_read(const std::string& run, TxnId txn, bool read) {
+  Run& entry = runs_[run];
+  read ? void(entry.being_read.insert(txn)) : void(entry.being_read.erase(txn));
+  if (!read && entry.rule.keep) changed_runs_.insert(run);
 }
 
 void Ledger::save(const std::string& run, const std::vector<Start>& starts) {
@@ -233,6 +253,10 @@ void Ledger::save(Survivors survivors) {
       bytes += encode_stored(page.versions.emplace_back(*next)).size();
     changes_.push_back({key(survivor_pages_++), encode_stored(page)});
   }
+}
+
+void Ledger::end_restart(const std::string& name) {
+  if (RunRecord record = run(name).record; std::exchange(record.pick, {})) save(name, record);
 }
 
 void Ledger::fence(const std::string& run, const std::string& job) {

@@ -28,8 +28,10 @@ class Ledger {
     /// borrows the packs of the versions up to it.
     std::optional<VersionId> unknown_base;
     Rule rule;
-    std::vector<Peek> peeks;    ///< Oldest first.
-    std::vector<Start> starts;  ///< Likewise.
+    /// By job, attempt and rank count.
+    std::map<std::tuple<std::string, std::uint32_t, std::uint32_t>, JobPick> picks;
+    std::vector<Start> starts;   ///< Oldest first.
+    std::set<TxnId> being_read;  ///< For a restart without a claim. This alone is not stored.
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -71,11 +73,14 @@ class Ledger {
   const Membership& members() const { return members_; }
   const Survivors& survivors() const { return survivors_; }
 
+  std::uint64_t last_order() const { return last_order_; }
   std::uint64_t next_order() { return ++last_order_; }
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
   void save(const std::string& run, const Rule& rule);
-  void save(const std::string& run, const std::vector<Peek>& peeks);
+  void save(const JobPick& pick);
+  void drop(const JobPick& pick);
+  void set_being_read(const std::string& run, TxnId txn, bool read);
   void save(const std::string& run, const std::vector<Start>& starts);
   void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
@@ -83,6 +88,8 @@ class Ledger {
   void save(const Membership& members);
   /// In the place of any others.
   void save(Survivors survivors);
+  /// Its owner no longer needs the version that it has restarted from.
+  void end_restart(const std::string& run);
   void fence(const std::string& run, const std::string& job);
   /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
   /// new coordinator loads a few large values far faster than many small ones.

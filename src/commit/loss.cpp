@@ -6,8 +6,6 @@ namespace cairn::commit {
 namespace {
 
 void lose(CoordinatorState& state, Record record, std::string_view reason) {
-  if (const RunRecord& run = state.ledger.run(record.run).record; run.pick && run.pick->txn == record.txn)
-    state.ledger.save(record.run, RunRecord{run.owner});
   record.state = State::lost;
   record.ending =
       failure(Errc::lost, "{} is lost: {}", name_of(record), reason.substr(0, limits::reason_bytes));

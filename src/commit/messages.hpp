@@ -81,7 +81,13 @@ struct Report {
   std::string origin;                         ///< See Record.
   std::optional<NextStep> next_step;          ///< A claim has that of the save that it is made for.
   CredentialId caller = CredentialId::owner;  ///< The home sets it for an issued credential.
-  Date date;  ///< Until it is admitted, this tells it from a late copy. See Parties.
+  Date date;              ///< Until it is admitted, this tells it from a late copy. See Parties.
+  PickId pick = 0;        ///< What its rank's last restart gave its process, if anything.
+  bool restarts = false;  ///< It is a claim that is made for a restart.
+  bool brief = false;     ///< It is a command's, which holds the run for no longer than its work takes.
+  bool left = false;      ///< It is gone because it has said so. The home sets this.
+  /// Its process has its rank in MPI communicators with these ranks 0. A version's ranks must share one.
+  std::set<std::uint64_t> roots;
 
   /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
   bool renew(const Date& heard) {

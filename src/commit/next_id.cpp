@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
-#include "commit/lookups.hpp"
+#include "commit/picks.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -20,7 +20,7 @@ VersionId highest_committed(const Ledger& ledger, const Ledger::Run& run) {
 // An attempt that may be the asker's own is not passed over, even if it was aborted: a late rank would
 // otherwise put its part into the version after it.
 bool surely_another(const Record& record, const query::NextId& query) {
-  return query.ranks == 1 || record.ranks != query.ranks || record.attempt > query.attempt ||
+  return query.ranks == 1 || record.ranks != query.ranks || record.attempt != query.attempt ||
          (record.step && query.step && record.step != query.step);
 }
 
@@ -41,15 +41,29 @@ void end_skipped_step(OpenVersions& versions, const Record& other, const query::
       fmt::format("rank {} skipped step {}, and is at step {}", query.rank, *other.step, *query.step));
 }
 
+// It would hold up the new try until its deadline.
+void end_earlier_try(OpenVersions& versions, const Record& other, const query::NextId& query,
+                     bool restarted) {
+  if (other.state != State::open || other.ranks != query.ranks) return;
+  const OpenVersion& version = versions.all().at(other.txn);
+  if (other.attempt < query.attempt && other.step && other.step == query.step && !version.finished()) {
+    versions.abort(other.txn, Errc::aborted, fmt::format("attempt {} replaced it", query.attempt));
+  } else if (restarted && version.ranks.find(query.rank) == nullptr && version.watched) {
+    versions.abort(other.txn, Errc::aborted, fmt::format("rank {} restarted without joining it", query.rank));
+  }
+}
+
 }  // namespace
 
 VersionId next_id(const Ledger& ledger, OpenVersions& versions, const query::NextId& query) {
-  check_owner(ledger, query.run, query.job);
   VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);
-    if (tried == nullptr || !surely_another(*tried, query)) return id;
-    end_skipped_step(versions, *tried, query);
+    if (tried == nullptr) return id;
+    const bool restarted = begun_before(ledger, *tried, query.pick);
+    if (!restarted && !surely_another(*tried, query)) return id;
+    end_earlier_try(versions, *tried, query, restarted);
+    if (!restarted) end_skipped_step(versions, *tried, query);
   }
   fail(Errc::refused, "run {} has used the highest ID; go on in a new run", quote(query.run));
 }

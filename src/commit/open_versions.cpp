@@ -2,12 +2,15 @@
 
 #include "base/text.hpp"
 #include "base/units.hpp"
+#include "commit/history.hpp"
 #include "commit/nonces.hpp"
-#include "commit/peeks.hpp"
+#include "commit/picks.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
 namespace {
+
+constexpr const char* revoked_reason = "the credential of one of its writers was revoked";
 
 std::string base_name(std::optional<VersionId> base) {
   return base ? fmt::format("base {}", *base) : "no base";
@@ -20,6 +23,30 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
   times.finished = wall;
   times.last_rank = report.writing->rank;
   times.last_host = report.host;
+}
+
+/// A rank that has not restarted goes with any other, as one rank may restart for all.
+std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version, const Report& report) {
+  if (report.pick == 0) return std::nullopt;
+  const std::uint32_t rank = report.writing->rank;
+  if (begun_before(ledger, version.record, report.pick))
+    return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", rank);
+  if (!version.pick) version.pick = {report.pick, rank};
+  if (version.pick->first == report.pick) return std::nullopt;
+  return failure(Errc::aborted,
+                 "ranks {} and {} go on from different calls of restart. Call it in all ranks with a higher "
+                 "attempt; a rank that only looks must give rank 0 of 1",
+                 version.pick->second, rank);
+}
+
+std::optional<Status> check_same_communicator(OpenVersion& version, const Report& report) {
+  if (report.roots.empty()) return std::nullopt;
+  if (version.roots.empty()) version.roots = report.roots;
+  std::erase_if(version.roots, [&](std::uint64_t root) { return !report.roots.contains(root); });
+  if (!version.roots.empty()) return std::nullopt;
+  return failure(Errc::aborted,
+                 "rank {} is of another MPI communicator than the ranks before it; give each its own run",
+                 report.writing->rank);
 }
 
 }  // namespace
@@ -100,6 +127,14 @@ void OpenVersions::update(Party& party, TxnId txn) {
     if (value != first && !ending)
       ending = failure(Errc::aborted, "ranks {} and {} differ on {}", rank, writing.rank, name);
   }
+  if (!ending && holder == nullptr) ending = check_same_try(state_.ledger, version, report);
+  if (!ending && holder == nullptr) ending = check_same_communicator(version, report);
+  version.callers.insert(report.caller);
+  // A home may pass on what it had taken in before.
+  if (const auto grant = state_.ledger.grants().find(report.caller);
+      grant != state_.ledger.grants().end() && grant->second.revoked)
+    ending = Status{Errc::aborted, revoked_reason};
+  if (report.next_step && !version.judged) version.judged = report;
   if (!ending && version.rank_nonce == 0) {
     if (Status reserved = reserve_nonces(state_.ledger, version); !reserved.ok())
       ending = std::move(reserved);
@@ -137,6 +172,13 @@ void OpenVersions::lapsed(const Party& party) {
   abort(party.txn, Errc::aborted,
         fmt::format("rank {} on {} died or lost contact", party.report.writing->rank,
                     quote(party.report.host)));
+}
+
+void OpenVersions::revoked(CredentialId id) {
+  for (auto next = versions_.begin(); next != versions_.end();) {
+    if (const auto& [txn, version] = *next++; version.callers.contains(id))
+      abort(txn, Errc::aborted, revoked_reason);
+  }
 }
 
 void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
@@ -214,9 +256,7 @@ void OpenVersions::commit(TxnId txn) {
   require(run.record.owner == record.job, "only a run's owner commits");
   require(run.readable.empty() || run.readable.rbegin()->first < record.version,
           "versions commit in ID order");
-  // The pick goes first, so that no restart can get an older version than this one.
-  if (run.record.pick) state_.ledger.save(record.run, RunRecord{run.record.owner});
-  forget_peeks(state_.ledger, record.run, record.job);
+  state_.ledger.end_restart(record.run);
   record.state = State::committed;
   // Its base may have been marked while it was open.
   record.unfit = record.base && state_.ledger.at(record.base->txn).unfit;
@@ -225,6 +265,7 @@ void OpenVersions::commit(TxnId txn) {
   record.commit_term = state_.settings.term;
   record.revision = 1;
   state_.announce(record);
+  drop_picks(state_.ledger, version.record);
   close(txn);
 }
 

@@ -16,6 +16,10 @@ struct OpenVersion {
   /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
   std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
+  std::optional<std::pair<PickId, std::uint32_t>> pick;        ///< Likewise.
+  std::set<std::uint64_t> roots;   ///< Those that all its ranks have named, if any has.
+  std::set<CredentialId> callers;  ///< Of its ranks.
+  std::optional<Report> judged;    ///< A rank's, if the version must continue the run's history.
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   bool blocked = false;
@@ -64,6 +68,8 @@ class OpenVersions {
   void orphaned(const Party& party);
   /// The party did not come back in time.
   void lapsed(const Party& party);
+  /// Aborts the versions that a holder of the credential writes.
+  void revoked(CredentialId id);
   /// Runs the deadlines, but for those of versions that wait for what the outbox holds.
   void pass(Millis elapsed, const Outbox& outbox);
   /// The answers that ranks got in this step leave with that flush.

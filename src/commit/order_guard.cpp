@@ -30,19 +30,34 @@ std::optional<std::string> subject_of(const Ledger& ledger, const Question& ques
 Answer OrderGuard::pass(const Ledger& ledger, const Ask& ask, const std::function<Answer()>& carry_out) {
   const auto subject = std::visit([&](const auto& query) { return subject_of(ledger, query); }, ask.query);
   if (!subject) return carry_out();
-  const std::hash<std::string> hash;
-  Latest& latest = latest_[hash(*subject) % most_subjects];
-  const std::size_t order = hash(serial::encode(ask.query));
-  if (ask.turn.coordinator == issued_.coordinator && ask.turn.number <= issued_.number) {
-    if (ask.turn.number > latest.turn) {
-      auto done = attempt(carry_out);
-      latest = {ask.turn.number, order, done.ok() ? std::move(done.value()) : Answer{done.failure()}};
-    }
-    // The same order was carried out while this call lasted, so all ranks of a job can give one at once.
-    if (latest.order == order) return latest.answer;
+  Latest& latest = latest_of(*subject);
+  const std::size_t order = std::hash<std::string>()(serial::encode(ask.query));
+  if (use(*subject, ask.turn)) {
+    auto done = attempt(carry_out);
+    latest.order = order;
+    latest.answer = done.ok() ? std::move(done.value()) : Answer{done.failure()};
   }
+  // If the same order was carried out while this call lasted, that will do: all ranks of a job may give one.
+  return issued(ask.turn) && latest.order == order ? latest.answer : send_back();
+}
+
+bool OrderGuard::use(const std::string& subject, const Turn& turn) {
+  if (!issued(turn) || turn.number <= latest_of(subject).turn) return false;
+  latest_of(subject) = {turn.number};
+  return true;
+}
+
+Answer OrderGuard::send_back() {
   ++issued_.number;
   return {.again_with = issued_};
+}
+
+bool OrderGuard::issued(const Turn& turn) const {
+  return turn.coordinator == issued_.coordinator && turn.number <= issued_.number;
+}
+
+OrderGuard::Latest& OrderGuard::latest_of(const std::string& subject) {
+  return latest_[std::hash<std::string>()(subject) % most_subjects];
 }
 
 }  // namespace cairn::commit

@@ -15,6 +15,10 @@ class OrderGuard {
 
   /// Calls `carry_out`, which may throw, unless the query is an order that is out of turn.
   Answer pass(const Ledger& ledger, const Ask& ask, const std::function<Answer()>& carry_out);
+  /// These two are for a query that is an order only at times. Whether the turn is good, which it then is no
+  /// more.
+  bool use(const std::string& subject, const Turn& turn);
+  Answer send_back();
 
  private:
   struct Latest {
@@ -22,6 +26,9 @@ class OrderGuard {
     std::size_t order = 0;  ///< A hash.
     Answer answer;
   };
+
+  bool issued(const Turn& turn) const;
+  Latest& latest_of(const std::string& subject);
 
   Turn issued_;
   /// By a hash of the subject. Those that share one only send back more of each other's orders.

@@ -10,7 +10,7 @@
 namespace cairn::commit {
 namespace query {
 
-/// These three find at most one readable record.
+/// These two find at most one readable record.
 struct Newest {
   std::string run;
   bool fit = false;
@@ -21,10 +21,20 @@ struct Next {
   TxnId seen =
       TxnId::none;  ///< What the asker knows as version `after`. If that is gone, it fails with Lost.
 };
+
+/// One rank's call for its job's restart point. See picks.hpp.
+struct Asker {
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  std::uint64_t call = 0;  ///< Random, and the same in each repeat.
+  PickId named = 0;        ///< What this rank's last restart gave this process.
+  bool has_begun = false;  ///< This process has begun a version as this rank.
+};
 struct Restart {
   std::string run;
-  std::string job;
-  std::uint32_t round = 0;
+  Asker asker;
   std::string origin;
 };
 
@@ -35,11 +45,18 @@ struct Started {
   bool restores = false;  ///< The job takes its state from it, and does not only look.
 };
 
-/// As Restart, for a job that need not own the run. See peeks.hpp.
+/// As Restart, for a job that need not own the run.
 struct Peek {
   std::string run;
-  std::string job;
-  std::uint32_t attempt = 0;
+  Asker asker;
+};
+/// The version that a Peek gave is still being read, or no longer.
+struct Reading {
+  std::string run;
+  TxnId txn = TxnId::none;
+  std::uint64_t call = 0;
+  PickId pick = 0;
+  bool ended = false;
 };
 
 /// See next_id.hpp.
@@ -52,6 +69,7 @@ struct NextId {
   VersionId after = 0;  ///< The highest that this rank has begun.
   std::uint32_t rank = 0;
   bool rising = false;  ///< The job's steps rise, so a rank that is at a later one has skipped the earlier.
+  PickId pick = 0;      ///< See Report.
 };
 
 /// Fails with NotFound or Lost unless the version is readable.
@@ -174,7 +192,7 @@ using Query =
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
                  query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
-                 query::GoOn>;
+                 query::GoOn, query::Reading>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -224,6 +242,8 @@ struct Answer {
   std::optional<Status> checked;   ///< How a CheckArchived ended. What it found is in the record.
   std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
   bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
+  PickId pick = 0;
+  std::string waits_for;  ///< Why a Restart or Peek has no answer yet, and is to be asked again.
 };
 
 /// Client to any node, which passes it to the coordinator.

@@ -111,24 +111,36 @@ VersionInfo describe(const Record& record);
 /// "version 7 of run "a"", for messages.
 std::string name_of(const Record& record);
 
-/// The version that every rank of the owner gets from its `round`th restart call.
+/// The version that the owner has last restarted from, which no prune takes.
 struct Pick {
-  std::uint32_t round = 0;
+  std::uint32_t round = 0;  ///< Unused. It keeps the stored fields in place.
   TxnId txn = TxnId::none;
 };
 
 struct RunRecord {
   std::string owner;
   std::optional<Pick> pick;
+  bool held = false;  ///< A program of the owner's may be alive, so a new coordinator must wait for it.
 };
 
-/// The version that every rank of a job gets from Run::peek.
-struct Peek {
+/// Random, and never 0.
+using PickId = std::uint64_t;
+
+/// The version that all ranks of a job are given to restart from. See picks.hpp.
+struct JobPick {
+  std::string run;
   std::string job;
   std::uint32_t attempt = 0;
-  std::uint32_t rank = 0;  ///< Unused, as is `call`. They keep the stored fields in place.
-  Uint128 call = 0;
-  TxnId txn = TxnId::none;
+  std::uint32_t ranks = 0;
+  PickId id = 0;
+  TxnId txn = TxnId::none;  ///< None if the run had no version.
+  Millis made{0};           ///< Since 1970.
+  /// The last Record::order when it was made, and when the first rank of the latest round asked.
+  std::uint64_t made_after = 0;
+  std::uint64_t asked_after = 0;
+  std::map<std::uint32_t, std::uint64_t> calls;  ///< Of some of the ranks that have had it in that round.
+  bool all_served = false;
+  bool claimed = false;  ///< A restart has had it, and not only peeks.
 };
 
 /// The highest version that a job has read, to continue from it. See history.hpp.
@@ -136,6 +148,7 @@ struct Start {
   std::string job;
   std::string origin;
   VersionId version = 0;
+  bool restores = false;  ///< It has taken its state from the run, and not only looked.
 };
 
 /// How a run is pruned as it goes.

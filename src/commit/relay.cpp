@@ -111,6 +111,7 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
   Entry& entry = entries_[party];
   if (entry.report && notice.report.serial < entry.report->serial) return;
   const bool leaving = std::exchange(notice.report.gone, false);
+  notice.report.left = leaving;
   entry.peer = peer;
   entry.heard = now_;
   entry.map = notice.map;

@@ -37,6 +37,7 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
     const Record& record = ledger.at(txn);
     if (record.pinned) reasons.emplace(version, "it is pinned");
     if (run.record.pick && run.record.pick->txn == txn) reasons.emplace(version, "the job restarts from it");
+    if (run.being_read.contains(txn)) reasons.emplace(version, "a job is restoring it");
     if (record.state == State::persisted) continue;
     reasons.emplace(version, "it is not yet persisted");
     spare_base_of(record);

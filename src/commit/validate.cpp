@@ -16,12 +16,7 @@ void check_name(const char* what, std::string_view name, std::size_t most) {
 }
 
 void check_writing(const Writing& writing) {
-  if (writing.ranks == 0 || writing.ranks > limits::ranks) {
-    fail(Errc::invalid, "the rank count is {}; it must be from 1 to {}", writing.ranks, limits::ranks);
-  }
-  if (writing.rank >= writing.ranks) {
-    fail(Errc::invalid, "rank {} is not among {} ranks, which count from 0", writing.rank, writing.ranks);
-  }
+  check_rank(writing.rank, writing.ranks);
   if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
@@ -41,6 +36,15 @@ void check_writing(const Writing& writing) {
 void check_run_name(std::string_view run) { check_name("run name", run, limits::run_name_bytes); }
 
 void check_job_token(std::string_view job) { check_name("job token", job, limits::job_token_bytes); }
+
+void check_rank(std::uint32_t rank, std::uint32_t ranks) {
+  if (ranks == 0 || ranks > limits::ranks) {
+    fail(Errc::invalid, "the rank count is {}; it must be from 1 to {}", ranks, limits::ranks);
+  }
+  if (rank >= ranks) {
+    fail(Errc::invalid, "rank {} is not among {} ranks, which count from 0", rank, ranks);
+  }
+}
 
 void check_origin(std::string_view origin) {
   if (!origin.empty()) check_name("name of the batch job", origin, limits::job_token_bytes);

@@ -56,9 +56,7 @@ void Merge::add(const Record& theirs) {
       return;
     }
     findings_[theirs.txn] = fmt::format("{} was not committed on all of them, and is kept", name_of(theirs));
-    // As at a commit: no restart may get an older version than this one.
-    if (const commit::RunRecord& run = ledger_.run(theirs.run).record; run.pick)
-      ledger_.save(theirs.run, commit::RunRecord{run.owner});
+    ledger_.end_restart(theirs.run);
   }
   ledger_.save(theirs);
 }

@@ -22,18 +22,19 @@ Job::Job(World& world, const Script& script)
   const Millis spread = world.random.one_of({50ms, 50ms, 1500ms});
   for (std::uint32_t i = 0; i < size_; ++i) {
     Rank& rank = *ranks_.emplace_back(std::make_unique<Rank>(world));
-    world.schedule.after(rank.process, world.random.between(0ms, spread), [this, &rank] { restart(rank); });
+    world.schedule.after(rank.process, world.random.between(0ms, spread),
+                         [this, &rank, i] { restart(rank, i); });
   }
   world.schedule.after(world.outside, 100ms, [this] { tick(); });
 }
 
-void Job::restart(Rank& rank) {
+void Job::restart(Rank& rank, std::uint32_t number) {
   Rank::Party& party = rank.join(claim_, {});
-  party.advance = [this, &rank, &party] {
+  party.advance = [this, &rank, number, &party] {
     if (!party.verdict) return;
     party.advance = [] {};
     if (party.decided()) return kill(true);
-    ask(world_, rank, commit::query::Restart{claim_.run, claim_.job},
+    ask(world_, rank, commit::query::Restart{claim_.run, {claim_.job, 0, number, size_, rank.number}},
         [this](const commit::Answer& answer, Incarnation incarnation) { restarted(answer, incarnation); });
   };
 }

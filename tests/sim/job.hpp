@@ -30,7 +30,7 @@ class Job {
     std::vector<Writer*> writers;  ///< Null until the rank begins.
   };
 
-  void restart(Rank& rank);
+  void restart(Rank& rank, std::uint32_t number);
   void restarted(const commit::Answer& answer, Incarnation incarnation);
   void tick();
   void begin(VersionId version, std::uint32_t number);

@@ -213,7 +213,9 @@ def test_a_rank_is_refused_its_jobs_version_after_a_prune(shared: Cluster, run: 
     assert "no longer the newest" in late.err and not (tmp_path / "1").exists()
 
 
-def test_a_prune_during_a_restore_leaves_the_folder_as_it_was(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("word", ["restart", "newest"])
+def test_a_prune_during_a_restore_leaves_the_folder_as_it_was(cluster: Cluster, tmp_path: Path,
+                                                              word: str) -> None:
     def held() -> dict[str, bytes]:
         return {file.name: file.read_bytes() for file in folder.glob("[!.]*")}
 
@@ -221,13 +223,14 @@ def test_a_prune_during_a_restore_leaves_the_folder_as_it_was(cluster: Cluster, 
     folder.mkdir()
     (folder / "data").write_bytes(b"before")
     put_cold(cluster, "r", 1, 64 * MiB)
-    restore = cluster.spawn("restore", "r", "restart", folder)
+    restore = cluster.spawn("restore", "r", word, folder)
     while restore.running and not any(folder.glob(".cairn-incomplete-*")):
         pass
     restore.process.send_signal(signal.SIGSTOP)
     try:
         write(cluster, "r", 2)
-        assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]
+        # The restart point is spared until its reader has been silent for a while.
+        wait_for("the prune", lambda: bool(cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]))
         wait_for("the sweep", lambda: archived_bytes(cluster) < 32 * MiB)
     finally:
         restore.process.send_signal(signal.SIGCONT)

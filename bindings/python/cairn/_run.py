@@ -89,7 +89,10 @@ class Run:
         if (version := self.newest()) is None:
             self.versions()  # Raises if there is no such run.
             raise NotFound(f"run {self.name!r} has no committed version")
-        newest = self.open(version)
+        try:
+            newest = self.open(version)
+        except NotFound:  # A later version has let it be pruned.
+            return self.open()
         if newest.info.unfit:
             newest.close()
             raise Refused(f"version {version}, the newest of run {self.name!r}, is unfit; "

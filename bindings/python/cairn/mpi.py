@@ -40,6 +40,7 @@ def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False
         raise Invalid("an intercommunicator has two ranks 0; merge it first")
     if (mpi := sys.modules.get("mpi4py.MPI")) and mpi.COMM_WORLD.Get_size() == 1:
         _native.check_world_of_one()
-    token = comm.bcast(_first_token or f"mpi-{secrets.token_hex(12)}", root=0)
+    token, root = comm.bcast((_first_token or f"mpi-{secrets.token_hex(12)}", _native.own_root()), root=0)
+    _native.note_root(token, comm.Get_rank(), root)
     _first_token = _first_token or token
     return Participant(comm.Get_rank(), comm.Get_size(), token, attempt, take_over)

@@ -2,6 +2,7 @@
 
 #include "classes.hpp"
 #include "client/at_exit.hpp"
+#include "client/communicators.hpp"
 #include "client/launcher.hpp"
 
 PYBIND11_MODULE(_native, module) {
@@ -10,6 +11,8 @@ PYBIND11_MODULE(_native, module) {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   prepare_calls();
   module.attr("VERSION") = CAIRN_VERSION;
+  module.def("own_root", &cairn::client::own_root);
+  module.def("note_root", &cairn::client::note_root);
   module.def("check_world_of_one", &cairn::client::check_world_of_one);
   module.def("count_unawaited_failure", &cairn::client::count_unawaited_failure);
   module.def("tell_unawaited_failures", &cairn::client::tell_unawaited_failures);

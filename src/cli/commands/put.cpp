@@ -74,6 +74,12 @@ void put(const Arguments& arguments) {
   std::vector<std::string> changed = erasures;
   for (const Input& input : inputs) changed.push_back(input.key());
   const auto fill = [&](Transaction& transaction, Progress& progress) {
+    // The job that this one has waited for may have added keys, which the old base would drop.
+    if (const auto base = arguments.text("--base"); base && me.rank == 0) {
+      if (const VersionId now = existing_version(run, *base, "--base"); now != options.base)
+        fail(Errc::refused, "--base {} was version {}, and is version {} by now; put again", *base,
+             *options.base, now);
+    }
     if (options.base && !changed.empty()) files::erase_pieces(transaction, run.open(*options.base), changed);
     for (const std::string& key : erased_keys) transaction.erase(key);
     for (Input& input : inputs) input.send(transaction, [&](std::uint64_t bytes) { progress.add(bytes); });

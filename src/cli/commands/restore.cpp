@@ -3,6 +3,7 @@
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "cli/writing.hpp"
+#include "client/api/run_handle.hpp"
 #include "client/launcher.hpp"
 
 namespace cairn::cli {
@@ -13,7 +14,14 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
+  client::RunHandle& handle = client::RunHandle::of(run);
+  if (me.participant.take_over) handle.context->session.require_cluster("taking a run over");
   if (word != "restart") {
+    if (me.participant.take_over) {
+      // A restore that cannot begin fences nobody.
+      run.open(existing_version(run, word, "VERSION"));
+      handle.take_run(handle.report_of(me.participant));
+    }
     const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
     return me.participant.rank == 0 || !target.named ? target.open() : run.open(target.version);
   }
@@ -22,6 +30,7 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   // One who only looks at the files must not take the run from its job, so that is left to the first save.
   const auto version = me.participant.take_over ? run.restart(me.participant) : run.peek(me.participant);
   if (!version) fail_no_version(run);
+  note_chosen(run, version->id());
   return *version;
 }
 
@@ -71,13 +80,7 @@ void restore(const Arguments& arguments) {
   const files::RestoreOptions options = restore_options(arguments, me);
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
-  try {
-    restore_from(run, arguments, me, options);
-  } catch (const NotFound& gone) {
-    // Exit code 3 tells a script to start afresh, which it must not do because a prune took one version.
-    if (arguments.text("VERSION") != "restart" || !run.newest()) throw;
-    fail(Errc::unavailable, "{}\nThe version went during the restore, so run that again", gone.what());
-  }
+  restore_from(run, arguments, me, options);
 }
 
 }  // namespace

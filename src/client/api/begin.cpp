@@ -57,23 +57,25 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
          "several ranks must give the step (--step in a command) when the store chooses the ID, so that it "
          "cannot mix two checkpoints");
   }
-  std::unique_lock lone(handle_->lone_begin, std::defer_lock);
+  std::unique_lock lone(context.lone_begin(name()), std::defer_lock);
   if (me.ranks == 1) lone.lock();
   const VersionId begun = context.begun.highest(name(), me);
   commit::Report report = handle_->report_of(me);
   if (options.step)
     report.next_step = {*options.step, options.history, context.highest_opened(name()), begun};
-  handle_->take_run(report);
 
+  // The run is claimed only as the version opens, so that a call which is refused fences nobody.
   const commit::query::NextId question{name(),       me.job, me.attempt, me.ranks,
-                                       options.step, begun,  me.rank,    options.history != History::branch};
+                                       options.step, begun,  me.rank,    options.history != History::branch,
+                                       report.pick};
   for (VersionId id = context.ask(question).next_id;;) {
     try {
       return Transaction(admit(*handle_, report, id, me, options));
     } catch (const Refused&) {
-      // A rank with another step may have opened this ID since it was given out.
-      const VersionId other = context.ask(question).next_id;
-      if (std::exchange(id, other) == other) throw;
+      // A rank with another step may have opened this ID since it was given out, or another job committed it.
+      if (context.ask(question).next_id == id) throw;
+      handle_->take_run(report);
+      id = context.ask(question).next_id;
     }
   }
 }

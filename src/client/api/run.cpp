@@ -26,43 +26,9 @@ std::optional<VersionId> id_of(const std::optional<commit::Record>& record) {
   return record ? std::optional(record->version) : std::nullopt;
 }
 
-std::shared_ptr<client::VersionReader> reader_of(const RunHandle& run, const commit::Record& record,
-                                                 bool restarting) {
-  run.context->note_opened(run.name, record.version);
-  return make_process_owned<client::VersionReader>(run.context, record, restarting);
-}
-
 }  // namespace
 
 const std::string& Run::name() const { return handle_->name; }
-
-std::optional<Version> Run::peek(const Participant& given) const {
-  const auto& context = handle_->context;
-  // A cluster may be adding to the archive, and nothing would hold the ranks to one version.
-  if (context->session.archive && given.ranks > 1) {
-    fail(Errc::refused,
-         "several ranks need a cluster to agree on a restart; with an archive alone, let one rank find the "
-         "newest fit version, and open that on all");
-  }
-  const Participant me = handle_->completed(given);
-  const auto record = me.ranks == 1 ? find(*handle_, query::Newest{name(), true})
-                                    : find(*handle_, query::Peek{name(), me.job, me.attempt});
-  if (!record) return std::nullopt;
-  // A lone reader may only be looking, which is no reason to fill the buffer.
-  return Version(reader_of(*handle_, *record, me.ranks > 1));
-}
-
-std::optional<Version> Run::restart(const Participant& given) const {
-  const auto& context = handle_->context;
-  if (context->session.archive) return peek(given);
-  const Participant me = handle_->completed(given);
-  handle_->take_run(handle_->report_of(me));
-  const auto record = find(*handle_, query::Restart{name(), me.job, context->restart_round(name(), me.job),
-                                                    handle_->origin_of(me)});
-  context->count_restart(name(), me.job);
-  if (!record) return std::nullopt;
-  return Version(reader_of(*handle_, *record, true));
-}
 
 std::optional<VersionId> Run::newest() const {
   const auto record = find(*handle_, query::Newest{name(), false});
@@ -75,7 +41,7 @@ std::optional<VersionId> Run::newest_fit() const {
 }
 
 Version Run::open(VersionId version) const {
-  return Version(reader_of(*handle_, readable(*handle_, version), false));
+  return Version(handle_->reader_of(readable(*handle_, version), false));
 }
 
 std::optional<VersionId> Run::wait_next(std::optional<VersionId> seen, Millis limit) const {

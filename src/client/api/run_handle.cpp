@@ -1,6 +1,8 @@
 #include "client/api/run_handle.hpp"
 
+#include "client/communicators.hpp"
 #include "client/launcher.hpp"
+#include "client/read/version_reader.hpp"
 
 namespace cairn::client {
 
@@ -41,7 +43,18 @@ std::string RunHandle::origin_of(const Participant& me) const {
 }
 
 commit::Report RunHandle::report_of(const Participant& me) const {
-  return {.run = name, .job = me.job, .take_over = me.take_over, .origin = origin_of(me)};
+  return {.run = name,
+          .job = me.job,
+          .take_over = me.take_over,
+          .origin = origin_of(me),
+          .pick = context->begun.pick(name, me),
+          .brief = brief,
+          .roots = roots_of(me.job, me.rank)};
+}
+
+std::shared_ptr<VersionReader> RunHandle::reader_of(const commit::Record& record, bool restarting) const {
+  context->note_opened(name, record.version);
+  return make_process_owned<VersionReader>(context, record, restarting);
 }
 
 std::shared_ptr<Home::Seat> RunHandle::claim(const commit::Report& report) {

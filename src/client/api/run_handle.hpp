@@ -1,10 +1,11 @@
 #pragma once
 
 #include "base/lru.hpp"
-#include "base/turns.hpp"
 #include "client/context.hpp"
 
 namespace cairn::client {
+
+class VersionReader;
 
 /// What the copies of a Run share.
 class RunHandle {
@@ -23,6 +24,9 @@ class RunHandle {
   /// What each party of that job says of itself.
   commit::Report report_of(const Participant& me) const;
 
+  /// Opens a version, which a later save may then continue.
+  std::shared_ptr<VersionReader> reader_of(const commit::Record& record, bool restarting) const;
+
   /// Keeps the job present as a writer of the run, between its versions too.
   std::shared_ptr<Home::Seat> claim(const commit::Report& report);
   /// The same, and waits until the job owns the run.
@@ -35,8 +39,7 @@ class RunHandle {
 
   const std::shared_ptr<Context> context;
   const std::string name;
-  /// Threads of a lone rank must not be given one ID.
-  Turns lone_begin{"a signal handler called begin_next while the program was in that call"};
+  bool brief = false;  ///< See commit::Report.
 
  private:
   std::mutex mutex_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/c/handles.hpp"
+#include "client/communicators.hpp"
 #include "client/launcher.hpp"
 
 namespace cairn::c {
@@ -46,12 +47,17 @@ using namespace cairn::c;
 cairn_code cairn_agree_on_job(uint32_t rank, cairn_broadcast* broadcast, void* user, const char** job) {
   return guarded([&] {
     auto& result = cleared(job);
-    Token token{};
-    if (rank == 0) token = keep_first(random_token());
-    if (given(broadcast, "the broadcast")(token.data(), static_cast<int>(token.size() - 1), user) != 0)
+    struct {
+      Token token{};
+      std::uint64_t root = 0;
+    } sent;
+    if (rank == 0) sent = {keep_first(random_token()), cairn::client::own_root()};
+    if (given(broadcast, "the broadcast")(reinterpret_cast<char*>(&sent), sizeof sent, user) != 0)
       cairn::fail(cairn::Errc::io, "the broadcast of the job token failed");
-    keep_first(token);
-    result = keep_for_good(token);
+    sent.token.back() = 0;
+    keep_first(sent.token);
+    result = keep_for_good(sent.token);
+    cairn::client::note_root(result, rank, sent.root);
   });
 }
 

@@ -181,6 +181,8 @@ void Home::broken(std::uint64_t number, NodeId node, const Status& why) {
   const auto is_broken = [number](const Contact& contact) { return contact.number == number; };
   if (std::erase_if(candidates_, is_broken) == 0 && !is_broken(home_)) return;
   trouble_ = why;
+  // A claim would otherwise go on searching only after its next heartbeat.
+  if (is_broken(home_)) home_in_touch_ = false;
   wake_all();
   session_.links.suspect(node);
   // When as many tries as there are nodes were in vain, the ticks set the pace.
@@ -249,6 +251,8 @@ void Home::tick() {
     session_.network.schedule(tick_period, [this] { tick(); });
   } else {
     candidates_.clear();
+    // An open connection would keep alive any party that a former home has not seen leave.
+    former_homes_.clear();
     unanswered_.reset();
   }
 }

@@ -138,7 +138,7 @@ TEST_F(Config, MistakesNameTheFileAndLine) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"lease", "leese", "line 2: leese: unknown key"},
       {"\"2s\"", "\"soon\"", "line 2: lease: 'soon' is not a duration"},
-      {"\"2s\"", "0", "line 2: lease: must be at least 100ms"},
+      {"\"2s\"", "0", "line 2: lease: must be at least 1s"},
       {"\"2s\"", "2s", "line 2: not valid TOML"},
       {"lease = \"2s\"", "format = 2\nnovelty = 1", "line 2: format: written for a newer Cairn"},
       {"\"slow\"", "\"ftp://x\"", "line 4: url: must be s3://"},

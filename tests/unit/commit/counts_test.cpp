@@ -110,6 +110,15 @@ TEST(Counts, ANewCoordinatorReadsAHomesWholeBacklogBeforeItServes) {
   EXPECT_TRUE(rig.verdicts.empty());
   rig.settle();
   EXPECT_EQ(rig.verdicts.size(), 1000);
+
+  // The same for the reports that the home has from the last term.
+  rig.verdicts.clear();
+  rig.fail_over();
+  rig.settle(2);
+  EXPECT_LT(rig.coordinator->parties(), 1000);
+  EXPECT_TRUE(rig.verdicts.empty());
+  rig.settle();
+  EXPECT_EQ(rig.verdicts.size(), 1000);
 }
 
 TEST(Counts, AnswersAboutAllVersionsFitInAMessage) {

@@ -44,11 +44,16 @@ TEST(GoldenBytes, LaterFieldsOfAManifest) {
 }
 
 TEST(GoldenBytes, CatalogRecords) {
-  EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}})), "010e036a6f6201080187808080808040");
+  EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}, true})),
+            "010f036a6f620108018780808080804001");
+  const auto owned = decode_stored<RunRecord>(format::unhex("010e036a6f6201080187808080808040"));
+  EXPECT_TRUE(owned.owner == "job" && owned.pick.value().txn == sample_txn && !owned.held);
+  EXPECT_EQ(hex(encode_stored(JobPick{"r", "j", 1, 2, 3, TxnId{4}, 5ms, 6, 7, {{0, 8}}, true, false})),
+            "01100172016a010203040506070100080100");
   EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true})), "01080102036404010901");
   const auto by_id = decode_stored<Rule>(format::unhex("010701020364040109"));
   EXPECT_TRUE(by_id.keep == Retention(3, 100) && by_id.spared_up_to == 9U && !by_id.counts_steps);
-  EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7}})), "010108036a6f6202627907");
+  EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true}})), "010109036a6f620262790701");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}})),

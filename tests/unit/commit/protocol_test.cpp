@@ -30,14 +30,16 @@ class Protocol : public testing::Test, public Rig {
     Report claim = claim_of(3, "next");
     report(1, claim);
     settle();
-    EXPECT_EQ(restart(), 2);
+    EXPECT_EQ(restart(0), 2);
     ask(query::Mark{second, {true}});
     claim.admitted = true;
     ++claim.serial;
     return claim;
   }
 
-  VersionId restart() { return ask(query::Restart{"run", "next"}).records.at(0).version; }
+  VersionId restart(std::uint32_t rank, std::uint32_t ranks = 2) {
+    return ask(query::Restart{"run", {"next", 0, rank, ranks}}).records.at(0).version;
+  }
 };
 
 TEST_F(Protocol, RanksThatDifferAbortAcrossAFailover) {
@@ -154,15 +156,15 @@ TEST_F(Protocol, ARestartsChoiceOutlivesTheCoordinatorAndAMark) {
   report(3, first);
   settle();
   EXPECT_EQ(verdicts.at(4).state, State::open);
-  EXPECT_EQ(restart(), 2);
+  EXPECT_EQ(restart(1), 2);
 }
 
-TEST_F(Protocol, ANewLaunchUnderAnOldTokenSeesTheMark) {
+TEST_F(Protocol, ALoneLaunchUnderAnOldTokenSeesTheMark) {
   relays[1].disconnected(restart_then_mark().party);
   pass(lease + 1s);
   report(2, claim_of(4, "next"));
   settle();
-  EXPECT_EQ(restart(), 1);
+  EXPECT_EQ(restart(0, 1), 1);
 }
 
 TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
@@ -190,7 +192,7 @@ TEST_F(Protocol, ARestartsChoiceOutlivesTheResetOfItsOnlyConnection) {
   report(3, moved);
   pass(200ms);
   EXPECT_TRUE(verdicts.contains(4));
-  EXPECT_EQ(restart(), 2);
+  EXPECT_EQ(restart(1), 2);
 }
 
 TEST_F(Protocol, ARivalWaitsForTheOwnersWritersToFindTheNewCoordinator) {

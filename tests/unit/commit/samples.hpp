@@ -70,7 +70,7 @@ inline std::vector<std::string> sample_conversation() {
   return {message(0, 2, ReportNotice{writer_of(3, 2, 1, 2)}),
           message(2, 0, sample_batch()),
           message(0, 2, sample_notice()),
-          message(1, 0, Ask{query::Restart{"run", "job", 0}}),
+          message(1, 0, Ask{query::Restart{"run", {"job", 0, 1, 2}}}),
           message(0, 1, ReportNotice{finished(writer_of(2, 2, 0, 2), 2)}),
           message(0, 3, ReportNotice{rival}),
           message(1, 0, Ask{query::Versions{"run"}}),

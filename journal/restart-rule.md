@@ -1,0 +1,32 @@
+# One rule for restarts
+
+`restart` used to count rounds in each `Store`, and `peek` remembered one answer for each of 64 jobs. Both guessed whether a caller was late or was asking again.
+Now a run has one *pick* for each job, attempt and rank count, and **only a rank that names the current pick may replace it** (`src/commit/picks.cpp`).
+
+A process remembers what each of its ranks last got from `restart`, and names that in the next call. `peek` and commands name nothing. The first line that fits decides:
+
+1. A lone rank gets the newest fit version.
+2. A repeat of the same call gets the pick.
+3. A rank that names nothing and has not had the pick gets it, unless a newer version is fit and no rank is still reading the pick. Then it is refused.
+4. A new process waits while its job has a version open. Any rank waits for a version that all have finished.
+5. If there is no pick, or the rank names it, the newest fit version becomes a new pick. So it does for the first `restart` after all ranks have only peeked.
+6. Others get the pick if it is still the newest fit version, and are otherwise refused. One that names nothing starts a new round, so that the other ranks fall under line 3.
+
+Making a pick or a round needs a turn, as any order does, so a late copy of a call makes none. A commit drops the job's picks from before the version was begun.
+
+Each rank names its pick when it begins a version. Two different picks abort it, and so does one that was made after it was begun. `next` passes over such a version, so the
+second try is saved. A rank with no pick goes with any, because one rank may restart for all.
+
+## What was weighed
+
+- Giving every late rank the pick lets a later launch under the same token restore an old version over its newer files. Refusing every late rank after a commit fails a restore beside a live writer.
+  Line 3 tells them apart by whether the first launch is still reading.
+- Without the new round in line 6, rank 1 of a relaunch would wait for the version that rank 0 has begun, and that version for rank 1.
+
+## What cannot be decided
+
+A higher attempt or a new token settles each.
+
+- Rank 0 asks twice and rank 1 once. Rank 0 may be going back, or may have looked first. It counts as going back, and the next saves abort if the picks differ.
+- A rank that names no pick saves. It may have restored, or may be finishing an earlier try. So commands that go back, a relaunch within the lease of a launch that not all ranks had joined, and a job that never
+  called `restart` before it goes back, can still mix two tries under one token and attempt, if one rank saves before another has gone back.

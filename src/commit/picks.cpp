@@ -1,0 +1,182 @@
+#include "commit/picks.hpp"
+
+#include "base/text.hpp"
+#include "commit/open_versions.hpp"
+#include "commit/validate.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr Millis pick_life = std::chrono::weeks(1);
+constexpr std::size_t most_picks = 65'536;
+constexpr std::size_t most_stored_calls = 256;
+constexpr std::size_t most_noted_calls = 2 * limits::ranks;
+
+auto picks_of(const Ledger::Run& run, const std::string& job) {
+  constexpr auto most = std::numeric_limits<std::uint32_t>::max();
+  return std::pair(run.picks.lower_bound({job, 0, 0}), run.picks.upper_bound({job, most, most}));
+}
+
+[[noreturn]] void refuse(const Ledger& ledger, const JobPick& pick) {
+  const Record* given = ledger.find(pick.txn);
+  fail(Errc::refused,
+       "a rank of job {} was given {}, which is no longer the newest fit one; use a new job token, or a "
+       "higher "
+       "attempt in all ranks",
+       quote(pick.job), given != nullptr ? name_of(*given) : "no version");
+}
+
+}  // namespace
+
+Answer Picks::choose(const Call& call) {
+  const query::Asker& asker = call.asker;
+  check_job_token(asker.job);
+  check_rank(asker.rank, asker.ranks);
+  if (asker.ranks == 1) return call.lookups.found(call.lookups.newest(call.run, true));
+  // To start a round is an order, which the late copy of a call must not give.
+  const bool in_turn = state_.orders.use(serial::encode(std::pair(call.run, asker.job)), call.turn);
+  const auto& picks = state_.ledger.run(call.run).picks;
+  const auto known = picks.find({asker.job, asker.attempt, asker.ranks});
+
+  if (known != picks.end()) {
+    const auto& calls = calls_of(known->second);
+    const auto had = calls.find(asker.rank);
+    if (had != calls.end() && had->second == asker.call) return give(call, known->second, false);
+    if (had == calls.end() && !known->second.all_served && asker.named == 0) {
+      if (!may_come_late(call, known->second)) refuse(state_.ledger, known->second);
+      return give(call, known->second, false);
+    }
+  }
+  if (std::string reason = reason_to_wait(call); !reason.empty()) return {.waits_for = std::move(reason)};
+  const auto replaces = [&](const JobPick& pick) {
+    return asker.named == pick.id || (call.claims && !pick.claimed && pick.all_served);
+  };
+  if (known == picks.end() || replaces(known->second))
+    return in_turn ? give(call, make(call), true) : state_.orders.send_back();
+
+  JobPick pick = known->second;
+  if (pick.txn != call.lookups.newest(call.run, true)) refuse(state_.ledger, pick);
+  if (asker.named != 0) return give(call, std::move(pick), false);
+  // The job is probably asking again, so its other ranks count as yet to come.
+  if (!in_turn) return state_.orders.send_back();
+  calls_.erase(pick.id);
+  pick.calls.clear();
+  pick.all_served = false;
+  pick.asked_after = state_.ledger.last_order();
+  return give(call, std::move(pick), true);
+}
+
+std::map<std::uint32_t, std::uint64_t>& Picks::calls_of(const JobPick& pick) {
+  return calls_.try_emplace(pick.id, pick.calls).first->second;
+}
+
+bool Picks::may_come_late(const Call& call, const JobPick& pick) const {
+  for (auto reader = readers_.lower_bound({pick.txn, 0});
+       reader != readers_.end() && reader->first.first == pick.txn; ++reader) {
+    if (reader->second.pick == pick.id) return true;
+  }
+  // This may be a later launch under the same token, which must not get an older version.
+  const Ledger& ledger = state_.ledger;
+  const auto& readable = ledger.run(call.run).readable;
+  const Record* picked = ledger.find(pick.txn);
+  if (picked != nullptr && picked->unfit && !call.claims) return false;
+  return std::all_of(picked != nullptr ? readable.upper_bound(picked->version) : readable.begin(),
+                     readable.end(), [&](const auto& newer) { return ledger.at(newer.second).unfit; });
+}
+
+std::string Picks::reason_to_wait(const Call& call) const {
+  const query::Asker& asker = call.asker;
+  for (const auto& [id, txn] : state_.ledger.run(call.run).open) {
+    const OpenVersion& version = versions_.all().at(txn);
+    const Record& record = version.record;
+    if (record.job != asker.job || record.attempt != asker.attempt || record.ranks != asker.ranks) continue;
+    // A new process would add its part to those of an earlier launch. A finished version is about to commit.
+    if ((asker.named == 0 && !asker.has_begun) || (version.finished() && version.trouble.ok()))
+      return fmt::format("job {} still has {} open", quote(asker.job), name_of(record));
+  }
+  return "";
+}
+
+JobPick Picks::make(const Call& call) {
+  Ledger& ledger = state_.ledger;
+  const auto& picks = ledger.run(call.run).picks;
+  for (auto next = picks.begin(); next != picks.end();) {
+    if (const JobPick& old = next++->second; state_.since(old.made) > pick_life) ledger.drop(old);
+  }
+  if (picks.size() >= most_picks && !call.claims) {
+    fail(Errc::refused,
+         "{} jobs have asked for the restart point of run {} within a week; name its ID instead", most_picks,
+         quote(call.run));
+  }
+  return {.run = call.run,
+          .job = call.asker.job,
+          .attempt = call.asker.attempt,
+          .ranks = call.asker.ranks,
+          .id = state_.random() | 1,
+          .txn = call.lookups.newest(call.run, true),
+          .made = state_.wall,
+          .made_after = ledger.last_order(),
+          .asked_after = ledger.last_order()};
+}
+
+Answer Picks::give(const Call& call, JobPick pick, bool changed) {
+  if (const Record* picked = state_.ledger.find(pick.txn); picked != nullptr && !picked->readable())
+    refuse(state_.ledger, pick);
+  if (++calls_noted_ > most_noted_calls) {
+    std::erase_if(calls_, [&](const auto& other) { return other.first != pick.id; });
+    calls_noted_ = 0;
+  }
+  auto& calls = calls_of(pick);
+  calls[call.asker.rank] = call.asker.call;
+  if (calls.size() == pick.ranks) changed |= !std::exchange(pick.all_served, true);
+  if (call.claims) changed |= !std::exchange(pick.claimed, true);
+  if (changed) {
+    if (calls.size() <= most_stored_calls) pick.calls = calls;
+    pick.calls[call.asker.rank] = call.asker.call;
+    state_.ledger.save(pick);
+  }
+  Answer answer = call.lookups.found(pick.txn);
+  answer.pick = pick.id;
+  return answer;
+}
+
+void Picks::note(const query::Reading& reading) {
+  const Record* record = state_.ledger.find(reading.txn);
+  if (record == nullptr || record->run != reading.run) return;
+  const Reader reader{reading.run, reading.pick, state_.now + timing::reading_life};
+  const auto noted = readers_.insert_or_assign({reading.txn, reading.call}, reader).first;
+  reading.ended ? void(forget(noted)) : state_.ledger.set_being_read(reading.run, reading.txn, true);
+}
+
+void Picks::advance() {
+  if (state_.now - checked_ < timing::node_silence) return;
+  checked_ = state_.now;
+  for (auto reader = readers_.begin(); reader != readers_.end();)
+    reader = reader->second.until < state_.now ? forget(reader) : std::next(reader);
+}
+
+Picks::Readers::iterator Picks::forget(Readers::iterator reader) {
+  const TxnId txn = reader->first.first;
+  const std::string run = std::move(reader->second.run);
+  const auto next = readers_.erase(reader);
+  const auto other = readers_.lower_bound({txn, 0});
+  if (other == readers_.end() || other->first.first != txn) state_.ledger.set_being_read(run, txn, false);
+  return next;
+}
+
+bool begun_before(const Ledger& ledger, const Record& version, PickId pick) {
+  const auto [first, end] = picks_of(ledger.run(version.run), version.job);
+  return std::any_of(first, end, [&](const auto& entry) {
+    return entry.second.id == pick && version.order <= entry.second.made_after;
+  });
+}
+
+void drop_picks(Ledger& ledger, const Record& version) {
+  for (auto [next, end] = picks_of(ledger.run(version.run), version.job); next != end;) {
+    const JobPick& pick = next++->second;
+    if (pick.asked_after < version.order && (pick.ranks == version.ranks || pick.all_served))
+      ledger.drop(pick);
+  }
+}
+
+}  // namespace cairn::commit

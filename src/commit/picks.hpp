@@ -1,0 +1,63 @@
+// Gives all ranks of a job one version to restart from, or an error. A run has one pick for each job, attempt
+// and rank count, and only a rank that names the current pick may replace it. See journal/restart-rule.md.
+#pragma once
+
+#include "commit/lookups.hpp"
+
+namespace cairn::commit {
+
+struct CoordinatorState;
+class OpenVersions;
+
+/// What is known of the picks besides their records. A new coordinator does without it.
+class Picks {
+ public:
+  Picks(CoordinatorState& state, const OpenVersions& versions) : state_(state), versions_(versions) {}
+
+  struct Call {
+    const Lookups& lookups;
+    const std::string& run;
+    const query::Asker& asker;
+    const Turn& turn;
+    bool claims = false;  ///< It is a restart, and not a peek.
+  };
+  /// Throws Refused where it cannot tell that the job's other ranks have the same version.
+  Answer choose(const Call& call);
+
+  /// No prune takes a version while it is being read.
+  void note(const query::Reading& reading);
+  /// Forgets the readers that have fallen silent. Call it in every step.
+  void advance();
+
+ private:
+  struct Reader {
+    std::string run;
+    PickId pick = 0;
+    Millis until{0};
+  };
+  using Readers = std::map<std::pair<TxnId, std::uint64_t>, Reader>;
+
+  /// The last call of each rank that is known to have had the pick.
+  std::map<std::uint32_t, std::uint64_t>& calls_of(const JobPick& pick);
+  /// Whether a rank that has not had the pick belongs to the launch that made it, or loses nothing by it.
+  bool may_come_late(const Call& call, const JobPick& pick) const;
+  /// Why the call must wait for one of the job's open versions, if it must.
+  std::string reason_to_wait(const Call& call) const;
+  JobPick make(const Call& call);
+  Answer give(const Call& call, JobPick pick, bool changed);
+  Readers::iterator forget(Readers::iterator reader);
+
+  CoordinatorState& state_;
+  const OpenVersions& versions_;
+  std::map<PickId, std::map<std::uint32_t, std::uint64_t>> calls_;
+  std::size_t calls_noted_ = 0;
+  Readers readers_;  ///< By version and call.
+  Millis checked_{0};
+};
+
+/// Whether the version was begun before its job made that pick, so that it belongs to an earlier try.
+bool begun_before(const Ledger& ledger, const Record& version, PickId pick);
+/// For an open version that commits: its job has got past the picks from before it, and next needs a new one.
+void drop_picks(Ledger& ledger, const Record& version);
+
+}  // namespace cairn::commit

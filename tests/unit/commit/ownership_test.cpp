@@ -1,0 +1,166 @@
+// A live job keeps its run, and a run that nobody holds is free at once.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "commit/history.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::HasSubstr;
+
+class Ownership : public testing::Test, public Rig {
+ protected:
+  Ownership() {
+    report(1, holder);
+    settle();
+    holder.admitted = true;
+    ++holder.serial;
+  }
+
+  /// The rival asks all the while.
+  void wait(Millis time) {
+    for (; time > 0ms; time -= 100ms) {
+      report(2, rival);
+      pass(100ms);
+    }
+  }
+
+  void restart_all() {
+    for (NodeId node = 0; node < nodes; ++node) relays[node] = Relay(node, boot_of(node), lease);
+    fail_over();
+  }
+
+  void close_run() {
+    holder.gone = true;
+    report(1, holder);
+    pass(200ms);
+  }
+
+  std::string owner() const { return Ledger(catalog).run("run").record.owner; }
+
+  Report holder = claim_of(1, "job");
+  Report rival = claim_of(2, "rival");
+};
+
+TEST_F(Ownership, OutlastsTheStopOfTheJobsHome) {
+  relays[1].disconnected(holder.party);
+  wait(timing::return_grace / 2);
+  report(3, holder);
+  wait(1s);
+  EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("has a live writer"));
+}
+
+TEST_F(Ownership, OutlastsARestartOfAllNodes) {
+  restart_all();
+  wait(lease - 200ms);
+  report(3, holder);
+  wait(1s);
+  EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("has a live writer"));
+}
+
+TEST_F(Ownership, EndsALeaseAfterARestartThatTheJobDidNotSurvive) {
+  restart_all();
+  wait(lease + 200ms);
+  EXPECT_EQ(owner(), "rival");
+}
+
+TEST_F(Ownership, EndsAtOnceWhenTheJobLeaves) {
+  close_run();
+  wait(100ms);
+  EXPECT_EQ(owner(), "rival");
+}
+
+TEST_F(Ownership, OfAJobThatHasLeftDelaysNobodyAfterARestart) {
+  close_run();
+  restart_all();
+  wait(100ms);
+  EXPECT_EQ(owner(), "rival");
+}
+
+class UnfitRun : public Ownership {
+ protected:
+  UnfitRun() {
+    report(0, finished(writer_of(3, 1)));
+    settle();
+    ask(query::Mark{verdicts.at(3).txn, {true}});
+    rival.take_over = true;
+  }
+};
+
+TEST_F(UnfitRun, ARestartThatIsRefusedFencesNobody) {
+  rival.restarts = true;
+  wait(100ms);
+  EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("every version"));
+  EXPECT_EQ(owner(), "job");
+}
+
+TEST_F(UnfitRun, NorDoRanksThatAreRefusedTheirBase) {
+  rival.writing = {2, 0, 0, 2, {.base = 1}};
+  wait(100ms);
+  EXPECT_THAT(verdicts.at(2).ending.message, HasSubstr("is unfit"));
+  EXPECT_EQ(owner(), "job");
+}
+
+TEST_F(Ownership, OfTwoJobsWithOneTokenOnlyTheFirstSaves) {
+  const auto saving = [](PartyId party, VersionId version, std::int64_t step) {
+    Report writer = writer_of(party, version);
+    writer.origin = fmt::format("batch job {}", version);
+    writer.writing->options.step = step;
+    writer.next_step = {step};
+    return writer;
+  };
+  report(0, saving(3, 1, 300));
+  settle();
+  report(0, finished(saving(4, 2, 200)));
+  settle();
+  report(0, finished(saving(3, 1, 300)));
+  settle();
+  EXPECT_EQ(verdicts.at(3).state, State::committed);
+  EXPECT_THAT(verdicts.at(4).ending.message, HasSubstr("second history"));
+}
+
+TEST_F(Ownership, ReadersDoNotMakeTheStoreForgetARestore) {
+  report(0, finished(writer_of(3, 1)));
+  settle();
+  Ledger ledger(catalog);
+  note_start(ledger, "run", {"restorer", "", 1}, true);
+  for (int reader = 0; reader < 1100; ++reader)
+    note_start(ledger, "run", {std::to_string(reader), "", 1}, false);
+  Report save = claim_of(4, "restorer");
+  save.next_step = {10};
+  EXPECT_TRUE(check_history(ledger, save).ok());
+}
+
+TEST_F(Ownership, ARevocationAbortsAlsoAVersionThatItsHolderHasFinished) {
+  const Grant grant{.id = CredentialId{7}, .name = "ada", .access = Access::write, .runs = {"run"}};
+  ask(query::SaveGrant{grant});
+  const auto part = [&](PartyId party, VersionId version) {
+    Report writer = finished(writer_of(party, version));
+    writer.caller = grant.id;
+    return writer;
+  };
+  report(0, writer_of(3, 1));
+  report(0, part(4, 2));
+  settle();
+  ask(query::Revoke{grant.id});
+  report(0, finished(writer_of(3, 1)));
+  report(1, part(5, 3));
+  settle();
+  EXPECT_EQ(verdicts.at(3).state, State::committed);
+  for (const PartyId party : {4, 5}) EXPECT_EQ(verdicts.at(party).state, State::aborted);
+}
+
+TEST_F(Ownership, RanksOfTwoCommunicatorsShareNoVersion) {
+  for (const std::uint32_t rank : {0, 1}) {
+    Report writer = finished(writer_of(3 + rank, 1, rank, 2));
+    writer.roots = {rank};
+    report(0, writer);
+  }
+  settle();
+  EXPECT_THAT(verdicts.at(3).ending.message, HasSubstr("another MPI communicator"));
+}
+
+}  // namespace
+}  // namespace cairn::commit

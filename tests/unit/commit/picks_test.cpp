@@ -1,0 +1,288 @@
+// All ranks of a job get one version, or an error, and no version mixes two of its tries.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::HasSubstr;
+
+/// Two versions have committed. The job's ranks do what the library does.
+class Job : public Rig {
+ public:
+  struct Process {
+    PickId pick = 0;
+    VersionId begun = 0;
+    std::uint32_t attempt = 0;
+  };
+
+  explicit Job(std::uint32_t size) : ranks(size) {
+    for (const VersionId version : {1, 2}) {
+      report(0, finished(writer_of(++last_id_, version)));
+      settle();
+    }
+    report(0, claim_of(++last_id_, "job"));
+    settle();
+  }
+
+  query::Asker asker(std::uint32_t rank) {
+    const Process& me = ranks[rank];
+    return {"job",      me.attempt, rank,        static_cast<std::uint32_t>(ranks.size()),
+            ++last_id_, me.pick,    me.begun > 0};
+  }
+
+  /// Each request stays in `copies`.
+  Answer call(const Query& query) {
+    for (Ask request{query};; request.turn = *answer.again_with) {
+      if (!deliver(copies.emplace_back(request)).again_with) return answer;
+    }
+  }
+
+  /// Empty for an error or a wait.
+  std::optional<VersionId> hear(std::uint32_t rank, const Answer& given) {
+    if (!given.status.ok() || !given.waits_for.empty()) return std::nullopt;
+    ranks[rank].pick = given.pick;
+    return given.records.at(0).version;
+  }
+
+  std::optional<VersionId> restart(std::uint32_t rank) {
+    return hear(rank, call(query::Restart{"run", asker(rank)}));
+  }
+
+  /// Hands in a rank's part of step 10.
+  PartyId save(std::uint32_t rank) {
+    Process& me = ranks[rank];
+    const auto size = static_cast<std::uint32_t>(ranks.size());
+    me.begun = ask(query::NextId{"run", "job", me.attempt, size, 10, me.begun, rank, true, me.pick}).next_id;
+    Report part = finished(writer_of(++last_id_, me.begun, rank, size));
+    part.writing->attempt = me.attempt;
+    part.writing->options.step = 10;
+    part.pick = me.pick;
+    report(rank, part);
+    settle();
+    return part.party;
+  }
+
+  void mark(VersionId version, bool unfit) {
+    ask(query::Mark{ask(query::Open{"run", version}).records.at(0).txn, {unfit}});
+  }
+
+  VersionId newest_fit() { return ask(query::Newest{"run", true}).records.at(0).version; }
+
+  void change_coordinator() {
+    fail_over();
+    settle();
+  }
+
+  std::vector<Process> ranks;
+  std::vector<Ask> copies;
+
+ private:
+  std::uint64_t last_id_ = 0;
+};
+
+class TwoRanks : public testing::Test, public Job {
+ protected:
+  TwoRanks() : Job(2) {}
+
+  void restart_both(VersionId expected) {
+    for (const std::uint32_t rank : {1, 0}) ASSERT_EQ(restart(rank), expected) << answer.status.message;
+  }
+
+  void save_both() {
+    save(1);
+    ASSERT_EQ(verdicts.at(save(0)).state, State::committed);
+  }
+};
+
+TEST_F(TwoRanks, GoBackTogetherThoughOneHasAskedMoreOften) {
+  EXPECT_EQ(restart(0), 2);
+  EXPECT_EQ(restart(0), 2);
+  EXPECT_EQ(restart(1), 2);
+  mark(2, true);
+  restart_both(1);
+  save_both();
+}
+
+TEST_F(TwoRanks, ACommitBetweenTheirCallsRefusesTheSecond) {
+  restart_both(2);
+  save(0);
+  EXPECT_EQ(restart(0), 2);
+  ASSERT_EQ(verdicts.at(save(1)).state, State::committed);
+  EXPECT_EQ(restart(1), std::nullopt);
+  EXPECT_THAT(answer.status.message, HasSubstr("higher attempt"));
+}
+
+TEST_F(TwoRanks, TheirSecondTryIsSavedWithoutTheFirst) {
+  restart_both(2);
+  const PartyId first_try = save(0);
+  restart_both(2);
+  save_both();
+  EXPECT_EQ(verdicts.at(first_try).state, State::aborted);
+}
+
+TEST_F(TwoRanks, ARankThatHasNotGoneBackDoesNotJoinOneThatHas) {
+  restart_both(2);
+  restart(0);
+  save(0);
+  EXPECT_THAT(verdicts.at(save(1)).ending.message, HasSubstr("different calls of restart"));
+}
+
+TEST_F(TwoRanks, OneMayRestartForBoth) {
+  restart(0);
+  save_both();
+}
+
+TEST_F(TwoRanks, ANewLaunchUnderTheirTokenMayStartRankByRank) {
+  restart_both(2);
+  ranks.assign(2, {});
+  EXPECT_EQ(restart(0), 2);
+  save(0);
+  EXPECT_EQ(restart(1), 2);
+  EXPECT_EQ(verdicts.at(save(1)).state, State::committed);
+}
+
+TEST_F(TwoRanks, ANewLaunchWaitsForTheirOpenVersion) {
+  restart_both(2);
+  save(0);
+  ranks.assign(2, {});
+  EXPECT_EQ(restart(1), std::nullopt);
+  EXPECT_THAT(answer.waits_for, HasSubstr("version 3"));
+}
+
+TEST_F(TwoRanks, ANewLaunchGetsWhatTheySavedAcrossAFailover) {
+  restart_both(2);
+  save(0);
+  change_coordinator();
+  save(1);
+  ranks.assign(2, {});
+  restart_both(3);
+}
+
+TEST_F(TwoRanks, LateCopiesOfTheirCallsMakeNoPick) {
+  restart_both(2);
+  save_both();
+  for (const Ask& copy : copies) deliver(copy);
+  mark(3, true);
+  restart_both(2);
+}
+
+TEST_F(TwoRanks, ALateReaderGetsTheVersionThatTheFirstIsStillReading) {
+  call(query::Peek{"run", asker(0)});
+  report(0, finished(writer_of(100, 3)));
+  settle();
+  EXPECT_EQ(call(query::Peek{"run", asker(1)}).records.at(0).version, 2);
+}
+
+TEST_F(TwoRanks, NoVersionIsAnAnswerToo) {
+  EXPECT_TRUE(call(query::Peek{"new", asker(0)}).records.empty());
+  Report writer = finished(writer_of(100, 1));
+  writer.run = "new";
+  writer.job = "other";
+  report(0, writer);
+  settle();
+  EXPECT_EQ(call(query::Peek{"new", asker(1)}).status.code, Errc::refused);
+}
+
+/// Rounds in which each rank calls restart once, with random events before each call.
+class RandomOrders : public Job {
+ public:
+  explicit RandomOrders(std::uint64_t seed) : Job(2 + seed % 2), random_(seed), work_(ranks.size()) {}
+
+  /// Returns whether all ranks got a version.
+  bool round() {
+    ++round_;
+    std::set<VersionId> fresh{newest_fit()};
+    std::set<std::optional<VersionId>> got;
+    std::vector<std::uint32_t> order(ranks.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random_);
+    for (const std::uint32_t rank : order) {
+      ranks[rank].attempt = attempt_;
+      work_[rank] = 0;
+      const query::Restart question{"run", asker(rank)};
+      // All but the last answer are lost with the connection.
+      do {
+        while (random_() % 3 == 0) happen(), fresh.insert(newest_fit());
+        call(question);
+      } while (random_() % 5 == 0);
+      const auto version = hear(rank, answer);
+      got.insert(version);
+      if (version) work_[rank] = round_;
+    }
+    const bool agreed = !got.contains(std::nullopt);
+    EXPECT_TRUE(!agreed || (got.size() == 1 && fresh.contains(**got.begin()))) << "round " << round_;
+    if (!agreed) ++attempt_;
+    for (const std::uint32_t rank : order) {
+      if (random_() % 4 > 0) save_work(rank);
+    }
+    if (random_() % 5 == 0) relaunch();
+    return agreed;
+  }
+
+  /// Returns how many versions have committed.
+  int check_versions() {
+    std::map<TxnId, std::set<int>> tries;
+    for (const auto& [party, round] : parts_) {
+      if (verdicts.at(party).state == State::committed) tries[verdicts.at(party).txn].insert(round);
+    }
+    for (const auto& [txn, rounds] : tries) EXPECT_EQ(rounds.size(), 1);
+    return static_cast<int>(tries.size());
+  }
+
+ private:
+  void happen() {
+    const auto readable = Ledger(catalog).run("run").readable;
+    switch (random_() % 4) {
+      case 0:
+        return mark(random_() % 2 == 0 ? readable.rbegin()->first : std::max<VersionId>(2, newest_fit()),
+                    random_() % 3 > 0);
+      case 1:
+        return change_coordinator();
+      case 2:
+        return save_work(random_() % ranks.size());
+      default:
+        if (!copies.empty()) deliver(copies[random_() % copies.size()]);
+    }
+  }
+
+  void save_work(std::uint32_t rank) {
+    if (work_[rank] > 0) parts_[save(rank)] = work_[rank];
+  }
+
+  void relaunch() {
+    const Ledger ledger(catalog);
+    for (const auto& [version, txn] : ledger.run("run").open) ask(query::Abort{txn, "its launch has died"});
+    ranks.assign(ranks.size(), {});
+    std::ranges::fill(work_, 0);
+  }
+
+  std::mt19937_64 random_;
+  int round_ = 0;
+  std::uint32_t attempt_ = 0;
+  std::vector<int> work_;  ///< For each rank, the round that it goes on from. 0 if it has no state.
+  std::map<PartyId, int> parts_;
+};
+
+TEST(Restarts, InRandomOrdersGiveOneVersionAndMixNone) {
+  constexpr int seeds = 150;
+  constexpr int rounds = 8;
+  int agreed = 0;
+  int committed = 0;
+  for (int seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomOrders job(seed);
+    for (int round = 0; round < rounds; ++round) agreed += job.round() ? 1 : 0;
+    committed += job.check_versions();
+  }
+  // Refusing everything would be safe too.
+  EXPECT_GT(agreed, seeds * rounds / 2);
+  EXPECT_GT(committed, seeds);
+}
+
+}  // namespace
+}  // namespace cairn::commit
