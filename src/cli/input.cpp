@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +14,7 @@
 #include <cstring>
 
 #include "base/result.hpp"
+#include "cli/output.hpp"
 #include "files/range_reader.hpp"
 #include "files/scan.hpp"
 
@@ -26,31 +29,67 @@ bool is_made_on_reading(const Descriptor& file) {
           system.f_type == CGROUP2_SUPER_MAGIC);
 }
 
-/// A filter must not take an input that it cannot have for an empty one. So it gets put's own if that is a
-/// file, and cannot read at all if that is a pipe, which does not show whether all its data came.
-Descriptor input_for_command() {
-  struct stat about{};
-  const bool open = fstat(STDIN_FILENO, &about) == 0;
-  if (!open || !S_ISREG(about.st_mode))
-    return open_file("/dev/null", open && !S_ISCHR(about.st_mode) ? O_WRONLY : O_RDONLY);
-  Descriptor file(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
-  if (!file) return open_file("/dev/null", O_WRONLY);
-  lseek(file.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
-  return file;
+std::pair<Descriptor, Descriptor> make_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("cannot create a pipe");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
+int bytes_waiting(int pipe) {
+  int count = 0;
+  ioctl(pipe, FIONREAD, &count);
+  return count;
+}
+
+/// A filter must not take an input that it cannot have for an empty one. It gets put's own if that is a file
+/// or surely empty. A pipe does not show whether all its data came, so in its place goes one byte, which
+/// shows a read.
+class CommandInput {
+ public:
+  CommandInput() {
+    struct stat about{};
+    const bool open = fstat(STDIN_FILENO, &about) == 0;
+    pollfd own{STDIN_FILENO, POLLIN, 0};
+    if (open && S_ISREG(about.st_mode)) {
+      given_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
+      lseek(given_.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
+    } else if (!open || S_ISCHR(about.st_mode) || (poll(&own, 1, 0) == 1 && own.revents == POLLHUP)) {
+      given_ = open_file("/dev/null", O_RDONLY);
+    }
+    if (given_) return;
+    auto [from, to] = make_pipe();
+    if (write(to.get(), "\n", 1) != 1) fail_errno("cannot write to a pipe");
+    given_ = std::move(from);
+    stands_in_ = true;
+  }
+
+  const Descriptor& given() const { return given_; }
+  bool was_missed() const { return stands_in_ && bytes_waiting(given_.get()) == 0; }
+
+ private:
+  Descriptor given_;
+  bool stands_in_ = false;
+};
+
 /// With these options, a failure in any part of a list or pipeline is the command's.
-pid_t start_shell(std::string command, const Descriptor& output) {
-  // What the shell's start-up files print is not the command's.
-  constexpr int parked = STDERR_FILENO + 1;
-  command = fmt::format("exec >&{0} {0}>&-; {1}", parked, command);
-  const Descriptor input = input_for_command();
+pid_t start_shell(std::string command, const Descriptor& input, const Descriptor& output) {
+  // What the shell's start-up file prints is not the command's, so the shell does not read it by itself.
+  constexpr std::string_view start_up = "BASH_ENV=";
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (const std::string_view text = *variable; text.starts_with(start_up)) {
+      command = fmt::format(R"(export BASH_ENV={}; [ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2 || true; {})",
+                            shell_word(std::string(text.substr(start_up.size()))), command);
+    } else {
+      variables.push_back(*variable);
+    }
+  }
+  variables.push_back(nullptr);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&files, output.get(), parked);
-  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, parked + 1);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
@@ -62,7 +101,7 @@ pid_t start_shell(std::string command, const Descriptor& output) {
   const std::array<char*, 6> words{shell[0].data(), shell[1].data(), shell[2].data(),
                                    shell[3].data(), command.data(),  nullptr};
   pid_t child = 0;
-  const int error = posix_spawnp(&child, words[0], &files, &attributes, words.data(), environ);
+  const int error = posix_spawnp(&child, words[0], &files, &attributes, words.data(), variables.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) fail(Errc::io, "cannot start bash: {}", std::strerror(error));
@@ -146,13 +185,19 @@ void Input::send_stream(Transaction& transaction, const Descriptor& stream,
 
 // If the put fails first, the command ends by SIGPIPE, as in a pipeline.
 void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes) const {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("cannot create a pipe");
-  const Descriptor output(ends[0]);
-  const pid_t child = start_shell(source_, Descriptor(ends[1]));
+  const CommandInput input;
+  auto [output, its_end] = make_pipe();
+  const pid_t child = start_shell(source_, input.given(), Descriptor(std::move(its_end)));
   send_stream(transaction, output, on_bytes);
   int status = 0;
   if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0) fail_errno("cannot wait for " + source_);
+  if (input.was_missed()) {
+    fail(Errc::aborted,
+         "'{}' read its standard input, but put's own is a pipe, which it does not pass on. Make the "
+         "producer part "
+         "of the command, or add </dev/null to the command",
+         source_);
+  }
   if (WIFSIGNALED(status)) fail(Errc::aborted, "'{}' was ended by signal {}", source_, WTERMSIG(status));
   if (status != 0) fail(Errc::aborted, "'{}' failed with exit code {}", source_, WEXITSTATUS(status));
 }

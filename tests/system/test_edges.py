@@ -5,8 +5,8 @@ import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (UNAVAILABLE, MiB, Start, check, drain_held, info, members, put, put_cold, shard_files,
-                     used_bytes)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, members, put, put_cold,
+                     shard_files, used_bytes)
 
 
 def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
@@ -28,15 +28,24 @@ def test_calls_to_paused_nodes_give_up(cluster: Cluster, count: int) -> None:
 
 
 def test_two_nodes_whose_folders_were_swapped_lose_nothing(cluster: Cluster) -> None:
+    def swap() -> None:
+        spare = cluster.node_dir(0).rename(cluster.dir / "spare")
+        cluster.node_dir(5).rename(cluster.node_dir(0))
+        spare.rename(cluster.node_dir(5))
+
     with drain_held(cluster):
         put(cluster, "r", 1, 9 * MiB)
         cluster.wait_healthy()
         cluster.kill(0, 5)
-        spare = cluster.node_dir(0).rename(cluster.dir / "spare")
-        cluster.node_dir(5).rename(cluster.node_dir(0))
-        spare.rename(cluster.node_dir(5))
+        swap()
+        for node in (0, 5):
+            cluster.start_node(node)
+            assert cluster.started[f"node-{node}"].wait(60) == REFUSED
+        check(cluster, "r", 1, 9 * MiB)
+        swap()
         cluster.up()
         cluster.wait_healthy()
+        assert cluster.json("verify", "r", 1)["bad_shards"] == 0
         cluster.kill(2)
         check(cluster, "r", 1, 9 * MiB)
 

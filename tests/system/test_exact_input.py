@@ -34,6 +34,21 @@ def test_a_put_changes_no_other_name(shared: Cluster, run: str, tmp_path: Path) 
     shared.run("put", run, 5, "--base", 1, first, further)
 
 
+def test_a_name_that_is_erased_stays_gone(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": b"one", "kept": 1})
+    os.link(tree / "a", tree / "hard")
+    (tree / "soft").symlink_to("a")
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "hard", b"two"), block(shared, "soft", b"two"))
+    shared.run("put", run, 3, "--base", 2, "--erase", "hard", "--erase", "soft")
+    shared.run("put", run, 4, "--base", 1, "--erase", "a", "--erase", "hard")
+    shared.run("put", run, 5, "--base", 4, block(shared, "a", b"new"))
+    cairn(shared, "save", run, 6, tree, "--base", 3)
+    for version, names in (3, "a kept"), (5, "a kept soft"), (6, "a hard kept soft"):
+        cairn(shared, "restore", run, version, tmp_path / f"{version}")
+        assert sorted(os.listdir(tmp_path / f"{version}")) == names.split()
+
+
 @pytest.mark.parametrize("access", ["store", "load"])
 def test_a_hole_filled_through_a_mapping(shared: Cluster, run: str, memory: Path, access: str) -> None:
     with (memory / "field").open("w+b") as file:
@@ -70,12 +85,15 @@ def test_a_command_never_takes_its_input_for_empty(shared: Cluster, run: str, tm
     file = write(tmp_path, {"file": b"whole"}) / "file"
     shell(shared, f"cairn put {run} 1 --command a=cat --command b=cat c=- <{file}")
     assert [shared.run("get", run, 1, key).out for key in "abc"] == [b"whole"] * 3
-    shell(shared, f"echo piped | cairn put {run} 2 --command a=cat --command 'b=echo other'", code=ABORTED)
-    shell(shared, f"echo piped | cairn put {run} 3 --command 'b=echo other'")
+    for version, reader in enumerate(("cat", "cat /dev/stdin", "while read line; do echo $line; done"), 2):
+        piped = f"echo piped | cairn put {run} {version} --command 'a={reader}' --command 'b=echo other'"
+        assert "does not pass on" in shell(shared, piped, code=ABORTED).err
+    shell(shared, f"echo piped | cairn put {run} 5 --command 'b=echo other'")
 
 
 def test_what_start_up_files_print_is_not_stored(shared: Cluster, run: str, tmp_path: Path) -> None:
-    home = write(tmp_path, {".bashrc": b"echo Loading\n", "env": b"echo Also; say() { echo data; }\n"})
+    home = write(tmp_path, {".bashrc": b"echo Loading\n", "env":
+                            b"echo Also; exec 3>/dev/null; say() { echo data; }\n"})
     as_sshd = {"HOME": str(home), "SSH_CLIENT": "127.0.0.1 50000 22", "SHLVL": "0"}
     spawn(shared, "put", run, 1, "--command", "k=echo data", env=as_sshd).finish()
     spawn(shared, "put", run, 2, "--command", "k=say", env={"BASH_ENV": str(home / "env")}).finish()

@@ -95,6 +95,7 @@ void Transaction::erase(std::string_view key) {
     writer_->erase_entry(format::block_key(block));
     writer_->erase_entry(format::extent_key(block, 0));
   }
+  if (base != nullptr && base->take_listed(key)) writer_->put(files::erased_key(key), {}, {}, false);
 }
 
 void Transaction::advance() { usable(writer_).advance(); }

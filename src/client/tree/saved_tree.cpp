@@ -133,6 +133,7 @@ SavedTree load_tree(const Version& version) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
     if (!own) entry.digests.clear();
+    if (!own && entry.kind != Kind::file && blocks->contains(erased_key(entry.path))) return true;
     const bool replaced =
         !own && !entry.stored_under_path() && can_be_key(entry.path) && blocks->contains(entry.path);
     if (!replaced && claim_blocks(entry, *blocks)) return false;

@@ -95,6 +95,8 @@ constexpr std::string_view extra_prefix = ".cairn-extra-";
 
 /// How the keys of a file's pieces start.
 std::string pieces_of(std::string_view path);
+/// An empty block of this key hides the link or folder that an inherited list has at that path.
+inline std::string erased_key(std::string_view path) { return pieces_of(path) + "erased"; }
 std::string list_key(std::uint32_t rank);
 /// Whether the key is a list's or a piece's, rather than a path.
 bool is_reserved(std::string_view key);

@@ -32,11 +32,18 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
     auto list = attempt([&] { return serial::decode<files::List>(bytes); });
     if (!list.ok()) break;
     for (const files::Entry& entry : list.value().entries) {
-      if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)))
+      if (entry.kind != files::Kind::file) listed_.insert(entry.path);
+      if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)) &&
+          !has(format::block_key(files::erased_key(entry.path))))
         links.emplace(entry.path, entry.target);
     }
   }
   return hard_links_.emplace(std::move(links));
+}
+
+bool BaseIndex::take_listed(std::string_view path) {
+  hard_links();
+  return listed_.erase(std::string(path)) > 0;
 }
 
 void BaseIndex::fail_lacks(std::string_view what) const {

@@ -1,6 +1,8 @@
 // What the base of an open version has, so that a writer erases or changes nothing by a wrong name.
 #pragma once
 
+#include <set>
+
 #include "client/context.hpp"
 #include "client/read/segment_reader.hpp"
 
@@ -24,6 +26,10 @@ class BaseIndex {
   /// name.
   const std::map<std::string, std::string, std::less<>>& hard_links();
 
+  /// Whether a list has a link or folder of that path, which shows unless it is hidden. True once for each
+  /// path.
+  bool take_listed(std::string_view path);
+
   /// Throws NotFound.
   [[noreturn]] void fail_lacks(std::string_view what) const;
 
@@ -37,6 +43,7 @@ class BaseIndex {
   SegmentReader segments_;
   std::optional<commit::Record> record_;
   std::optional<std::map<std::string, std::string, std::less<>>> hard_links_;
+  std::set<std::string, std::less<>> listed_;
   std::optional<format::IndexReader> index_;
   format::IndexReader::Finger finger_;
 };
