@@ -62,18 +62,20 @@ class Node {
 
   void start() {
     open_site();
-    server_.listen(node_.own().address, {.on_message = std::bind_front(&Node::receive, this),
-                                         .on_close =
-                                             [this](std::uint64_t peer, bool expelled) {
-                                               relay_.disconnected(peer, expelled);
-                                               office_.disconnected(peer);
-                                               recoveries_.disconnected(peer);
-                                             },
-                                         .body_budget_bytes = node_.memory.incoming_shards,
-                                         .inflow = node_.links().inflow(),
-                                         .admit = std::bind_front(&Gate::admit, &gate_),
-                                         .short_of_memory = [this] { return shards_.short_of_memory(); },
-                                         .name = name_in(node_.book.configured(), node_.self)});
+    server_.listen(
+        node_.own().address,
+        {.on_message = std::bind_front(&Node::receive, this),
+         .on_close =
+             [this](std::uint64_t peer, bool expelled) {
+               relay_.disconnected(peer, expelled);
+               office_.disconnected(peer);
+               recoveries_.disconnected(peer);
+             },
+         .body_budget_bytes = node_.memory.incoming_shards,
+         .inflow = node_.links().inflow(),
+         .admit = std::bind_front(&Gate::admit, &gate_),
+         .short_of_memory = [this] { return shards_.short_of_memory() || stager_.short_of_memory(); },
+         .name = name_in(node_.book.configured(), node_.self)});
     catalog_.start();
     relay_.start();
     office_.start();

@@ -59,7 +59,7 @@ Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::
     check(request.range);
     const bool hot =
         request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
-    hot ? call.reply(Buffer()) : read(request, call.client, call.reply);
+    hot ? call.reply(Buffer()) : admit(request, call.client, call.reply);
   });
   router.on_call<StageSegment>([this](const StageSegment& order, const net::Call<StageSegment>& call) {
     check(whole(order.segment));
@@ -93,6 +93,22 @@ void Stager::stop() {
   bulk_fetches_.stop();
   stage_orders_.stop();
   verify_orders_.stop();
+}
+
+void Stager::admit(const ReadArchived& request, Owner client, Callback<Buffer> done) {
+  const format::ShardId copy{request.range.segment.id, format::staged_copy};
+  // A read from the disk has a share of its own, and a small one must not queue behind a restart.
+  if (request.priority == Priority::small_read || node_.store.holds(copy)) return read(request, client, done);
+  const Millis patience = std::max(request.patience, shortest_patience);
+  const auto granted = [=, this, due = after(patience),
+                        done = impatience_.bound(patience, std::move(done))](const Budget::Share& share) {
+    if (const auto timely = attempt([&] { check_stop(node_.stop()), check_due(due); }); !timely.ok())
+      return done(timely.failure());
+    read(request, client, [share, done](Result<Buffer> bytes) {
+      bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
+    });
+  };
+  replies_.acquire(request.range.length, granted, client);
 }
 
 void Stager::read(const ReadArchived& request, Owner client, const Callback<Buffer>& done) {

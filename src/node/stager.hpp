@@ -15,9 +15,12 @@ class Stager {
   Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router);
 
   void forget(TxnId txn) { cache_.forget(txn); }
+  bool short_of_memory() const { return replies_.contended(); }
   void stop();
 
  private:
+  /// Reads once the memory for the reply is free.
+  void admit(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
   void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   template <class Order, class Work>
@@ -51,6 +54,9 @@ class Stager {
   // disks, never for another node's fetch, so nodes that stage from each other cannot deadlock.
   Pool small_fetches_{16};
   Budget fetch_memory_{node_.memory.archive_fetches};
+  /// Held until a reply is sent. Its bytes are those of a fetch, so the two budgets have one place in the
+  /// plan.
+  Budget replies_{node_.memory.archive_fetches};
   TransferWindow bulk_fetches_{
       {.least_streams = 8, .most_streams = 256, .memory_bytes = node_.memory.archive_fetches}};
   Pool stage_orders_{128};
