@@ -149,6 +149,7 @@ struct Recover {
   };
   Try which = Try::probe;
   std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
+  bool disks_gone = false;   ///< What failed or unreadable disks may have counts as lost.
 };
 
 /// Asks which of these the node holds. They are all of one transaction.

@@ -198,7 +198,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
   }
 
   const client::Patience patience{catalog_wait, stop};
-  lose_unreadable(node_, request.stopped, patience, done_.lost);
+  lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
   const commit::Health health = node_.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
   if (report.rebuilt_catalog) {

@@ -121,6 +121,7 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
   if (effects.batch) channel_->notify(net::pack(*effects.batch));
   for (auto& [peer, notice] : effects.notices) {
     if (!notice.in_touch && notice.problem.empty()) notice.problem = problem;
+    notice.has_keys = notice.has_keys && !shelf_.wants_again(notice.party);
     // Its writers' keys may need the disk, so they look for another home.
     if (stalls_.set_aside()) {
       notice.in_touch = false;

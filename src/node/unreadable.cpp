@@ -54,11 +54,12 @@ std::vector<commit::Record> list_unpersisted(Resources& node, const client::Pati
 }  // namespace
 
 ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
-                                   std::set<NodeId> stopped)
+                                   std::set<NodeId> stopped, bool disks_gone)
     : links_(links),
       in_archive_(std::move(in_archive)),
       patience_(std::move(patience)),
       stopped_(std::move(stopped)),
+      disks_gone_(disks_gone),
       survey_(links, links.map(), std::bind_front(&client::Links::usable, &links), wait,
               std::bind_front(&ReadabilityCheck::judge, this)) {
   note_nodes_up();
@@ -88,16 +89,14 @@ void ReadabilityCheck::judge(Findings findings) {
         if (doubt.ok() && !seen_up_.contains(awaited->first))
           call_roll(links_, stopped_, "versions that they have shards of", patience_.stop);
         doubt = awaited->second;
-      } else if (std::cmp_less(std::popcount(finding.held | finding.doubtful),
-                               finding.segment.placement.data_shards())) {
+      } else if (disks_gone_ || std::cmp_less(std::popcount(finding.held | finding.doubtful),
+                                              finding.segment.placement.data_shards())) {
         fail(Errc::lost, "a segment is in neither tier");
       } else {
-        doubt = failure(
-            Errc::unavailable,
-            "a version needs shards that may be on a disk of node {} which has failed or cannot be read; "
-            "mend "
-            "that disk and restart the node, or, if it is gone for good, restart the node with an empty one",
-            *finding.doubting.begin());
+        doubt = failure(Errc::unavailable,
+                        "a version needs shards that may be on a disk of node {} which has failed or cannot "
+                        "be read; mend that disk and restart the node, or add --disks-gone to give them up",
+                        *finding.doubting.begin());
       }
     }
     if (!doubt.ok()) retry.again(doubt);
@@ -132,13 +131,13 @@ void ReadabilityCheck::erase_archived(Findings& findings) {
   });
 }
 
-void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, const client::Patience& patience,
-                     std::map<std::string, std::set<VersionId>>& lost) {
+void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disks_gone,
+                     const client::Patience& patience, std::map<std::string, std::set<VersionId>>& lost) {
   const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
   const auto in_archive = [&](const format::PackId& pack) {
     return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
   };
-  ReadabilityCheck check(node.links(), in_archive, patience, stopped);
+  ReadabilityCheck check(node.links(), in_archive, patience, stopped, disks_gone);
   std::set<TxnId> unreadable;
   std::set<TxnId> spared;
   for (const commit::Record& record : unpersisted) {

@@ -14,9 +14,10 @@ class ReadabilityCheck {
   /// Is called on several threads at once.
   using InArchive = std::function<bool(const format::PackId&)>;
 
-  /// `patience` is for the other nodes that do not answer.
+  /// `patience` is for the other nodes that do not answer. With `disks_gone`, shards that a disk cannot vouch
+  /// for count as absent.
   ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
-                   std::set<NodeId> stopped);
+                   std::set<NodeId> stopped, bool disks_gone = false);
 
   /// These throw Lost if a segment that was added is in neither tier, and another failure if that is not
   /// known. Either way, the check can go on with other segments.
@@ -36,13 +37,14 @@ class ReadabilityCheck {
   const InArchive in_archive_;
   const client::Patience patience_;
   const std::set<NodeId> stopped_;
+  const bool disks_gone_;
   std::set<NodeId> seen_up_;
   client::Survey survey_;
 };
 
 /// Marks as lost each unpersisted version that cannot be read or borrows from one that cannot, and adds it to
 /// `lost` under its run. Throws before it gives up any if it cannot tell.
-void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, const client::Patience& patience,
-                     std::map<std::string, std::set<VersionId>>& lost);
+void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disks_gone,
+                     const client::Patience& patience, std::map<std::string, std::set<VersionId>>& lost);
 
 }  // namespace cairn::node

@@ -101,6 +101,11 @@ Standing Home::Seat::wait(const std::function<bool(const Standing&)>& ready, con
   return standing;
 }
 
+void Home::Seat::leave(const Standing& began) {
+  const std::lock_guard lock(home_.mutex_);
+  if (home_.moves_ == began.moves && home_.candidates_.empty()) home_.try_another();
+}
+
 commit::Verdict Home::Seat::admission(Millis timeout) {
   const auto answered = [](const Standing& standing) { return standing.verdict.has_value(); };
   const Standing standing = wait(answered, {timeout}, timeout);

@@ -45,6 +45,8 @@ class Home {
     /// reach for the patience's timeout, counted from `began` at the earliest.
     Standing wait(const std::function<bool(const Standing&)>& ready, const Patience& patience,
                   Millis limit = Millis::max(), Instant began = Clock::now());
+    /// Looks for another home, unless it has changed since `began`.
+    void leave(const Standing& began);
     /// Waits for the first verdict, and throws it unless it admits the party.
     commit::Verdict admission(Millis timeout);
 

@@ -21,7 +21,7 @@ constexpr Millis abort_wait = 2s;
 bool decided(const Standing& standing) { return standing.decided(); }
 
 /// Goes on for as long as the home is the same, however slow it is.
-void send_keys(Links& links, const Home::Seat& seat, const SortedKeys& keys, const std::stop_token& stop) {
+void send_keys(Links& links, Home::Seat& seat, const SortedKeys& keys, const std::stop_token& stop) {
   const Standing began = seat.standing();
   const auto total = static_cast<std::uint32_t>(keys.chunks.size());
   for (std::uint32_t next = 0; next < total && !stop.stop_requested();) {
@@ -34,7 +34,8 @@ void send_keys(Links& links, const Home::Seat& seat, const SortedKeys& keys, con
     while (!ready_within(reply, 20ms)) {
       if (stop.stop_requested() || seat.standing().moves != began.moves) return;
     }
-    if (!reply.get().ok()) return;
+    // A home may answer small reports, and yet not take the keys.
+    if (!reply.get().ok()) return seat.leave(began);
   }
 }
 

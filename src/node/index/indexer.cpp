@@ -76,8 +76,14 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
       builder = links.next_usable(builder);
       replies.push_back(links.start(builder, Lane::small, range));
     }
-    for (auto& reply : replies) {
-      BuiltRange built = std::move(reply.get().value());
+    for (std::size_t number = 0; number < ranges.size(); ++number) {
+      Result<BuiltRange> reply = replies[number].get();
+      if (reply.code() == Errc::unavailable) {
+        // Its builder may be cut off from a home, but this node has just reached them all.
+        check_stop(stop);
+        reply = links.start(node_.self, Lane::small, with_spare_nonces(ranges[number])).get();
+      }
+      BuiltRange built = std::move(reply.value());
       std::ranges::move(built.links, std::back_inserter(all.links));
       std::ranges::move(built.holdings, std::back_inserter(all.holdings));
       std::ranges::move(built.borrowed, std::back_inserter(all.borrowed));

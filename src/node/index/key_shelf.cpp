@@ -15,6 +15,9 @@ namespace {
 constexpr std::uint64_t largest_page_bytes = 1 * MiB;
 constexpr std::size_t most_sample_bytes = 4 * MiB;
 
+// After a failed read, keys stay in memory for this long.
+constexpr Millis distrust = 60s;
+
 // Keeps every other sample, and returns the bytes of those.
 std::size_t halve(std::vector<std::string>& samples) {
   std::size_t bytes = 0;
@@ -43,6 +46,7 @@ class KeyShelf::List {
   }
 
   std::size_t size() const { return chunks_.size(); }
+  bool doubted() const { return file_bytes_ > 0 && shelf_.read_failed_.load() >= began_; }
 
   /// The first chunk that can have `key` or a higher one.
   std::size_t seek(std::string_view key) const {
@@ -56,7 +60,12 @@ class KeyShelf::List {
     if (chunk.kept.size() == chunk.length) return client::read_chunk(chunk.kept);
     std::string run(chunk.length, '\0');
     const DiskCall call;
-    read_at(file_, std::as_writable_bytes(std::span(run)), chunk.offset);
+    try {
+      read_at(file_, std::as_writable_bytes(std::span(run)), chunk.offset);
+    } catch (const IoError&) {
+      shelf_.read_failed_ = Clock::now();
+      throw;
+    }
     return client::read_chunk(run);
   }
 
@@ -70,7 +79,7 @@ class KeyShelf::List {
 
   // A node whose disk is full or has failed is still a home, so its writers' keys then exceed the budget.
   bool spill(std::string_view run) {
-    if (std::exchange(refused_, true)) return false;
+    if (Clock::now() < shelf_.read_failed_.load() + distrust || std::exchange(refused_, true)) return false;
     try {
       const DiskCall call;
       if (!file_) file_ = open_file(shelf_.folder_, O_RDWR | O_TMPFILE);
@@ -85,6 +94,7 @@ class KeyShelf::List {
   }
 
   KeyShelf& shelf_;
+  const Instant began_ = Clock::now();
   std::vector<Chunk> chunks_;
   std::size_t kept_bytes_ = 0;
   Descriptor file_;
@@ -122,10 +132,15 @@ void KeyShelf::put(protocol::PutKeys message) {
   if (message.first_chunk == 0 && !writers_.contains(message.party))
     writers_[message.party].list = std::make_shared<List>(*this);
   const auto known = writers_.find(message.party);
-  if (known == writers_.end() || message.first_chunk > known->second.list->size())
+  std::shared_ptr<List> list;
+  if (known != writers_.end()) {
+    Writer& writer = known->second;
+    if (writer.whole && !writer.list->doubted()) return;
+    if (writer.whole && !writer.again) writer.again = std::make_shared<List>(*this);
+    list = writer.whole ? writer.again : writer.list;
+  }
+  if (!list || message.first_chunk > list->size())
     fail(Errc::unavailable, "the writer's earlier keys are missing");
-  if (known->second.whole) return;
-  const std::shared_ptr<List> list = known->second.list;
   lock.unlock();
 
   // A writer that starts again sends the same chunks.
@@ -133,8 +148,17 @@ void KeyShelf::put(protocol::PutKeys message) {
     list->add(std::move(message.chunks[i]));
 
   lock.lock();
-  if (const auto still = writers_.find(message.party); still != writers_.end())
-    still->second.whole = list->size() == message.total_chunks;
+  const auto still = writers_.find(message.party);
+  if (still == writers_.end() || list->size() != message.total_chunks) return;
+  Writer& writer = still->second;
+  if (list == writer.again) discard(std::exchange(writer.list, std::move(writer.again)));
+  if (list == writer.list) writer.whole = true;
+}
+
+bool KeyShelf::wants_again(commit::PartyId writer) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = writers_.find(writer);
+  return found != writers_.end() && found->second.whole && found->second.list->doubted();
 }
 
 bool KeyShelf::has_all(commit::PartyId writer) const {

@@ -21,6 +21,8 @@ class KeyShelf {
   /// These two never wait for the disk. Forgetting a writer also ends the merged lists that it is part of.
   bool has_all(commit::PartyId writer) const;
   void forget(commit::PartyId writer);
+  /// Whether its keys are on a disk that has since failed a read. They stay until it has sent them again.
+  bool wants_again(commit::PartyId writer) const;
 
   /// These throw Unavailable if the entries are no longer all here.
   protocol::MergedKeys merge(const protocol::MergeKeys& request, const std::stop_token& stop);
@@ -32,6 +34,7 @@ class KeyShelf {
   struct Writer {
     std::shared_ptr<List> list;  ///< It does not change once it is whole.
     bool whole = false;
+    std::shared_ptr<List> again;  ///< Takes its place once it is whole.
   };
   struct Merged {
     std::vector<commit::PartyId> writers;  ///< Sorted.
@@ -46,6 +49,7 @@ class KeyShelf {
   const std::filesystem::path folder_;
   const std::size_t memory_bytes_;
   std::atomic<std::size_t> used_bytes_ = 0;
+  std::atomic<Instant> read_failed_{Instant::min()};  ///< When a read of a list last failed.
   mutable std::mutex mutex_;
   std::map<commit::PartyId, Writer> writers_;
   std::map<std::uint64_t, Merged> merged_;

@@ -13,7 +13,8 @@ using client::Lane;
 constexpr std::uint64_t entries_per_range = 8192;
 constexpr std::uint64_t samples_per_range = 64;
 constexpr std::size_t least_page_bytes = 16 * KiB;
-static_assert(1 + 2 * ranges_per_node * limits::nodes <= commit::nonces_per_block);
+constexpr std::uint32_t spare_nonces = commit::nonces_per_block / 2;
+constexpr std::uint64_t most_ranges = spare_nonces / 2 - 1;  // Each has two nonces, and the leader one.
 
 // One home's entries in a range. The next page is on its way while this one is read.
 class HomeCursor : public format::Cursor {
@@ -51,7 +52,8 @@ class HomeCursor : public format::Cursor {
 }  // namespace
 
 std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
-  return std::clamp<std::uint64_t>(entries / entries_per_range, 1, ranges_per_node * nodes);
+  return std::clamp<std::uint64_t>(entries / entries_per_range, 1,
+                                   std::min(ranges_per_node * nodes, most_ranges));
 }
 
 std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
@@ -94,6 +96,12 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
     range.scratch_nonce = ++nonce;
   }
   return ranges;
+}
+
+BuildRange with_spare_nonces(BuildRange range) {
+  range.pages_nonce += spare_nonces;
+  range.scratch_nonce += spare_nonces;
+  return range;
 }
 
 std::unique_ptr<format::Cursor> written_in(Resources& node, const BuildRange& range) {

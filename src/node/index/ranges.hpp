@@ -20,4 +20,7 @@ std::vector<protocol::BuildRange> plan_ranges(Resources& node, const commit::Bui
 /// The writers' entries in a range, from their homes.
 std::unique_ptr<format::Cursor> written_in(Resources& node, const protocol::BuildRange& range);
 
+/// For a second try at the range, whose first builder may still be writing.
+protocol::BuildRange with_spare_nonces(protocol::BuildRange range);
+
 }  // namespace cairn::node

@@ -48,7 +48,7 @@ class Readability : public testing::Test {
 
   Errc check(const std::function<void()>& once_begun = [] {}) {
     const auto in_archive = [this](const format::PackId&) { return ++archive_requests, archived; };
-    ReadabilityCheck check(cluster.links, in_archive, {0ms}, {0, 1, 2});
+    ReadabilityCheck check(cluster.links, in_archive, {0ms}, {0, 1, 2}, disks_gone);
     once_begun();
     return attempt([&] {
              for (std::uint32_t number = 0; number < count; ++number) check.add(segment(number));
@@ -61,6 +61,7 @@ class Readability : public testing::Test {
   std::array<std::atomic<Reply>, nodes> replies{Reply::all, Reply::nothing, Reply::nothing};
   std::array<std::atomic<std::size_t>, nodes> asked_bytes{};
   bool archived = false;
+  bool disks_gone = false;
   std::atomic<std::uint32_t> archive_requests = 0;
   commit::ClusterMap map;
   test::FakeNodes cluster{nodes, std::bind_front(&Readability::serve, this)};
@@ -98,6 +99,8 @@ TEST_F(Readability, ADiskThatHasFailedIsNoLossAlsoOnANodeThatIsDown) {
   map.nodes[0].up = false;
   publish();
   EXPECT_EQ(check(), Errc::unavailable);
+  disks_gone = true;
+  EXPECT_EQ(check(), Errc::lost);
 }
 
 TEST_F(Readability, AFailedQuestionDoesNotMatterIfOthersHoldEnough) {
