@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.cluster import BIN, Cluster, Command, wait_for
@@ -115,13 +116,18 @@ def crowded(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s:
         check(cluster, "run", 1, size, f"rank-{rank}")
 
 
+def limit_downlink(mbit_s: float) -> None:
+    burst = max(16, int(mbit_s))
+    subprocess.run(f"tc qdisc add dev near root tbf rate {mbit_s}mbit burst {burst}k latency 100ms".split(),
+                   check=True)
+
+
 def crowded_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s: float) -> None:
     """Each read takes far longer than its timeout, and the store answers all the while."""
     size = int(mib_each * MiB)
     parts = {f"rank-{rank}": content("run", 1, size, f"rank-{rank}") for rank in range(int(ranks))}
     cluster.run("put", "run", 1, *(block(cluster, key, data) for key, data in parts.items()))
-    subprocess.run(f"tc qdisc add dev near root tbf rate {mbit_s}mbit burst 16k latency 100ms".split(),
-                   check=True)
+    limit_downlink(mbit_s)
     readers = {key: link.spawn(cluster, "get", "run", 1, key, "--timeout", "10s") for key in parts}
     for key, reader in readers.items():
         assert reader.finish().out == parts[key]
@@ -131,9 +137,36 @@ def crowded_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float,
     assert times < 1.8
 
 
+def slow_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s: float) -> None:
+    """The archive is faster than their link, and four nodes have 32 MiB each."""
+    nodes = range(4)
+    cluster.kill(*nodes)
+    config = cluster.dir / "cluster.toml"
+    config.write_text(config.read_text().replace('node_memory = "1GiB"', 'node_memory = "32MiB"'))
+    for node in nodes:
+        cluster.start_node(node)
+    data = content("run", 1, int(mib_each * MiB))
+    source = block(cluster, "", data)
+    cluster.run("put", "run", 1, *(f"rank-{rank}{source}" for rank in range(int(ranks))))
+    cluster.run("persist", "run", 1)
+    cluster.run("evict", "run", 1)
+    limit_downlink(mbit_s)
+
+    def peak_bytes() -> int:
+        files = [Path(f"/proc/{cluster.group(node)}/status").read_text() for node in nodes]
+        return max(int(file.partition("VmHWM:")[2].split()[0]) for file in files) * KiB
+
+    before = peak_bytes()
+    readers = [link.spawn(cluster, "get", "run", 1, f"rank-{rank}") for rank in range(int(ranks))]
+    with ThreadPoolExecutor(len(readers)) as pool:
+        assert all(pool.map(lambda reader: reader.finish().out == data, readers))
+    print(f"a node grew by {(peak_bytes() - before) // MiB} MiB")
+    assert peak_bytes() < before + 48 * MiB
+
+
 CASES: dict[str, Callable[..., None]] = {
     "far_away": far_away, "late_for_a_while": late_for_a_while, "crowded": crowded,
-    "crowded_readers": crowded_readers}
+    "crowded_readers": crowded_readers, "slow_readers": slow_readers}
 
 
 def main(folder: Path, nodes: int, mtu: int, case: str, numbers: list[float]) -> None:

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from faults.cluster import BIN
 from support import in_own_network
 
 
@@ -14,6 +15,8 @@ from support import in_own_network
     (6, 1500, "late_for_a_while 6 8"),
     (16, 60000, "crowded 64 2 50"),
     (16, 1500, "crowded_readers 1 28 8"),
+    pytest.param(4, 60000, "slow_readers 24 18 400",
+                 marks=pytest.mark.skipif("san" in BIN.parent.name, reason="sanitizers keep freed memory")),
 ])
 def test_the_version_is_saved(tmp_path: Path, nodes: int, mtu: int, case: str) -> None:
     assert "saved" in in_own_network("slow_links.py", tmp_path / "cluster", nodes, mtu, *case.split())
