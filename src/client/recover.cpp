@@ -37,7 +37,7 @@ RecoverReport recover(Session& session, const Patience& patience, const std::set
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;
-    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped};
+    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped, disks_gone};
     // A try ends with its connection, so each has its own.
     auto reply =
         await(links.start(first_to_answer(links, retry), Lane::single, request, {Millis::max(), 2s}));

@@ -80,7 +80,7 @@ Command recover_command() {
           "Accept a loss, and continue from what is left and the archive",
           {{"--yes", "Agree that versions which cannot be read are lost"},
            {"--stopped NODE...", "A silent node that you know to be off, not just cut off"},
-           {"--disks-gone", "The disks that nodes miss are lost, not just unmounted"},
+           {"--disks-gone", "What is on missing, failed or unreadable disks is lost for good"},
            {"--older-archive", "Only go on in an archive that is behind the catalog"},
            {"--without-archive", "Let a cluster that has just started serve before the archive answers"},
            {"--accept-gap", "Let what a gap in the archive's log may hide count as absent"},
