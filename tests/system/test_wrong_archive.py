@@ -122,6 +122,8 @@ def test_one_new_archive_does_not_let_half_of_the_nodes_use_a_copy(start: Start,
     for node, config in enumerate([to_copy, to_copy, None, to_new]):
         cluster.start_node(node, config=config)
     cluster.wait_serving()
+    # No archive has a majority, so none can vouch for the restarted nodes' disks.
+    cluster.run("recover", "--without-archive")
     put(cluster, "r", 2, SIZE)
     cluster.run("persist", "r", 2, "--timeout", "15s", code=UNAVAILABLE)
     assert len(list(copy.glob("data/*"))) == 1
