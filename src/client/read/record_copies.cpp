@@ -38,8 +38,10 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
     const TxnId txn = fresh[item].txn;
     const archive::LogEntry copy{incarnation,
                                  commit::encode_stored(commit::LogPayload{payload.founding, {fresh[item]}})};
-    archive.put(record_copy_name(txn),
-                {Buffer::copy_of(bytes_of(archive::encode_log_entry(number_of(txn), copy)))}, patience);
+    const Buffer bytes = Buffer::copy_of(bytes_of(archive::encode_log_entry(number_of(txn), copy)));
+    auto written = attempt([&] { archive.put(record_copy_name(txn), {bytes}, patience); });
+    // A prune must go on in an archive that is full.
+    if (fresh[item].state != State::pruned) written.value();
   });
 }
 
