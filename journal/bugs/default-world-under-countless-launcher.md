@@ -7,3 +7,5 @@
 - **Fix:** It does not agree with a script's or torchrun's world of one.
 - **Test:** `AWorldOfOneDoesNotHideALauncherThatGivesNoCount` in tests/unit/client/launcher_test.cpp.
 - **Cost:** Such a process must name its rank, as all the others had to.
+- **Tried:** At first no such sign agreed. A tester (a model) showed that this refused the only rank of `mpirun -n 1`,
+  whose `PMIX_RANK` has no count. A sign now counts as one process if its launcher says so in another variable.

@@ -7,3 +7,4 @@
   given.
 - **Test:** tests/python/test_lists.py.
 - **Cost:** A pass over a list's types. Arrays are not affected.
+- **Tried:** The first fix missed deques, and integers in arrays of no dimension, as a tester (a model) showed.

@@ -10,10 +10,20 @@
 namespace cairn::client {
 namespace {
 
-bool agrees(const Sign& other, const Sign& inner) {
-  // Neither sets a rank with no count, so such a sign is of a launcher that may have started more processes.
-  const bool own_world = inner.ranks == 1U && (inner.level == Level::script || inner.level == Level::workers);
-  return other.rank == inner.rank && (other.ranks ? other.ranks == inner.ranks : !own_world);
+bool is_launchers(const Sign& sign) { return sign.level == Level::scheduler || sign.level == Level::mpi; }
+
+/// A sign with no count may be of many processes, unless the launcher that set it also says that it has one.
+bool may_hide_ranks(const Sign& sign, const std::vector<Sign>& signs) {
+  const auto generation = [](const Sign& one) { return (one.age + 1) / 2; };
+  return std::ranges::none_of(signs, [&](const Sign& other) {
+    return is_launchers(other) && other.ranks == 1U && generation(other) == generation(sign);
+  });
+}
+
+bool agrees(const Sign& other, const Sign& inner, const std::vector<Sign>& signs) {
+  if (other.rank != inner.rank) return false;
+  if (other.ranks) return other.ranks == inner.ranks;
+  return inner.ranks != 1U || is_launchers(inner) || !may_hide_ranks(other, signs);
 }
 
 /// Whether `outer` started the launcher of `inner`, which then has all the processes of both.
@@ -51,7 +61,7 @@ std::optional<Launch> find_launch(const std::vector<Process>& lineage) {
   // Each task may have started a world of its own, whose numbers equal the tasks' by chance.
   const bool own_launch = inner.level == Level::workers && lineage.front().has("TORCHELASTIC_RUN_ID");
   for (const Sign& other : signs) {
-    if (agrees(other, inner)) {
+    if (agrees(other, inner, signs)) {
       if (inner.job.empty() && !own_launch) inner.job = other.job;
       if (!inner.host) inner.host = other.host;
     } else if (!encloses(other, inner)) {

@@ -1,6 +1,6 @@
 """The plain values that the package takes and returns. Times are seconds."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from operator import index
 from typing import Any, Literal, TypeAlias, TypeVar
@@ -31,12 +31,20 @@ def check_storable(values: object) -> None:
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
 
 
-def _check_items(values: object) -> None:
+def _check_items(values: Any) -> None:
     """Conversion drops the masks of the arrays in a list."""
-    if isinstance(values, (list, tuple)) and not _PLAIN_NUMBERS.issuperset(map(type, values)):
+    nests = isinstance(values, Sequence) and not isinstance(values, (str, bytes, bytearray, memoryview))
+    if nests and not _PLAIN_NUMBERS.issuperset(map(type, values)):
         for item in values:
             check_storable(item)
             _check_items(item)
+
+
+def _as_objects(values: object, converted: Values) -> Values:
+    try:
+        return np.asarray(values, dtype=object)
+    except TypeError:  # Its own __array__ takes no type, so NumPy has chosen none for it.
+        return converted
 
 
 def exact_array(values: object) -> Values:
@@ -49,8 +57,8 @@ def exact_array(values: object) -> Values:
         # Integers beside floats, or of both signs of 64 bits, become floats.
         large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
         if large.any():
-            for given, made in zip(np.asarray(values, dtype=object)[large], array[large].tolist()):
-                if isinstance(given, (int, np.integer)) and int(given) != made:
+            for given, made in zip(_as_objects(values, array)[large], array[large].tolist()):
+                if np.asarray(given).dtype.kind in "iu" and int(given) != made:
                     raise Invalid(f"{given} would be rounded to {array.dtype}; put an array of one type")
     return array
 

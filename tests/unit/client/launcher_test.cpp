@@ -196,6 +196,8 @@ TEST(Launcher, ASignOfMoreProcessesIsNeverIgnored) {
 TEST(Launcher, AWorldOfOneDoesNotHideALauncherThatGivesNoCount) {
   EXPECT_EQ(verdict({"PALS_RANKID=0", "RANK=0 WORLD_SIZE=1"}), "disputed");
   EXPECT_EQ(verdict({"PALS_RANKID=0", "RANK=0 WORLD_SIZE=1 TORCHELASTIC_RUN_ID=a"}), "disputed");
+  EXPECT_EQ(verdict({open_mpi(0, 1), "RANK=0 WORLD_SIZE=1"}), "alone");
+  EXPECT_EQ(verdict({open_mpi(0, 1), "RANK=0 WORLD_SIZE=1 TORCHELASTIC_RUN_ID=a"}), "alone");
 }
 
 TEST(Launcher, TorchrunsWorkersDoNotTakeTheTokenOfTheirTask) {
