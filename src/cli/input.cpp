@@ -52,7 +52,7 @@ class CommandInput {
     pollfd own{STDIN_FILENO, POLLIN, 0};
     if (open && S_ISREG(about.st_mode)) {
       given_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
-      lseek(given_.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
+      if (given_.get() >= 0) lseek(given_.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
     } else if (!open || S_ISCHR(about.st_mode) || (poll(&own, 1, 0) == 1 && own.revents == POLLHUP)) {
       given_ = open_file("/dev/null", O_RDONLY);
     }

@@ -114,6 +114,9 @@ Attributes Save::agreed() const {
     agreed
         ["the folder's contents; if it is not shared, give --per host or --per rank, and else save it when "
          "nothing writes to it"] = fingerprint_;
+    agreed
+        ["which files are open or mapped for writing, or what those hold; close them before any rank saves"] =
+            mapped_digest_;
   }
   if (me_.per == Per::host) {
     const struct stat top = Folder(folder_).status("").value();
@@ -229,7 +232,7 @@ void Save::digest_mapped_files() {
     const Range all{0, entries_[i].size};
     const auto data = data_in(all, find_holes(file, about, all));
     rechecks_.push_back({i, all, data, digest_on_disk(folder_, i, all, data, [] {})});
-    fingerprint_ = digest_of(bytes_of(fingerprint_ + rechecks_.back().digest));
+    mapped_digest_ = digest_of(bytes_of(mapped_digest_ + rechecks_.back().digest));
   }
 }
 

@@ -68,6 +68,7 @@ class Save {
   SavedTree base_;
   std::vector<std::string> base_arrays_;
   std::string fingerprint_;
+  std::string mapped_digest_;
   std::vector<Entry> entries_;
   std::vector<Stamp> stamps_;             ///< One for each entry.
   std::vector<std::size_t> name_counts_;  ///< Likewise.

@@ -78,7 +78,7 @@ def test_ranks_in_containers_agree_on_a_mapped_file(shared: Cluster, run: str, m
         if changes:
             step(2)
         for each in rank(1), first:
-            each.finish(ABORTED if changes else 0)
+            assert ("mapped for writing" in each.finish(ABORTED if changes else 0).err) == changes
 
 
 def test_a_command_never_takes_its_input_for_empty(shared: Cluster, run: str, tmp_path: Path) -> None:
