@@ -5,7 +5,7 @@ from pathlib import Path
 
 from faults.cluster import Cluster, wait_for
 from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, commit, content,
-                     job_of, put, put_cold, start_put, start_rank, succeed, wait_state)
+                     info, job_of, put, put_cold, start_put, start_rank, succeed, wait_state)
 
 
 def test_a_job_keeps_its_run_through_a_restart_of_all_nodes(start: Start) -> None:
@@ -65,13 +65,14 @@ def test_a_late_rank_does_not_restore_where_the_first_found_nothing(shared: Clus
 def test_a_restore_of_the_restart_point_is_spared_until_it_ends(cluster: Cluster, tmp_path: Path) -> None:
     put_cold(cluster, "r", 1, 4 * MiB)
     cluster.run("retain", "r", "--keep-last", 1)
-    cluster.set_archive("rate=200000")
+    cluster.set_archive("rate=30000")
     restore = cluster.spawn("restore", "r", "restart", tmp_path / "out")
     wait_for("the restore", lambda: any(tmp_path.glob("out/.cairn-incomplete-*")))
     start_put(cluster, "r", 2, 100).finish()
     cluster.run("persist", "r", 2)
-    pruned = cluster.json("prune", "r", "--keep-last", 1)["pruned"]
+    cluster.run("prune", "r", "--keep-last", 1)
+    assert info(cluster, "r", 1), "it was pruned under the restore"
     cluster.set_archive("rate=0")
     restore.finish()
-    assert not pruned and (tmp_path / "out/data").read_bytes() == content("r", 1, 4 * MiB)
-    wait_for("the rule", lambda: [entry["version"] for entry in cluster.json("ls", "r")] == [2])
+    assert (tmp_path / "out/data").read_bytes() == content("r", 1, 4 * MiB)
+    wait_for("the rule", lambda: not info(cluster, "r", 1))
