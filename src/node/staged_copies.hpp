@@ -10,7 +10,9 @@ namespace cairn::node {
 /// Those of the nodes that answer.
 inline std::vector<NodeId> holders_of_copy(Resources& node, const format::SegmentId& segment) {
   std::vector<NodeId> holders;
-  auto replies = node.links().ask_all(protocol::FindShards{{{segment, format::staged_copy}}}, {10s});
+  // A node that is only busy may have the last copy. One that is down must not slow every segment.
+  const Millis silence = node.links().map()->down_nodes().empty() ? 5s : client::silence_grace;
+  auto replies = node.links().ask_all(protocol::FindShards{{{segment, format::staged_copy}}}, {10s, silence});
   for (NodeId other = 0; other < replies.size(); ++other) {
     if (replies[other].ok() && !replies[other].value().held.empty()) holders.push_back(other);
   }
