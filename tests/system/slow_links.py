@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.cluster import BIN, Cluster, Command, wait_for
-from support import KiB, MiB, block, check, content, wait_state
+from support import UNAVAILABLE, KiB, MiB, block, check, content, members, wait_state
 
 NODES, WRITERS = "10.203.0.1", "10.203.0.2"
 TUNSETIFF, TUN_WITHOUT_HEADERS = 0x400454CA, 0x1001
@@ -137,6 +137,15 @@ def crowded_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float,
     assert times < 1.8
 
 
+def hopeless_reader(cluster: Cluster, link: Link, mib: float, mbit_s: float) -> None:
+    """Three of eight nodes are dead, and the others' slow replies are of no use."""
+    (cluster.dir / "archive/data").touch()
+    cluster.run("put", "run", 1, block(cluster, "data", content("run", 1, int(mib * MiB))))
+    cluster.kill(*set(range(8)) - set(members(cluster)))
+    limit_downlink(mbit_s)
+    link.spawn(cluster, "get", "run", 1, "data", "--timeout", "5s").finish(UNAVAILABLE, limit_s=120)
+
+
 def slow_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mbit_s: float) -> None:
     """The archive is faster than their link, and four nodes have 32 MiB each."""
     nodes = range(4)
@@ -166,7 +175,7 @@ def slow_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mb
 
 CASES: dict[str, Callable[..., None]] = {
     "far_away": far_away, "late_for_a_while": late_for_a_while, "crowded": crowded,
-    "crowded_readers": crowded_readers, "slow_readers": slow_readers}
+    "crowded_readers": crowded_readers, "slow_readers": slow_readers, "hopeless_reader": hopeless_reader}
 
 
 def main(folder: Path, nodes: int, mtu: int, case: str, numbers: list[float]) -> None:

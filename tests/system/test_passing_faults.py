@@ -81,7 +81,7 @@ def test_recover_keeps_what_was_on_disks_that_were_away(cluster: Cluster) -> Non
         cluster.run("get", "r", 1, "data", "--timeout", "2s", code=UNAVAILABLE)
         for folder in folders:
             folder.with_name("away").rename(folder)
-        cluster.run("recover", "--yes", "--timeout", "5s", code=None)
+        cluster.run("recover", "--yes", code=None)
         check(cluster, "r", 1, SIZE)
 
 

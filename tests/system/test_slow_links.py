@@ -21,3 +21,8 @@ from support import in_own_network
 def test_the_version_is_saved(tmp_path: Path, nodes: int, mtu: int, case: str) -> None:
     assert "saved" in in_own_network("slow_links.py", tmp_path / "cluster", nodes, mtu, *case.split())
     shutil.rmtree(tmp_path)
+
+
+def test_a_read_that_cannot_succeed_ends(tmp_path: Path) -> None:
+    in_own_network("slow_links.py", tmp_path / "cluster", 8, 1500, "hopeless_reader", 6, 4)
+    shutil.rmtree(tmp_path)

@@ -156,9 +156,13 @@ Buffer SegmentReader::finish(Pending pending) {
     return std::move(read.value());
   }
   Retry retry(patience_);
-  Instant last_reply = Clock::now();
+  const Instant began = Clock::now();
   Result<Buffer> first = first_try(pending);
   if (has_bytes(first)) return first.value();
+  // The first try may have waited behind others on a full link. The retries' own replies must not add time.
+  if (const ReplyTimes& replies = session_.links.bulk_replies();
+      replies.last() > began && replies.usual() > silence_grace)
+    retry.renew();
   const bool buffer_lacks_it =
       pending.from_buffer && pending.mode.sharing != Sharing::always && first.code() == Errc::not_found;
 
@@ -184,11 +188,6 @@ Buffer SegmentReader::finish(Pending pending) {
     Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
     if (why.code != Errc::refused && archived.code() == Errc::refused)
       why.message += "; and from the archive: " + archived.failure().message;
-    // While the reader's link is full of replies, the store is answering.
-    if (const ReplyTimes& replies = session_.links.bulk_replies();
-        pending.mode.priority == Priority::checkpoint && replies.usual() > silence_grace &&
-        std::exchange(last_reply, replies.last()) < replies.last())
-      retry.renew();
     retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
     auto asked = attempt(
         [&] { return session_.ask(commit::query::ByTxn{version_or(txn)}, {0ms, patience_.stop}).records; });
