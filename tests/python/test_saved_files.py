@@ -51,10 +51,14 @@ def test_files_are_in_the_version(run: cairn.Run, files: dict[str, bytes]) -> No
 
 
 def test_files_can_be_replaced_and_erased(run: cairn.Run, files: dict[str, bytes]) -> None:
-    with run.begin(2, base=1) as tx:
+    with pytest.raises(cairn.Error, match='"f.h5" and "twin-f" are one file'), run.begin(2, base=1) as tx:
         tx.erase("f.h5")
+    assert run.newest() == 1
+    with run.begin(3, base=1) as tx:
+        tx.erase("f.h5")
+        tx.erase("twin-f")
         tx.put("sparse", b"new")
-    assert "f.h5" not in run.open(2) and run.open(2).read("sparse") == b"new"
-    with run.begin(3, base=2) as tx:
+    assert "f.h5" not in run.open(3) and run.open(3).read("sparse") == b"new"
+    with run.begin(4, base=3) as tx:
         tx.erase("sparse")
-    assert list(run.open(3)) == [".cairn/list/0", "a", "g", "twin-a"]
+    assert list(run.open(4)) == [".cairn/list/0", "a", "g", "twin-a"]
