@@ -24,7 +24,7 @@ struct MapStamp {
 struct NodeView {
   bool up = false;        ///< In touch with the coordinator, with a working disk.
   std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
-  bool avoided = false;   ///< It is out of space, and the others can do without it.
+  bool avoided = false;   ///< It is out of space or small, and the others can do without it.
 
   bool operator==(const NodeView&) const = default;
 };

@@ -3,6 +3,7 @@
 #include "commit/history.hpp"
 
 #include "commit/lookups.hpp"
+#include "commit/room.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -27,6 +28,7 @@ BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
 void take_index(OpenVersion& version, const TaskResult& built) {
   version.record.root = built.root;
   version.record.totals = built.totals;
+  version.record.totals.index_footprint = built.totals.footprint;
   version.record.attributes = version.options.attributes;
   version.record.step = version.options.step;
   version.record.time = version.options.time;
@@ -35,7 +37,7 @@ void take_index(OpenVersion& version, const TaskResult& built) {
 }
 
 // Returns why the version must be aborted, if it must.
-Status build_index(CoordinatorState& state, OpenVersion& version) {
+Status build_index(CoordinatorState& state, const OpenVersions& versions, OpenVersion& version) {
   if (version.build && version.build->result()) {
     const TaskResult built = *version.build->result();
     version.build.reset();
@@ -47,6 +49,15 @@ Status build_index(CoordinatorState& state, OpenVersion& version) {
     }
     version.trouble = failure(built.status.code, "its index could not be stored: {}", built.status.message);
     version.build_at = state.now + timing::task_retry;
+    if (built.status.code == Errc::buffer_full) {
+      if (version.options.when_full == WhenFull::refuse) return version.trouble;
+      // What a failed build has stored stays, so the next one waits for all that the drain can free.
+      version.index_wanted = UINT64_MAX;
+    }
+  }
+  if (!version.build && !take_index_room(state, versions, version)) {
+    version.trouble = {};
+    return {};
   }
   if (!version.build && state.now >= version.build_at) {
     if (version.build_nonces == 0) {
@@ -165,7 +176,7 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
   for (const TxnId txn : in_order) {
     OpenVersion& version = versions.all().at(txn);
     Roster::Poll poll = std::exchange(version.poll, {});
-    Status fatal = version.indexed() ? Status{} : build_index(state, version);
+    Status fatal = version.indexed() ? Status{} : build_index(state, versions, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
     if (next) fatal = check_data(state.ledger, version);
     if (next && fatal.ok() && version.judged)

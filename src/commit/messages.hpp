@@ -51,6 +51,7 @@ struct Writing {
   bool held = false;           ///< It waits for nodes that are down or full.
   std::optional<Receipt> receipt;
   std::optional<Status> abort;
+  bool queued = false;  ///< Its shards wait for their turn at nodes that answer.
 };
 
 /// What a save with a step, under an ID from the store, tells of its place in the run's history.

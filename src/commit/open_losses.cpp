@@ -65,7 +65,13 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
                       Millis last_up) {
   if (!batch.facts) return;
   const Roster& roster = state.roster;
-  const bool restarted = batch.mark.session == 1 && batch.mark.number == 0;
+  // A node that is just joining has had no slot, and so no shards.
+  const auto has_slot = [&](const Group& group) {
+    return std::ranges::any_of(group,
+                               [&](const Slot& slot) { return std::ranges::count(slot, batch.node) > 0; });
+  };
+  const bool restarted =
+      batch.mark.session == 1 && batch.mark.number == 0 && std::ranges::any_of(roster.map().groups, has_slot);
   for (auto& [txn, version] : versions.all()) {
     const bool rose_before = std::exchange(version.bytes_rose, false);
     if (const auto copy = batch.copies.find(txn); copy != batch.copies.end() && copy->second.most_bytes) {

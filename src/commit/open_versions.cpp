@@ -153,7 +153,8 @@ void OpenVersions::update(Party& party, TxnId txn) {
   version.answered |= !party.told;
   const Millis deadline = version.options.deadline;
   if (version.ranks.arrived() == 0 || writing.rank == 0) version.options = writing.options;
-  if (version.ranks.update(report, party.home)) version.build.reset();
+  // A build goes on if the rank has only moved, since its former home keeps the keys for a while.
+  version.ranks.update(report, party.home);
   if (version.watched) note_times(version, report, state_.wall);
   if (version.options.deadline == deadline) return tell_room(version, writing.rank);
   for (const auto& [number, rank] : version.ranks.by_arrival()) tell_room(version, number);
@@ -183,7 +184,9 @@ void OpenVersions::revoked(CredentialId id) {
 
 void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
   std::vector<std::pair<TxnId, std::string>> overdue;
+  const Millis since = std::exchange(passed_, state_.now);
   for (auto& [txn, version] : versions_) {
+    if (state_.roster.last_stored() >= since) version.ranks.note_movement();
     const Millis deadline = version.options.deadline;
     if (Millis& waited = version.record.times.room_wait; version.blocked) {
       if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
@@ -196,6 +199,9 @@ void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
     } else if (const std::string missing = all_back ? version.ranks.missing() : ""; !missing.empty()) {
       overdue.emplace_back(txn, missing + " died or lost contact while the coordinator changed");
     } else if (version.finished()) {
+      // What it inherits may take long to repair.
+      if (version.record.base && version.indexed() && state_.roster.last_mended() >= since)
+        version.stuck = 0ms;
       // The tasks that would mend it wait behind every write.
       if (!version.trouble.ok() && !outbox.writing()) version.stuck += elapsed;
       if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);

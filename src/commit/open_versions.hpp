@@ -22,6 +22,9 @@ struct OpenVersion {
   std::optional<Report> judged;    ///< A rank's, if the version must continue the run's history.
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
+  /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
+  std::uint64_t index_wanted = 0;
+  std::uint64_t index_room = 0;
   bool blocked = false;
   bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
   bool answered = false;         ///< In this step, a rank was admitted or granted room.
@@ -49,6 +52,7 @@ struct OpenVersion {
   Status trouble;     ///< Why it is finished but cannot commit.
   Millis stuck{0};    ///< For how long.
 
+  std::uint64_t room() const { return ranks.room() + index_room; }
   bool indexed() const { return record.root.valid(); }
   bool finished() const { return indexed() || ranks.all_finished(); }
 };
@@ -88,6 +92,7 @@ class OpenVersions {
 
   CoordinatorState& state_;
   std::map<TxnId, OpenVersion> versions_;
+  Millis passed_{0};  ///< When the deadlines last ran.
 };
 
 /// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.

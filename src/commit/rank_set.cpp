@@ -35,7 +35,7 @@ std::string name_ranks(const Spans& spans) {
 
 }  // namespace
 
-bool RankSet::update(const Report& report, NodeId home) {
+void RankSet::update(const Report& report, NodeId home) {
   const Writing& writing = *report.writing;
   const bool fresh = find(writing.rank) == nullptr;
   if (fresh) {
@@ -45,10 +45,15 @@ bool RankSet::update(const Report& report, NodeId home) {
     admit(writing.rank);
   }
   Rank& rank = at(writing.rank);
+  rank.progressed = progressed(rank);
+  rank.queued = writing.queued;
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
-  if (writing.spent > rank.room) room_ += writing.spent - std::exchange(rank.room, writing.spent);
+  if (writing.spent > rank.room) {
+    room_ += writing.spent - std::exchange(rank.room, writing.spent);
+    end_standstill();
+  }
   rank.wanted = writing.wanted;
   if (rank.wanted > rank.room) {
     wanting_.insert(writing.rank);
@@ -58,10 +63,13 @@ bool RankSet::update(const Report& report, NodeId home) {
   }
   held_ += static_cast<int>(writing.held) - static_cast<int>(std::exchange(rank.held, writing.held));
 
-  if (!writing.receipt) return unfinish(writing.rank);
+  if (!writing.receipt) {
+    unfinish(writing.rank);
+    return;
+  }
   if (!rank.finished_at) ++finished_;
   rank.receipt = *writing.receipt;
-  return std::exchange(rank.finished_at, home) != home;
+  rank.finished_at = home;
 }
 
 bool RankSet::unfinish(std::uint32_t number) {
@@ -101,13 +109,16 @@ std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
     room_ += more;
     shortfall_ -= more;
     rank.room = rank.wanted;
+    end_standstill();
     granted.push_back(*wanting_.begin());
   }
   return granted;
 }
 
 void RankSet::pass(Millis elapsed) {
-  if (held_ == 0 && wanting_.empty()) clock_ += elapsed;
+  const bool held_back = held_ > 0 || !wanting_.empty();
+  standstill_ = held_back ? standstill_ + elapsed : 0ms;
+  if (!held_back && !excused_) clock_ += elapsed;
 }
 
 std::string RankSet::overdue(Millis limit) const {
@@ -120,8 +131,8 @@ std::string RankSet::overdue(Millis limit) const {
   for (const auto& [number, rank] : present()) {
     if (number > next) absent.emplace_back(next, number - 1);
     next = number + 1;
-    if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, rank.progressed);
-    if (rank.finished_at || clock_ - rank.progressed < limit) continue;
+    if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, progressed(rank));
+    if (rank.finished_at || clock_ - progressed(rank) < limit) continue;
     append(stalled, number);
     if (hosts.size() < most_named) hosts.insert(quote(rank.host));
   }

@@ -22,6 +22,7 @@ class RankSet {
     bool held = false;
     std::optional<NodeId> finished_at;  ///< The home that holds its keys.
     Receipt receipt;
+    bool queued = false;
   };
 
   using Numbered = std::pair<std::uint32_t, Rank>;
@@ -41,8 +42,8 @@ class RankSet {
   const Rank* find(std::uint32_t rank) const {
     return rank < places_.size() && places_[rank] != 0 ? &ranks_[places_[rank] - 1].second : nullptr;
   }
-  /// Takes in a report of a rank that no other party holds. Returns whether its keys moved.
-  bool update(const Report& report, NodeId home);
+  /// Takes in a report of a rank that no other party holds.
+  void update(const Report& report, NodeId home);
   /// The home that held the rank's keys is out of touch. Returns whether it had finished.
   bool unfinish(std::uint32_t rank);
   bool all_finished() const { return finished_ == size_; }
@@ -69,6 +70,17 @@ class RankSet {
 
   /// Runs the clock that deadlines use, unless the store is holding a rank back.
   void pass(Millis elapsed);
+  /// The nodes have stored something, so the ranks whose shards are in line have come nearer their turn.
+  void note_movement() { moved_ = clock_; }
+  /// When the rank last got anything done, on that clock.
+  Millis progressed(const Rank& rank) const {
+    return rank.queued ? std::max(rank.progressed, moved_) : rank.progressed;
+  }
+  /// While this is set, the clock stands too: the ranks may be waiting for room in another version.
+  void excuse(bool excused) { excused_ = excused; }
+  /// For how long the store has held ranks back, while they got no room and nothing was on its way to them.
+  Millis standstill() const { return standstill_; }
+  void end_standstill() { standstill_ = 0ms; }
   /// Names the ranks that have been absent or without progress for `limit`. Empty if there are none.
   std::string overdue(Millis limit) const;
 
@@ -87,6 +99,9 @@ class RankSet {
   std::uint32_t held_ = 0;
   std::uint64_t room_ = 0;
   std::uint64_t shortfall_ = 0;
+  bool excused_ = false;
+  Millis standstill_{0};
+  Millis moved_{0};
   Millis clock_{0};
   mutable Millis all_progressed_{0};  ///< No unfinished rank's last progress is older. It spares most scans.
 };

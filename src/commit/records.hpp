@@ -20,7 +20,8 @@ struct Totals {
   /// A buffer whose sum is the same holds exactly those. Zero if not known.
   std::uint64_t shard_sum = 0;
   std::uint64_t staged_sum = 0;
-  std::uint64_t segments = 0;  ///< In its segment table. Zero if not known.
+  std::uint64_t segments = 0;         ///< In its segment table. Zero if not known.
+  std::uint64_t index_footprint = 0;  ///< Its index's part of the footprint. Zero if not known.
 
   Totals& operator+=(const Totals& other) {
     bytes += other.bytes;
@@ -30,6 +31,7 @@ struct Totals {
     shard_sum += other.shard_sum;
     staged_sum += other.staged_sum;
     segments += other.segments;
+    index_footprint += other.index_footprint;
     return *this;
   }
   bool operator==(const Totals&) const = default;

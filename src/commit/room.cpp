@@ -9,6 +9,12 @@ namespace cairn::commit {
 namespace {
 
 using Line = std::vector<OpenVersion*>;
+using Victim = std::optional<std::pair<TxnId, std::string>>;
+
+// Full nodes may be about to hear that they can evict, or to delete what was aborted.
+constexpr Millis full_nodes_grace = 10s;
+// A node says that its file system is full a little after its size has shrunk for that reason.
+constexpr Millis shrinking_grace = 2s;
 
 // Runs take their places in opening order, and each fills its places in ID order.
 Line form_line(const CoordinatorState& state, OpenVersions& versions) {
@@ -54,8 +60,46 @@ std::uint64_t unevenness_beyond(const Roster& roster, std::uint64_t used) {
   return unevenness - std::min(unevenness, elsewhere);
 }
 
-std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState& state, const Line& line,
-                                                         const OpenVersions& versions) {
+// Whether nodes turn its shards away, though it has been granted the room.
+bool meets_full_nodes(const Roster& roster, const OpenVersion& version) {
+  if (!version.ranks.any_held()) return false;
+  return std::ranges::any_of(roster.taking_nodes(), [&](NodeId node) {
+    const NodeFacts& facts = roster.facts(node);
+    return facts.due_bytes() + limits::segment_bytes > writable(facts.capacity_bytes);
+  });
+}
+
+bool waits_for_room(const Roster& roster, const OpenVersion& version) {
+  return version.blocked || meets_full_nodes(roster, version);
+}
+
+// A finished version will commit and then drain, unless a lower one is in its way.
+bool room_will_return(const CoordinatorState& state, const Line& line) {
+  return !state.ledger.unpersisted().empty() || std::ranges::any_of(line, [&](const OpenVersion* version) {
+    return version->finished() &&
+           state.ledger.run(version->record.run).open.begin()->second == version->record.txn;
+  });
+}
+
+// A job that waits for the drain in one version can do nothing in its others.
+void excuse_jobs_that_wait(const CoordinatorState& state, const Line& line) {
+  std::set<std::string_view> jobs;
+  if (room_will_return(state, line)) {
+    for (const OpenVersion* version : line) {
+      if (waits_for_room(state.roster, *version)) jobs.insert(version->record.job);
+    }
+  }
+  for (OpenVersion* version : line) version->ranks.excuse(jobs.contains(version->record.job));
+}
+
+bool sizes_differ(const Roster& roster) {
+  const auto size = [&](NodeId node) { return roster.facts(node).capacity_bytes; };
+  const std::vector<NodeId> nodes = roster.taking_nodes();
+  return std::ranges::adjacent_find(nodes, std::not_equal_to(), size) != nodes.end();
+}
+
+// One that asked not to wait, has waited too long, or can never fit.
+Victim find_refused(const CoordinatorState& state, const Line& line, const OpenVersions& versions) {
   if (std::ranges::none_of(line, &OpenVersion::blocked)) return std::nullopt;
   const Room room = survey_room(state, versions);
   const std::uint64_t whole = writable(state.roster.full_capacity());
@@ -63,7 +107,8 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
   for (const OpenVersion* version : line) {
     if (!version->blocked) continue;
     const TxnId txn = version->record.txn;
-    if (whole > 0 && version->ranks.room() + version->ranks.shortfall() > whole) {
+    if (whole > 0 && version->ranks.room() + version->ranks.shortfall() > whole &&
+        (!sizes_differ(state.roster) || version->record.times.room_wait > shrinking_grace)) {
       return {
           {txn, fmt::format("with its parity it can never fit in the buffer, which takes {}; write less or "
                             "enlarge the buffer",
@@ -83,13 +128,10 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
                                 format_duration(version->options.room_wait))}};
     }
   }
-  if (!line.front()->blocked || !state.ledger.unpersisted().empty()) return std::nullopt;
-  // Nothing can drain. A finished version of another run will commit and then drain, though.
-  const auto will_commit = [&](const OpenVersion* version) {
-    return version->finished() &&
-           state.ledger.run(version->record.run).open.begin()->second == version->record.txn;
-  };
-  if (std::ranges::any_of(line, will_commit)) return std::nullopt;
+  return std::nullopt;
+}
+
+Victim last_with_room(const Line& line) {
   for (auto last = line.rbegin(); last + 1 != line.rend(); ++last) {
     if ((*last)->ranks.room() == 0) continue;
     // The victim's user may have no right to know of other runs.
@@ -101,12 +143,48 @@ std::optional<std::pair<TxnId, std::string>> find_victim(const CoordinatorState&
   return std::nullopt;
 }
 
+// One that must go because the first in line waits, and nothing can drain.
+Victim break_deadlock(const CoordinatorState& state, const Line& line, const OpenVersions& versions) {
+  const Roster& roster = state.roster;
+  OpenVersion& first = *line.front();
+  // Nodes keep what the archive has lost until that is mended.
+  const bool mending = !first.blocked && !state.ledger.at_risk().empty();
+  if (!waits_for_room(roster, first) || mending || room_will_return(state, line)) {
+    first.ranks.end_standstill();
+    return std::nullopt;
+  }
+  const std::uint64_t whole = writable(roster.full_capacity());
+  const std::uint64_t needed = first.ranks.room() + first.ranks.shortfall();
+  if (first.blocked && needed > whole) return std::nullopt;  // It is about to be refused.
+  const Millis deadline = first.options.deadline;
+  if (!roster.any_impaired()) {
+    if (first.blocked) return last_with_room(line);
+    if (first.ranks.standstill() < std::min(deadline, full_nodes_grace)) return std::nullopt;
+    first.ranks.end_standstill();
+    if (Victim later = last_with_room(line)) return later;
+    return {{first.record.txn, "some nodes are full of its own shards, and nothing can drain; try again"}};
+  }
+  // A node may be back in a moment, with its room.
+  const Room room = survey_room(state, versions);
+  if (first.blocked && room.open + first.ranks.shortfall() > whole) return last_with_room(line);
+  if (first.ranks.standstill() < deadline) return std::nullopt;
+  if (!first.blocked) first.ranks.end_standstill();
+  if (Victim later = needed > room.limit ? std::nullopt : last_with_room(line)) return later;
+  const auto held_up = [&](const OpenVersion* other) {
+    return other->record.run != first.record.run && waits_for_room(roster, *other);
+  };
+  if (std::ranges::none_of(line, held_up)) return std::nullopt;
+  return {{first.record.txn,
+           "it does not fit while nodes are down or out of space, and another run needs the room; see "
+           "`cairn status`"}};
+}
+
 }  // namespace
 
 Room survey_room(const CoordinatorState& state, const OpenVersions& versions) {
   Room room{writable(state.roster.live_capacity()), state.ledger.unpersisted_totals().footprint};
   for (const auto& [txn, version] : versions.all()) {
-    room.open += version.ranks.room();
+    room.open += version.room();
     room.wanted += version.ranks.shortfall();
   }
   // Keeping the fullest node short of its capacity leaves room to repair there. That may hold writers
@@ -115,18 +193,36 @@ Room survey_room(const CoordinatorState& state, const OpenVersions& versions) {
   return room;
 }
 
+bool take_index_room(const CoordinatorState& state, const OpenVersions& versions, OpenVersion& version) {
+  const auto& base = version.record.base;
+  const std::uint64_t inherited = base ? state.ledger.at(base->txn).totals.index_footprint : 0;
+  if (version.index_room < inherited) version.index_wanted = std::max(version.index_wanted, inherited);
+  if (version.index_wanted == 0) return true;
+  // Nodes keep a reserve for indexes, and half of it is left for repair. The size is only an estimate, so it
+  // is not held against a version that could gain nothing by waiting.
+  const Room room = survey_room(state, versions);
+  const std::uint64_t reserve = room.limit / 48;
+  const bool fits = version.index_wanted <= room.free() + reserve;
+  if (!fits && !state.ledger.unpersisted().empty()) return false;
+  version.index_wanted = 0;
+  version.index_room = inherited;
+  return true;
+}
+
 void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
     std::uint64_t free = survey_room(state, versions).free();
     for (OpenVersion* version : line) {
       versions.grant(*version, free);
-      version->blocked = version->ranks.shortfall() > 0;
+      version->blocked = version->ranks.shortfall() > 0 || (version->index_wanted > 0 && version->finished());
       if (version->blocked) free = 0;
     }
     for (OpenVersion* version : line) set_slack(versions, *version, free / line.size());
+    excuse_jobs_that_wait(state, line);
 
-    const auto victim = find_victim(state, line, versions);
+    Victim victim = find_refused(state, line, versions);
+    if (!victim) victim = break_deadlock(state, line, versions);
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

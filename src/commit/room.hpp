@@ -23,6 +23,10 @@ struct Room {
 
 Room survey_room(const CoordinatorState& state, const OpenVersions& versions);
 
+/// Every version stores a whole index, with all that it inherits. Gives a finished one the room for that, or
+/// returns false and has it wait for the drain.
+bool take_index_room(const CoordinatorState& state, const OpenVersions& versions, OpenVersion& version);
+
 /// Grants room in line order, holds back those for whom there is none, and aborts a version as "buffer
 /// full" when it asked not to wait, has waited too long, or when waiting cannot help.
 void share_room(CoordinatorState& state, OpenVersions& versions);

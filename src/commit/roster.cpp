@@ -1,6 +1,7 @@
 #include "commit/roster.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "commit/timing.hpp"
 
@@ -44,6 +45,8 @@ Roster::Arrival Roster::arrive(const Batch& batch, Millis now) {
     const bool open_damage = batch.facts->open_damage() != node.facts.open_damage();
     if (open_damage || batch.facts->damage != node.facts.damage) ++upheavals_;
     if (open_damage) ++damages_;
+    if (batch.facts->pinned_bytes > node.facts.pinned_bytes) last_stored_ = now;
+    if (batch.facts->owed_bytes < node.facts.owed_bytes) last_mended_ = now;
     node.facts = *batch.facts;
     ruling(batch.node);
     refresh(batch.node);
@@ -99,18 +102,15 @@ void Roster::set_stalled_node_aside() {
   if (chosen) refresh(*chosen);
 }
 
-// If too few would be left for a stripe, none is avoided, and writers wait for room as in any full buffer.
-void Roster::avoid_full_nodes() {
-  const auto full = [this](NodeId id) { return map_.up(id) && nodes_[id].facts.out_of_space; };
-  const auto others_suffice = [&] {
-    std::vector<NodeId> others = taking_nodes();
-    std::erase_if(others, full);
-    return map_.domains.sizes(others).size() > limits::parity_shards;
-  };
-  const bool avoid = std::ranges::any_of(nodes_, [](const Node& node) { return node.facts.out_of_space; }) &&
-                     others_suffice();
+// If too few would be left for a stripe, full nodes are not avoided, and writers wait as in any full buffer.
+void Roster::avoid_nodes() {
+  std::vector<NodeId> used = taking_nodes();
+  std::erase_if(used, [this](NodeId id) { return nodes_[id].facts.out_of_space; });
+  if (map_.domains.sizes(used).size() <= limits::parity_shards) used = taking_nodes();
+  const std::uint64_t least = best_use(sized(used), map_.domains).node_bytes;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const bool avoided = avoid && full(id);
+    const bool avoided = map_.takes_shards(id) &&
+                         (!std::ranges::binary_search(used, id) || nodes_[id].facts.capacity_bytes < least);
     if (std::exchange(map_.nodes[id].avoided, avoided) != avoided) ++map_.stamp.serial;
   }
 }
@@ -147,28 +147,56 @@ void Roster::set_groups(std::vector<Group> groups) {
   ++upheavals_;
 }
 
+std::vector<SizedNode> Roster::sized(const std::vector<NodeId>& nodes) const {
+  std::vector<SizedNode> sizes;
+  sizes.reserve(nodes.size());
+  for (const NodeId id : nodes) sizes.push_back({id, nodes_[id].facts.capacity_bytes});
+  return sizes;
+}
+
 std::uint64_t Roster::capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const {
   std::uint64_t largest = 0;
   for (const Node& node : nodes_) largest = std::max(largest, node.facts.capacity_bytes);
-  std::uint64_t sum = 0;
-  for (const NodeId id : nodes) sum += map_.up(id) ? nodes_[id].facts.capacity_bytes : largest;
-  const Striping striping = best_striping(domains.sizes(nodes));
-  if (striping.open >= striping.width) return sum;
-  return static_cast<std::uint64_t>(static_cast<double>(sum) * striping.usable_nodes() /
-                                    static_cast<double>(nodes.size()));
+  std::vector<SizedNode> sizes = sized(nodes);
+  for (SizedNode& node : sizes) {
+    if (impaired(node.id)) node.bytes = largest;
+  }
+  return best_use(std::move(sizes), domains).bytes;
+}
+
+std::uint64_t Roster::live_capacity() const {
+  std::vector<NodeId> nodes = writable_nodes();
+  // A successor brings no room of its own while the node that it replaces is counted.
+  std::erase_if(nodes, [this](NodeId id) {
+    const auto predecessor = map_.members[id].replaces;
+    return predecessor && map_.takes_shards(*predecessor);
+  });
+  return even_use(sized(nodes), map_.domains).bytes;
+}
+
+bool Roster::any_impaired() const {
+  return std::ranges::any_of(active_nodes(map_.members), [this](NodeId id) { return impaired(id); });
+}
+
+std::uint64_t Roster::least_free() const {
+  std::uint64_t least = UINT64_MAX;
+  for (const NodeId id : writable_nodes()) {
+    const NodeFacts& facts = nodes_[id].facts;
+    least = std::min(least, facts.capacity_bytes - std::min(facts.due_bytes(), facts.capacity_bytes));
+  }
+  return least;
 }
 
 std::uint64_t Roster::unevenness() const {
-  double fullest = 0;
+  const std::vector<NodeId> nodes = writable_nodes();
+  const NodeUse use = even_use(sized(nodes), map_.domains);
+  if (use.node_bytes == 0) return 0;
+  const double fullest = 1 - static_cast<double>(least_free()) / static_cast<double>(use.node_bytes);
   double pinned = 0;
-  for (const NodeId id : writable_nodes()) {
-    const NodeFacts& facts = nodes_[id].facts;
-    const auto used = static_cast<double>(std::min(facts.due_bytes(), facts.capacity_bytes));
-    fullest = std::max(fullest, used / static_cast<double>(std::max<std::uint64_t>(facts.capacity_bytes, 1)));
-    pinned += used;
-  }
+  for (const NodeId id : nodes)
+    pinned += static_cast<double>(std::min(nodes_[id].facts.due_bytes(), nodes_[id].facts.capacity_bytes));
   return static_cast<std::uint64_t>(
-      std::clamp(fullest * static_cast<double>(live_capacity()) - pinned, 0.0, 0x1p62));
+      std::clamp(std::round(fullest * static_cast<double>(live_capacity()) - pinned), 0.0, 0x1p62));
 }
 
 std::uint16_t Roster::live_slots(const Holding& holding) const {
@@ -192,7 +220,7 @@ Ruling& Roster::ruling(NodeId node) {
 
 void Roster::send(Outbox& outbox, bool serving, const std::string& halted, bool uncompared, Millis now) {
   set_stalled_node_aside();
-  avoid_full_nodes();
+  avoid_nodes();
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
   // out less often.
   const Millis fill_period = 250ms * std::max<Millis::rep>(1, std::ssize(nodes_) / 64);

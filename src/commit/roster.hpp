@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "commit/messages.hpp"
+#include "commit/node_use.hpp"
 #include "commit/outbox.hpp"
 #include "commit/ruling_queue.hpp"
 
@@ -36,14 +37,18 @@ class Roster {
   void set_members(const Membership& members);
   void set_groups(std::vector<Group> groups);
 
-  /// The room that stripes over these domains can fill on those nodes. One that is down is taken to be as
-  /// large as the largest.
+  /// Whether an active node is down or out of space, so that there may be more room later.
+  bool any_impaired() const;
+  /// The room that stripes over these domains can fill on those nodes. One that is down or out of space is
+  /// taken to be as large as the largest.
   std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;
-  std::uint64_t live_capacity() const { return capacity_of(writable_nodes(), map_.domains); }
+  std::uint64_t live_capacity() const;
   /// With a node down, stripes may be narrower and so fill more.
   std::uint64_t full_capacity() const {
     return std::max(live_capacity(), capacity_of(active_nodes(map_.members), map_.domains));
   }
+  /// What the fullest of the writable nodes has left.
+  std::uint64_t least_free() const;
   /// The room on live nodes that is of no use to wide stripes, because the fullest node lacks as much.
   std::uint64_t unevenness() const;
 
@@ -61,6 +66,9 @@ class Roster {
   std::uint64_t upheavals() const { return upheavals_; }
   /// Rises whenever a node says that it has found shards bad that may be an open version's.
   std::uint64_t damages() const { return damages_; }
+  /// When a node last reported more shards than before, and when fewer that repair owes it.
+  Millis last_stored() const { return last_stored_; }
+  Millis last_mended() const { return last_mended_; }
 
   /// The ruling being put together for a node. What is added for one out of touch is dropped.
   Ruling& ruling(NodeId node);
@@ -104,14 +112,18 @@ class Roster {
   };
 
   void refresh(NodeId node);
-  void avoid_full_nodes();
   void set_stalled_node_aside();
+  void avoid_nodes();
+  bool impaired(NodeId node) const { return !map_.up(node) || nodes_[node].facts.out_of_space; }
+  std::vector<SizedNode> sized(const std::vector<NodeId>& nodes) const;
 
   std::vector<Node> nodes_;
   ClusterMap map_;
   std::optional<NodeId> set_aside_;  ///< It counts as down while its disk hangs.
   std::uint64_t upheavals_ = 1;
   std::uint64_t damages_ = 0;
+  Millis last_stored_{0};
+  Millis last_mended_{0};
   Millis fills_shared_{0};
   bool was_serving_ = false;
 };

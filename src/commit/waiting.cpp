@@ -23,7 +23,7 @@ std::vector<AwaitedRanks> awaited_ranks(const RankSet& ranks, std::uint32_t size
     add_absent(number);
     next = number + 1;
     if (rank.finished_at) continue;
-    const Millis idle = ranks.clock() - rank.progressed;
+    const Millis idle = ranks.clock() - ranks.progressed(rank);
     AwaitedRanks* last = spans.empty() ? nullptr : &spans.back();
     // One rank that is stuck must not be hidden among its busy neighbours.
     if (last != nullptr && last->arrived && last->last + 1 == number && last->host == rank.host &&
@@ -75,8 +75,8 @@ std::string when_room_returns(const Ledger& ledger, const DrainPace& pace) {
 
 std::pair<Cause, std::string> cause_of(const CoordinatorState& state, const OpenVersion& version,
                                        const DrainPace& pace, const OpenStatus& status) {
+  if (version.blocked) return {Cause::room, "room: " + when_room_returns(state.ledger, pace)};
   if (!version.finished()) {
-    if (version.blocked) return {Cause::room, "room: " + when_room_returns(state.ledger, pace)};
     if (version.ranks.any_held()) return {Cause::nodes, "nodes that are down or full to take its shards"};
     return {Cause::ranks, name_awaited(status)};
   }

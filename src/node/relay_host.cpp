@@ -59,8 +59,10 @@ void RelayHost::follow(const protocol::Announce& announce) {
 }
 
 void RelayHost::disconnected(std::uint64_t peer, bool expelled) {
+  // A node that stops closes the connections itself.
+  const bool hung_up = !expelled && !node_.stop().stop_requested();
   feed([&] {
-    if (writers_.erase(peer) > 0 && !expelled) relay_.disconnected(peer);
+    if (writers_.erase(peer) > 0 && hung_up) relay_.disconnected(peer);
   });
 }
 

@@ -28,6 +28,7 @@ struct Tuning {
 
   std::uint64_t probe_bytes = 8 * MiB;  ///< A disk that ran out of space is back when it takes this much.
   Millis probe_period = 1s;
+  std::uint64_t kept_free_bytes = 0;  ///< On the file system, as far as eviction can see to it.
 
   Millis watch_period = 250ms;
   Millis seal_after = 5s;           ///< Without a write.
@@ -41,6 +42,7 @@ struct Tuning {
     tuning.file_bytes = std::min(capacity_bytes / 64, tuning.file_bytes);
     tuning.probe_bytes =
         std::min<std::uint64_t>(round_up(capacity_bytes / 32, page_bytes), tuning.probe_bytes);
+    tuning.kept_free_bytes = tuning.probe_bytes;
     if (capacity_bytes < GiB) {
       // A small buffer has no room to spare, and is soon scanned.
       tuning.seal_from_bytes = MiB;

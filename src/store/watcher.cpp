@@ -38,6 +38,19 @@ void measure_room(State& state) {
   state.wake_writer();
 }
 
+// The catalog may share the file system. If that is full, no version can open, and so no write would come to
+// evict anything.
+void keep_space_free(State& state, Janitor& janitor) {
+  const std::uint64_t free_bytes = state.disk->free_bytes();
+  const Guard guard(state);
+  while (free_bytes + state.holdings.leaving_bytes() < state.tuning.kept_free_bytes) {
+    File* victim = state.holdings.victim({});
+    if (victim == nullptr) return;
+    if (victim->busy) return janitor.close(*victim);
+    janitor.evict(*victim);
+  }
+}
+
 bool takes_probe(Disk& disk, std::uint64_t bytes) {
   const Buffer zeros = Buffer::allocate(bytes);
   std::ranges::fill(zeros.span(), std::byte{0});
@@ -98,6 +111,7 @@ void watch(State& state, Janitor& janitor) {
         forget_missing(state, janitor, state.disk->list(), listed);
         ++listings;
       }
+      keep_space_free(state, janitor);
       measure_room(state);
       if (Clock::now() < next_check) return;
       next_check = after(state.tuning.probe_period);

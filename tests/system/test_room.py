@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from faults.cluster import Cluster
-from support import FULL, MiB, Start, check, drain_held, put, start_put, wait_state
+from support import FULL, MiB, Start, check, drain_held, put, start_put, start_rank, wait_state
 
 
 def resize_last_node(cluster: Cluster, capacity: str) -> None:
@@ -26,7 +26,7 @@ def test_a_full_node_delays_a_version_rather_than_cost_it_a_parity_shard(start: 
     cluster = start_with_a_small_node(start)
     with drain_held(cluster):
         put(cluster, "r", 1, 8 * MiB)
-        # The other nodes have so much room that the coordinator grants this at once.
+        # The other nodes have plenty of room.
         put(cluster, "r", 2, 10 * MiB, "--when-full", "refuse", code=FULL)
         waiting = start_put(cluster, "r", 3, 10 * MiB)
         wait_state(cluster, "r", 3, "open")
@@ -42,23 +42,25 @@ def test_a_waiting_writer_does_not_take_the_room_that_a_successor_is_owed(start:
     with drain_held(cluster):
         for version in range(1, 13):
             put(cluster, "r", version, MiB)
-        # Node 3 has 6 MiB of shards, and room for only half of these 3.
-        waiting = start_put(cluster, "r", 13, 6 * MiB)
-        # The coordinator stops the writer when it hears of this much. A quick one gets a segment further.
-        full = 8 * MiB * 11 / 12
-        cluster.wait_status("a full node", lambda status: status["nodes"][3]["used_bytes"] > full)
+        # Node 3 has 6 MiB of shards, and room for the first rank's but not for the second's.
+        first = start_rank(cluster, "r", 13, 0, 2, size=MiB)
+        cluster.wait_status("the first rank", lambda status: [v["finished"] for v in status["open"]] == [1])
+        waiting = start_rank(cluster, "r", 13, 1, 2, size=6 * MiB)
+        cluster.wait_status("the wait", lambda status: [v["waiting_for"] for v in status["open"]] == ["room"])
         cluster.run("replace", 3, address, *admin)
         cluster.start_node(4)
         cluster.wait_status("repair", lambda status: not waiting.running or (
             status["healthy"] and "to get room" in str(status["changes"])))
-        # The successor has room for the other half, but then not for the first.
+        # The empty successor has room for them, but then not for what it is owed.
         with pytest.raises(subprocess.TimeoutExpired):
             waiting.process.wait(2)
         cluster.wait_healthy()
     waiting.finish()
     cluster.run("retire", 3, *admin)
     cluster.wipe(3)
-    check(cluster, "r", 13, 6 * MiB)
+    first.finish()
+    check(cluster, "r", 13, MiB, "rank-0")
+    check(cluster, "r", 13, 6 * MiB, "rank-1")
 
 
 def test_status_names_a_node_that_has_no_room_for_its_shards(start: Start) -> None:

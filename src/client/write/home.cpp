@@ -136,6 +136,8 @@ void Home::send(Party& party) {
     const bool held = party.gauge->held;
     party.changed |= std::exchange(writing->progress, progress) != progress;
     party.changed |= std::exchange(writing->held, held) != held;
+    const bool queued = party.gauge->queued;
+    party.changed |= std::exchange(writing->queued, queued) != queued;
   }
   if (std::exchange(party.changed, false)) ++party.report.serial;
   home_.channel->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));

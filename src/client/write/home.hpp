@@ -11,6 +11,7 @@ namespace cairn::client {
 struct Gauge {
   std::atomic<std::uint64_t> progress = 0;
   std::atomic<bool> held = false;
+  std::atomic<bool> queued = false;
 };
 
 /// What a party has heard so far.

@@ -164,16 +164,19 @@ bool ShardSender::held_up(const Flight& flight) {
 void ShardSender::tick() {
   const std::lock_guard lock(mutex_);
   bool held = false;
+  bool queued = false;
   for (const FlightPtr& flight : std::vector(flights_.begin(), flights_.end())) {
     settle_if_ready(flight);
     if (flight->over) continue;
     held |= held_up(*flight);
+    queued |= Clock::now() - flight->last_synced > 2 * tick_period;
     for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
       const Shard& shard = flight->shards[index];
       if (!shard.synced_by && !shard.channel) put(flight, index);
     }
   }
   gauge_->held = held;
+  gauge_->queued = queued;
   if (!failure_.ok()) {
     if (const auto failed = std::exchange(failed_, nullptr)) failed();
     settled_.notify_all();

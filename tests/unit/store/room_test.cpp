@@ -102,6 +102,16 @@ TEST_F(Room, AReadThatLosesToEvictionIsNotDamage) {
   EXPECT_EQ(store.usage().damage, 0);
 }
 
+TEST_F(Room, EvictsWithoutAWriteWhenAnotherProgramFillsTheFileSystem) {
+  fill(store, 1, 3, eighth);
+  fill(store, 2, 2, eighth);
+  store.allow_eviction(TxnId{1}, 1);
+  disk->set_limit(disk->total_bytes());
+  EXPECT_TRUE(eventually([&] { return disk->free_bytes() >= MiB / 32; }));
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 2);
+  EXPECT_EQ(store.inventory(TxnId{2}).size(), 2);
+}
+
 TEST_F(Room, ReportsASmallerFileSystem) {
   fill(store, 1, 1, eighth);
   disk->set_limit(512 * KiB);

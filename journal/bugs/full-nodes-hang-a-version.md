@@ -1,0 +1,10 @@
+# A version that had filled some nodes waited for an hour
+
+- **Found by:** a tester (a model), as C7 (`returning-node-hangs-a-version`).
+- **How it showed:** A node was away for the first part of a version. Once it was back there was room in total, but the
+  other three were full.
+- **Cause:** Only versions that lacked a grant were ever judged.
+- **Fix:** When full nodes hold back the first version and nothing can drain, the last holder of room is aborted after
+  10 s, or the first if it is alone. A version that waits for a node's room gives way to another run after its deadline.
+- **Test:** `tests/unit/commit/standstill_test.cpp`.
+- **Cost:** The version is refused, not saved: its narrow stripes cannot be widened. The next try fits.

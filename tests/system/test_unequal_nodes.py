@@ -1,0 +1,36 @@
+"""Nodes of two sizes."""
+
+import re
+
+from faults.cluster import Cluster
+from support import FULL, MiB, Start, check, drain_held, put, shard_files
+
+
+def start_sized(start: Start, *mib: int) -> Cluster:
+    cluster = start("--nodes", len(mib), "--capacity", "1GiB")
+    cluster.down()
+    config, sizes = cluster.dir / "cluster.toml", iter(mib)
+    text = re.sub(r'capacity = ".*"', lambda _: f'capacity = "{next(sizes)}MiB"', config.read_text())
+    config.write_text(text)
+    cluster.up()
+    cluster.wait_healthy()
+    return cluster
+
+
+def test_small_nodes_do_not_stop_what_fits_the_others(start: Start) -> None:
+    cluster = start_sized(start, 32, 32, 32, 32, 4, 4)
+    with drain_held(cluster):
+        assert cluster.json("advise", "r", 30 * MiB)["fits"]
+        put(cluster, "r", 1, 30 * MiB, "--timeout", "60s")
+        assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
+        cluster.kill(0)
+        check(cluster, "r", 1, 30 * MiB)
+
+
+def test_large_nodes_count_only_for_what_stripes_can_fill(start: Start) -> None:
+    cluster = start_sized(start, 8, 8, 8, 8, 64, 64)
+    assert not cluster.json("advise", "r", 40 * MiB)["fits"]
+    put(cluster, "r", 1, 40 * MiB, code=FULL)
+    assert cluster.json("advise", "r", 24 * MiB)["fits"]
+    put(cluster, "r", 2, 24 * MiB)
+    check(cluster, "r", 2, 24 * MiB)

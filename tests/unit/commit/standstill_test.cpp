@@ -1,0 +1,202 @@
+// A version that waits for the store goes on while something moves, and ends when nothing does.
+#include <gmock/gmock.h>
+
+#include "commit/room.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::HasSubstr;
+
+class Standstill : public testing::Test, public Rig {
+ protected:
+  static constexpr Millis deadline = 5s;
+
+  /// Opens version 1 of the run or the one after the base, with one rank.
+  Writing& begin(PartyId party, const std::string& run, const std::string& job, std::uint64_t spent = 0,
+                 std::optional<VersionId> base = {}) {
+    Report& writer = writers[party] = writer_of(party, base.value_or(0) + 1);
+    writer.writing->options.base = base;
+    writer.run = run;
+    writer.job = job;
+    writer.writing->options.deadline = deadline;
+    report(0, writer);
+    settle();
+    writer.writing->txn = verdicts.at(party).txn;
+    writer.writing->wanted = writer.writing->spent = spent;
+    return *writer.writing;
+  }
+
+  /// Commits a version, which is never drained.
+  void commit(PartyId party, const std::string& run, std::uint64_t footprint) {
+    begin(party, run, run);
+    Report writer = finished(writers.extract(party).mapped());
+    writer.writing->receipt->totals.footprint = footprint;
+    report(0, writer);
+    settle();
+    ASSERT_EQ(verdicts.at(party).state, State::committed);
+  }
+
+  /// The writers keep their leases meanwhile, and the busy ones make progress.
+  void live(Millis time, const std::set<PartyId>& busy = {}) {
+    for (; time > 0ms; time -= 100ms) {
+      for (auto& [party, writer] : writers) {
+        if (verdicts.at(party).final()) continue;
+        writer.writing->progress += busy.count(party);
+        ++writer.serial;
+        report(0, writer);
+      }
+      pass(100ms);
+    }
+  }
+
+  void finish(PartyId party) { writers.at(party) = finished(writers.at(party)); }
+  bool open(PartyId party) const { return !verdicts.at(party).final(); }
+  const Status& ending(PartyId party) const { return verdicts.at(party).ending; }
+  void fill_three_nodes() {
+    for (NodeId node = 0; node < 3; ++node) facts[node].pinned_bytes = GiB;
+  }
+
+  std::map<PartyId, Report> writers;
+};
+
+TEST_F(Standstill, AVersionThatHasFilledSomeNodesIsRefused) {
+  begin(1, "run", "job", 3 * GiB).held = true;
+  fill_three_nodes();
+  live(deadline - 1s);
+  EXPECT_TRUE(open(1));
+  live(2s);
+  EXPECT_EQ(ending(1).code, Errc::buffer_full);
+}
+
+TEST_F(Standstill, FullNodesCostTheLaterVersionFirst) {
+  begin(1, "first", "a", GiB).held = true;
+  begin(2, "second", "b", 2 * GiB).held = true;
+  fill_three_nodes();
+  live(deadline + 1s);
+  EXPECT_TRUE(open(1));
+  EXPECT_EQ(ending(2).code, Errc::buffer_full);
+}
+
+TEST_F(Standstill, FullNodesAreWaitedForWhileSomethingCanDrain) {
+  commit(1, "earlier", GiB);
+  begin(2, "run", "job", 2 * GiB).held = true;
+  fill_three_nodes();
+  live(3 * deadline);
+  EXPECT_TRUE(open(2));
+}
+
+TEST_F(Standstill, ANodeThatIsBrieflyAwayCostsNoVersion) {
+  Writing& first = begin(1, "first", "a", 1500 * MiB);
+  begin(2, "second", "b", 1500 * MiB);
+  facts[3].disk_failed = true;
+  live(500ms, {1, 2});
+  first.wanted += 100 * MiB;
+  live(deadline - 1s, {2});
+  EXPECT_LT(verdicts.at(1).allowed, first.wanted);
+  facts[3].disk_failed = false;
+  live(500ms, {2});
+  EXPECT_GE(verdicts.at(1).allowed, first.wanted);
+  EXPECT_TRUE(open(2));
+}
+
+TEST_F(Standstill, ANodeThatStaysAwayCostsTheLaterVersion) {
+  Writing& first = begin(1, "first", "a", 1500 * MiB);
+  begin(2, "second", "b", 1500 * MiB);
+  facts[3].disk_failed = true;
+  live(500ms, {1, 2});
+  first.wanted += 100 * MiB;
+  live(deadline + 1s, {2});
+  EXPECT_EQ(ending(2).code, Errc::buffer_full);
+  EXPECT_GE(verdicts.at(1).allowed, first.wanted);
+}
+
+TEST_F(Standstill, AVersionWaitsForANodeOnlyWhileItHoldsUpNoOtherRun) {
+  facts[3].disk_failed = true;
+  live(500ms);
+  begin(1, "large", "a", 2800 * MiB).wanted += 100 * MiB;
+  live(2 * deadline);
+  EXPECT_TRUE(open(1));
+  begin(2, "small", "b").wanted = MiB;
+  live(1s);
+  EXPECT_THAT(ending(1).message, HasSubstr("another run needs the room"));
+  EXPECT_GE(verdicts.at(2).allowed, MiB);
+}
+
+TEST_F(Standstill, AJobThatWaitsForTheDrainKeepsItsOtherVersions) {
+  commit(1, "earlier", 3 * GiB);
+  begin(2, "state", "job").wanted = GiB;
+  begin(3, "plots", "job");
+  begin(4, "unrelated", "another");
+  live(2 * deadline);
+  EXPECT_TRUE(open(2) && open(3));
+  EXPECT_THAT(ending(4).message, HasSubstr("no progress"));
+}
+
+TEST_F(Standstill, AnIdleVersionThatKeepsTheRoomFromItsOwnJobStillMissesItsDeadline) {
+  begin(1, "plots", "job", 3 * GiB);
+  begin(2, "state", "job").wanted = GiB;
+  live(deadline + 1s);
+  EXPECT_THAT(ending(1).message, HasSubstr("no progress"));
+  EXPECT_GE(verdicts.at(2).allowed, GiB);
+}
+
+TEST_F(Standstill, WhatTheSmallestNodeCannotTakeIsRefused) {
+  facts[3].capacity_bytes = 100 * MiB;
+  live(500ms);
+  EXPECT_FALSE(ask(query::Advise{"run", 300 * MiB}).advice.fits);
+  begin(1, "run", "job").wanted = 600 * MiB;
+  live(3s);
+  EXPECT_THAT(ending(1).message, HasSubstr("can never fit"));
+}
+
+TEST_F(Standstill, ARankInLineKeepsItsVersionWhileNodesStoreOthersShards) {
+  begin(1, "queued", "a", MiB).queued = true;
+  begin(2, "idle", "b", MiB);
+  for (Millis time = 0ms; time < 3 * deadline; time += 1s) {
+    facts[1].pinned_bytes += MiB;
+    live(1s);
+  }
+  EXPECT_TRUE(open(1));
+  EXPECT_THAT(ending(2).message, HasSubstr("no progress"));
+  live(deadline + 1s);
+  EXPECT_THAT(ending(1).message, HasSubstr("no progress"));
+}
+
+TEST_F(Standstill, AnHeirWaitsForItsBasesRepairWhileThatMoves) {
+  commit(1, "run", GiB);
+  repairs_end = false;
+  facts[3].owed_bytes = 256 * MiB;
+  ++facts[3].damage;
+  live(500ms);
+  begin(2, "run", "run", 0, 1);
+  finish(2);
+  const Millis limit = deadline + timing::seal_grace;
+  for (Millis time = 0ms; time < 2 * limit; time += 1s) {
+    facts[3].owed_bytes -= MiB;
+    live(1s);
+  }
+  EXPECT_TRUE(open(2));
+  live(limit + 1s);
+  EXPECT_THAT(ending(2).message, HasSubstr("awaits repair"));
+}
+
+TEST_F(Standstill, ABuildOutlastsARanksMoveToAnotherHome) {
+  int builds = 0;
+  watch = [&](NodeId, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) builds += std::holds_alternative<BuildTask>(task) ? 1 : 0;
+  };
+  begin(1, "run", "job");
+  finish(1);
+  report(0, writers.at(1));
+  settle(1);
+  ++writers.at(1).serial;
+  report(1, writers.at(1));
+  settle();
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+  EXPECT_EQ(builds, 1);
+}
+
+}  // namespace
+}  // namespace cairn::commit
