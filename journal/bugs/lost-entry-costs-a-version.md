@@ -6,6 +6,8 @@
 - **Fix.** Each persisted version's record is also stored alone, after its entry. A recovery or a reader lists `data/`, takes in the copies that the log lacks, and counts them as a gap. Folders with no record are named by `recover`,
   and make a reader's listing fail. After a recovery over a gap, what it may hide is `Lost` until `recover --accept-gap`.
 - **Test.** `test_lost_entries.py`.
+- **The first fix broke two things,** as a tester (a model) found. The copies' folder sorted after `log/`, so a backup of a busy cluster got copies without entries (`backup-of-a-busy-cluster-has-a-gap`); it now sorts first.
+  A prune made new copies, for which a full archive had no room (`record-copies-use-up-the-reserve`); it now only rewrites those that exist, and goes on if that fails.
 - **Cost.** One more small object and round trip for each persisted version. A reader of the archive alone lists `data/` once. Two fields in `ClusterRecord`.
 - **Not taken.** A copy inside the version's folder: purges and sweeps would treat it as a pack. A chain of digests does not show a replaced last entry.
 - **What is left.** Versions that 0.3.0 or earlier persisted have no copy. A mark or prune in a lost last entry leaves no trace.

@@ -216,7 +216,7 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     reached = true;
     const Lookups lookups{state.ledger, permit(state.ledger, ask.caller, ask.query)};
     check_spelling(state.ledger, lookups.caller, ask.query);
-    if (state.uncompared && tells_newest(ask.query)) return not_yet();
+    if (state.uncompared && awaits_archive(ask.query)) return not_yet();
     check_gap(state.ledger, ask.query);
     given = state.orders.pass(state.ledger, ask, [&] {
       return std::visit(Answerer{lookups, state, versions, plans, ask.turn}, ask.query);
@@ -227,7 +227,9 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
   } catch (const Error&) {
     given = {.status = current_failure()};
   }
-  if (state.uncompared && given.status.code == Errc::not_found) return not_yet();
+  const bool none_next =
+      given.status.ok() && given.records.empty() && std::holds_alternative<query::Next>(ask.query);
+  if (state.uncompared && (none_next || given.status.code == Errc::not_found)) return not_yet();
   if (reached) given.high_water = high_water(state);
   return given;
 }

@@ -104,8 +104,7 @@ void Coordinator::pass(Millis elapsed) {
 
 bool Coordinator::may_serve() const {
   const Settings& settings = state_.settings;
-  const bool compared =
-      state_.halted() ? !halting_.rechecking() : !state_.uncompared || drain_.tried_archive();
+  const bool compared = state_.halted() ? !halting_.rechecking() : drain_.tried_archive();
   if (settings.cold_start && !compared && state_.now < timing::cold_archive_check) return false;
   // The nodes' notes come with their first batches. A quorum has just answered, however slow it is now.
   const auto connected = [this](NodeId node) { return state_.roster.connected(node); };
@@ -145,8 +144,8 @@ void Coordinator::list_unpersisted() {
 void Coordinator::step() {
   halting_.advance();
   if (!state_.halted()) drain_.collect();
-  state_.uncompared &= !drain_.checked() && !state_.need_not_compare;
   serving_ = serving_ || may_serve();
+  state_.uncompared &= !drain_.checked() && !(serving_ && state_.need_not_compare);
   if (!admitting_ && serving_ && (!state_.uncompared || state_.halted())) {
     admitting_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.

@@ -19,10 +19,11 @@ bool may_hide(const Ledger& ledger, const query::Open& query) {
 
 }  // namespace
 
-bool tells_newest(const Query& query) {
+bool awaits_archive(const Query& query) {
   return std::visit(
       []<class Question>(const Question&) {
-        return asks_for_newest<Question> || among<Question, query::NextId>;
+        return asks_for_newest<Question> || among<Question, query::NextId, query::Runs, query::Mark,
+                                                  query::Lose, query::Prune, query::SetRule>;
       },
       query);
 }

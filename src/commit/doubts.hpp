@@ -12,8 +12,8 @@ constexpr std::string_view uncompared_message =
     "all nodes have restarted, and the cluster waits for the archive to show that their disks are not out of "
     "date; bring the archive back, or go on with `cairn recover --without-archive`";
 
-/// Whether the answer would show which of a run's versions is the newest.
-bool tells_newest(const Query& query);
+/// Whether the query would show what is the newest, or revise records that may be out of date.
+bool awaits_archive(const Query& query);
 /// Throws Lost if the query asks for what the records lack, and a gap may hide.
 void check_gap(const Ledger& ledger, const Query& query);
 

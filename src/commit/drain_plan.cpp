@@ -180,7 +180,9 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
   if (result.superseded) return state_.set_halted(std::string(superseded_message));
   for (const Record& met : result.met) {
     const Record* known = state_.ledger.find(met.txn);
-    if (known == nullptr || known->revision < met.revision) {
+    // A catalog that has gone back may have made another mark under the same revision.
+    if (known == nullptr || known->revision < met.revision ||
+        (known->revision == met.revision && (known->unfit != met.unfit || known->pinned != met.pinned))) {
       return state_.set_halted(
           fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
     }

@@ -10,6 +10,9 @@
 namespace cairn::commit {
 namespace {
 
+// A node that has been away for longer knows nothing of what was written meanwhile.
+constexpr Millis served_lately = 30s;
+
 constexpr std::size_t unsettled_per_beat = 512;
 
 void append(auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); }
@@ -55,7 +58,7 @@ void Relay::receive(Ruling ruling) {
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
   uncompared_ = ruling.uncompared && halted_.empty();
-  was_served_ |= ruling.serving && halted_.empty() && !uncompared_;
+  if (ruling.serving && halted_.empty() && !uncompared_) unserved_for_ = 0ms;
   if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
@@ -169,6 +172,9 @@ void Relay::finished(TaskId task, TaskResult result) {
 
 void Relay::pass(Millis elapsed) {
   now_ += std::min(elapsed, timing::longest_tick);
+  if (unserved_for_) *unserved_for_ += elapsed;
+  // The rulings that have waited through such a pause are as old as it.
+  if (elapsed >= served_lately && term_ != 0) restart_session();
   // The coordinator adds its own grace, and the two together make the lease.
   const Millis limit = std::max(lease_ - timing::return_grace / 2, lease_ / 2);
   std::vector<PartyId> silent;
@@ -231,7 +237,7 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
   owes_batch_ = false;
   Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
   batch.groups = map_.stamp.groups;
-  batch.was_served = was_served_;
+  batch.was_served = was_served() && *unserved_for_ < served_lately;
   if (mark_.number++ == 0) batch.copies = copies_;
   window_.begin();
   for (; window_.open() && !results_.empty(); results_.pop_front())

@@ -55,7 +55,7 @@ class Relay {
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
   /// Whether any coordinator has served, with no doubt about the archive, since this node started.
-  bool was_served() const { return was_served_; }
+  bool was_served() const { return unserved_for_.has_value(); }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
   /// Joins the holdings of the writers' receipts. Throws Unavailable if it lacks a receipt, and Invalid if
@@ -116,8 +116,8 @@ class Relay {
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
   bool uncompared_ = false;
-  bool was_served_ = false;
-  bool owes_batch_ = false;  ///< The coordinator waits for one.
+  std::optional<Millis> unserved_for_;  ///< Its own pauses included.
+  bool owes_batch_ = false;             ///< The coordinator waits for one.
   /// The session's `committed`, `fates` and `doubted`, until its list of versions is whole. A recovery takes
   /// one testimony of a new incarnation to mean that all without one were given up.
   std::optional<Effects> held_;

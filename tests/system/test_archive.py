@@ -187,7 +187,7 @@ def test_a_cold_base_keeps_what_is_borrowed_across_a_gap(start: Start) -> None:
     cluster.wipe(*range(4))
     # Only the record of version 2 shows that version 3 descends from version 1.
     sorted(bucket.glob("log/0*"))[-2].unlink()
-    shutil.rmtree(bucket / "records", ignore_errors=True)
+    shutil.rmtree(bucket / "copies", ignore_errors=True)
     cluster.up()
     cluster.run("recover", "--yes")
     move_to_cold_storage(cluster, f"data/{first.name}/*")

@@ -110,7 +110,7 @@ def test_trouble_is_never_taken_for_absence(cluster: Cluster, tmp_path: Path) ->
 
     for entry in sorted(archive.glob("log/0*"))[1:-1]:
         entry.unlink()
-    shutil.rmtree(archive / "records")
+    shutil.rmtree(archive / "copies")
     assert "gap" in cluster.run("get", "r", 1, "data", "--archive", archive, code=1).err
     shutil.rmtree(archive / "log")
     shutil.rmtree(archive / "incarnations")

@@ -37,7 +37,9 @@ def cp(source: str | Path, target: Path) -> None:
 
 
 def back_up(cluster: Cluster, archive: Path, copy: Path) -> None:
-    cp(f"{archive}/.", copy)
+    copy.mkdir(exist_ok=True)
+    for part in sorted(archive.iterdir()):
+        cp(part, copy)
     cp(archive / "data", copy)
     cluster.run("verify", "r", "newest", "--archive", copy)
 

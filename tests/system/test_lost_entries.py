@@ -26,7 +26,7 @@ def persist(cluster: Cluster, archive: Path, run: str, version: int, *flags: obj
     put(cluster, run, version, KiB, *flags)
     cluster.run("persist", run, version)
     return {folder: sorted(set(archive.glob(f"{folder}/*")) - before)
-            for folder in ("log", "records", "data")}
+            for folder in ("log", "copies", "data")}
 
 
 def lose(cluster: Cluster, *files: Path) -> None:
@@ -52,7 +52,7 @@ def test_a_version_outlives_its_entry(cluster: Cluster, archive: Path) -> None:
 
     cluster.run("mark", "r", 2, "unpinned")
     assert 2 in cluster.json("prune", "r", "--keep-last", 1)["pruned"]
-    wait_for("its copy to go", lambda: not added[1]["records"][0].exists())
+    wait_for("its copy to go", lambda: not added[1]["copies"][0].exists())
 
 
 def test_the_lost_end_of_the_log_is_a_gap(cluster: Cluster, archive: Path) -> None:
@@ -69,7 +69,7 @@ def test_what_a_gap_may_hide_is_never_absent(cluster: Cluster, archive: Path) ->
     persist(cluster, archive, "r", 1)
     hidden = [persist(cluster, archive, "r", 2), persist(cluster, archive, "hidden", 1)]
     persist(cluster, archive, "r", 3)
-    lose(cluster, *(file for added in hidden for file in added["log"] + added["records"]))
+    lose(cluster, *(file for added in hidden for file in added["log"] + added["copies"]))
     for command in (["ls"], ["ls", "r"], ["watch", "r", "--all", "--count", "2"]):
         assert "gap" in cluster.run(*command, "--archive", archive, code=1).err
     assert cluster.run("watch", "r", "--after", 2, "--count", 1, "--archive", archive).text == "3\n"
@@ -96,7 +96,7 @@ def test_an_unpersisted_heir_outlives_its_bases_record(cluster: Cluster, archive
     for blocker in blockers:
         blocker.unlink()
     away.rename(archive)
-    for file in base["log"] + base["records"]:
+    for file in base["log"] + base["copies"]:
         file.unlink()
     for node in NODES:
         shutil.rmtree(cluster.node_dir(node) / "catalog")
@@ -115,3 +115,12 @@ def test_a_job_that_another_has_followed_stays_fenced(cluster: Cluster, archive:
     recover(cluster)
     assert "for good" in put(cluster, "r", 3, KiB, "--job", "old", code=REFUSED).err
     put(cluster, "r", 3, KiB, "--job", "new")
+
+
+def test_a_backup_in_the_order_of_names_has_no_gap(cluster: Cluster, archive: Path, tmp_path: Path) -> None:
+    persist(cluster, archive, "idle", 1)
+    for version, part in enumerate(sorted(path for path in archive.iterdir() if path.is_dir()), 1):
+        shutil.copytree(part, tmp_path / "backup" / part.name)
+        persist(cluster, archive, "busy", version)
+    shutil.copytree(archive / "data", tmp_path / "backup/data", dirs_exist_ok=True)
+    assert cluster.run("newest", "idle", "--archive", tmp_path / "backup").text == "1\n"

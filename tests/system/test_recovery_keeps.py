@@ -43,7 +43,7 @@ def test_an_heir_that_needs_nothing_of_a_lost_base_is_kept(cluster: Cluster) -> 
         assert [lost["version"] for lost in cluster.json("recover", "--yes")["lost"]] == [2, 3]
     cluster.run("persist", "r", 4)
     assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]
-    wait_for("the sweep", lambda: len(list(cluster.dir.glob("archive/cairn/records/*"))) == 1)
+    wait_for("the sweep", lambda: len(list(cluster.dir.glob("archive/cairn/copies/*"))) == 1)
     cluster.run("evict", "r", 4)
     check(cluster, "r", 4, KiB, "field")
     assert cluster.run("get", "r", 4, "data").out == content("r", 1, KiB)

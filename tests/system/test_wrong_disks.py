@@ -186,7 +186,7 @@ def test_ids_that_were_pruned_and_written_again_survive_a_mended_log(start: Star
     wait_for("the sweep", lambda: len(list(archive.glob("data/*/*"))) <= 2)
     cluster.kill(*range(4))
     third.unlink()
-    shutil.rmtree(archive / "records")
+    shutil.rmtree(archive / "copies")
     lose_all_and_recover()
     cluster.wait_status("a whole log", lambda status: "has been mended" in str(status))
     old = entries()

@@ -26,7 +26,8 @@ std::optional<commit::Record> read_copy(archive::Archive& archive, TxnId txn,
 
 }  // namespace
 
-std::string record_copy_name(TxnId txn) { return fmt::format("records/{:016x}", number_of(txn)); }
+// A backup that goes in the order of names takes these before the log, and so gets no copy without its entry.
+std::string record_copy_name(TxnId txn) { return fmt::format("copies/{:016x}", number_of(txn)); }
 
 void write_record_copies(archive::Archive& archive, Incarnation incarnation,
                          const commit::LogPayload& payload, const archive::Patience& patience) {
@@ -39,9 +40,12 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
     const archive::LogEntry copy{incarnation,
                                  commit::encode_stored(commit::LogPayload{payload.founding, {fresh[item]}})};
     const Buffer bytes = Buffer::copy_of(bytes_of(archive::encode_log_entry(number_of(txn), copy)));
-    auto written = attempt([&] { archive.put(record_copy_name(txn), {bytes}, patience); });
-    // A prune must go on in an archive that is full.
-    if (fresh[item].state != State::pruned) written.value();
+    const std::string name = record_copy_name(txn);
+    if (fresh[item].state != State::pruned) return archive.put(name, {bytes}, patience);
+    // A prune must go on in an archive that is full, so it takes no more room there.
+    (void)attempt([&] {
+      if (archive.size_of(name, patience)) archive.put(name, {bytes}, patience);
+    });
   });
 }
 

@@ -71,7 +71,7 @@ class ColdStart : public Rig {
   void run(Millis time) {
     for (; time > 0ms; time -= 100ms) {
       answer = {.status = {Errc::unavailable, "no answer"}};
-      coordinator->ask(1, {query::Runs{}});
+      coordinator->ask(1, {query::ByTxn{}});
       pass(100ms);
       answered |= answer.status.ok();
     }
@@ -176,8 +176,9 @@ TEST(Halting, AColdStartNamesNoNewestAndTakesNoVersionUntilTheArchiveHasAnswered
     cluster.run(2s);
     cluster.report(0, writer_of(2, 2));
     cluster.run(1s);
-    for (const Query& doubted : std::vector<Query>{query::Newest{saved.run}, query::Versions{saved.run},
-                                                   query::Open{saved.run, 2}}) {
+    for (const Query& doubted : std::vector<Query>{
+             query::Newest{saved.run}, query::Versions{saved.run}, query::Open{saved.run, 2}, query::Runs{},
+             query::Next{saved.run, 1}, query::Mark{saved.txn, {.pinned = true}}}) {
       cluster.ask(doubted);
       EXPECT_TRUE(cluster.answer.not_yet);
     }
@@ -194,20 +195,39 @@ TEST(Halting, AColdStartNamesNoNewestAndTakesNoVersionUntilTheArchiveHasAnswered
   }
 }
 
-TEST(Halting, AStartIsNotColdWhileOneNodeHasStayedUp) {
-  ColdStart cluster(history()[2].catalog, {});
+TEST(Halting, ANodeThatWasServedLatelyExcusesOnlyAnArchiveThatFails) {
+  const auto names_newest = [](Millis pause, const std::optional<TaskResult>& archive) {
+    ColdStart cluster(history()[2].catalog, {});
+    cluster.start_all();
+    cluster.run(1s);
+    cluster.ask(query::GoOn{.without_archive = true});
+    cluster.run(1s);
+    cluster.coordinator.emplace(Settings{0, ++cluster.term, 1, {}, true, Rig::lease, 600s, 2},
+                                Ledger(cluster.catalog));
+    for (const NodeId node : {0, 1, 2}) cluster.relays[node] = Relay(node, 70 + node, Rig::lease);
+    cluster.relays[3].pass(pause);
+    cluster.archive = archive;
+    cluster.start_all();
+    cluster.run(2s);
+    cluster.ask(query::Newest{writer_of(1, 1).run});
+    return cluster.answer.records.size() == 1;
+  };
+  const TaskResult down{failure(Errc::unavailable, "down")};
+  EXPECT_TRUE(names_newest(1s, down));
+  EXPECT_FALSE(names_newest(1s, std::nullopt));
+  EXPECT_FALSE(names_newest(600s, down));
+}
+
+TEST(Halting, AnotherMarkUnderTheSameRevisionHaltsIt) {
+  const Records records = history().back().catalog;
+  Record other = Ledger(records).records().begin()->second;
+  ASSERT_TRUE(std::exchange(other.pinned, false));
+  other.unfit = true;
+  ColdStart cluster(records, {});
+  cluster.archive = TaskResult{.met = {other}};
   cluster.start_all();
   cluster.run(1s);
-  cluster.ask(query::GoOn{.without_archive = true});
-  cluster.run(1s);
-  cluster.coordinator.emplace(Settings{0, ++cluster.term, 1, {}, true, Rig::lease, 600s, 2},
-                              Ledger(cluster.catalog));
-  for (const NodeId node : {0, 1, 2}) cluster.relays[node] = Relay(node, 70 + node, Rig::lease);
-  cluster.archive.reset();
-  cluster.start_all();
-  cluster.run(500ms);
-  cluster.ask(query::Newest{writer_of(1, 1).run});
-  EXPECT_EQ(cluster.answer.records.size(), 1U);
+  EXPECT_THAT(cluster.halted(), HasSubstr("behind the archive"));
 }
 
 TEST(Halting, OnlyItsOwnEntryAtTheEndOfTheLogRevivesASupersededCluster) {
