@@ -28,6 +28,7 @@ constexpr Millis names_last = 30s;
 constexpr Millis guard_period = 3s;
 // From a reservation to its verdict, so that a cluster which serves from this archive can make it void.
 constexpr Millis veto_wait = 10s;
+constexpr int veto_requests = 24;  ///< It waits for as many of the archive's round trips besides.
 constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
@@ -54,6 +55,17 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       archive, 0, {.stop = stop},
       [](const archive::LogEntry& entry) { commit::Remains().take(entry.incarnation, entry.payload); },
       [](std::uint64_t) {});
+}
+
+/// The least of a few, since any may have been tried again.
+Millis round_trip(archive::Archive& archive, Incarnation reserved, const std::stop_token& stop) {
+  Millis least = Millis::max();
+  for (int sample = 0; sample < 3; ++sample) {
+    const Instant begun = Clock::now();
+    archive.size_of(archive::reservation_name(reserved), {.stop = stop});
+    least = std::min(least, std::chrono::floor<Millis>(Clock::now() - begun));
+  }
+  return least;
 }
 
 }  // namespace
@@ -89,13 +101,13 @@ void Recoveries::stop() {
 // of.
 void Recoveries::guard() {
   const RelayHost::Contact contact = relay_.contact();
-  if (!contact.in_touch || contact.coordinator.coordinator != node_.self || !contact.halted.empty() ||
-      Clock::now() < next_guard_.load())
+  if (!contact.in_touch || !contact.halted.empty() || Clock::now() < next_guard_.load() ||
+      !catalog_.status().member)
     return;
   next_guard_ = Instant::max();
-  guard_thread_.run([this, own = catalog_.status().incarnation] {
+  guard_thread_.run([this, own = static_cast<Incarnation>(contact.coordinator.term >> 32)] {
     (void)attempt([&] {
-      const archive::Patience patience{2s, node_.stop()};
+      const archive::Patience patience{veto_wait, node_.stop()};
       const Incarnation reserved = archive::list_incarnations(*node_.archive, patience).reserved;
       if (reserved <= std::max(own, settled_) || !archive_.names_cluster(patience) ||
           !catalog_answers(node_.stop()))
@@ -116,7 +128,7 @@ bool Recoveries::catalog_answers(const std::stop_token& stop) {
 // A pause of this node does not count towards the wait.
 bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
   bool checked = false;
-  for (Millis waited = 0ms; waited < catalog_wait;) {
+  for (Millis waited = 0ms; waited < std::max(catalog_wait, least_wait);) {
     const Instant begun = Clock::now();
     checked = checked || check_format(catalog_, stop);
     sleep_for(20ms, stop);
@@ -129,7 +141,7 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
 
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
-  if (!is_lost(veto_wait, stop)) return false;
+  if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
   call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;
   catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));

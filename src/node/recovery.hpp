@@ -14,8 +14,8 @@ class Recoveries {
 
   /// Ends the recoveries that came over this connection.
   void disconnected(std::uint64_t peer);
-  /// Call it often. A coordinator that serves makes void any recovery that other nodes have begun on its
-  /// archive.
+  /// Call it often. Each member of a catalog that serves makes void any recovery that other nodes have begun
+  /// on its archive.
   void guard();
   void stop();
 

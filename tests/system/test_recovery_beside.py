@@ -40,6 +40,25 @@ def test_a_cluster_that_serves_from_the_archive_is_not_replaced(start: Start, tm
     check(cluster, "r", 2, KiB)
 
 
+def test_a_member_vetoes_for_a_coordinator_without_the_archive(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", 4, *SMALL, "--archive", archive)
+    cluster.down()
+    usual = (cluster.dir / "cluster.toml").read_text()
+    for node in range(4):
+        mount, config = tmp_path / f"mount-{node}", cluster.dir / f"node-{node}.toml"
+        mount.symlink_to(archive)
+        config.touch(0o600)
+        config.write_text(usual.replace(str(archive), str(mount)))
+        cluster.start_node(node, config=config)
+    cluster.wait_healthy()
+    (tmp_path / f"mount-{cluster.coordinator()}").unlink()
+    reservation = archive / "incarnations" / "0000000002"
+    reservation.write_text("of a recovery on other hosts\n")
+    wait_for("a verdict", reservation.with_suffix(".verdict").exists)
+    assert reservation.with_suffix(".verdict").read_text() == "void\n"
+
+
 def test_a_cluster_that_slept_through_a_trial_keeps_its_versions(start: Start, tmp_path: Path) -> None:
     cluster = with_unpersisted_version(start, tmp_path / "archive")
     put(cluster, "both", 1, KiB)
