@@ -1,5 +1,6 @@
 """Timeouts while parts of the store are frozen, disks in the wrong place, and what recover must keep."""
 
+import re
 import shutil
 import time
 
@@ -96,7 +97,10 @@ def test_recover_does_not_take_a_failing_read_for_a_loss(cluster: Cluster) -> No
         cluster.set_archive("short_body=1")
         lose_all_shards(cluster)
         cluster.kill(5)
-        cluster.run("recover", "--yes", "--timeout", "3s", code=UNAVAILABLE)
+        # With a --timeout, the same exit code could come before any read.
+        failed = cluster.run("recover", "--yes", "--stopped", 5, code=UNAVAILABLE)
+        # A read tries both tiers, and may report either.
+        assert re.search("a segment's shards|GET .*/data/|the archive does not answer", failed.err)
     cluster.run("recover", "--yes", "--stopped", 5)
     assert info(cluster, "r", 1)["state"] == "lost"
     check(cluster, "r", 2, MiB)

@@ -68,19 +68,22 @@ def test_the_archive_alone_rebuilds_a_cluster_of_another_size(cluster: Cluster, 
 
 
 def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Start, tmp_path: Path) -> None:
-    flags = ("--nodes", 4, "--capacity", "768MiB", "--archive", tmp_path / "archive")
-    old = start(*flags)
+    flags = ("--nodes", 4, "--capacity", "768MiB", "--archive")
+    mount = tmp_path / "mount"
+    old = start(*flags, mount)
     put(old, "r", 1, MiB)
     old.run("persist", "r", 1)
-    new = start(*flags)
-    with old.paused(0, 1, 2, 3):
-        new.run("recover", "--yes")
+    # Cut off from the archive, the old cluster goes on serving and cannot stop the recovery.
+    archive = mount.rename(tmp_path / "archive")
+    new = start(*flags, archive)
+    new.run("recover", "--yes")
     put(new, "r", 2, 2 * MiB)
     new.run("persist", "r", 2)
     new.run("evict", "r", 2)
 
-    if put(old, "r", 2, 3 * MiB, "--timeout", "5s", code=None).code == 0:
-        assert old.run("persist", "r", 2, "--timeout", "5s", code=None).code in (UNAVAILABLE, REFUSED)
+    put(old, "r", 2, 3 * MiB)
+    mount.symlink_to(archive)
+    assert old.run("persist", "r", 2, "--timeout", "5s", code=None).code in (UNAVAILABLE, REFUSED)
     wait_for("the old cluster to stop", lambda: put(old, "s", 1, 1, "--timeout", "2s", code=None).code == 6)
     stopped = old.wait_status("its nodes", lambda status: all(n["needs_operator"] for n in status["nodes"]))
     assert not any(node["needs_recovery"] for node in stopped["nodes"])

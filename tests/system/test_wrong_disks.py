@@ -73,9 +73,12 @@ def test_one_folder_of_another_cluster_costs_nothing(start: Start, tmp_path: Pat
         (tmp_path / "archive").rename(tmp_path / "unmounted")
 
     start_nodes(cluster, 2, 0, 1, 3)
+    end = time.monotonic() + 30
     if not archive_answers:
-        cluster.run("recover", "--without-archive")
-    assert cluster.run("newest", "r", "--timeout", "30s").text == "1\n"
+        cluster.run("recover", "--without-archive", "--timeout", "30s")
+    left_ms = int(1000 * (end - time.monotonic()))
+    assert left_ms > 0
+    assert cluster.run("newest", "r", "--timeout", f"{left_ms}ms").text == "1\n"
     assert cluster.json("retain", "r")["keep_last"] == 1000
     if not archive_answers:
         cluster.wait_status("its reason", lambda status: "this cluster's" in status["nodes"][2]["problem"])
