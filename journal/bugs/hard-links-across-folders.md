@@ -6,4 +6,4 @@
 
 **Fix.** The message names the hard link. Such a file system still cannot hold an archive.
 
-**Test.** Only that script. **Cost.** None.
+**Test.** `test_failing_links.py::test_up_names_the_hard_link_that_an_archive_cannot_make`, in which `.Uploads/` is a mount of its own. **Cost.** None.

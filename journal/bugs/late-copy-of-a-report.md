@@ -17,3 +17,4 @@ Remembering alone leaves the bug after a failover or a long pause.
 Reports, notices and rulings have a new field.
 
 Another tester found that a process which went on reading kept such a copy alive for good (`closed-run-is-held-while-its-process-reads`). A `Store` with no parties now closes its connections to former homes.
+Its test is `test_a_run_closed_beside_a_paused_node_is_free_while_its_process_reads` in tests/python/test_closed_runs.py.

@@ -1,12 +1,14 @@
 import contextlib
 import os
+import signal
 import socket
 import stat
 import struct
 import subprocess
 import sys
 import textwrap
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -34,6 +36,18 @@ def save(run: cairn.Run, version: int = 1, /, **blocks: Any) -> cairn.Version:
 def assert_same(got: Any, wanted: Any) -> None:
     assert (got.dtype, got.shape) == (wanted.dtype, wanted.shape)
     assert np.array_equal(got, wanted)
+
+
+@contextlib.contextmanager
+def paused(cluster: Path, pid_files: str) -> Iterator[None]:
+    groups = [int(file.read_text()) for file in cluster.glob(pid_files)]
+    try:
+        for group in groups:
+            os.killpg(group, signal.SIGSTOP)
+        yield
+    finally:
+        for group in groups:
+            os.killpg(group, signal.SIGCONT)
 
 
 def bytes_received() -> int:

@@ -10,8 +10,8 @@ import pytest
 
 import cairn
 
-from .support import save
-from .test_waiting import interrupt, paused
+from .support import paused, save
+from .test_waiting import interrupt
 
 
 @pytest.mark.parametrize("call", ["begin_next", "keys"])

@@ -1,6 +1,5 @@
 """Other threads and Ctrl-C during every kind of wait."""
 
-import contextlib
 import os
 import signal
 import threading
@@ -11,19 +10,7 @@ import pytest
 
 import cairn
 
-from .support import PATIENCE_S, MiB, assert_same, noise, save
-
-
-@contextlib.contextmanager
-def paused(cluster: Path, pid_files: str) -> Iterator[None]:
-    groups = [int(file.read_text()) for file in cluster.glob(pid_files)]
-    try:
-        for group in groups:
-            os.killpg(group, signal.SIGSTOP)
-        yield
-    finally:
-        for group in groups:
-            os.killpg(group, signal.SIGCONT)
+from .support import PATIENCE_S, MiB, assert_same, noise, paused, save
 
 
 def interrupt(endless: Callable[[], object], after_s: float = 0.2) -> None:
