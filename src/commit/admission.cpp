@@ -4,6 +4,7 @@
 #include "commit/history.hpp"
 #include "commit/lookups.hpp"
 #include "commit/permission.hpp"
+#include "commit/picks.hpp"
 #include "commit/run_names.hpp"
 #include "commit/timing.hpp"
 #include "commit/validate.hpp"
@@ -227,6 +228,7 @@ void Admission::release_deserted() {
     if (state_.parties.count(name, record.owner, Standing::present) > 0 || may_return(name)) return false;
     record.held = false;
     state_.ledger.save(name, record);
+    release_picks(state_.ledger, name, record.owner);
     return true;
   });
 }

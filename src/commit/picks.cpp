@@ -26,6 +26,16 @@ auto picks_of(const Ledger::Run& run, const std::string& job) {
        quote(pick.job), given != nullptr ? name_of(*given) : "no version");
 }
 
+/// Whether the pick is still fit, or need not be, and no later version is.
+bool is_current(const Ledger& ledger, const JobPick& pick, bool may_be_unfit) {
+  const auto& readable = ledger.run(pick.run).readable;
+  const Record* picked = ledger.find(pick.txn);
+  if (picked == nullptr) return readable.empty();
+  return (may_be_unfit || !picked->unfit) &&
+         std::all_of(readable.upper_bound(picked->version), readable.end(),
+                     [&](const auto& newer) { return ledger.at(newer.second).unfit; });
+}
+
 }  // namespace
 
 Answer Picks::choose(const Call& call) {
@@ -39,49 +49,96 @@ Answer Picks::choose(const Call& call) {
   const auto known = picks.find({asker.job, asker.attempt, asker.ranks});
 
   if (known != picks.end()) {
-    const auto& calls = calls_of(known->second);
+    const auto& calls = round_of(known->second).calls;
     const auto had = calls.find(asker.rank);
     if (had != calls.end() && had->second == asker.call) return give(call, known->second, false);
-    if (had == calls.end() && !known->second.all_served && asker.named == 0) {
-      if (!may_come_late(call, known->second)) refuse(state_.ledger, known->second);
-      return give(call, known->second, false);
-    }
+    if (had == calls.end() && !known->second.all_served && asker.named == 0)
+      return give_late(call, known->second);
+    if (catches_up(call, known->second)) return give(call, known->second, false);
   }
   if (std::string reason = reason_to_wait(call); !reason.empty()) return {.waits_for = std::move(reason)};
   const auto replaces = [&](const JobPick& pick) {
     return asker.named == pick.id || (call.claims && !pick.claimed && pick.all_served);
   };
-  if (known == picks.end() || replaces(known->second))
-    return in_turn ? give(call, make(call), true) : state_.orders.send_back();
+  if (known == picks.end() || replaces(known->second)) {
+    if (!in_turn) return state_.orders.send_back();
+    Round round = known == picks.end() ? Round{.whole = true} : next_round(call, known->second);
+    const JobPick made = make(call);
+    round.respawned = false;
+    rounds_[made.id] = std::move(round);
+    return give(call, made, true);
+  }
 
   JobPick pick = known->second;
   if (pick.txn != call.lookups.newest(call.run, true)) refuse(state_.ledger, pick);
   if (asker.named != 0) return give(call, std::move(pick), false);
   // The job is probably asking again, so its other ranks count as yet to come.
   if (!in_turn) return state_.orders.send_back();
-  calls_.erase(pick.id);
+  rounds_[pick.id] = next_round(call, pick);
   pick.calls.clear();
   pick.all_served = false;
   pick.asked_after = state_.ledger.last_order();
   return give(call, std::move(pick), true);
 }
 
-std::map<std::uint32_t, std::uint64_t>& Picks::calls_of(const JobPick& pick) {
-  return calls_.try_emplace(pick.id, pick.calls).first->second;
+Picks::Round& Picks::round_of(const JobPick& pick) {
+  const auto [round, fresh] = rounds_.try_emplace(pick.id);
+  if (fresh) round->second.calls = pick.calls;
+  return round->second;
 }
 
-bool Picks::may_come_late(const Call& call, const JobPick& pick) const {
+Picks::Round Picks::next_round(const Call& call, const JobPick& pick) {
+  Round last = std::move(round_of(pick));
+  rounds_.erase(pick.id);
+  const bool names = call.asker.named != 0;
+  if (const auto own = last.missed.find({call.asker.rank, names}); own != last.missed.end()) {
+    if (--own->second == 0) last.missed.erase(own);
+  } else if (last.whole) {
+    for (std::uint32_t rank = 0; rank < pick.ranks; ++rank) {
+      if (rank != call.asker.rank && !last.calls.contains(rank)) ++last.missed[{rank, names}];
+    }
+  }
+  return {.whole = true,
+          .respawned = call.claims && last.restarted.contains(call.asker.rank),
+          .missed = std::move(last.missed)};
+}
+
+Answer Picks::give_late(const Call& call, const JobPick& pick) {
+  if (is_current(state_.ledger, pick, call.claims && pick.claimed)) return give(call, pick, false);
+  // This may be a later launch under the same token, unless a reader of the first shows that it is alive.
+  auto& late = round_of(pick).late;
+  if (late[call.asker.call]) return give(call, pick, false);
   for (auto reader = readers_.lower_bound({pick.txn, 0});
        reader != readers_.end() && reader->first.first == pick.txn; ++reader) {
-    if (reader->second.pick == pick.id) return true;
+    if (reader->second.pick == pick.id)
+      return {.waits_for = fmt::format("a rank of job {} may still be reading an earlier restart point",
+                                       quote(pick.job))};
   }
-  // This may be a later launch under the same token, which must not get an older version.
-  const Ledger& ledger = state_.ledger;
-  const auto& readable = ledger.run(call.run).readable;
-  const Record* picked = ledger.find(pick.txn);
-  if (picked != nullptr && picked->unfit && !call.claims) return false;
-  return std::all_of(picked != nullptr ? readable.upper_bound(picked->version) : readable.begin(),
-                     readable.end(), [&](const auto& newer) { return ledger.at(newer.second).unfit; });
+  late.erase(call.asker.call);
+  refuse(state_.ledger, pick);
+}
+
+bool Picks::catches_up(const Call& call, const JobPick& pick) {
+  const query::Asker& asker = call.asker;
+  Round& round = round_of(pick);
+  const bool names = asker.named != 0;
+  if (names && asker.named != pick.id) {
+    // It was there before, so the round that it seemed to miss may have been another rank's second look.
+    round.missed.erase({asker.rank, true});
+    return false;
+  }
+  const bool saving = std::ranges::any_of(state_.ledger.run(call.run).open, [&](const auto& open) {
+    const OpenVersion& version = versions_.all().at(open.second);
+    return version.record.job == asker.job && version.ranks.find(asker.rank) != nullptr;
+  });
+  if (saving || !is_current(state_.ledger, pick, false)) return false;
+  if (!round.calls.contains(asker.rank)) return names && round.respawned;
+  const auto missed = round.missed.find({asker.rank, names});
+  // One that names nothing may be a new launch, so it begins a round if it can.
+  if (missed == round.missed.end() || asker.has_begun || (!names && reason_to_wait(call).empty()))
+    return false;
+  if (--missed->second == 0) round.missed.erase(missed);
+  return true;
 }
 
 std::string Picks::reason_to_wait(const Call& call) const {
@@ -123,10 +180,13 @@ Answer Picks::give(const Call& call, JobPick pick, bool changed) {
   if (const Record* picked = state_.ledger.find(pick.txn); picked != nullptr && !picked->readable())
     refuse(state_.ledger, pick);
   if (++calls_noted_ > most_noted_calls) {
-    std::erase_if(calls_, [&](const auto& other) { return other.first != pick.id; });
+    std::erase_if(rounds_, [&](const auto& other) { return other.first != pick.id; });
     calls_noted_ = 0;
   }
-  auto& calls = calls_of(pick);
+  Round& round = round_of(pick);
+  round.late.erase(call.asker.call);
+  call.claims ? void(round.restarted.insert(call.asker.rank)) : void(round.restarted.erase(call.asker.rank));
+  auto& calls = round.calls;
   calls[call.asker.rank] = call.asker.call;
   if (calls.size() == pick.ranks) changed |= !std::exchange(pick.all_served, true);
   if (call.claims) changed |= !std::exchange(pick.claimed, true);
@@ -143,6 +203,9 @@ Answer Picks::give(const Call& call, JobPick pick, bool changed) {
 void Picks::note(const query::Reading& reading) {
   const Record* record = state_.ledger.find(reading.txn);
   if (record == nullptr || record->run != reading.run) return;
+  if (const auto round = rounds_.find(reading.pick); round != rounds_.end()) {
+    for (auto& [call, heard] : round->second.late) heard = true;
+  }
   const Reader reader{reading.run, reading.pick, state_.now + timing::reading_life};
   const auto noted = readers_.insert_or_assign({reading.txn, reading.call}, reader).first;
   reading.ended ? void(forget(noted)) : state_.ledger.set_being_read(reading.run, reading.txn, true);
@@ -169,6 +232,12 @@ bool begun_before(const Ledger& ledger, const Record& version, PickId pick) {
   return std::any_of(first, end, [&](const auto& entry) {
     return entry.second.id == pick && version.order <= entry.second.made_after;
   });
+}
+
+void release_picks(Ledger& ledger, const std::string& run, const std::string& job) {
+  for (auto [next, end] = picks_of(ledger.run(run), job); next != end; ++next) {
+    if (JobPick pick = next->second; std::exchange(pick.claimed, false)) ledger.save(pick);
+  }
 }
 
 void drop_picks(Ledger& ledger, const Record& version) {

@@ -37,10 +37,26 @@ class Picks {
   };
   using Readers = std::map<std::pair<TxnId, std::uint64_t>, Reader>;
 
-  /// The last call of each rank that is known to have had the pick.
-  std::map<std::uint32_t, std::uint64_t>& calls_of(const JobPick& pick);
-  /// Whether a rank that has not had the pick belongs to the launch that made it, or loses nothing by it.
-  bool may_come_late(const Call& call, const JobPick& pick) const;
+  /// A rank, and whether its call names a pick.
+  using Caller = std::pair<std::uint32_t, bool>;
+  struct Round {
+    /// The last call of each rank that is known to have had the pick.
+    std::map<std::uint32_t, std::uint64_t> calls;
+    bool whole = false;                 ///< This coordinator has seen all of it.
+    bool respawned = false;             ///< A new process began it, in the place of one that had restarted.
+    std::set<std::uint32_t> restarted;  ///< The ranks whose last call was no peek.
+    std::map<Caller, std::uint32_t> missed;  ///< How many earlier rounds ended without a rank.
+    /// By call, for those that wait for a sign of life from a reader: whether one has come.
+    std::map<std::uint64_t, bool> late;
+  };
+
+  Round& round_of(const JobPick& pick);
+  /// Ends the pick's round, and returns the one that the call begins.
+  Round next_round(const Call& call, const JobPick& pick);
+  /// For a rank that has not had the pick. It must belong to the launch that made it, or lose nothing by it.
+  Answer give_late(const Call& call, const JobPick& pick);
+  /// Whether the call only matches one that another rank has made already.
+  bool catches_up(const Call& call, const JobPick& pick);
   /// Why the call must wait for one of the job's open versions, if it must.
   std::string reason_to_wait(const Call& call) const;
   JobPick make(const Call& call);
@@ -49,7 +65,7 @@ class Picks {
 
   CoordinatorState& state_;
   const OpenVersions& versions_;
-  std::map<PickId, std::map<std::uint32_t, std::uint64_t>> calls_;
+  std::map<PickId, Round> rounds_;
   std::size_t calls_noted_ = 0;
   Readers readers_;  ///< By version and call.
   Millis checked_{0};
@@ -57,6 +73,8 @@ class Picks {
 
 /// Whether the version was begun before its job made that pick, so that it belongs to an earlier try.
 bool begun_before(const Ledger& ledger, const Record& version, PickId pick);
+/// For a job that has no process left. Whoever asks next may be a new launch, which must see new marks.
+void release_picks(Ledger& ledger, const std::string& run, const std::string& job);
 /// For an open version that commits: its job has got past the picks from before it, and next needs a new one.
 void drop_picks(Ledger& ledger, const Record& version);
 

@@ -121,9 +121,9 @@ def test_an_old_token_restarts_from_no_older_version(shared: Cluster, run: str, 
     shared.run("mark", run, 2, "unfit")
     with job_of(shared, run, 2, "same") as job:
         assert [opened["version"] for opened in succeed(job.step("restart"))] == [1, 1]
-    shared.run("mark", run, 2, "fit")
-    with job_of(shared, run, 2, "same") as job:
-        assert all("new job token" in message for message in fail(job.step("restart"), "refused"))
+        shared.run("mark", run, 2, "fit")
+        with job_of(shared, run, 2, "same") as again:
+            assert all("new job token" in message for message in fail(again.step("restart"), "refused"))
     assert shared.run("restore", run, "restart", tmp_path, "--job", "same", "--take-over").text == "2\n"
     with job_of(shared, run, 2, "other") as job:
         assert [opened["version"] for opened in succeed(job.step("restart"))] == [2, 2]

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "commit/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {
@@ -172,10 +173,68 @@ TEST_F(TwoRanks, LateCopiesOfTheirCallsMakeNoPick) {
 }
 
 TEST_F(TwoRanks, ALateReaderGetsTheVersionThatTheFirstIsStillReading) {
+  const query::Asker first = asker(0);
+  const Answer given = call(query::Peek{"run", first});
+  report(0, finished(writer_of(100, 3)));
+  settle();
+  const query::Peek late{"run", asker(1)};
+  EXPECT_THAT(call(late).waits_for, HasSubstr("still be reading"));
+  call(query::Reading{"run", given.records.at(0).txn, first.call, given.pick});
+  EXPECT_EQ(call(late).records.at(0).version, 2);
+}
+
+TEST_F(TwoRanks, ALateReaderIsRefusedTheVersionOfOneThatHasDied) {
   call(query::Peek{"run", asker(0)});
   report(0, finished(writer_of(100, 3)));
   settle();
-  EXPECT_EQ(call(query::Peek{"run", asker(1)}).records.at(0).version, 2);
+  const query::Peek late{"run", asker(1)};
+  EXPECT_TRUE(call(late).records.empty());
+  pass(2 * timing::reading_life);
+  EXPECT_EQ(call(late).status.code, Errc::refused);
+}
+
+TEST_F(TwoRanks, ALateOneMayLookFirstAsTheOtherDid) {
+  for (const std::uint32_t rank : {0, 1}) {
+    call(query::Peek{"run", asker(rank)});
+    ASSERT_EQ(restart(rank), 2) << answer.waits_for;
+    save(rank);
+  }
+  EXPECT_EQ(newest_fit(), 3);
+}
+
+TEST_F(TwoRanks, BothMayLookFirstAndGoBackLater) {
+  for (const std::uint32_t rank : {0, 1}) {
+    call(query::Peek{"run", asker(rank)});
+    restart(rank);
+  }
+  for (const std::uint32_t rank : {1, 0, 0, 1}) EXPECT_EQ(restart(rank), 2);
+  save_both();
+}
+
+TEST_F(TwoRanks, EachMayRestartTwiceWithoutWaitingForTheOther) {
+  for (const std::uint32_t rank : {0, 1}) {
+    EXPECT_EQ(restart(rank), 2);
+    EXPECT_EQ(restart(rank), 2);
+    save(rank);
+  }
+  EXPECT_EQ(newest_fit(), 3);
+}
+
+TEST_F(TwoRanks, OneGoesBackToJoinTheOthersNewProcess) {
+  restart_both(2);
+  ranks[1] = {};
+  restart_both(2);
+  save_both();
+}
+
+TEST_F(TwoRanks, NoVersionIsNoAnswerOnceThereIsAnUnfitOne) {
+  call(query::Peek{"new", asker(0)});
+  Report writer = finished(writer_of(100, 1));
+  writer.run = "new";
+  report(0, writer);
+  settle();
+  ask(query::Mark{verdicts.at(100).txn, {true}});
+  EXPECT_EQ(call(query::Peek{"new", asker(1)}).status.code, Errc::refused);
 }
 
 TEST_F(TwoRanks, NoVersionIsAnAnswerToo) {

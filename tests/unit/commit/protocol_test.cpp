@@ -159,6 +159,25 @@ TEST_F(Protocol, ARestartsChoiceOutlivesTheCoordinatorAndAMark) {
   EXPECT_EQ(restart(1), 2);
 }
 
+TEST_F(Protocol, ANewLaunchUnderAnOldTokenSeesTheMark) {
+  const PartyId first = restart_then_mark().party;
+  EXPECT_EQ(restart(1), 2);
+  relays[1].disconnected(first);
+  pass(lease + 1s);
+  report(2, claim_of(4, "next"));
+  settle();
+  for (const std::uint32_t rank : {1, 0})
+    EXPECT_EQ(ask(query::Restart{"run", {"next", 0, rank, 2, 7}}).records.at(0).version, 1);
+}
+
+TEST_F(Protocol, ARankThatTheLastLaunchNeverReachedIsRefusedAnUnfitVersion) {
+  relays[1].disconnected(restart_then_mark().party);
+  pass(lease + 1s);
+  report(2, claim_of(4, "next"));
+  settle();
+  EXPECT_EQ(ask(query::Restart{"run", {"next", 0, 1, 2, 7}}).status.code, Errc::refused);
+}
+
 TEST_F(Protocol, ALoneLaunchUnderAnOldTokenSeesTheMark) {
   relays[1].disconnected(restart_then_mark().party);
   pass(lease + 1s);
