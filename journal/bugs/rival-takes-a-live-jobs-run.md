@@ -9,6 +9,6 @@ Found by testers (models): C10 `rival-wins-when-a-home-stops`, C4 `rival-wins-af
 **Fix.** A rival waits for as long as the owner may return: a second after a connection closes without a goodbye, and a lease after a new coordinator takes office. So that a job which has long ended
 delays nobody, the run's record says whether a program may still hold it. A client whose home is gone goes on searching between its heartbeats. The shortest lease is 1 s.
 
-**Test.** `Ownership.Outlasts*` and `Ends*` in tests/unit/commit/ownership_test.cpp; the first two tests of tests/system/test_owners.py.
+**Test.** `Ownership.Outlasts*` and `Ends*` in tests/unit/commit/ownership_test.cpp; the first three tests of tests/system/test_owners.py.
 
 **Cost.** The next job waits 1 s after a crash, and up to a lease if the coordinator changed too. One more catalog write when a program lets go of a run. `RunRecord` has a new field.

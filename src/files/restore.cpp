@@ -20,6 +20,17 @@
 namespace cairn::files {
 namespace {
 
+[[noreturn]] void fail_to_create(const std::string& path) {
+  fail(Errc::invalid, "cannot create the folder {}: {}", quote(path), std::strerror(errno));
+}
+
+void check_may_create(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path above = std::filesystem::absolute(path, error);
+  while (!std::filesystem::exists(above, error) && above.has_relative_path()) above = above.parent_path();
+  if (access((above / ".").c_str(), W_OK) != 0) fail_to_create(path);
+}
+
 /// A new target is never open to more users than the saved folder was. Returns its mode to be, if it is new.
 std::optional<unsigned> make_target(const std::string& path, const Entry& top) {
   namespace fs = std::filesystem;
@@ -29,7 +40,7 @@ std::optional<unsigned> make_target(const std::string& path, const Entry& top) {
   fs::create_directories(fs::path(name).parent_path(), error);
   if (mkdir(name.c_str(), first_mode(top)) != 0) {
     if (errno == EEXIST) return std::nullopt;
-    fail(Errc::invalid, "cannot create the folder {}: {}", quote(path), std::strerror(errno));
+    fail_to_create(path);
   }
   if (!top.properties) return std::nullopt;
   Folder target(path);
@@ -91,7 +102,33 @@ Meeting meeting_of(const Run& run, const Version& version, const Folder& target,
           options.deadline};
 }
 
+/// The names that must make way. Throws Refused if there are some, and they may not.
+std::vector<std::string> extras_of(Folder& target, const std::string& folder, const Wanted& wanted,
+                                   const RestoreOptions& options, VersionId version) {
+  if (options.extra == Extra::keep) return {};
+  const Patterns kept(options.keep, folder, wanted.excluded);
+  std::vector<std::string> found = find_extras(target, wanted.entries, kept);
+  if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version);
+  return found;
+}
+
+void check_target(Folder& target, const std::string& folder, const Wanted& wanted,
+                  const RestoreOptions& options, VersionId version) {
+  check_folders(target, wanted.entries, [&](const std::string&) { return options.extra != Extra::keep; });
+  if (options.extra == Extra::refuse) extras_of(target, folder, wanted, options, version);
+}
+
 }  // namespace
+
+void check_restore(const Version& version, const std::string& folder, const Member& me,
+                   const RestoreOptions& options) {
+  SavedTree tree = load_files(version, options);
+  const Wanted wanted = select(tree, me);
+  if (me.idle()) return;
+  if (std::error_code error; !std::filesystem::is_directory(folder, error)) return check_may_create(folder);
+  Folder target(folder);
+  check_target(target, folder, wanted, options, version.id());
+}
 
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
@@ -110,19 +147,11 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
   const std::uint32_t share_count = me.per == Per::job ? me.participant.ranks : 1;
   std::optional<unsigned> mode_after = make_target(folder, wanted.entries.front());
   Folder target(folder);
-  const auto extras = [&] {
-    if (options.extra == Extra::keep) return std::vector<std::string>();
-    const Patterns kept(options.keep, folder, wanted.excluded);
-    std::vector<std::string> found = find_extras(target, wanted.entries, kept);
-    if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version.id());
-    return found;
-  };
   const auto open_target = [&] {
     if (const auto before = make_writable(target, "")) mode_after = before;
   };
   const auto prepare = [&] {
-    check_folders(target, wanted.entries, [&](const std::string&) { return options.extra != Extra::keep; });
-    if (options.extra == Extra::refuse) extras();
+    check_target(target, folder, wanted, options, version.id());
     open_target();
   };
   Staging staging(meeting_of(run, version, target, me, options), share_count, version.id(), prepare);
@@ -149,7 +178,7 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     std::vector<std::string> going;
     while_pulsing(staging, [&] {
       syncer.named({});
-      going = extras();
+      going = extras_of(target, folder, wanted, options, version.id());
       check_folders(target, wanted.entries,
                     [&](const std::string& path) { return std::ranges::binary_search(going, path); });
     });

@@ -19,6 +19,10 @@ struct RestoreOptions {
   bool first_decides = false;
 };
 
+/// Throws what `restore` would before it writes anything, as far as that shows now. It changes nothing.
+void check_restore(const Version& version, const std::string& folder, const Member& me,
+                   const RestoreOptions& options);
+
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless
 /// the first rank decides. Throws Invalid, having written nothing, if the keys cannot be files,
 /// the version has arrays, or a mount point is in the way. It throws Refused likewise for names that the

@@ -1,11 +1,16 @@
 """A live job keeps its run, and a restore keeps its version."""
 
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
+from faults.client import Job
 from faults.cluster import Cluster, wait_for
-from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, commit, content,
-                     info, job_of, put, put_cold, start_put, start_rank, succeed, wait_state)
+from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block,
+                     commit, content, info, job_of, put, put_cold, start_put, start_rank, succeed,
+                     wait_state)
 
 
 def test_a_job_keeps_its_run_through_a_restart_of_all_nodes(start: Start) -> None:
@@ -24,6 +29,37 @@ def test_a_job_keeps_its_run_through_a_restart_of_all_nodes(start: Start) -> Non
         succeed(job.step("begin", version=1) + commit(job, 1))
 
 
+def test_jobs_keep_their_runs_from_rivals_while_nodes_restart_in_turn(start: Start) -> None:
+    def wins(rival: Job) -> bool:
+        while not done.is_set():
+            (call,) = rival.step("restart")
+            if call.ok:
+                return True
+            assert call.error in ("refused", "unavailable"), call
+        return False
+
+    cluster = start("--nodes", 5, "--capacity", "256MiB", "--lease", "10m")
+    cluster.wait_healthy()
+    done = threading.Event()
+    runs = [f"r{number}" for number in range(8)]
+    with ExitStack() as stack, ThreadPoolExecutor(len(runs)) as pool:
+        holders = [stack.enter_context(job_of(cluster, run, 1)) for run in runs]
+        rivals = [stack.enter_context(job_of(cluster, run, 1, "rival")) for run in runs]
+        for holder in holders:
+            begin_and_put(holder, 1, 100)
+        outcomes = pool.map(wins, rivals)
+        try:
+            for node in set(range(5)) - {cluster.coordinator()}:
+                cluster.stop(node)
+                cluster.start_node(node)
+                cluster.wait_healthy()
+        finally:
+            done.set()
+        assert not any(list(outcomes))
+        for holder in holders:
+            succeed(commit(holder, 1))
+
+
 def test_a_lease_that_heartbeats_cannot_keep_is_refused(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "cluster")
     try:
@@ -40,6 +76,18 @@ def test_restoring_an_id_takes_the_run_over_if_asked(shared: Cluster, run: str, 
     wait_state(shared, run, 2, "open")
     shared.run("restore", run, 1, tmp_path, "--take-over")
     assert "took the run" in writer.finish(ABORTED).err
+
+
+def test_a_restore_that_is_refused_takes_no_run_over(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for version in (1, 2):
+        put(shared, run, version, 100, "--job", "owner")
+    shared.run("mark", run, 2, "unfit")
+    (tmp_path / "used").touch()
+    for word, folder, code in (("1", ".", REFUSED), ("restart", ".", REFUSED), ("1", "used/below", INVALID),
+                               ("newest", "new", REFUSED)):
+        shared.run("restore", run, word, tmp_path / folder, "--take-over", code=code)
+    put(shared, run, 3, 100, "--job", "owner")
+    assert list(tmp_path.iterdir()) == [tmp_path / "used"]
 
 
 def test_overlapping_puts_on_the_newest_drop_no_key(shared: Cluster, run: str) -> None:

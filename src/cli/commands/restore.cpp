@@ -9,19 +9,29 @@
 namespace cairn::cli {
 namespace {
 
-Version pick(const Arguments& arguments, const Run& run, const files::Member& me) {
+/// A restore that cannot begin must fence nobody.
+void check_before_take_over(const Arguments& arguments, const Run& run, const files::Member& me,
+                            const files::RestoreOptions& options) {
+  client::RunHandle::of(run).context->session.require_cluster("taking a run over");
+  const std::string word = *arguments.text("VERSION");
+  // A job that finds no restart point starts afresh, and so takes the run.
+  const auto id = word == "restart" ? run.newest_fit() : existing_version(run, word, "VERSION");
+  if (!id) return;
+  if (word == "restart") note_chosen(run, *id);
+  files::check_restore(word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
+                       *arguments.text("DIR"), me, options);
+}
+
+Version pick(const Arguments& arguments, const Run& run, const files::Member& me,
+             const files::RestoreOptions& options) {
   const std::string word = *arguments.text("VERSION");
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   client::RunHandle& handle = client::RunHandle::of(run);
-  if (me.participant.take_over) handle.context->session.require_cluster("taking a run over");
+  if (me.participant.take_over) check_before_take_over(arguments, run, me, options);
   if (word != "restart") {
-    if (me.participant.take_over) {
-      // A restore that cannot begin fences nobody.
-      run.open(existing_version(run, word, "VERSION"));
-      handle.take_run(handle.report_of(me.participant));
-    }
+    if (me.participant.take_over) handle.take_run(handle.report_of(me.participant));
     const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
     return me.participant.rank == 0 || !target.named ? target.open() : run.open(target.version);
   }
@@ -50,8 +60,8 @@ void restore_from(const Run& run, const Arguments& arguments, const files::Membe
   const std::string folder = *arguments.text("DIR");
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
   const Version version = files::restore(
-      run, pick(arguments, run, me), folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); },
-      tell);
+      run, pick(arguments, run, me, options), folder, me, options,
+      [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
   const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
   note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
   progress.reset();
