@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the unit tests, the system tests and those of the installation, given the cores and the preset.
-# Run it as `make test`.
+# Runs the unit tests, the system tests, those of the installation and those of the known bugs, given the
+# cores and the preset. Run it as `make test`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cores=$1 preset=$2
@@ -13,7 +13,11 @@ ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error
 # A system test runs a whole cluster, so each gets two cores.
 /usr/bin/python3 -m pytest tests/system -n $(((cores + 1) / 2))
 # Other compilers and languages cannot load a library that needs a sanitizer's runtime.
-[[ $preset != release ]] || scripts/check-install.sh
+if [[ $preset == release ]]; then
+  scripts/check-install.sh
+  # These need the wheel, which that has built. They mostly wait.
+  /usr/bin/python3 -m pytest tests/known_bugs -n $(((cores + 1) / 2))
+fi
 
 if [[ -z $CAIRN_MINIO ]]; then
   echo "NOTE: the archive tests against a real MinIO were skipped, as Debian has no package of it."
