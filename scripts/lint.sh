@@ -17,7 +17,7 @@ check '*.cpp *.hpp *.c *.h' clang-format-19 --dry-run --Werror
 check 'src/*.cpp src/*.hpp' scripts/check-layers.py
 # The known bugs' scripts are terse, and share their helpers by wildcard.
 check '*.py :!tests/known_bugs/scripts' /usr/bin/flake8 --max-line-length 110
-check 'tests/known_bugs/scripts' /usr/bin/flake8 --extend-ignore E12,E2,E3,E5,E7,F401,F403,F405
+check 'tests/known_bugs/scripts' /usr/bin/flake8 --extend-ignore E12,E2,E3,E4,E5,E7,F401,F403,F405
 MYPYPATH=tools check '*.py :!tests/known_bugs/scripts' /usr/bin/mypy --strict
 check '*.sh .ci/run' shellcheck -x
 check '*.md' scripts/check-links.py

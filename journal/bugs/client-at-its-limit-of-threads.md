@@ -8,5 +8,6 @@
   with no thread fails that try at connecting.
 - **Test:** `test_a_client_at_its_limit_of_threads_names_that` in tests/system/test_hosts.py.
 - **Cost:** None.
-- **Tried:** This does not end G6 (`thread-limit-kills-nodes`): a node still dies if a pool needs its first thread after
+- **Tried:** G8's script still fails now and then: under `ulimit -v`, the threads that did start can take all the address
+  space. This also does not end G6 (`thread-limit-kills-nodes`): a node still dies if a pool needs its first thread after
   others have taken them all.
