@@ -17,19 +17,23 @@ NodeUse even_use(const std::vector<SizedNode>& nodes, const Domains& domains) {
 NodeUse best_use(std::vector<SizedNode> nodes, const Domains& domains) {
   const auto all = static_cast<double>(nodes.size());
   // The nodes that are left out keep their slots, so the placement groups get narrower by their share.
-  const auto data = [&](const NodeUse& use) {
+  const auto width = [&](const NodeUse& use) {
     const double slots = std::min<double>(all, widest_stripe) * static_cast<double>(nodes.size()) / all;
-    const double width = std::min<double>(use.width, slots);
-    return static_cast<double>(use.bytes) * (1 - limits::parity_shards / width);
+    return std::min<double>(use.width, slots);
   };
+  const auto data = [&](const NodeUse& use) {
+    return static_cast<double>(use.bytes) * (1 - limits::parity_shards / width(use));
+  };
+  // A cluster goes on with as few while a node is down or out of space, so a small one must not cost more.
+  constexpr std::uint32_t narrowest = limits::parity_shards + 1;
   NodeUse best = even_use(nodes, domains);
-  if (best.width < limits::min_nodes) return best;
+  if (best.width < narrowest) return best;
   double most = data(best);
   for (NodeUse use = best;;) {
     // Nodes of nearly one size stay or go together.
     std::erase_if(nodes, [&](const SizedNode& node) { return node.bytes <= use.node_bytes / 8 * 9 + 8; });
     use = even_use(nodes, domains);
-    if (use.width < limits::min_nodes) return best;
+    if (width(use) < narrowest) return best;
     if (data(use) > most) best = use, most = data(use);
   }
 }

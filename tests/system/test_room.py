@@ -15,7 +15,8 @@ def resize_last_node(cluster: Cluster, capacity: str) -> None:
 
 
 def start_with_a_small_node(start: Start) -> Cluster:
-    cluster = start("--nodes", 4, "--capacity", "1GiB")
+    # Writers would go around it if the others were over twice its size.
+    cluster = start("--nodes", 4, "--capacity", "60MiB")
     cluster.down()
     resize_last_node(cluster, "8MiB")
     cluster.up()

@@ -34,3 +34,19 @@ def test_large_nodes_count_only_for_what_stripes_can_fill(start: Start) -> None:
     assert cluster.json("advise", "r", 24 * MiB)["fits"]
     put(cluster, "r", 2, 24 * MiB)
     check(cluster, "r", 2, 24 * MiB)
+
+
+def test_one_small_node_of_four_does_not_shrink_the_buffer(start: Start) -> None:
+    cluster = start_sized(start, 64, 64, 64, 4)
+    put(cluster, "r", 1, 20 * MiB, "--when-full", "refuse")
+    check(cluster, "r", 1, 20 * MiB)
+
+
+def test_small_nodes_stay_unused_while_a_large_one_is_down(start: Start) -> None:
+    cluster = start_sized(start, 64, 64, 64, 64, 4, 4)
+    cluster.kill(3)
+    cluster.wait_status("the loss", lambda status: 0 < status["room"]["free_bytes"] < 192 * MiB)
+    with drain_held(cluster):
+        put(cluster, "r", 1, 20 * MiB, "--when-full", "refuse")
+        assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
+        check(cluster, "r", 1, 20 * MiB)

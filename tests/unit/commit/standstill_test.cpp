@@ -143,7 +143,7 @@ TEST_F(Standstill, AnIdleVersionThatKeepsTheRoomFromItsOwnJobStillMissesItsDeadl
 }
 
 TEST_F(Standstill, WhatTheSmallestNodeCannotTakeIsRefused) {
-  facts[3].capacity_bytes = 100 * MiB;
+  facts[2].capacity_bytes = facts[3].capacity_bytes = 100 * MiB;
   live(500ms);
   EXPECT_FALSE(ask(query::Advise{"run", 300 * MiB}).advice.fits);
   begin(1, "run", "job").wanted = 600 * MiB;
