@@ -5,8 +5,9 @@ import subprocess
 
 import pytest
 
-from faults.cluster import Cluster
-from support import FULL, MiB, Start, check, drain_held, put, start_put, start_rank, wait_state
+from faults.cluster import Cluster, wait_for
+from support import FULL, MiB, Start, check, drain_held, put, shard_files, start_put, start_rank, wait_state
+from test_disks import restart_on_bad_disk
 
 
 def resize_last_node(cluster: Cluster, capacity: str) -> None:
@@ -34,6 +35,32 @@ def test_a_full_node_delays_a_version_rather_than_cost_it_a_parity_shard(start: 
         cluster.wait_healthy()
     waiting.finish()
     check(cluster, "r", 3, 10 * MiB)
+
+
+def test_a_shard_that_a_full_node_turns_away_is_not_left_out(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "60MiB")
+    # The scrub must not meet the hang first, or writers would go around that node.
+    config = cluster.dir / "cluster.toml"
+    config.write_text('scrub_rate = "1kB/s"\n' + re.sub(r"(?m)^scrub_rate = .*", "", config.read_text()))
+    hangs = [restart_on_bad_disk(cluster, node) / "hang" for node in (2, 3)]
+    with drain_held(cluster):
+        put(cluster, "r", 1, 14 * MiB)
+        cluster.wait_healthy()
+        before = shard_files(cluster, 0)
+        # Two disks hang, so the version has its room and a segment under way when node 3 becomes smaller.
+        for hang in hangs:
+            hang.touch()
+        waiting = start_put(cluster, "r", 2, 2 * MiB)
+        wait_for("its first shard", lambda: set(shard_files(cluster, 0)) - set(before))
+        cluster.kill(3)
+        resize_last_node(cluster, "8MiB")
+        cluster.start_node(3)
+        cluster.wait_status("its return", lambda status: status["nodes"][3]["serving"])
+        hangs[0].unlink()
+        with pytest.raises(subprocess.TimeoutExpired):
+            waiting.process.wait(4)
+    waiting.finish()
+    check(cluster, "r", 2, 2 * MiB)
 
 
 def test_a_waiting_writer_does_not_take_the_room_that_a_successor_is_owed(start: Start) -> None:
