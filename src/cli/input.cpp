@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
-#include <poll.h>
 #include <spawn.h>
 #include <sys/ioctl.h>
 #include <sys/vfs.h>
@@ -42,18 +41,17 @@ int bytes_waiting(int pipe) {
 }
 
 /// A filter must not take an input that it cannot have for an empty one. It gets put's own if that is a file
-/// or surely empty. A pipe does not show whether all its data came, so in its place goes one byte, which
-/// shows a read.
+/// or surely empty. A pipe, even a closed one, does not show whether all its data came, so in its place goes
+/// one byte, which shows a read.
 class CommandInput {
  public:
   CommandInput() {
     struct stat about{};
     const bool open = fstat(STDIN_FILENO, &about) == 0;
-    pollfd own{STDIN_FILENO, POLLIN, 0};
     if (open && S_ISREG(about.st_mode)) {
       given_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
       if (given_.get() >= 0) lseek(given_.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
-    } else if (!open || S_ISCHR(about.st_mode) || (poll(&own, 1, 0) == 1 && own.revents == POLLHUP)) {
+    } else if (!open || S_ISCHR(about.st_mode)) {
       given_ = open_file("/dev/null", O_RDONLY);
     }
     if (given_) return;
@@ -78,8 +76,9 @@ pid_t start_shell(std::string command, const Descriptor& input, const Descriptor
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (const std::string_view text = *variable; text.starts_with(start_up)) {
-      command = fmt::format(R"(export BASH_ENV={}; [ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2 || true; {})",
-                            shell_word(std::string(text.substr(start_up.size()))), command);
+      command = fmt::format(
+          R"(export BASH_ENV={}; [ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2 || true; set -eo pipefail; {})",
+          shell_word(std::string(text.substr(start_up.size()))), command);
     } else {
       variables.push_back(*variable);
     }
