@@ -4,8 +4,8 @@ import re
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster
-from support import FULL, MiB, Start, block, check, content, damage, put, put_cold
+from faults.cluster import Cluster, wait_for
+from support import FULL, MiB, Start, block, check, content, damage, info, put, put_cold
 
 SIZE = 12 * MiB
 MANY_SEGMENTS = [f"key-{number}" for number in range(24)]
@@ -73,6 +73,7 @@ def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, arch
     put_spread(cluster)
     cluster.run("stage", "r", 1)
     cluster.up("--nodes", 6)
+    wait_for("the version to be listed as buffered", lambda: info(cluster, "r", 1)["buffered"])
     take_away(archive)
     check_spread(cluster)
 
