@@ -5,4 +5,4 @@
 - **Cause:** a version on a saved tree inherits its lists, and only a block of the same name hid a link.
 - **Fix:** such an erasure also puts an empty, reserved block that hides the entry, until the next `save`.
 - **Test:** `test_exact_input.py::test_a_name_that_is_erased_stays_gone`.
-- **Cost:** a new reserved key. Only one rank may erase such a name.
+- **Cost:** a new reserved key.

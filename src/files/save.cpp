@@ -138,6 +138,8 @@ void Save::erase_vanished(Transaction& transaction) const {
     const auto task = std::ranges::lower_bound(tasks_, index, {}, &Task::entry);
     return task != tasks_.end() && task->entry == index && task->piece == 0;
   };
+  // The base's lists go first, so that no erasure hides a link or folder of the new ones.
+  if (base_.ranks > 0) transaction.erase(list_key(0));
   for (const Entry& old : base_.entries) {
     // Only a rank itself knows what its own folder still has. The rest falls to rank 0.
     const std::uint32_t knower = me_.per == Per::job ? 0 : rank_of_path(old.path).value_or(0);

@@ -11,7 +11,7 @@ from faults.cluster import BIN, Cluster, Command, wait_for
 from support import ABORTED, NOT_FOUND, MiB, block, newest
 from test_all_or_nothing import keys, shell
 from test_changing_files import aborts_if_changed, change_while_reading, mapped, preloading
-from trees import cairn, describe, spawn, write
+from trees import cairn, describe, spawn, together, write
 
 
 @pytest.fixture
@@ -47,6 +47,39 @@ def test_a_name_that_is_erased_stays_gone(shared: Cluster, run: str, tmp_path: P
     for version, names in (3, "a kept"), (5, "a kept soft"), (6, "a hard kept soft"):
         cairn(shared, "restore", run, version, tmp_path / f"{version}")
         assert sorted(os.listdir(tmp_path / f"{version}")) == names.split()
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_heirs_keep_the_links_of_a_save(shared: Cluster, run: str, tmp_path: Path, ranks: int) -> None:
+    tree = write(tmp_path / "tree", {"a": b"one"})
+    os.link(tree / "a", tree / "hard")
+    (tree / "soft").symlink_to("a")
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "hard", b"two"), block(shared, "soft", b"two"))
+    together(shared, ranks, "save", run, 3, tree, "--base", 2)
+    shared.run("put", run, 4, "--base", 3, block(shared, "z", b"new"))
+    cairn(shared, "restore", run, 4, tmp_path / "4")
+    assert sorted(os.listdir(tmp_path / "4")) == ["a", "hard", "soft", "z"]
+
+
+def test_several_ranks_may_erase_a_link(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": b"one", "kept": 1})
+    os.link(tree / "a", tree / "hard")
+    cairn(shared, "save", run, 1, tree)
+    together(shared, 2, "put", run, 2, "--base", 1, "--erase", "a", "--erase", "hard")
+    shared.run("put", run, 3, "--base", 2, block(shared, "a", b"new"))
+    cairn(shared, "restore", run, 3, tmp_path / "3")
+    assert sorted(os.listdir(tmp_path / "3")) == ["a", "kept"]
+
+
+def test_a_folder_whose_files_stay_keeps_its_mode(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"private/file": b"one"})
+    (tree / "private").chmod(0o700)
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "private", b"two"))
+    shared.run("put", run, 3, "--base", 2, "--erase", "private")
+    cairn(shared, "restore", run, 3, tmp_path / "3")
+    assert (tmp_path / "3/private").stat().st_mode & 0o777 == 0o700
 
 
 @pytest.mark.parametrize("access", ["store", "load"])
@@ -89,6 +122,16 @@ def test_a_command_never_takes_its_input_for_empty(shared: Cluster, run: str, tm
         piped = f"echo piped | cairn put {run} {version} --command 'a={reader}' --command 'b=echo other'"
         assert "does not pass on" in shell(shared, piped, code=ABORTED).err
     shell(shared, f"echo piped | cairn put {run} 5 --command 'b=echo other'")
+
+
+def test_a_pipe_whose_producer_has_failed_is_not_empty(shared: Cluster, run: str) -> None:
+    script = f"exec < <(false); cat; cairn put {run} 1 --command k=gzip"
+    assert "does not pass on" in shell(shared, script, code=ABORTED).err
+
+
+def test_a_start_up_file_hides_no_failure(shared: Cluster, run: str, tmp_path: Path) -> None:
+    env = {"BASH_ENV": str(write(tmp_path, {"env": b"set +e +o pipefail\n"}) / "env")}
+    spawn(shared, "put", run, 1, "--command", "k=false | gzip; true", env=env).finish(ABORTED)
 
 
 def test_what_start_up_files_print_is_not_stored(shared: Cluster, run: str, tmp_path: Path) -> None:

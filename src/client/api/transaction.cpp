@@ -95,7 +95,11 @@ void Transaction::erase(std::string_view key) {
     writer_->erase_entry(format::block_key(block));
     writer_->erase_entry(format::extent_key(block, 0));
   }
-  if (base != nullptr && base->take_listed(key)) writer_->put(files::erased_key(key), {}, {}, false);
+  if (base == nullptr) return;
+  if (key == files::list_key(0)) base->drop_lists();
+  // Several ranks may erase a key, but no two may put the same.
+  if (base->take_listed(key))
+    writer_->put(files::erased_key(key) + std::to_string(writer_->rank()), {}, {}, false);
 }
 
 void Transaction::advance() { usable(writer_).advance(); }

@@ -20,6 +20,10 @@ class Blocks {
   }
 
   bool contains(std::string_view key) { return find(key) != nullptr; }
+  bool any_starts_with(std::string_view prefix) const {
+    const auto first = std::ranges::lower_bound(blocks_, prefix, std::less<>(), &Block::key);
+    return first != blocks_.end() && first->key.starts_with(prefix);
+  }
   /// Returns false if there is no such block of that size.
   bool take(std::string_view key, std::uint64_t size) {
     Block* block = find(key);
@@ -105,6 +109,14 @@ bool claim_blocks(const Entry& entry, Blocks& blocks) {
   return true;
 }
 
+/// A folder stays for what the lists have in it.
+bool is_hidden(const Entry& entry, const std::vector<Entry>& listed, const Blocks& blocks) {
+  if (entry.kind == Kind::file || !blocks.any_starts_with(erased_key(entry.path))) return false;
+  const std::string inside = entry.path + '/';
+  const auto first = std::ranges::lower_bound(listed, inside, std::less<>(), &Entry::path);
+  return first == listed.end() || !first->path.starts_with(inside);
+}
+
 }  // namespace
 
 bool holds_tree(const Version& version) { return version.stored().stat(list_key(0)).has_value(); }
@@ -133,7 +145,7 @@ SavedTree load_tree(const Version& version) {
     if (entry.kind > Kind::hard_link)
       fail(Errc::corrupt, "{} is of a kind that only a newer release knows", quote(entry.path));
     if (!own) entry.digests.clear();
-    if (!own && entry.kind != Kind::file && blocks->contains(erased_key(entry.path))) return true;
+    if (!own && is_hidden(entry, inherited, *blocks)) return true;
     const bool replaced =
         !own && !entry.stored_under_path() && can_be_key(entry.path) && blocks->contains(entry.path);
     if (!replaced && claim_blocks(entry, *blocks)) return false;

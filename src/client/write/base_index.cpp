@@ -34,7 +34,7 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
     for (const files::Entry& entry : list.value().entries) {
       if (entry.kind != files::Kind::file) listed_.insert(entry.path);
       if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)) &&
-          !has(format::block_key(files::erased_key(entry.path))))
+          !has_any_below(format::block_key(files::erased_key(entry.path))))
         links.emplace(entry.path, entry.target);
     }
   }
@@ -42,6 +42,7 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
 }
 
 bool BaseIndex::take_listed(std::string_view path) {
+  if (lists_dropped_) return false;
   hard_links();
   return listed_.erase(std::string(path)) > 0;
 }

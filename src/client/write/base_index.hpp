@@ -29,6 +29,8 @@ class BaseIndex {
   /// Whether a list has a link or folder of that path, which shows unless it is hidden. True once for each
   /// path.
   bool take_listed(std::string_view path);
+  /// The new version does not inherit the lists, so nothing in them needs hiding.
+  void drop_lists() { lists_dropped_ = true; }
 
   /// Throws NotFound.
   [[noreturn]] void fail_lacks(std::string_view what) const;
@@ -44,6 +46,7 @@ class BaseIndex {
   std::optional<commit::Record> record_;
   std::optional<std::map<std::string, std::string, std::less<>>> hard_links_;
   std::set<std::string, std::less<>> listed_;
+  bool lists_dropped_ = false;
   std::optional<format::IndexReader> index_;
   format::IndexReader::Finger finger_;
 };

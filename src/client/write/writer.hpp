@@ -16,6 +16,7 @@ class Writer {
   ~Writer();
 
   VersionId version() const { return version_; }
+  std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);
