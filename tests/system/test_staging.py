@@ -73,7 +73,7 @@ def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, arch
     put_spread(cluster)
     cluster.run("stage", "r", 1)
     cluster.up("--nodes", 6)
-    wait_for("the version to be listed as buffered", lambda: info(cluster, "r", 1)["buffered"])
+    wait_for("the version to be listed as buffered", lambda: bool(info(cluster, "r", 1)["buffered"]))
     take_away(archive)
     check_spread(cluster)
 
