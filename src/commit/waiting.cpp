@@ -111,10 +111,18 @@ std::string name_commit(const CoordinatorState& state, const OpenVersions& versi
   const std::string name = name_of(version.record);
   const auto held_back = [](const OpenVersion& open) { return open.blocked || open.ranks.any_held(); };
   if (held_back(version)) return name + " to get room and commit";
+  bool awaits_ranks = false;
   for (const auto& [lower, txn] : state.ledger.run(version.record.run).open) {
+    awaits_ranks |= lower <= version.record.version && !versions.all().at(txn).finished();
     if (lower < version.record.version && held_back(versions.all().at(txn)))
       return fmt::format("{}, and so for version {}, to get room and commit", name, lower);
   }
+  // No deadline ends that wait meanwhile. The other version is not named, as it may be of another run.
+  const auto holds_job = [&](const auto& other) {
+    return other.second.record.job == version.record.job && held_back(other.second);
+  };
+  if (awaits_ranks && std::ranges::any_of(versions.all(), holds_job))
+    return name + ", and so for another version of its job, to get room and commit";
   return name + " to commit";
 }
 

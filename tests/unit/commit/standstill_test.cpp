@@ -134,6 +134,18 @@ TEST_F(Standstill, AJobThatWaitsForTheDrainKeepsItsOtherVersions) {
   EXPECT_THAT(ending(4).message, HasSubstr("no progress"));
 }
 
+TEST_F(Standstill, StatusNamesRoomWhenItsJobsOtherVersionStopsAVersionsDeadline) {
+  commit(1, "earlier", 3 * GiB);
+  begin(2, "state", "job").wanted = GiB;
+  const TxnId plots = begin(3, "plots", "job").txn;
+  facts[0].open_bytes[plots] = MiB;
+  live(1s);
+  facts[0].open_bytes.clear();
+  live(1s);
+  EXPECT_THAT(ask(query::Health{}).health.problems,
+              testing::Contains(HasSubstr("another version of its job, to get room")));
+}
+
 TEST_F(Standstill, AnIdleVersionThatKeepsTheRoomFromItsOwnJobStillMissesItsDeadline) {
   begin(1, "plots", "job", 3 * GiB);
   begin(2, "state", "job").wanted = GiB;
