@@ -9,3 +9,5 @@
 - **Test:** `tests/system/test_index_room.py`.
 - **Cost:** A field at the end of a record's totals. A base from an earlier release lacks it, so its heir's first build
   may still fail before it waits.
+- **Later:** The test failed once under load. The coordinator had granted the room, a node then turned the index away, and that
+  refusal did not name unpersisted data as the cause, as the coordinator's own does. Both now say so.

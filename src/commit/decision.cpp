@@ -50,7 +50,10 @@ Status build_index(CoordinatorState& state, const OpenVersions& versions, OpenVe
     version.trouble = failure(built.status.code, "its index could not be stored: {}", built.status.message);
     version.build_at = state.now + timing::task_retry;
     if (built.status.code == Errc::buffer_full) {
-      if (version.options.when_full == WhenFull::refuse) return version.trouble;
+      if (version.options.when_full == WhenFull::refuse) {
+        return failure(Errc::buffer_full, "the buffer is full of data that is not yet persisted, and {}",
+                       version.trouble.message);
+      }
       // What a failed build has stored stays, so the next one waits for all that the drain can free.
       version.index_wanted = UINT64_MAX;
     }
