@@ -146,6 +146,14 @@ std::uint64_t visit_copies(Archive& archive, std::uint64_t position, Traces& tra
   return position + 1;
 }
 
+/// Visits the latest head, and all entries after it: a writer may have died before it wrote its head.
+std::uint64_t scan_end(Archive& archive, const Patience& patience, const Visit& visit) {
+  const Incarnations listed = list_incarnations(archive, patience);
+  const auto latest = latest_entry(archive, listed, listed.with_head(), 0, patience);
+  if (latest) visit(latest->entry);
+  return scan_log(archive, latest ? latest->position + 1 : 0, patience, visit, [](std::uint64_t) {});
+}
+
 Done write_volume(Archive& archive, std::uint64_t first, const Patience& patience) {
   std::vector<LogEntry> entries;
   std::size_t bytes = 0;
@@ -265,14 +273,16 @@ Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patien
   }
 }
 
+NumberedEntry last_entry(Archive& archive, const Patience& patience) {
+  NumberedEntry last;
+  const std::uint64_t end = scan_end(archive, patience, [&](const LogEntry& entry) { last.entry = entry; });
+  last.position = std::max<std::uint64_t>(end, 1) - 1;
+  return last;
+}
+
 Incarnation highest_incarnation(Archive& archive, const Patience& patience) {
-  const Incarnations listed = list_incarnations(archive, patience);
-  const auto latest = latest_entry(archive, listed, listed.with_head(), 0, patience);
-  Incarnation highest = latest ? latest->entry.incarnation : 0;
-  // A writer may have died before it wrote its head.
-  scan_log(
-      archive, latest ? latest->position + 1 : 0, patience,
-      [&](const LogEntry& entry) { highest = std::max(highest, entry.incarnation); }, [](std::uint64_t) {});
+  Incarnation highest = 0;
+  scan_end(archive, patience, [&](const LogEntry& entry) { highest = std::max(highest, entry.incarnation); });
   return highest;
 }
 

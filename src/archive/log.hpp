@@ -54,6 +54,8 @@ bool awaits_first_cluster(Archive& archive, const Patience& patience);
 /// Returns an incarnation that is above `last` and the first cluster's, and that no other call on this
 /// archive ever returns. The log is left alone, so a running cluster notices nothing.
 Incarnation reserve_incarnation(Archive& archive, Incarnation last, const Patience& patience);
+/// The first entry stands in if there is no log. It lists the log only if it has no head.
+NumberedEntry last_entry(Archive& archive, const Patience& patience);
 /// The highest incarnation that has appended an entry, or 0. It lists the log only if no cluster of
 /// this release has written there yet.
 Incarnation highest_incarnation(Archive& archive, const Patience& patience);

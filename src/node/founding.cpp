@@ -24,6 +24,8 @@ void found_catalog(Resources& node, OwnArchive& own_archive, Registry& registry,
   archive::scan_log(*node.archive, 0, patience, take, [&](std::uint64_t next) { remains.skip(next); });
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
   own_archive.confirm(patience);
+  // This need not be the node that has run the recovery.
+  if (incarnation > 1 && !remains.entered) own_archive.confirm_latest(patience);
   remains.allow_for(ledger.survivors());
   const auto append = [&](const commit::LogPayload& payload) {
     const archive::LogEntry own{incarnation, commit::encode_stored(payload)};

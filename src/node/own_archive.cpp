@@ -1,6 +1,8 @@
 #include "node/own_archive.hpp"
 
+#include "archive/log.hpp"
 #include "archive/names.hpp"
+#include "base/crc32c.hpp"
 #include "catalog/head.hpp"
 
 namespace cairn::node {
@@ -28,6 +30,28 @@ struct HasUrl {
 
   std::string url;
 };
+
+struct LogEnd {
+  std::string url;
+  Status trouble;
+  std::uint64_t position = 0;  ///< Of the last entry. The first records nothing.
+  std::uint32_t checksum = 0;
+};
+
+struct GetLogEnd {
+  static constexpr std::uint16_t type = 147;
+  using Reply = LogEnd;
+};
+
+std::uint32_t checksum_of(const archive::LogEntry& entry) { return crc32c(bytes_of(entry.payload)); }
+
+/// Whether the log has come as far as the other one, and by the same way.
+bool covers(archive::Archive& archive, const LogEnd& other, const archive::Patience& patience) {
+  if (other.position == 0) return true;
+  if (const auto entry = archive::read_log(archive, other.position, patience))
+    return checksum_of(*entry) == other.checksum;
+  return archive::last_entry(archive, patience).position >= other.position;
+}
 
 struct Tally {
   std::size_t asked = 0;
@@ -70,6 +94,12 @@ OwnArchive::OwnArchive(Resources& node, net::Router& router) : node_(node) {
         attempt([&] { return node_.archive->size_of(probe_name(probe), {lookup_patience, node_.stop()}); });
     return size.ok() && size.value() ? Vote::yes : Vote::no;
   });
+  net::serve_on<GetLogEnd>(lookups_, router, [this](GetLogEnd) -> LogEnd {
+    const std::string& url = node_.config.archive.url;
+    auto last = attempt([&] { return archive::last_entry(*node_.archive, {lookup_patience, node_.stop()}); });
+    if (!last.ok()) return {url, last.failure()};
+    return {url, {}, last.value().position, checksum_of(last.value().entry)};
+  });
 }
 
 LogOwner OwnArchive::owner(const archive::Patience& patience) {
@@ -99,6 +129,29 @@ void OwnArchive::confirm_url(const archive::Patience& patience) {
   const Tally same = poll(node_.links(), HasUrl{node_.config.archive.url}, 500ms);
   if (!same.passes() && !(names_cluster(patience) && same.outlasts_strangers())) confirm_shared(patience);
   url_confirmed_ = true;
+}
+
+void OwnArchive::confirm_latest(const archive::Patience& patience) {
+  const std::string& url = node_.config.archive.url;
+  std::set<std::pair<std::uint64_t, std::uint32_t>> compared;
+  auto ends = node_.links().ask_all(GetLogEnd{}, {30s, 2s});
+  for (NodeId node = 0; node < ends.size(); ++node) {
+    if (!ends[node].ok()) continue;
+    const LogEnd& end = ends[node].value();
+    std::string doubt;
+    if (!end.trouble.ok() && end.url != url) {
+      doubt = fmt::format("cannot be read ({}), and may have entries", end.trouble.message);
+    } else if (compared.emplace(end.position, end.checksum).second &&
+               !covers(*node_.archive, end, patience)) {
+      doubt = "has entries";
+    }
+    if (doubt.empty()) continue;
+    fail(Errc::refused,
+         "the archive of node {}, {}, {} that the log of node {}, in {}, lacks; start all nodes with the url "
+         "of the one to go on from",
+         node, end.url, doubt, node_.self, url);
+  }
+  confirm_url(patience);
 }
 
 void OwnArchive::confirm_shared(const archive::Patience& patience) {

@@ -22,6 +22,9 @@ class OwnArchive {
   /// The same, unless as many have, or once had, this node's url. A copy of the archive has the log too.
   /// Half are enough if this archive names the cluster, and the others' does not.
   void confirm_url(const archive::Patience& patience);
+  /// For a recovery, which would forget the rest. Throws Refused if a node's archive has an entry of the log
+  /// that this one lacks, or has another url and cannot be read. Then the same as confirm_url.
+  void confirm_latest(const archive::Patience& patience);
   void stop() { lookups_.stop(); }
 
  private:

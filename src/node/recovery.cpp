@@ -170,6 +170,7 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
     if (!archive::has_log(*node_.archive, {.stop = stop}))
       fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
     archive_.confirm({.stop = stop});
+    archive_.confirm_latest({.stop = stop});
     next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
     if (!named.empty() && Clock::now() > names_end)
       fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import UNAVAILABLE, KiB, Start, content, put, stopped
+from support import REFUSED, UNAVAILABLE, KiB, Start, content, put, stopped
 
 FLAGS = ("--nodes", 4, "--capacity", "256MiB")
 SIZE = 100 * KiB
@@ -127,6 +127,32 @@ def test_one_new_archive_does_not_let_half_of_the_nodes_use_a_copy(start: Start,
     put(cluster, "r", 2, SIZE)
     cluster.run("persist", "r", 2, "--timeout", "15s", code=UNAVAILABLE)
     assert len(list(copy.glob("data/*"))) == 1
+
+
+@pytest.mark.parametrize("misled", [(0, 1, 2), (0,), (3,)], ids=["most", "the first", "the last"])
+def test_recover_does_not_go_on_from_an_old_copy(start: Start, tmp_path: Path,
+                                                 misled: tuple[int, ...]) -> None:
+    right, copy = tmp_path / "right", tmp_path / "copy"
+    cluster = start(*FLAGS, "--archive", right)
+    put(cluster, "r", 1, SIZE)
+    cluster.run("persist", "r", 1)
+    with cluster.paused(*range(4)):
+        shutil.copytree(right, copy, symlinks=True)
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2)
+    cluster.kill(*range(4))
+    config = cluster.dir / "copy.toml"
+    config.write_text((cluster.dir / "cluster.toml").read_text().replace(str(right), str(copy)))
+    for node in range(4):
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+        cluster.start_node(node, config=config if node in misled else None)
+    if 0 in misled:
+        assert f"{right}, has entries" in cluster.run("recover", "--yes", code=REFUSED).err
+        cluster.kill(*misled)
+        for node in misled:
+            cluster.start_node(node)
+    assert cluster.json("recover", "--yes")["kept_versions"] == 2
+    assert not list(copy.glob("incarnations/0000000002*"))
 
 
 def test_a_coordinator_with_the_wrong_url_leaves_publishing_to_others(start: Start, tmp_path: Path) -> None:
