@@ -38,6 +38,15 @@ Votes count_votes(const Head& own, const Replies& replies) {
   return own.exists() && own.seats.each_set(all_but_one) ? Votes::cold : Votes::too_few;
 }
 
+bool is_witnessed(const Head& own, const Replies& replies) {
+  const auto steady = [&](NodeId node) {
+    const auto reply = replies.find(node);
+    return reply != replies.end() && reply->second.steady;
+  };
+  return own.seats.each_set(
+      [&](const Nodes& set) { return std::ranges::count_if(set, steady) + quorum > set.size(); });
+}
+
 Election::Election(const Nodes& nodes, Calls& calls) : polled_(nodes.size()) {
   for (const NodeId node : nodes) awaited_[node] = calls.send(node, {}, Poll{});
 }

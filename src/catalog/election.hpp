@@ -16,6 +16,9 @@ enum class Votes : std::uint8_t {
 
 /// Whether these replies let a candidate adopt its own state.
 Votes count_votes(const Head& own, const Replies& replies);
+/// Whether every quorum has a member that is steady by these replies. If not, several old disks could hide a
+/// write.
+bool is_witnessed(const Head& own, const Replies& replies);
 /// Whether the node knows of an acknowledged state above that one, or of a later incarnation.
 bool supersedes(const Durable& state, const Head& head);
 

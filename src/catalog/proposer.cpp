@@ -170,6 +170,11 @@ void Proposer::conclude_rejoin_poll() {
     if (election_->awaited().empty()) end_election();
     return;
   }
+  // They may have served without it, and forgotten that. Only a new term is compared with the archive.
+  if (claim() && !is_witnessed(leader_->head(), election_->answers())) {
+    if (election_->awaited().empty()) resign("most of the catalog's members have restarted");
+    return;
+  }
   if (needs_archive(leader_->head(), votes)) {
     if (await_archive(leader_->head(), votes)) return;
     if (ignore_promised(leader_->head())) return conclude_rejoin_poll();
@@ -216,7 +221,10 @@ void Proposer::count_promises() {
   if (own != promises.end() && !(leader_ && leader_->ballot() == ballot) &&
       count_votes(leader_ ? leader_->head() : own->second.state.head, promises) >=
           (may_be_cold ? Votes::cold : Votes::steady)) {
-    if (!leader_) leader_.emplace(self(), own->second, sizes_);
+    if (!leader_) {
+      witnessed_ = is_witnessed(own->second.state.head, election_->answers());
+      leader_.emplace(self(), own->second, sizes_);
+    }
     leader_->enter(ballot);
     for (const auto& [node, promise] : promises) leader_->admit(node, promise, now_);
     diagnosis_ = {"the catalog is electing a coordinator"};
@@ -249,7 +257,7 @@ void Proposer::hear_archive(Ticket question, std::optional<ArchiveState> state) 
 std::optional<Claim> Proposer::claim() const {
   if (!leader_ || !leader_->acknowledged().exists()) return std::nullopt;
   return Claim{leader_->head().term, leader_->head().incarnation(), leader_->predecessor(),
-               leader_->own_life()};
+               leader_->own_life(), witnessed_};
 }
 
 void Proposer::submit(std::vector<Change> changes) {

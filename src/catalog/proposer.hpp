@@ -13,7 +13,8 @@ struct Claim {
   Term term = 0;
   Incarnation incarnation = 0;
   std::optional<NodeId> predecessor;
-  Life life;  ///< Of that replica.
+  Life life;              ///< Of that replica.
+  bool witnessed = true;  ///< See is_witnessed.
 };
 
 struct CatalogStatus {
@@ -112,6 +113,7 @@ class Proposer {
   ArchiveQuestion asked_;
   std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
   std::optional<Leader> leader_;
+  bool witnessed_ = false;  ///< By the poll that began its term.
   std::string why_resigned_;
 };
 

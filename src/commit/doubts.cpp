@@ -22,8 +22,9 @@ bool may_hide(const Ledger& ledger, const query::Open& query) {
 bool awaits_archive(const Query& query) {
   return std::visit(
       []<class Question>(const Question&) {
-        return asks_for_newest<Question> || among<Question, query::NextId, query::Runs, query::Mark,
-                                                  query::Lose, query::Prune, query::SetRule>;
+        return asks_for_newest<Question> ||
+               among<Question, query::NextId, query::Runs, query::Mark, query::Lose, query::Abort,
+                     query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
       },
       query);
 }

@@ -9,7 +9,8 @@
 namespace cairn::commit {
 
 constexpr std::string_view uncompared_message =
-    "all nodes have restarted, and the cluster waits for the archive to show that their disks are not out of "
+    "most nodes have restarted, and the cluster waits for the archive to show that their disks are not out "
+    "of "
     "date; bring the archive back, or go on with `cairn recover --without-archive`";
 
 /// Whether the query would show what is the newest, or revise records that may be out of date.

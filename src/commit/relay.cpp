@@ -237,7 +237,7 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
   owes_batch_ = false;
   Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
   batch.groups = map_.stamp.groups;
-  batch.was_served = was_served() && *unserved_for_ < served_lately;
+  batch.was_served = unserved_for_ && *unserved_for_ < served_lately;
   if (mark_.number++ == 0) batch.copies = copies_;
   window_.begin();
   for (; window_.open() && !results_.empty(); results_.pop_front())

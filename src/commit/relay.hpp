@@ -54,8 +54,8 @@ class Relay {
   /// Since the last ruling.
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
-  /// Whether any coordinator has served, with no doubt about the archive, since this node started.
-  bool was_served() const { return unserved_for_.has_value(); }
+  /// Whether a coordinator has served since this node started, and the last had no doubt about the archive.
+  bool was_served() const { return unserved_for_ && !uncompared_; }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
   /// Joins the holdings of the writers' receipts. Throws Unavailable if it lacks a receipt, and Invalid if

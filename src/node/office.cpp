@@ -122,7 +122,7 @@ void Office::find_coordinator() {
 }
 
 void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
-  const bool cold_start = !relay_.contact().was_served;
+  const bool cold_start = !claim.witnessed || !relay_.contact().was_served;
   commit::Ledger ledger = [&] {
     catalog::Records records = catalog_.load(stop);
     monitor::log_event(spdlog::level::info, "failover",

@@ -41,7 +41,8 @@ bool Office::step_down() {
 
 void Office::hold(const catalog::Claim& claim) {
   held_.emplace(Held{claim});
-  node_.catalog.load([this, cold_start = !node_.relay().was_served()](const catalog::Records& records) {
+  const bool cold_start = !claim.witnessed || !node_.relay().was_served();
+  node_.catalog.load([this, cold_start](const catalog::Records& records) {
     held_->ledger.emplace(records);
     held_->ledger->cluster().founded ? serve(cold_start) : found();
   });

@@ -35,12 +35,36 @@ def test_old_disks_do_not_pass_for_the_newest_while_the_archive_is_away(cluster:
     start_without_archive(cluster, tmp_path)
 
     assert not cluster.status()["healthy"]
-    for command in (["newest", "r"], ["ls", "r"], ["get", "r", "restart", "data"], ["get", "r", "2", "data"]):
+    for command in (["newest", "r"], ["ls", "r"], ["get", "r", "restart", "data"], ["get", "r", "2", "data"],
+                    ["prune", "r", "--keep-last", "1", "--dry-run"], ["retain", "r"]):
         cluster.run(*command, "--timeout", "1s", code=UNAVAILABLE)
     put(cluster, "r", 3, KiB, "--timeout", "2s", code=UNAVAILABLE)
     check(cluster, "r", 1, KiB)
     (tmp_path / "away").rename(tmp_path / "archive")
     cluster.wait_status("the halt", lambda status: all(node["needs_recovery"] for node in status["nodes"]))
+
+
+def test_a_paused_coordinator_does_not_vouch_for_the_old_disks_of_the_rest(start: Start) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    sleeper = cluster.coordinator()
+    rest = [node for node in NODES if node != sleeper]
+    old = [cluster.snapshot(node) for node in rest]
+    with cluster.paused(sleeper):
+        put(cluster, "r", 2, KiB)
+        cluster.run("persist", "r", 2)
+        cluster.kill(*rest)
+        cluster.set_archive("latency_ms=300")
+        for node, snapshot in zip(rest, old):
+            cluster.roll_back(node, snapshot)
+    # They need its vote. It stands first, since it has been waiting.
+    for node in rest[:2]:
+        cluster.start_node(node)
+    asked = [cluster.spawn("newest", "r", "--timeout", "10s") for _ in NODES]
+    for command in asked:
+        command.finish(UNAVAILABLE)
+    cluster.wait_status("the halt", lambda status: "behind the archive" in str(status))
 
 
 @pytest.mark.parametrize("way_on", ["the archive", "the operator"])

@@ -218,6 +218,20 @@ TEST(Halting, ANodeThatWasServedLatelyExcusesOnlyAnArchiveThatFails) {
   EXPECT_FALSE(names_newest(600s, down));
 }
 
+TEST(Halting, ANodeThatHasHeardOfTheWaitWouldWaitAsTheNextCoordinator) {
+  ColdStart cluster(history()[2].catalog, {});
+  cluster.archive = TaskResult{.position = 1};
+  cluster.start_all();
+  cluster.run(1s);
+  ASSERT_TRUE(cluster.relays[3].was_served());
+  cluster.coordinator.emplace(Settings{0, ++cluster.term, 1, {}, true, Rig::lease, 600s, 2},
+                              Ledger(cluster.catalog));
+  cluster.archive.reset();
+  cluster.start_all();
+  cluster.run(1s);
+  EXPECT_FALSE(cluster.relays[3].was_served());
+}
+
 TEST(Halting, AnotherMarkUnderTheSameRevisionHaltsIt) {
   const Records records = history().back().catalog;
   Record other = Ledger(records).records().begin()->second;
