@@ -11,6 +11,7 @@
 #include <new>
 #include <vector>
 
+#include "base/address_space.hpp"
 #include "base/clock.hpp"
 #include "base/limits.hpp"
 #include "base/result.hpp"
@@ -28,17 +29,20 @@ class Arena {
  public:
   explicit Arena(bool huge_pages) : huge_pages_(huge_pages) {}
 
+  static constexpr std::size_t least_bytes = 32 * KiB;
+
   static bool suits(std::size_t bytes) {
     // AddressSanitizer must see every buffer freed.
-    return !__has_feature(address_sanitizer) && bytes >= 32 * KiB && bytes <= chunk_bytes / 2;
+    return !__has_feature(address_sanitizer) && bytes >= least_bytes && bytes <= chunk_bytes / 2;
   }
 
-  /// Null if another thread keeps the arena for longer than it takes to use it.
+  /// Null if another thread keeps the arena for longer than it takes to use it, or if it cannot grow.
   std::shared_ptr<void> try_allocate(std::size_t bytes) {
     std::unique_lock lock = try_enter();
     if (!lock) return nullptr;
     auto gap = std::ranges::find_if(gaps_, [bytes](const auto& one) { return one.second >= bytes; });
     if (gap == gaps_.end()) gap = add_chunk();
+    if (gap == gaps_.end()) return nullptr;
     auto rest = gaps_.extract(gap);
     const Place place = rest.key();
     rest.key().offset += bytes;
@@ -99,6 +103,7 @@ class Arena {
 
   Gaps::iterator add_chunk() {
     std::size_t mapped = chunk_bytes + huge_page_bytes;
+    if (!address_space_has(mapped)) return gaps_.end();
     void* memory = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw std::bad_alloc();
     std::align(huge_page_bytes, chunk_bytes, memory, mapped);
@@ -136,7 +141,9 @@ std::shared_ptr<void> allocate_pages(std::size_t bytes) {
       if (auto memory = arena.try_allocate(bytes)) return memory;
     }
   }
-  void* memory = std::aligned_alloc(page_bytes, bytes);
+  void* memory = bytes < Arena::least_bytes || address_space_has(bytes)
+                     ? std::aligned_alloc(page_bytes, bytes)
+                     : nullptr;
   if (memory == nullptr) throw std::bad_alloc();
   return {memory, std::free};
 }

@@ -10,7 +10,7 @@ class Crew {
   using Work = std::function<void(std::size_t item, unsigned member)>;
 
   /// The caller counts as one of the `size`.
-  explicit Crew(unsigned size) : size_(size), pool_(size - 1) {}
+  explicit Crew(unsigned size) : size_(size), pool_(size - 1, Pool::Start::when_needed) {}
 
   unsigned size() const { return size_; }
   /// How many items to give it at once. With two each, a slow one holds up the others less.

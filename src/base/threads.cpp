@@ -7,6 +7,8 @@
 #include <csignal>
 #include <memory>
 
+#include "base/address_space.hpp"
+#include "base/limits.hpp"
 #include "base/result.hpp"
 
 namespace cairn {
@@ -19,8 +21,11 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
   const std::shared_ptr<sigset_t> restore(
       &before, [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); });
   try {
+    constexpr std::size_t usual_stack_bytes = 8 * MiB;
+    if (!address_space_has(usual_stack_bytes)) throw std::system_error(ENOMEM, std::generic_category());
     return std::jthread(std::move(work));
   } catch (const std::system_error& error) {
+    note_lack_of_threads();
     fail(Errc::io,
          "cannot start a thread: {}; check the limits on threads (ulimit -u) and address space (ulimit -v)",
          error.what());
@@ -38,16 +43,15 @@ void check_stop(const std::stop_token& stop) {
   if (stop.stop_requested()) fail(Errc::unavailable, "the work was cancelled");
 }
 
+Pool::Pool(unsigned threads, Start start) : staff_(threads, [this] { work(); }) {
+  const std::lock_guard lock(mutex_);
+  if (start == Start::at_once) staff_.grow();
+}
+
 void Pool::run(std::function<void()> job, Owner owner) {
   const std::lock_guard lock(mutex_);
   if (stopped_) return;
-  if (jobs_.size() >= idle_ && threads_.size() < most_) {
-    try {
-      threads_.push_back(start_thread([this](const std::stop_token&) { work(); }));
-    } catch (const Error&) {
-      if (threads_.empty()) throw;
-    }
-  }
+  if (jobs_.size() + busy_ >= staff_.size()) staff_.grow();
   jobs_.push(owner, std::move(job));
   wake_.notify_one();
 }
@@ -61,21 +65,23 @@ void Pool::stop() {
   }
   wake_.notify_all();
   dropped = {};
-  threads_.clear();
+  staff_.join();
 }
 
 void Pool::work() {
   std::unique_lock lock(mutex_);
   for (;;) {
-    ++idle_;
-    wake_.wait(lock, [this] { return stopped_ || !jobs_.empty(); });
-    --idle_;
-    if (stopped_) return;
-    std::function<void()> job = jobs_.pop();
-    lock.unlock();
-    job();
-    job = nullptr;
-    lock.lock();
+    const bool rested = !wake_.wait_for(lock, Staff::rest, [this] { return stopped_ || !jobs_.empty(); });
+    if (!rested && !stopped_) {
+      std::function<void()> job = jobs_.pop();
+      ++busy_;
+      lock.unlock();
+      job();
+      job = nullptr;
+      lock.lock();
+      --busy_;
+    }
+    if (stopped_ || staff_.leaves(rested)) return;
   }
 }
 

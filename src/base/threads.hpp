@@ -10,11 +10,15 @@
 
 #include "base/clock.hpp"
 #include "base/fair_queue.hpp"
+#include "base/staff.hpp"
 
 namespace cairn {
 
 /// How many cores this thread may run on.
 unsigned usable_cores();
+
+/// How many threads a process at its limit keeps free for short needs, such as looking up a name.
+constexpr long passing_threads = 8;
 
 /// Starts a thread with every signal blocked, so that signals go to the application's own threads.
 std::jthread start_thread(std::function<void(std::stop_token)> work);
@@ -26,10 +30,13 @@ bool sleep_for(Millis time, const std::stop_token& stop);
 void check_stop(const std::stop_token& stop);
 
 /// Runs each owner's jobs in the order given and the owners' in turn, on up to a fixed number of threads,
-/// which it starts as they are needed.
+/// which it starts as they are needed and as the host allows.
 class Pool {
  public:
-  explicit Pool(unsigned threads) : most_(threads) {}
+  /// When the first thread starts, and so whether the constructor or `run` may throw IoError for lack of it.
+  enum class Start : std::uint8_t { at_once, when_needed };
+
+  explicit Pool(unsigned threads, Start start = Start::at_once);
   ~Pool() { stop(); }
 
   /// The job must not throw. After stop, it is dropped.
@@ -40,13 +47,12 @@ class Pool {
  private:
   void work();
 
-  const unsigned most_;
   std::mutex mutex_;
   std::condition_variable wake_;
   FairQueue<std::function<void()>> jobs_;
-  std::size_t idle_ = 0;
+  std::size_t busy_ = 0;
   bool stopped_ = false;
-  std::vector<std::jthread> threads_;
+  Staff staff_;
 };
 
 }  // namespace cairn

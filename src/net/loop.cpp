@@ -8,7 +8,9 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include <csignal>
+#include <future>
 
+#include "base/address_space.hpp"
 #include "base/threads.hpp"
 #include "net/name_lookups.hpp"
 
@@ -35,13 +37,22 @@ Loop::Loop(bool backs_off)
       names_(std::make_unique<NameLookups>(*this)) {
   // The first timer makes Asio open its own descriptors, which must not be left until they have run out.
   const asio::steady_timer first(*context_);
-  thread_ = start_thread([this](const std::stop_token&) {
+  // Callbacks cannot do without small allocations. At a thread's first, glibc reserves it a heap, for which
+  // it briefly maps twice the size. From then on the program may use up its address space.
+  constexpr std::size_t heap_bytes = 64 * MiB;
+  if (!address_space_has(2 * heap_bytes))
+    fail(Errc::io, "too little address space is left for a network thread; check the limit (ulimit -v)");
+  const auto allocated = std::make_shared<std::promise<std::unique_ptr<Done>>>();
+  const auto has_heap = allocated->get_future();
+  thread_ = start_thread([this, allocated](const std::stop_token&) {
+    allocated->set_value(std::make_unique<Done>());
     unblock_faults();
     pthread_setname_np(pthread_self(), "cairn-net");
     current_loop = this;
     const auto busy = asio::make_work_guard(*context_);
     context_->run();
   });
+  has_heap.wait();
 }
 
 Loop::~Loop() {

@@ -35,8 +35,10 @@ std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks h
 std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, ChannelHooks hooks) {
   const std::lock_guard lock(impl_->mutex);
   // One core is left to the thread that takes the replies.
-  if (const unsigned spare = usable_cores() - 1; spare > 1 && !impl_->receivers && !impl_->stopped)
-    impl_->receivers.emplace(std::min(spare, tuning::bulk_threads), impl_->backs_off());
+  if (const unsigned spare = usable_cores() - 1;
+      spare > 1 && !impl_->receivers && !impl_->stopped && room_for_extra_thread())
+    (void)attempt(
+        [&] { impl_->receivers.emplace(std::min(spare, tuning::bulk_threads), impl_->backs_off()); });
   Loops& loops = impl_->receivers ? *impl_->receivers : impl_->loops;
   return make_channel(loops.next(), impl_->identity, address, std::move(hooks));
 }

@@ -110,15 +110,14 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                            const std::stop_token& stop,
                            const std::function<std::vector<TxnId>()>& find_unwhole) {
   const archive::Patience patience{archive_patience, stop};
-  // Each request may take a long round trip, so those that do not depend on each other go side by side.
-  auto head = std::async(std::launch::async, [&] {
-    return archive::read_head(archive, {}, task.incarnation, task.position, patience);
-  });
-  auto is_free = std::async(std::launch::async, [&] {
-    return task.appends && !archive.get(archive::log_name(task.position), patience);
-  });
+  // Each request may take a long round trip, so those that do not depend on each other go side by side, if
+  // there are threads to be had.
+  auto head =
+      std::async([&] { return archive::read_head(archive, {}, task.incarnation, task.position, patience); });
+  auto is_free =
+      std::async([&] { return task.appends && !archive.get(archive::log_name(task.position), patience); });
   std::future<std::vector<TxnId>> unwhole;
-  if (!task.drained.empty()) unwhole = std::async(std::launch::async, find_unwhole);
+  if (!task.drained.empty()) unwhole = std::async(find_unwhole);
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
   if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
@@ -171,7 +170,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     });
     entered = there == own;
     if (entered) {
-      listing = std::async(std::launch::async, [&] { return archive::list_incarnations(archive, patience); });
+      listing = std::async([&] { return archive::list_incarnations(archive, patience); });
     } else {
       meet(there);
     }

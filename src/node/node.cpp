@@ -11,6 +11,7 @@
 #include "node/archive_watch.hpp"
 #include "node/folder_check.hpp"
 #include "node/gate.hpp"
+#include "node/host_limits.hpp"
 #include "node/missing_disks.hpp"
 #include "node/network_threads.hpp"
 #include "node/office.hpp"
@@ -224,6 +225,7 @@ class Node {
 }  // namespace
 
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
+  check_host_limits(config, self);
   while (!stop.stop_requested()) {
     OwnDisks disks(config, self);
     disks.check();

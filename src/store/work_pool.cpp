@@ -6,6 +6,12 @@
 
 namespace cairn::store {
 
+WorkPool::WorkPool(std::size_t most_threads) : staff_(most_threads, [this] { work(); }) {
+  sem_init(&posted_, 0, 0);
+  const std::lock_guard lock(mutex_);
+  staff_.grow();
+}
+
 void WorkPool::post(Priority priority, std::function<void()> job) {
   enqueue(priority, std::move(job));
   wake();
@@ -15,11 +21,7 @@ void WorkPool::enqueue(Priority priority, std::function<void()> job) {
   const std::lock_guard lock(mutex_);
   require(!finishing_, "no job is posted to a finished pool");
   jobs_.line(priority).push_back(std::move(job));
-  try {
-    if (threads_.size() < std::min(++unfinished_, most_threads_)) threads_.emplace_back([this] { work(); });
-  } catch (const std::system_error&) {
-    if (threads_.empty()) throw;  // Otherwise the threads that there are do the job.
-  }
+  if (++unfinished_ > staff_.size()) staff_.grow();
 }
 
 void WorkPool::finish() {
@@ -27,16 +29,19 @@ void WorkPool::finish() {
     const std::lock_guard lock(mutex_);
     finishing_ = true;
   }
-  for (std::size_t left = threads_.size(); left > 0; --left) wake();
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+  for (std::size_t left = staff_.size(); left > 0; --left) wake();
+  staff_.join();
 }
 
 void WorkPool::work() {
   pthread_setname_np(pthread_self(), "cairn-disk");
   for (;;) {
-    if (sem_wait(&posted_) != 0) continue;  // A signal came.
+    const timespec end{.tv_sec =
+                           std::time(nullptr) + std::chrono::ceil<std::chrono::seconds>(Staff::rest).count()};
+    const bool posted = sem_timedwait(&posted_, &end) == 0;
     std::unique_lock lock(mutex_);
+    if (!posted && !finishing_ && staff_.leaves(true)) return;
+    if (!posted) continue;
     if (jobs_.empty()) return;  // Only finish wakes a thread with no job.
     auto& line = jobs_.next();
     std::function<void()> job = std::move(line.front());
@@ -45,7 +50,9 @@ void WorkPool::work() {
     lock.unlock();
     job();
     job = nullptr;  // What it captured may call back into the store as it dies.
+    lock.lock();
     --unfinished_;
+    if (!finishing_ && staff_.leaves(false)) return;
   }
 }
 

@@ -2,20 +2,18 @@
 
 #include <semaphore.h>
 
-#include <atomic>
 #include <functional>
 #include <mutex>
-#include <thread>
-#include <vector>
 
+#include "base/staff.hpp"
 #include "store/priority_queue.hpp"
 
 namespace cairn::store {
 
-/// Runs blocking jobs by priority, and in order within one. Threads start as they are first needed.
+/// Runs blocking jobs by priority, and in order within one. Threads start as for a Pool.
 class WorkPool {
  public:
-  explicit WorkPool(std::size_t most_threads) : most_threads_(most_threads) { sem_init(&posted_, 0, 0); }
+  explicit WorkPool(std::size_t most_threads);
   ~WorkPool() { finish(); }
 
   /// Must not be called once finish has begun.
@@ -29,15 +27,14 @@ class WorkPool {
  private:
   void work();
 
-  const std::size_t most_threads_;
   std::mutex mutex_;
   /// Counts the jobs. A condition variable of glibc would make a poster wait
   /// until the threads that it woke before have got a core.
   sem_t posted_{};
   PriorityQueue<std::function<void()>> jobs_;
-  std::atomic<std::size_t> unfinished_ = 0;
+  std::size_t unfinished_ = 0;
   bool finishing_ = false;
-  std::vector<std::thread> threads_;
+  Staff staff_;
 };
 
 }  // namespace cairn::store

@@ -1,21 +1,24 @@
-// Preloaded into a program, this lets it start only $MOST_THREADS threads, if that is set. A file whose name
+// Preloaded into a program, this lets it add only $MOST_THREADS threads, if that is set. A file whose name
 // ends in .quota is over its quota, which shows only when it is closed, as on NFS.
 #include <dlfcn.h>
 #include <pthread.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <mutex>
 #include <string>
 
 extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*work)(void*),
                               void* argument) noexcept {
   static const auto real = reinterpret_cast<decltype(&pthread_create)>(dlsym(RTLD_NEXT, "pthread_create"));
-  static std::atomic<int> started = 0;
   const char* most = std::getenv("MOST_THREADS");
-  return most != nullptr && ++started > std::stoi(most) ? EAGAIN : real(thread, attributes, work, argument);
+  if (most == nullptr) return real(thread, attributes, work, argument);
+  static std::recursive_mutex counting;  // A sanitizer starts a thread of its own from within.
+  const std::lock_guard lock(counting);
+  const auto running = static_cast<int>(std::filesystem::hard_link_count("/proc/self/task")) - 2;
+  return running > std::stoi(most) ? EAGAIN : real(thread, attributes, work, argument);
 }
 
 extern "C" int close(int descriptor) {

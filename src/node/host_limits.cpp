@@ -1,0 +1,40 @@
+#include "node/host_limits.hpp"
+
+#include <malloc.h>
+
+#include "base/address_space.hpp"
+#include "base/result.hpp"
+#include "base/units.hpp"
+#include "node/network_threads.hpp"
+
+namespace cairn::node {
+namespace {
+
+// The duties' own threads, and the first of each pool.
+constexpr std::size_t duty_threads = 60;
+constexpr std::size_t threads_per_disk = 8;
+/// For the heaps, the catalog, and the gaps between buffers.
+constexpr std::size_t unplanned_bytes = 768 * MiB;
+
+}  // namespace
+
+void check_host_limits(const ClusterConfig& config, NodeId self) {
+  // Otherwise glibc reserves 64 MiB for each thread.
+  if (address_space_left()) mallopt(M_ARENA_MAX, 4);
+  const std::size_t disks = std::max<std::size_t>(config.nodes[self].disks.size(), 1);
+  const std::size_t needed =
+      duty_threads + disks * threads_per_disk + network_threads(config, self) + passing_threads;
+  std::vector<std::jthread> trial;
+  const auto started = attempt([&] {
+    while (trial.size() < needed)
+      trial.push_back(start_thread([](const std::stop_token& stop) { sleep_for(1h, stop); }));
+  });
+  if (!started.ok()) fail(Errc::io, "a node needs {} threads, but {}", needed, started.failure().message);
+  const std::size_t wanted = config.node_memory_bytes + unplanned_bytes;
+  if (const auto left = address_space_left(); left && *left < wanted) {
+    fail(Errc::io, "the limit on address space (ulimit -v) is {} too low; raise it, or lower node_memory",
+         format_size(wanted - *left));
+  }
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/config.hpp"
+#include "base/ids.hpp"
+
+namespace cairn::node {
+
+/// Throws IoError, naming the limit, unless the host allows the threads and the address space that the node
+/// cannot do without.
+void check_host_limits(const ClusterConfig& config, NodeId self);
+
+}  // namespace cairn::node

@@ -1,0 +1,79 @@
+"""Nodes and programs under `ulimit -u` and `ulimit -v`."""
+
+import os
+import subprocess
+
+import pytest
+
+from faults.cluster import BIN, Cluster
+from support import KiB, MiB, Start, check, content, put, put_cold
+
+unsanitized = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
+                                 reason="a sanitizer maps terabytes")
+
+
+def with_threads(most: int) -> list[str]:
+    return ["env", f"LD_PRELOAD={BIN.parent}/lib/libhost_limits.so", "ASAN_OPTIONS=verify_asan_link_order=0",
+            f"MOST_THREADS={most}"]
+
+
+def stage_under(cluster: Cluster, wrapper: list[str]) -> None:
+    cluster.run("bench", "--run", "r", "--ranks", 32, "--empty-ranks", 0, "--bytes", "64MB", "--versions", 1,
+                "--data", "random", "--no-readers", "--no-archive", "--no-restart", "--no-read-back")
+    cluster.run("persist", "r", "newest")
+    cluster.run("evict", "r", "newest")
+    cluster.kill(*range(4))
+    for node in range(4):
+        cluster.start_node(node, *wrapper)
+    cluster.wait_serving()
+    cluster.run("stage", "r", "newest")
+    put_cold(cluster, "other", 1, 3 * MiB)
+    check(cluster, "other", 1, 3 * MiB)
+    assert [node.poll() for node in cluster.started.values()] == [None] * 4
+
+
+def test_nodes_work_with_the_threads_that_they_have(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-latency", "20ms")
+    stage_under(cluster, ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:8])),
+                          *with_threads(84)])
+
+
+@unsanitized
+def test_nodes_work_in_the_address_space_that_they_have(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-latency", "20ms")
+    stage_under(cluster, ["prlimit", f"--as={3200 * MiB}"])
+
+
+@pytest.mark.parametrize("wrapper, limit", [
+    (with_threads(40), "ulimit -u"),
+    pytest.param(["prlimit", f"--as={1500 * MiB}"], "ulimit -v", marks=unsanitized)])
+def test_a_node_with_too_little_names_the_limit(start: Start, wrapper: list[str], limit: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    cluster.kill(0)
+    ended = cluster.run(*wrapper, BIN / "cairn", "node", "--node", 0,
+                        "--config", cluster.dir / "cluster.toml", program="/usr/bin/env", code=1)
+    assert limit in ended.err
+
+
+@unsanitized
+def test_the_archive_alone_is_read_in_little_address_space(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB", "--archive-latency", "20ms")
+    for version in range(1, 41):
+        put(cluster, "r", version, KiB)
+        cluster.run("persist", "r", version)
+    got = cluster.run(f"--as={500 * MiB}", BIN / "cairn", "get", "r", 40, "data", "--archive",
+                      cluster.dir / "cluster.toml", program="/usr/bin/prlimit")
+    assert got.out == content("r", 40, KiB)
+
+
+@unsanitized
+@pytest.mark.parametrize("deed", ["read", "write"])
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_program_short_of_address_space_gets_an_error(start: Start, when: str, deed: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "2GiB")
+    put(cluster, "r", 1, 24 * MiB)
+    ends = {spare: subprocess.run([BIN / "cramped_probe", "r", str(spare * KiB), when, deed], env=cluster.env,
+                                  capture_output=True, text=True, timeout=100)
+            for spare in (0, 1, 9, 10, 17, 25, 28, 36, 48, 72, 100, 145, 160, 200, 1000)}
+    assert not {spare: end.stderr for spare, end in ends.items() if end.returncode not in (0, 1)}
+    assert ends[0].returncode == 1 and ends[1000].returncode == 0
