@@ -62,7 +62,8 @@ void Comparison::run(KeyValues& records, catalog::Catalog& catalog, const Testim
   const auto stored = records.extract(std::string(pending_key));
   if (stored.empty()) return;
   const auto pending = commit::decode_stored<Pending>(stored.mapped());
-  const Summaries members = gather_summaries(pending, stop);
+  std::vector<NodeId> unheard = present_nodes(*links_.book().read());
+  const Summaries members = gather_summaries(pending, unheard, stop);
 
   const Digest claimed = digest_of(records);
   const auto base = choose_base(members, pending.last_write);
@@ -77,6 +78,15 @@ void Comparison::run(KeyValues& records, catalog::Catalog& catalog, const Testim
   for (const commit::Testimony& testimony : testimonies()) {
     if (testimony.incarnation == pending.incarnation) merge.add(testimony.record);
   }
+  const Term last = (base ? members.at(*base).last_write : pending.last_write).first;
+  if (const commit::Record* open = merge.find_in_doubt(last); open != nullptr && !unheard.empty()) {
+    fail(Errc::unavailable,
+         "the upgrade waits for node {}, which alone may know that {} has committed; start it, or give that "
+         "up with `cairn recover --yes --stopped {}`",
+         fmt::join(unheard, " and node "), name_of(*open), fmt::join(unheard, " --stopped "));
+  }
+  for (const NodeId node : unheard)
+    spdlog::warn("node {} does not answer, so the upgrade goes on without its catalog member", node);
   Merge::Merged merged = std::move(merge).finish();
 
   if (have_diverged(members, pending.end.term) || !merged.findings.empty()) report(members, merged.findings);
@@ -87,9 +97,9 @@ void Comparison::run(KeyValues& records, catalog::Catalog& catalog, const Testim
   spdlog::info("the catalog is upgraded; {} old members were compared", members.size());
 }
 
-Summaries Comparison::gather_summaries(const Pending& pending, const std::stop_token& stop) {
+Summaries Comparison::gather_summaries(const Pending& pending, std::vector<NodeId>& unheard,
+                                       const std::stop_token& stop) {
   Summaries members;
-  std::vector<NodeId> unheard = present_nodes(*links_.book().read());
   const auto votes = [&](NodeId node) { return std::ranges::count(pending.voters, node) > 0; };
   for (const Instant end = after(late_voter_wait);; sleep_for(100ms, stop)) {
     check_stop(stop);
@@ -103,11 +113,8 @@ Summaries Comparison::gather_summaries(const Pending& pending, const std::stop_t
       if (reply.value() && reply.value()->incarnation == pending.incarnation) members[node] = *reply.value();
     }
     std::erase_if(unheard, std::not_fn(votes));
-    if (unheard.empty() || Clock::now() >= end) break;
+    if (unheard.empty() || Clock::now() >= end) return members;
   }
-  for (const NodeId node : unheard)
-    spdlog::warn("node {} does not answer, so the upgrade goes on without its catalog member", node);
-  return members;
 }
 
 KeyValues Comparison::fetch_records(NodeId node, std::uint64_t term, const std::stop_token& stop) {

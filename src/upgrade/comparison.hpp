@@ -32,7 +32,9 @@ class Comparison {
   struct GetSummary;
   struct GetRecords;
 
-  Summaries gather_summaries(const Pending& pending, const std::stop_token& stop);
+  /// Asks the `unheard` nodes, and leaves the old voters among them that do not answer.
+  Summaries gather_summaries(const Pending& pending, std::vector<NodeId>& unheard,
+                             const std::stop_token& stop);
   KeyValues fetch_records(NodeId node, std::uint64_t term, const std::stop_token& stop);
   KeyValues next_page(const GetRecords& request);
   void report(const Summaries& members, const std::vector<std::string>& findings);

@@ -91,6 +91,16 @@ void Merge::add_members(const Membership& theirs) {
   if (members != ledger_.members()) ledger_.save(members);
 }
 
+const Record* Merge::find_in_doubt(Term last) const {
+  if (static_cast<std::uint32_t>(last) <= 1) return nullptr;
+  const Record* oldest = nullptr;
+  for (const auto& [txn, record] : ledger_.records()) {
+    if (record.state != State::open && record.commit_term != last) continue;
+    if (oldest == nullptr || record.order < oldest->order) oldest = &record;
+  }
+  return oldest != nullptr && oldest->state == State::open ? oldest : nullptr;
+}
+
 // The nodes' notes of these versions would otherwise halt the catalog. What is persisted, the archive keeps.
 void Merge::record_losses() {
   for (auto& [txn, record] : given_up_) {

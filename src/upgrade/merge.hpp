@@ -22,6 +22,10 @@ class Merge {
   /// may be damaged. It gives only what can delete nothing: commits, fences and revocations.
   void add(const KeyValues& other, WriteNumber last_write, const Summaries& members);
 
+  /// A version that is open, and may have been since before the last coordinator's term. That one may have
+  /// found it committed on a member that has not been added, and acknowledged it.
+  const commit::Record* find_in_doubt(Term last) const;
+
   struct Merged {
     KeyValues records;
     std::vector<std::string> findings;  ///< A sentence for each version that was taken, or given up.

@@ -12,7 +12,7 @@ import pytest
 from conftest import clean_up
 from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
 from faults.tarball import unpack
-from support import REFUSED, block
+from support import REFUSED, UNAVAILABLE, block
 
 Open = Callable[[str], Cluster]
 
@@ -150,6 +150,26 @@ def test_a_version_that_one_diverged_member_has_is_kept(old: Open, odd_node: str
     assert str(report) in notices(cluster)[0]
     report.unlink()
     assert not notices(cluster)
+
+
+@pytest.mark.parametrize("way_on", ["it returns", "it is given up"])
+def test_the_upgrade_waits_for_a_dead_member_that_alone_may_have_a_commit(old: Open, way_on: str) -> None:
+    cluster = old("0.2.0-diverged")
+    odd = int((cluster.dir / "odd-node").read_text())
+    for note in cluster.dir.glob("node-*/committed/*"):
+        note.unlink()
+    for node in set(range(5)) - {odd}:
+        cluster.start_node(node)
+    cluster.wait_status("the upgrade to wait, or to end", lambda status: f"--stopped {odd}" in str(status)
+                        or any(node["serving"] for node in status["nodes"]))
+    cluster.run("newest", "sim", "--timeout", "1s", code=UNAVAILABLE)
+    if way_on == "it returns":
+        cluster.start_node(odd)
+        cluster.wait_healthy()
+        check_everything(cluster)
+    else:
+        cluster.run("recover", "--yes", "--stopped", odd)
+        assert cluster.run("newest", "sim").text == "2\n"
 
 
 @pytest.mark.parametrize("step", ["importing", '"failover"', "had diverged", "is upgraded"])

@@ -58,6 +58,19 @@ std::vector<VersionId> drain_order(const Ledger& ledger) {
   return order;
 }
 
+TEST(Merge, DoubtsOnlyAnOpenVersionThatMayHaveOutlivedACoordinator) {
+  constexpr Term first = (Term{1} << 32) + 1;
+  const auto doubts = [](Term committed_in, std::uint64_t order, Term last) {
+    Record other = version(1, State::committed, order);
+    other.commit_term = committed_in;
+    return Merge(with_versions({other, version(2, State::open, 2)})).find_in_doubt(last) != nullptr;
+  };
+  EXPECT_TRUE(doubts(first, 1, first + 1));
+  EXPECT_TRUE(doubts(first + 1, 3, first + 1));
+  EXPECT_FALSE(doubts(first + 1, 1, first + 1));
+  EXPECT_FALSE(doubts(first, 3, first));
+}
+
 void early_changes(Ledger& ledger) {
   ledger.save(version(1, State::committed, 1));
   ledger.save(version(2, State::open, 2));
