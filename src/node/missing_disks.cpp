@@ -49,7 +49,7 @@ MissingDisks::MissingDisks(Resources& node, OwnDisks& disks, const RelayHost& re
     return Done{};
   });
   node_.misses_disk = !disks_.missing().empty();
-  if (node_.misses_disk) watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
+  if (awaits_a_disk()) watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
 }
 
 void MissingDisks::stop() {
@@ -74,9 +74,9 @@ void MissingDisks::watch(const std::stop_token& stop) {
     auto found = attempt(condition);
     return found.ok() && found.value();
   };
-  while (node_.misses_disk && !returned_ && sleep_for(watch_period, stop)) {
+  while (awaits_a_disk() && !returned_ && sleep_for(watch_period, stop)) {
     returned_ = holds([this] { return disks_.missing_has_returned(); });
-    if (!returned_ && holds(repaired)) forget();
+    if (!returned_ && node_.misses_disk && holds(repaired)) forget();
   }
 }
 

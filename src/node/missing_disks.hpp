@@ -18,6 +18,7 @@ class MissingDisks {
   void stop();
 
  private:
+  bool awaits_a_disk() const { return node_.misses_disk || !disks_.unmounted().empty(); }
   void forget();
   void watch(const std::stop_token& stop);
 

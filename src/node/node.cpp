@@ -156,6 +156,7 @@ class Node {
                       .archive_reads = counters.reads,
                       .page = page_,
                       .lost_disks = node_.store.failures()};
+    std::ranges::copy(disks_.unmounted(), std::back_inserter(status.lost_disks));
     if (!usage.disk_failure.empty()) {
       status.problem = "its disk has failed: " + usage.disk_failure;
     } else {
@@ -229,11 +230,17 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
   while (!stop.stop_requested()) {
     OwnDisks disks(config, self);
     disks.check();
-    upgrade::import_old_catalog(config, self);
-    FolderCheck folders(config, self);
+    for (const std::string& why : disks.unmounted()) spdlog::error("{}", why);
+    const std::optional<ClusterConfig> usable = disks.usable_config();
+    if (!usable) {
+      while (sleep_for(200ms, stop) && !disks.missing_has_returned()) continue;
+      continue;
+    }
+    upgrade::import_old_catalog(*usable, self);
+    FolderCheck folders(*usable, self);
     if (!folders.pass(stop)) return;
     disks.mark();
-    Node node(config, self, disks);
+    Node node(*usable, self, disks);
     node.start();
     node.run(stop);
   }

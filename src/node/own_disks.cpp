@@ -1,6 +1,7 @@
 #include "node/own_disks.hpp"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -34,6 +35,24 @@ bool same_folder(const fs::path& one, const fs::path& other) {
   return equivalent(one, other, unknown);
 }
 
+bool lies_in(const fs::path& path, const fs::path& folder) {
+  return std::ranges::mismatch(path, folder).in2 == folder.end();
+}
+
+/// Empty if it is not known. The path need not exist.
+fs::path mount_point_of(const fs::path& path) {
+  std::error_code unknown;
+  const fs::path real = weakly_canonical(absolute(path), unknown);
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
+  fs::path deepest;
+  mntent entry{};
+  std::string line(64 * KiB, '\0');
+  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr) {
+    if (lies_in(real, entry.mnt_dir) && lies_in(entry.mnt_dir, deepest)) deepest = entry.mnt_dir;
+  }
+  return deepest;
+}
+
 }  // namespace
 
 OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), self_(self) {
@@ -42,11 +61,45 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
   for (const fs::path& disk : own.disks) {
     const auto is_it = [&](const Place& place) { return same_folder(place.path, disk); };
     if (is_it(folder_) || std::ranges::any_of(disks_, is_it)) continue;
+    if (is_unmounted(disk)) {
+      mounts_[disk] = unmounted_[disk] = folder_.mark->mounts.at(disk);
+      continue;
+    }
+    mounts_[disk] = mount_point_of(disk);
     // Any other failure is the disk's, which the store reports.
     auto lock = attempt([&] { return lock_folder(disk); });
     if (lock.code() == Errc::refused) raise(lock.failure());
     disks_.push_back({disk, lock.ok() ? std::move(lock.value()) : Descriptor(), read_mark(disk)});
   }
+}
+
+// A new disk is mounted where the old one was, or the path leads elsewhere.
+bool OwnDisks::is_unmounted(const fs::path& disk) const {
+  if (!folder_.mark || !folder_.mark->mounts.contains(disk)) return false;
+  if (const auto mark = read_mark(disk); mark && folder_.mark->disks.contains(mark->id)) return false;
+  const fs::path was = folder_.mark->mounts.at(disk), now = mount_point_of(disk);
+  return !now.empty() && now != was && lies_in(was, now);
+}
+
+std::optional<ClusterConfig> OwnDisks::usable_config() const {
+  ClusterConfig usable = config_;
+  NodeConfig& own = usable.nodes[self_];
+  const std::size_t all = own.disks.size();
+  if (std::erase_if(own.disks, [this](const fs::path& disk) { return unmounted_.contains(disk); }) == 0)
+    return usable;
+  own.capacity_bytes = own.capacity_bytes / all * own.disks.size();
+  return own.disks.empty() ? std::nullopt : std::optional(std::move(usable));
+}
+
+std::vector<std::string> OwnDisks::unmounted() const {
+  std::vector<std::string> sentences;
+  sentences.reserve(unmounted_.size());
+  for (const auto& [disk, point] : unmounted_) {
+    sentences.push_back(fmt::format(
+        "{} is not used while nothing is mounted at {}; mount a disk there, or change the node's disks", disk,
+        point));
+  }
+  return sentences;
 }
 
 std::optional<OwnDisks::Mark> OwnDisks::read_mark(const fs::path& folder) {
@@ -117,8 +170,8 @@ void OwnDisks::mark_folder() {
   if (!folder_.mark) return;
   Paths disks = found_;
   disks.insert(missing_.begin(), missing_.end());
-  write_mark(folder_,
-             {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path, disks});
+  write_mark(folder_, {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path,
+                       disks, mounts_});
 }
 
 std::vector<std::string> OwnDisks::missing() const {
@@ -128,7 +181,9 @@ std::vector<std::string> OwnDisks::missing() const {
 }
 
 bool OwnDisks::missing_has_returned() const {
+  const std::lock_guard marking(marking_);
   return std::ranges::any_of(config_.nodes[self_].disks, [this](const fs::path& disk) {
+    if (unmounted_.contains(disk)) return !is_unmounted(disk);
     const auto mark = read_mark(disk);
     const std::lock_guard lock(mutex_);
     return mark && missing_.contains(mark->id);

@@ -1,6 +1,6 @@
 // A node's folder and disks are its alone. Each is locked while it runs, and has a mark that says whose it
 // is. The folder's mark also lists the disks, so that a bare mount point is not taken for one that lost its
-// shards.
+// shards, and is given none that a late mount would hide.
 #pragma once
 
 #include <map>
@@ -21,12 +21,16 @@ class OwnDisks {
   /// Throws Refused if a folder is another node's, or if the configuration numbers the nodes otherwise than
   /// the node's map does. It changes nothing.
   void check() const;
+  /// The configuration without the unmounted disks. Empty if the node has no other.
+  std::optional<ClusterConfig> usable_config() const;
   /// Marks what can be written.
   void mark();
 
   /// The last paths of the disks that the node has had, and did not find at its start.
   std::vector<std::string> missing() const;
-  /// Whether one of those has been mounted since. It reads the disks.
+  /// A sentence for each disk whose path leads to a bare mount point.
+  std::vector<std::string> unmounted() const;
+  /// Whether one of either kind has been mounted since. It reads the disks.
   bool missing_has_returned() const;
   /// For when no version depends on them, or they are given up.
   void forget_missing();
@@ -34,6 +38,7 @@ class OwnDisks {
  private:
   using DiskId = std::uint64_t;
   using Paths = std::map<DiskId, std::string>;
+  using Mounts = std::map<std::string, std::string>;  ///< The mount points of the disks' paths.
 
   /// Stored: see base/serial.hpp before changing it.
   struct Mark {
@@ -41,6 +46,7 @@ class OwnDisks {
     DiskId id = 0;       ///< Random. 0 is no mark.
     std::string folder;  ///< The node's, when it last started.
     Paths disks;         ///< Only in that folder: those that may have its shards.
+    Mounts mounts;       ///< Only there too.
 
     bool operator==(const Mark&) const = default;
   };
@@ -52,14 +58,17 @@ class OwnDisks {
 
   static std::optional<Mark> read_mark(const std::filesystem::path& folder);
   static void write_mark(Place& place, const Mark& mark);
+  bool is_unmounted(const std::filesystem::path& disk) const;
   void mark_folder();
 
   const ClusterConfig& config_;
   const NodeId self_;
   Place folder_;
-  std::vector<Place> disks_;  ///< But for the folder.
+  std::vector<Place> disks_;  ///< But for the folder, and those that are unmounted.
   Paths found_;
-  std::mutex marking_;
+  Mounts mounts_;
+  Mounts unmounted_;
+  mutable std::mutex marking_;
   mutable std::mutex mutex_;
   Paths missing_;
 };

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import subprocess
 import tomllib
 from pathlib import Path
 
@@ -137,6 +138,52 @@ def test_recover_waits_for_disks_that_are_missing(start: Start, tmp_path: Path, 
     cluster.wait_healthy()
     if returns:
         check(cluster, "r", 1, 4 * MiB)
+
+
+@pytest.mark.parametrize("other_disks", [0, 1])
+def test_no_shard_goes_to_a_bare_mount_point(start: Start, tmp_path: Path, other_disks: int) -> None:
+    point, device = tmp_path / "point", tmp_path / "device"
+    mount = f"mount --bind {device} {point}"
+    cluster = with_disks(start, point)
+    cluster.kill(*range(4))
+    point.rename(device)
+    point.mkdir()
+    if other_disks:
+        (cluster.dir / "cluster.toml").write_text(
+            re.sub(r'(?m)^(disks = .*/(node-\d)")', rf'\1, "{tmp_path}/other/\2"', config_of(cluster)))
+
+    def boot(before: str, *nodes: int) -> None:
+        for node in nodes:
+            cluster.start_node(node, "unshare", "-rm", "sh", "-c", f'{before} && exec "$@"', "sh")
+
+    def said(node: int) -> bool:
+        return f"nothing is mounted at {point}" in (cluster.dir / "logs" / f"node-{node}.log").read_text()
+
+    boot(mount, *range(4))
+    cluster.wait_healthy()
+    cluster.kill(*range(4))
+    boot("true", *range(4))
+    wait_for("the nodes' word", lambda: all(map(said, range(4))) or list(point.glob("*/shards")))
+    assert not list(point.iterdir())
+    if other_disks:
+        put_unpersisted(cluster)
+        cluster.wait_status("the disk", lambda status: "node 3 has lost a disk" in str(status["problems"]))
+        assert not list(point.iterdir())
+    for node in range(4):
+        subprocess.run(["nsenter", f"-t{cluster.group(node)}", "-U", "-m", "--preserve-credentials",
+                        *mount.split()], check=True)
+    cluster.wait_status("all disks", lambda status: all(
+        node["serving"] and not node["lost_disks"] for node in status["nodes"]))
+    put(cluster, "r", 2, 4 * MiB)
+    check(cluster, "r", 1 if other_disks else 2, 4 * MiB)
+
+    # A new disk in its place is taken with no more ado.
+    cluster.wait_healthy()
+    cluster.kill(2)
+    shutil.rmtree(device / "node-2")
+    boot(mount, 2)
+    cluster.wait_healthy()
+    assert (device / "node-2/shards").exists()
 
 
 def test_a_disk_that_was_replaced_is_forgotten_once_it_is_rebuilt(start: Start, tmp_path: Path) -> None:
