@@ -9,5 +9,4 @@ Such an upload now fails as `Corrupt`, and the coordinator has all later tries o
 
 **Test.** `S3.AnUploadThatWasStoredUncheckedIsNotJustUnavailable`, and `test_a_pack_that_was_stored_unchecked_is_sent_again` in tests/system/test_in_doubt.py.
 
-**Not covered.** The server stops checking, the link damages that pack, and the node or the coordinator also dies before the next try. `verify` finds that.
-Never skipping would cover it, but would send a whole version again after each failover.
+**After a crash.** If the node or the coordinator died before the next try, nobody knew of the failure, and the pack counted. See [its own entry](unchecked-upload-outlives-a-crash.md).

@@ -60,13 +60,14 @@ class Archive {
 
   /// Stores the content, all or nothing, and returns when the object is surely whole and durable.
   /// Only a head (see incarnations.hpp) or a copy of a record is ever given other bytes than before.
-  /// Throws Corrupt if it may have left other bytes of the same size, which surely_holds cannot tell.
+  /// Throws Corrupt if it may have left other bytes of the same size.
   /// The time that the content takes to come does not count against the patience.
   virtual void put_stream(const std::string& name, const Content& content, const Patience& patience) = 0;
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) {
     put_stream(name, content_of(parts), patience);
   }
-  /// Whether the object is there and durable. False does not prove that it is absent.
+  /// Whether the object is there and durable, and was checked as it came. False does not prove that it is
+  /// absent.
   virtual bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience);
   /// Makes the objects durable that have been seen in the folder, whatever became of their writers.
   virtual void sync(const std::string& /*folder*/, const Patience& /*patience*/) {}

@@ -16,6 +16,9 @@ namespace cairn::archive {
 namespace {
 
 constexpr unsigned most_failed_trailers = 6;
+// Kept with an object whose SHA-256 was signed. One that came with a trailer has its CRC32C, if that was
+// checked.
+constexpr const char* signed_mark_header = "x-amz-meta-signed";
 
 /// An ETag sets an object apart from an error or a proxy's page that came with status 200.
 bool is_object(const HttpReply& reply) {
@@ -147,11 +150,13 @@ class S3Archive final : public Archive {
     check_name(name);
     Effort effort(patience);
     return effort.persevere([&] {
-      const S3Request request{.method = "HEAD", .name = name};
+      const S3Request request{
+          .method = "HEAD", .name = name, .headers = {{"x-amz-checksum-mode", "ENABLED"}}};
       const HttpReply reply = bucket_.send(request, effort);
       if (reply.status >= 500 && reply.status != 501) bucket_.reject(request, reply);
       const auto head = extent_of(reply);
-      return head && head->object_size == size;
+      return head && head->object_size == size &&
+             (reply.headers.contains(checksum_header) || reply.headers.contains(signed_mark_header));
     });
   }
 
@@ -337,7 +342,7 @@ class S3Archive final : public Archive {
   /// Returns when the server has checked these bytes and stored them. Only a server that repeats a trailer's
   /// CRC32C has checked it.
   void upload(const std::string& name, const Content& body, Effort& effort, bool& unchecked) {
-    const S3Request request{.method = "PUT", .name = name, .body = body};
+    S3Request request{.method = "PUT", .name = name, .body = body};
     const bool trailer = checks_trailers_ && !unchecked;
     if (trailer) {
       std::uint32_t crc = 0;
@@ -347,6 +352,7 @@ class S3Archive final : public Archive {
       unchecked = is_object(reply);
       if (!unchecked) pass_on_failure(request, reply);
     }
+    request.headers[signed_mark_header] = "1";
     const HttpReply reply = send_signed(request, effort);
     if (!is_object(reply)) bucket_.reject(request, reply);
     if (trailer || unchecked) checks_trailers_ = false;

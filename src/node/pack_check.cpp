@@ -122,8 +122,11 @@ class PackChecker::Work {
   bool reads(const format::PackId& pack) const { return task_.reads || is_suspect(pack); }
 
   bool is_archived(const format::PackId& id, const Pack& segments) {
-    if (!fits(segments, checker_.archive_->size_of(object_name(id), patience_).value_or(0))) return false;
-    if (!reads(id) || succeeds([&] {
+    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
+    if (!fits(segments, size)) return false;
+    // An earlier mend may have left it, stored unchecked.
+    const bool doubted = task_.mends && !checker_.archive_->surely_holds(object_name(id), size, patience_);
+    if (!(reads(id) || doubted) || succeeds([&] {
           for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience_);
         }))
       return true;
@@ -173,7 +176,7 @@ class PackChecker::Work {
         const std::lock_guard lock(mutex_);
         lacking[pack.first.txn].insert(pack);
       };
-      jobs.push_back({reads(pack.first) ? limits::segment_bytes : 0, look});
+      jobs.push_back({reads(pack.first) || task_.mends ? limits::segment_bytes : 0, look});
     }
     run_all(jobs);
     return lacking;

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, Start, block, check, content, info, put, put_cold, wait_state
+from support import REFUSED, KiB, Start, block, check, content, info, put, put_cold, wait_state
 
 NODES = (0, 1, 2, 3)
 SIZE = 100 * KiB
@@ -83,6 +83,32 @@ def test_a_pack_that_was_stored_unchecked_is_sent_again(cluster: Cluster) -> Non
     put(cluster, "r", 1, SIZE)
     cluster.wait_status("a failed drain", lambda now: "cannot drain" in str(now["problems"]))
     cluster.set_archive("damage_upload=0")
+    cluster.run("persist", "r", 1)
+    assert alone(cluster, 1)
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_a_pack_that_was_stored_unchecked_does_not_count_after_a_crash(cluster: Cluster, again: bool) -> None:
+    for version in range(1, 9):
+        put_cold(cluster, "warm-up", version, 100)
+    before = packs(cluster)
+
+    def stored() -> set[Path]:
+        return {pack for pack in packs(cluster) - before if pack.name.startswith("0-")}
+
+    if again:
+        put(cluster, "r", 1, SIZE)
+        cluster.run("persist", "r", 1)
+    cluster.set_archive("ignore_checksum=1", "damage_upload=1")
+    if again:
+        stored().pop().unlink()
+        cluster.run("evict", "r", 1, code=REFUSED)
+    else:
+        put(cluster, "r", 1, SIZE)
+    wait_for("a damaged pack", stored)
+    cluster.kill(*NODES)
+    cluster.set_archive("damage_upload=0")
+    cluster.up(code=None)
     cluster.run("persist", "r", 1)
     assert alone(cluster, 1)
 

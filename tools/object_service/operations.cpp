@@ -44,6 +44,34 @@ bool is_a_day_old(const archive::ObjectFile& object) {
   return system_clock::now() - system_clock::from_time_t(status_of(object).st_mtime) > std::chrono::days(1);
 }
 
+/// What was given with each object's bytes. The files are plain, so this lasts only as long as the process.
+class Notes {
+ public:
+  void set(const std::string& key, Headers headers) {
+    const std::lock_guard lock(mutex_);
+    by_key_[key] = std::move(headers);
+  }
+  void erase(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    by_key_.erase(key);
+  }
+  /// Empty unless they have that ETag.
+  Headers get(const std::string& key, const std::string& etag) const {
+    const std::lock_guard lock(mutex_);
+    const auto found = by_key_.find(key);
+    return found != by_key_.end() && found->second.at("etag") == etag ? found->second : Headers();
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, Headers> by_key_;
+};
+
+Notes& notes() {
+  static Notes all;
+  return all;
+}
+
 /// The ETag is not an MD5, which would have to be stored beside the plain file.
 Headers headers_of(const archive::ObjectFile& object) {
   const struct stat status = status_of(object);
@@ -237,7 +265,8 @@ void put_object(const Call& call) {
   FileTree::Upload upload(call.bucket);
   const std::string checksum = receive_body(call, [&](ByteView piece) { upload.write(piece); });
   Reply reply{.headers = {{"etag", "\"gone\""}}};
-  if (!call.conditions.strikes(Fault::lost_write)) {
+  const bool lost = call.conditions.strikes(Fault::lost_write);
+  if (!lost) {
     if (call.request.header("if-none-match") != "*" || call.conditions.strikes(Fault::ignore_condition)) {
       upload.publish(call.key);
     } else if (!upload.publish_if_new(call.key)) {
@@ -246,6 +275,10 @@ void put_object(const Call& call) {
     if (const auto object = call.bucket.find(call.key)) reply.headers = headers_of(*object);
   }
   if (!checksum.empty()) reply.headers[archive::checksum_header] = checksum;
+  Headers noted = reply.headers;
+  std::ranges::copy_if(given, std::inserter(noted, noted.end()),
+                       [](const auto& header) { return header.first.starts_with("x-amz-meta-"); });
+  if (!lost) notes().set(call.key, std::move(noted));
   call.answer(reply);
 }
 
@@ -258,6 +291,8 @@ void get_object(const Call& call) {
     throw S3Error(403, "InvalidObjectState", "The object cannot be read in its present state.");
 
   Reply reply{.headers = headers_of(*object)};
+  reply.headers.merge(notes().get(call.key, reply.headers.at("etag")));
+  if (call.request.header("x-amz-checksum-mode") != "ENABLED") reply.headers.erase(archive::checksum_header);
   Range range{0, object->size};
   const std::string header = call.request.header("range");
   if (!header.empty() && !call.conditions.strikes(Fault::ignore_range)) {
@@ -285,6 +320,7 @@ void get_object(const Call& call) {
 void delete_object(const Call& call) {
   ++call.conditions.counters.deletes;
   call.bucket.remove({call.key});
+  notes().erase(call.key);
   call.answer({.status = 204});
 }
 
@@ -321,6 +357,7 @@ void delete_objects(const Call& call) {
     }
   }
   call.bucket.remove(keys);
+  for (const std::string& key : keys) notes().erase(key);
   call.answer(xml_reply(200, document));
 }
 

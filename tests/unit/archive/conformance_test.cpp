@@ -79,6 +79,14 @@ TEST_P(Conformance, StoresStreamsOfAnySizeOnceTheServerIsChecked) {
   }
 }
 
+TEST_P(Conformance, SurelyHoldsWhatWasStoredBeforeAndAfterTheServersCheck) {
+  archive->put("signed", one_part("bytes"), patient);
+  archive->check_server(patient);
+  archive->put("streamed", one_part("bytes"), patient);
+  for (const char* name : {"signed", "streamed"})
+    EXPECT_TRUE(open(site->config)->surely_holds(name, 5, patient));
+}
+
 TEST_P(Conformance, ReadsExactRangesAndCallsAShortObjectCorrupt) {
   const std::string bytes = random_text(MiB + 3);
   archive->put("a", one_part(bytes), patient);
