@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import KiB, NOT_FOUND, REFUSED, Start, block, check, content, info, keep_unpersisted, newest, put
 
 NODES = range(4)
@@ -124,3 +124,48 @@ def test_a_backup_in_the_order_of_names_has_no_gap(cluster: Cluster, archive: Pa
         persist(cluster, archive, "busy", version)
     shutil.copytree(archive / "data", tmp_path / "backup/data", dirs_exist_ok=True)
     assert cluster.run("newest", "idle", "--archive", tmp_path / "backup").text == "1\n"
+
+
+def test_more_prunes_than_an_entry_repeats_hold_over_a_gap(start: Start) -> None:
+    versions = 1100
+    cluster = start("--nodes", len(NODES), "--capacity", "1GiB")
+    bucket = cluster.dir / "archive/cairn"
+    cluster.spawn("records", cluster.dir, "--versions", versions, program="scale_bench").finish(limit_s=600)
+    cluster.run("persist", "records", versions, "--timeout", "300s")
+    before = set(bucket.glob("log/0*"))
+    cluster.set_archive("keep_packs=1")
+    cluster.run("prune", "records", "--keep-last", 1)
+    # A mark is acknowledged after the prunes, and enters the log no sooner than they.
+    cluster.run("mark", "records", versions, "pinned")
+    alone = ("ls", "records", "--archive", cluster.dir / "cluster.toml")
+    wait_for("the log to have all", lambda: [entry["pinned"] for entry in cluster.json(*alone)] == [True])
+    hidden = set(bucket.glob("log/0*")) - before
+    put(cluster, "later", 1, KiB)
+    cluster.run("persist", "later", 1)
+    lose(cluster, *hidden, *bucket.glob("log/volumes/*"))
+    assert "gap" in recover(cluster)
+    assert [entry["version"] for entry in cluster.json("ls", "records")] == [versions]
+
+
+def test_nothing_is_deleted_until_its_records_copy_is_rewritten(cluster: Cluster, archive: Path) -> None:
+    added = [persist(cluster, archive, "r", version) for version in (1, 2)]
+    faults = cluster.dir / "faults"
+    faults.mkdir()
+    cluster.kill(*NODES)
+    for node in NODES:
+        cluster.start_node(node, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
+                           f"BAD_DISK_FOLDER={archive}/copies/", f"BAD_DISK_FAULTS={faults}")
+    cluster.wait_healthy()
+
+    def packs() -> list[Path]:
+        return list(added[0]["data"][0].glob("*"))
+
+    before = packs()
+    for call in ("sync", "fsync"):
+        (faults / call).touch()
+    cluster.run("prune", "r", "--keep-last", 1)
+    cluster.wait_status("the failure", lambda now: "log cannot be" in str(now["problems"]) or not packs())
+    assert packs() == before
+    for call in ("sync", "fsync"):
+        (faults / call).unlink()
+    wait_for("the packs to go", lambda: not packs())

@@ -34,13 +34,14 @@ enum class Fault : std::uint8_t {
   fail_chunks,
   list_by_marker,
   clock_ahead,
+  keep_packs,
 };
 constexpr std::array fault_names = {
     "outage",           "error",           "error_in_200",    "proxy_404",       "lost_reply",
     "lost_write",       "damage_upload",   "short_body",      "omit_listing",    "ignore_range",
     "ignore_condition", "ignore_checksum", "reject_checksum", "demand_checksum", "other_region",
     "range_as_200",     "unmarked_range",  "cold_storage",    "reject_chunks",   "reject_batches",
-    "fail_chunks",      "list_by_marker",  "clock_ahead"};
+    "fail_chunks",      "list_by_marker",  "clock_ahead",     "keep_packs"};
 
 struct Counters {
   using Counter = std::atomic<std::uint64_t>;

@@ -234,6 +234,11 @@ void check_quota(const Call& call) {
   if (used > quota) throw S3Error(403, "QuotaExceeded", "The bucket is full.");
 }
 
+void check_deletable(const Call& call, const std::string& key) {
+  if (key.find("data/") != std::string::npos && call.conditions.strikes(Fault::keep_packs))
+    throw S3Error(403, "AccessDenied", "The bucket's policy forbids that.");
+}
+
 std::string listing_start(const Request& request) {
   if (!request.query.contains("continuation-token")) return request.parameter("start-after");
   try {
@@ -319,6 +324,7 @@ void get_object(const Call& call) {
 
 void delete_object(const Call& call) {
   ++call.conditions.counters.deletes;
+  check_deletable(call, call.key);
   call.bucket.remove({call.key});
   notes().erase(call.key);
   call.answer({.status = 204});
@@ -346,6 +352,7 @@ void delete_objects(const Call& call) {
   for (const pugi::xml_node object : objects) {
     const std::string key = object.child_value("Key");
     if (!FileTree::can_hold(key)) throw S3Error(400, "InvalidArgument", "No file can have that key.");
+    check_deletable(call, key);
     const bool admitted = call.conditions.prefix_writes.admits(call.request.path + "/" + key);
     const pugi::xml_node outcome = result.append_child(admitted ? "Deleted" : "Error");
     add_text(outcome, "Key", key);

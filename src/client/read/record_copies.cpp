@@ -1,11 +1,16 @@
 #include "client/read/record_copies.hpp"
 
+#include <mutex>
+
 #include "archive/log_format.hpp"
 #include "base/crew.hpp"
 #include "client/read/archived_frames.hpp"
 
 namespace cairn::client {
 namespace {
+
+// As much as the copies that are written at once, so that room for one alone does not count.
+constexpr std::size_t probe_bytes = 128 * KiB;
 
 void side_by_side(std::size_t count, const std::function<void(std::size_t)>& request) {
   Crew(std::clamp<std::size_t>(count, 1, 32)).for_each(count, [&](std::size_t item, unsigned) {
@@ -24,6 +29,15 @@ std::optional<commit::Record> read_copy(archive::Archive& archive, TxnId txn,
   return std::move(records.value().front());
 }
 
+// Servers have many words for it. This is what it comes to: the archive answers, and takes nothing more.
+bool is_full(archive::Archive& archive, const archive::Patience& patience) {
+  const std::string name = "probe-" + random_token(16);
+  const Buffer bytes = Buffer::copy_of(bytes_of(std::string(probe_bytes, ' ')));
+  const bool taken = attempt([&] { archive.put(name, {bytes}, patience); }).ok();
+  archive.remove(name, patience);
+  return !taken;
+}
+
 }  // namespace
 
 // A backup that goes in the order of names takes these before the log, and so gets no copy without its entry.
@@ -35,6 +49,8 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
   std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
     return payload.persists(record) || record.state == State::pruned;
   });
+  std::mutex mutex;
+  Status unwritten;
   side_by_side(fresh.size(), [&](std::size_t item) {
     const TxnId txn = fresh[item].txn;
     const archive::LogEntry copy{incarnation,
@@ -43,10 +59,13 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
     const std::string name = record_copy_name(txn);
     if (fresh[item].state != State::pruned) return archive.put(name, {bytes}, patience);
     // A prune must go on in an archive that is full, so it takes no more room there.
-    (void)attempt([&] {
-      if (archive.size_of(name, patience)) archive.put(name, {bytes}, patience);
-    });
+    if (!archive.size_of(name, patience)) return;
+    if (const auto rewritten = attempt([&] { archive.put(name, {bytes}, patience); }); !rewritten.ok()) {
+      const std::lock_guard lock(mutex);
+      unwritten = rewritten.failure();
+    }
   });
+  if (!unwritten.ok() && !is_full(archive, patience)) raise(unwritten);
 }
 
 commit::Unlogged find_unlogged(archive::Archive& archive, const std::set<TxnId>& settled,
