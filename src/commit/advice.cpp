@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "commit/archive_loss.hpp"
 #include "commit/room.hpp"
 #include "commit/stripes.hpp"
 
@@ -80,15 +81,16 @@ Advice advise(const CoordinatorState& state, const OpenVersions& versions, const
   const auto largest_in = [&](std::uint64_t room) {
     return whole(static_cast<double>(room - std::min(room, least_footprint)) / cost);
   };
-  const Room room = survey_room(state, versions);
+  const Room room = with_kept(state, survey_room(state, versions));
+  const std::uint64_t kept = room.unpersisted - state.ledger.unpersisted_totals().footprint;
   const std::uint64_t free = room.free() - std::min(room.free(), room.wanted);
 
   Advice advice{.fits = bytes <= largest_in(writable(state.roster.full_capacity())),
                 .free_bytes = largest_in(free)};
   advice.must_wait = advice.fits && (bytes > advice.free_bytes || free < least_footprint);
   if (advice.fits && !advice.must_wait) advice.wait = 0ms;
-  // With too few nodes up, it waits for them and not for the drain.
-  if (!advice.must_wait || bytes > largest_in(room.limit)) return advice;
+  // It may wait for nodes that are down, or for what is kept to be let go, and not for the drain.
+  if (!advice.must_wait || bytes > largest_in(room.limit - std::min(room.limit, kept))) return advice;
 
   const std::uint64_t needed = whole(std::ceil(static_cast<double>(bytes) * cost)) + least_footprint;
   const std::uint64_t all = room.used() + room.wanted + needed;

@@ -99,6 +99,15 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
   return kept;
 }
 
+// Only the nodes know how much they keep of what the archive has lost, and they hold writers back for it.
+Room with_kept(const CoordinatorState& state, Room room) {
+  if (state.ledger.at_risk().empty()) return room;
+  std::uint64_t pinned = 0;
+  for (const NodeId node : state.roster.writable_nodes()) pinned += state.roster.facts(node).pinned_bytes;
+  room.unpersisted = std::max(room.unpersisted, pinned - std::min(pinned, room.open));
+  return room;
+}
+
 void describe_archive_losses(const Ledger& ledger, Health& health) {
   if (ledger.losses().empty()) return;
   health.unpersisted_versions += std::ranges::count(only_buffered(ledger), State::persisted, &Record::state);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/queries.hpp"
+#include "commit/room.hpp"
 #include "commit/state.hpp"
 
 namespace cairn::commit {
@@ -14,6 +15,9 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
 
 /// The versions that only the buffer may have, and that are worth keeping there.
 std::vector<const Record*> only_buffered(const Ledger& ledger);
+
+/// Counts what the buffer keeps for them as unpersisted.
+Room with_kept(const CoordinatorState& state, Room room);
 
 /// The run's newest fit version among those that are `wanted`, or null.
 const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,

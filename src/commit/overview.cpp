@@ -1,4 +1,5 @@
 #include "commit/overview.hpp"
+#include "commit/archive_loss.hpp"
 
 #include <ranges>
 
@@ -102,15 +103,6 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
   for (const Cursor& run : runs | std::views::take(listed))
     activity.runs.push_back(status_of(state, run.record().run));
   activity.timeline = timeline_of(versions, std::move(runs), std::min(options.timeline, most_in_timeline));
-}
-
-// Only the nodes know how much they keep of what the archive has lost, and they hold writers back for it.
-Room with_kept(const CoordinatorState& state, Room room) {
-  if (state.ledger.at_risk().empty()) return room;
-  std::uint64_t pinned = 0;
-  for (const NodeId node : state.roster.writable_nodes()) pinned += state.roster.facts(node).pinned_bytes;
-  room.unpersisted = std::max(room.unpersisted, pinned - std::min(pinned, room.open));
-  return room;
 }
 
 }  // namespace

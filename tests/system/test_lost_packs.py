@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from faults.sample import SAMPLES
-from support import (REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content, damage,
-                     drain_held, info, job_of, put, put_cold, succeed, wait_state)
+from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content,
+                     damage, drain_held, info, job_of, put, put_cold, succeed, wait_state)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -196,6 +196,16 @@ def test_the_buffer_keeps_the_last_copy_until_it_is_drained_again(cluster: Clust
     cluster.wait_healthy()
     wait_for("nothing to be kept",
              lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
+
+
+def test_advice_does_not_count_what_is_kept_as_free(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 40 * MiB)
+    assert not cluster.json("advise", "other", "40MiB")["must_wait"]
+    block_uploads(cluster)
+    cluster.run("evict", "r", 1, code=REFUSED)
+    wait_for("the advice to change", lambda: bool(cluster.json("advise", "other", "40MiB")["must_wait"]))
+    cluster.run("advise", "other", "40MiB", "--within", "1h", code=FULL)
+    assert not cluster.json("advise", "other", "4MiB")["must_wait"]
 
 
 def test_an_heir_is_persisted_with_what_it_borrows(either: Cluster) -> None:
