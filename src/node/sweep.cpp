@@ -8,6 +8,7 @@
 #include "client/read/archived_frames.hpp"
 #include "client/read/open_index.hpp"
 #include "client/read/record_copies.hpp"
+#include "client/read/shard_fetch.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -161,7 +162,10 @@ commit::TaskResult sweep(Resources& node, Background& background, const commit::
                          const std::stop_token& stop) {
   if (task.stage == Stage::find) return {.found = find_txns(node, stop)};
   if (task.stage == Stage::strays) {
-    sweep_listed(node, background, task.ended, task.kept, stop);
+    // A kept version whose index is gone may borrow any of them, and may be put back. They wait for its
+    // prune.
+    const auto swept = attempt([&] { sweep_listed(node, background, task.ended, task.kept, stop); });
+    if (!swept.ok() && !client::surely_gone(swept.code())) raise(swept.failure());
   } else {
     sweep_pruned(node, background, task, stop);
   }

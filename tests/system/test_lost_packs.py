@@ -253,6 +253,31 @@ def test_a_pruned_bases_pack_is_drained_again(cluster: Cluster) -> None:
     folder.check(*alone(cluster))
 
 
+def test_the_search_for_strays_spares_what_a_purged_heir_may_borrow(cluster: Cluster) -> None:
+    folder = Folder(cluster, evict=True)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the prune to end", lambda: len(packs(cluster, "index-*")) == 1)
+    lent = [pack for pack in folder.first_packs if pack.exists()]
+    delete([pack for pack in packs(cluster) if pack not in lent])
+    put_persisted(cluster, 4)
+    cluster.kill(*NODES)  # The prune has staged the heir's index.
+    cluster.up(code=None)
+
+    # Passes do not overlap, so the second stray goes only after a whole one.
+    for version in (1, 3):
+        before = set(packs(cluster, "0-*"))
+        put_cold(cluster, "other", version, 100)
+        stray, = set(packs(cluster, "0-*")) - before
+        put_cold(cluster, "other", version + 1, 100)
+        cluster.run("prune", "other", "--keep-last", 1)
+        wait_for("the prune to end", lambda: not list(stray.parent.glob("*")))
+        stray.parent.mkdir(exist_ok=True)
+        stray.touch()
+        wait_for("the stray to go", lambda: not stray.exists())
+    assert "stray" not in str(cluster.status()["problems"])
+    assert lent and all(pack.exists() for pack in lent)
+
+
 def test_packs_that_are_put_back_end_the_loss(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     pack, = packs(cluster, "0-*")
