@@ -1,10 +1,21 @@
 #include "client/status.hpp"
 
+#include "catalog/head.hpp"
 #include "client/protocol.hpp"
 #include "commit/doubts.hpp"
 
 namespace cairn::client {
 namespace {
+
+// The catalog learns of a node's new rack after the map does, so its own word is not enough.
+bool seats_are_spread(const std::vector<NodeStatus>& nodes, const Domains& domains) {
+  std::vector<NodeId> seats;
+  for (const NodeStatus& node : nodes) {
+    if (node.catalog_member) seats.push_back(node.node);
+  }
+  return std::ranges::all_of(domains.sizes(seats),
+                             [&](std::uint32_t lost) { return seats.size() - lost >= catalog::quorum; });
+}
 
 void add_health(Session& session, const StatusOptions& options, CredentialId caller, bool full_strength,
                 ClusterStatus& status) {
@@ -20,9 +31,14 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   const auto map = session.links.map();
   status.coordinator = map->coordinator;
   const auto in_service = [&](const NodeStatus& node) { return node.serving && map->up(node.node); };
-  if (full_strength && health.versions_awaiting_repair + health.restart_points_lost == 0 &&
-      std::ranges::all_of(status.nodes, in_service))
-    status.survives = name_of(health.crowded ? DomainKind::node : map->domains.kind);
+  if (full_strength && std::ranges::all_of(status.nodes, in_service)) {
+    if (!seats_are_spread(status.nodes, map->domains)) {
+      status.problems.push_back(
+          fmt::format("the catalog's seats are not yet spread over the {}s", name_of(map->domains.kind)));
+    } else if (health.versions_awaiting_repair + health.restart_points_lost == 0) {
+      status.survives = name_of(health.crowded ? DomainKind::node : map->domains.kind);
+    }
+  }
   status.changes = health.changes;
   for (const NodeStatus& node : status.nodes) {
     if (node.serving && !map->up(node.node))

@@ -2,7 +2,7 @@
 // or "sync" exists in $BAD_DISK_FAULTS, that call fails with EIO and adds a line to the file. With "full" or
 // "quota", writes fail with ENOSPC or EDQUOT. With "sectors", direct I/O must be aligned to 16 KiB.
 // With "stall", SQLite's writes wait until that file is gone, and with "hang" the reads and writes of shards.
-// "read" fails reads, and "fsync" the syncs of small files and folders.
+// "read" fails reads, and "fsync" the syncs of small files and folders. With "slow" those wait.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -90,6 +90,7 @@ extern "C" ssize_t read(int descriptor, void* bytes, std::size_t size) {
 }
 
 extern "C" int fsync(int descriptor) {
+  while (fails("slow", descriptor)) usleep(50'000);
   return fails("fsync", descriptor) ? -1 : original<decltype(fsync)>("fsync")(descriptor);
 }
 

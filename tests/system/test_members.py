@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import re
 import shutil
+import statistics
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
                      check, commit, digests, drain_held, job_of, keep_unpersisted, members, put,
                      shard_files, succeed, wait_state)
@@ -253,6 +254,40 @@ def test_a_rack_can_be_lost_with_its_catalog_seats(start: Start) -> None:
             cluster.run("wait")
             cluster.wipe(0, 1, 2)
         check(cluster, "r", 1, LARGE)
+
+
+def test_status_claims_no_rack_while_one_has_three_seats(start: Start) -> None:
+    cluster = start("--nodes", 8, "--capacity", "1GiB")
+    racks = "aabbccdd"
+    restart_with(cluster, lambda node: f'rack = "{racks[node]}"\n')
+    faults = cluster.dir / "faults"
+    faults.mkdir()
+
+    def restart(node: int) -> None:
+        cluster.stop(node)
+        cluster.start_node(node, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
+                           f"BAD_DISK_FOLDER={cluster.node_dir(node) / 'map'}", f"BAD_DISK_FAULTS={faults}")
+
+    for node in numbers(cluster):
+        restart(node)
+        cluster.run("wait")
+    seats, coordinator = members(cluster), cluster.coordinator()
+    crowded = statistics.mode(racks[node] for node in seats)
+    moved = next(node for node in seats if racks[node] != crowded and node != coordinator)
+    file = cluster.dir / "cluster.toml"
+    head, *tables = file.read_text().split("\n[[node]]\n")
+    tables[moved] = tables[moved].replace(f'rack = "{racks[moved]}"', f'rack = "{crowded}"')
+    file.write_text("\n[[node]]\n".join([head, *tables]))
+    # The catalog learns of the move only when the map is on disk.
+    (faults / "slow").touch()
+    restart(moved)
+    status = cluster.wait_status("a verdict on the move", lambda status: (
+        status["nodes"][moved]["rack"] == crowded and (status["survives"] or "not yet spread" in str(status))))
+    assert [node["node"] for node in status["nodes"] if node["catalog_member"]] == seats
+    assert (status["survives"], status["healthy"]) == (None, False)
+    (faults / "slow").unlink()
+    cluster.run("wait")
+    assert cluster.json("status")["survives"] == "rack" and members(cluster) != seats
 
 
 @pytest.mark.parametrize("coordinator", [False, True])
