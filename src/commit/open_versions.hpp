@@ -25,7 +25,10 @@ struct OpenVersion {
   /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
   std::uint64_t index_wanted = 0;
   std::uint64_t index_room = 0;
+  std::uint64_t room_seen = 0;  ///< When room was last shared out.
+  std::optional<Millis> grew;   ///< When that last rose.
   bool blocked = false;
+  bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
   bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
   bool answered = false;         ///< In this step, a rank was admitted or granted room.
   std::uint64_t held_until = 0;  ///< The flush that the last such answer waits for.
@@ -45,7 +48,6 @@ struct OpenVersion {
   Millis build_at{0};
   std::vector<Holding> holdings;
   std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
-  bool surveyed = false;      ///< A repair has replaced the receipts' holdings.
   std::optional<Spread> repair;
   Millis repair_at{0};
   Roster::Poll poll;  ///< Begun when nothing else stood in the way of its commit.
@@ -53,6 +55,9 @@ struct OpenVersion {
   Millis stuck{0};    ///< For how long.
 
   std::uint64_t room() const { return ranks.room() + index_room; }
+  bool grew_within(Millis time, Millis now) const {
+    return room() > room_seen || (grew && now - *grew < time);
+  }
   bool indexed() const { return record.root.valid(); }
   bool finished() const { return indexed() || ranks.all_finished(); }
 };

@@ -78,6 +78,7 @@ class RankSet {
   }
   /// While this is set, the clock stands too: the ranks may be waiting for room in another version.
   void excuse(bool excused) { excused_ = excused; }
+  bool excused() const { return excused_; }
   /// For how long the store has held ranks back, while they got no room and nothing was on its way to them.
   Millis standstill() const { return standstill_; }
   void end_standstill() { standstill_ = 0ms; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "commit/rations.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -13,6 +14,7 @@ using Victim = std::optional<std::pair<TxnId, std::string>>;
 
 // Full nodes may be about to hear that they can evict, or to delete what was aborted.
 constexpr Millis full_nodes_grace = 10s;
+constexpr Millis finishing_grace = 10s;
 // A node says that its file system is full a little after its size has shrunk for that reason.
 constexpr Millis shrinking_grace = 2s;
 
@@ -143,13 +145,23 @@ Victim last_with_room(const Line& line) {
   return std::nullopt;
 }
 
+// Rations let a version of up to half of the buffer finish, and its last shards may take a while.
+bool one_may_finish(const CoordinatorState& state, const Line& line) {
+  const std::uint64_t half = writable(state.roster.live_capacity()) / 2;
+  return std::ranges::any_of(line, [&](const OpenVersion* version) {
+    return !version->finished() && version->room() <= half && !waits_for_room(state.roster, *version) &&
+           version->grew_within(finishing_grace, state.now);
+  });
+}
+
 // One that must go because the first in line waits, and nothing can drain.
 Victim break_deadlock(const CoordinatorState& state, const Line& line, const OpenVersions& versions) {
   const Roster& roster = state.roster;
   OpenVersion& first = *line.front();
   // Nodes keep what the archive has lost until that is mended.
   const bool mending = !first.blocked && !state.ledger.at_risk().empty();
-  if (!waits_for_room(roster, first) || mending || room_will_return(state, line)) {
+  if (!waits_for_room(roster, first) || mending || one_may_finish(state, line) ||
+      room_will_return(state, line)) {
     first.ranks.end_standstill();
     return std::nullopt;
   }
@@ -212,13 +224,9 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
 void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
-    std::uint64_t free = survey_room(state, versions).free();
-    for (OpenVersion* version : line) {
-      versions.grant(*version, free);
-      version->blocked = version->ranks.shortfall() > 0 || (version->index_wanted > 0 && version->finished());
-      if (version->blocked) free = 0;
-    }
-    for (OpenVersion* version : line) set_slack(versions, *version, free / line.size());
+    Rations rations(line, survey_room(state, versions), state.now);
+    for (OpenVersion* version : line) rations.serve(versions, *version);
+    for (OpenVersion* version : line) set_slack(versions, *version, rations.spare(*version) / line.size());
     excuse_jobs_that_wait(state, line);
 
     Victim victim = find_refused(state, line, versions);

@@ -28,6 +28,9 @@ constexpr Millis reading_life = 10s;  ///< Then the version that a silent reader
 /// A write to the catalog that takes longer holds back every version, not just those with news behind it.
 constexpr Millis slow_write = 500ms;
 
+/// A version that takes no more room for this long no longer has half of the buffer kept for it.
+constexpr Millis lead_life = 3s;
+
 constexpr Millis task_retry = 250ms;
 constexpr Millis repair_retry = 5s;
 constexpr Millis drain_gives_way = 60s;  ///< The longest that a share whose upload failed waits for repair.

@@ -118,10 +118,7 @@ std::string name_commit(const CoordinatorState& state, const OpenVersions& versi
       return fmt::format("{}, and so for version {}, to get room and commit", name, lower);
   }
   // No deadline ends that wait meanwhile. The other version is not named, as it may be of another run.
-  const auto holds_job = [&](const auto& other) {
-    return other.second.record.job == version.record.job && held_back(other.second);
-  };
-  if (awaits_ranks && std::ranges::any_of(versions.all(), holds_job))
+  if (awaits_ranks && version.ranks.excused())
     return name + ", and so for another version of its job, to get room and commit";
   return name + " to commit";
 }

@@ -1,4 +1,4 @@
-"""A node that is fuller than the rest."""
+"""A node that is fuller than the rest, and jobs that share a small buffer."""
 
 import re
 import subprocess
@@ -6,7 +6,8 @@ import subprocess
 import pytest
 
 from faults.cluster import Cluster, wait_for
-from support import FULL, MiB, Start, check, drain_held, put, shard_files, start_put, start_rank, wait_state
+from support import (FULL, MiB, Start, block, check, content, drain_held, put, shard_files, start_put,
+                     start_rank, wait_state)
 from test_disks import restart_on_bad_disk
 
 
@@ -118,3 +119,12 @@ def test_a_node_retires_from_a_full_buffer_whose_drain_works(start: Start) -> No
     retiring.finish()
     cluster.wipe(4)
     check(cluster, "r", 2, 19 * MiB)
+
+
+def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    blocks = {f"r{job}": block(cluster, "data", content(f"r{job}", 1, 12 * MiB)) for job in range(16)}
+    for saving in [cluster.spawn("put", run, 1, data, "--job", run) for run, data in blocks.items()]:
+        saving.finish()
+    for run in blocks:
+        check(cluster, run, 1, 12 * MiB)

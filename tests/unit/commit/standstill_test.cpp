@@ -15,9 +15,10 @@ class Standstill : public testing::Test, public Rig {
 
   /// Opens version 1 of the run or the one after the base, with one rank.
   Writing& begin(PartyId party, const std::string& run, const std::string& job, std::uint64_t spent = 0,
-                 std::optional<VersionId> base = {}) {
+                 std::optional<VersionId> base = {}, WhenFull when_full = WhenFull::wait) {
     Report& writer = writers[party] = writer_of(party, base.value_or(0) + 1);
     writer.writing->options.base = base;
+    writer.writing->options.when_full = when_full;
     writer.run = run;
     writer.job = job;
     writer.writing->options.deadline = deadline;
@@ -85,6 +86,58 @@ TEST_F(Standstill, FullNodesAreWaitedForWhileSomethingCanDrain) {
   fill_three_nodes();
   live(3 * deadline);
   EXPECT_TRUE(open(2));
+}
+
+TEST_F(Standstill, JobsThatFitOnlyInTurnCostNoneAnother) {
+  constexpr std::uint64_t segment = 64 * MiB;
+  constexpr std::uint64_t size = 24 * segment;
+  for (PartyId job = 1; job <= 8; ++job) begin(job, fmt::format("run-{}", job), fmt::format("job-{}", job));
+  const auto whole = [](const auto& writer) { return writer.second.writing->spent == size; };
+  for (int round = 0; round < 100 && std::ranges::none_of(writers, whole); ++round) {
+    for (auto& [job, writer] : writers) {
+      ASSERT_TRUE(open(job)) << ending(job).message;
+      Writing& writing = *writer.writing;
+      if (verdicts.at(job).allowed >= writing.wanted) writing.spent = writing.wanted;
+      writing.wanted = std::min(size, writing.spent + segment);
+    }
+    live(100ms);
+  }
+  EXPECT_TRUE(std::ranges::any_of(writers, whole));
+}
+
+TEST_F(Standstill, AVersionThatTakesNoMoreRoomHasNoneKeptForIt) {
+  begin(1, "idle", "a", 1200 * MiB);
+  begin(2, "second", "b", 1000 * MiB);
+  Writing& third = begin(3, "third", "c", 800 * MiB);
+  live(500ms);
+  third.wanted += 700 * MiB;
+  live(1s);
+  EXPECT_LT(verdicts.at(3).allowed, third.wanted);
+  live(3s, {1, 2});
+  EXPECT_GE(verdicts.at(3).allowed, third.wanted);
+  EXPECT_TRUE(open(1) && open(2) && open(3));
+}
+
+TEST_F(Standstill, AVersionIsNotAbortedWhileItSendsItsLastShards) {
+  begin(1, "first", "a", 1000 * MiB);
+  begin(2, "second", "b", 1200 * MiB);
+  begin(3, "third", "c", 1500 * MiB);
+  live(500ms);
+  writers.at(1).writing->wanted += 500 * MiB;
+  live(8s, {2, 3});
+  EXPECT_TRUE(open(2) && open(3));
+  live(3s, {2, 3});
+  EXPECT_EQ(ending(3).code, Errc::buffer_full);
+}
+
+TEST_F(Standstill, AVersionThatWillNotWaitMayHaveTheRoomThatIsKeptForAnother) {
+  begin(1, "leading", "a", 1200 * MiB);
+  begin(2, "second", "b", 1000 * MiB);
+  Writing& third = begin(3, "third", "c", 800 * MiB, {}, WhenFull::refuse);
+  live(500ms);
+  third.wanted += 700 * MiB;
+  live(300ms);
+  EXPECT_GE(verdicts.at(3).allowed, third.wanted);
 }
 
 TEST_F(Standstill, ANodeThatIsBrieflyAwayCostsNoVersion) {

@@ -1,0 +1,48 @@
+#include "commit/rations.hpp"
+
+#include "commit/timing.hpp"
+
+namespace cairn::commit {
+namespace {
+
+bool takes_room(const OpenVersion& version, Millis now) {
+  if (version.finished()) return false;
+  return version.ranks.shortfall() > 0 || version.grew_within(timing::lead_life, now);
+}
+
+void take(std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, bytes); }
+
+}  // namespace
+
+Rations::Rations(std::span<OpenVersion* const> line, const Room& room, Millis now)
+    : free_(room.free()), in_turn_(free_), others_(room.limit / 2) {
+  for (OpenVersion* version : line) {
+    if (std::exchange(version->room_seen, version->room()) < version->room()) version->grew = now;
+    if (takes_room(*version, now) && (leader_ == nullptr || version->room() > leader_->room()))
+      leader_ = version;
+  }
+  for (const OpenVersion* version : line) {
+    if (!leads(*version) && !version->finished()) take(others_, version->room());
+  }
+}
+
+void Rations::serve(OpenVersions& versions, OpenVersion& version) {
+  // One that will not wait is refused only by a buffer that is really full.
+  const std::uint64_t offer = leads(version)                                  ? free_
+                              : version.options.when_full == WhenFull::refuse ? in_turn_
+                                                                              : spare(version);
+  std::uint64_t left = offer;
+  versions.grant(version, left);
+  take(free_, offer - left);
+  take(in_turn_, offer - left);
+  if (!leads(version)) take(others_, offer - left);
+
+  const bool lacks_index = version.index_wanted > 0 && version.finished();
+  version.blocked = version.ranks.shortfall() > 0 || lacks_index;
+  if (!version.blocked) return;
+  others_ = 0;
+  if (lacks_index || version.ranks.shortfall() > in_turn_) in_turn_ = 0;
+  if (lacks_index || leads(version)) free_ = in_turn_ = 0;
+}
+
+}  // namespace cairn::commit
