@@ -281,8 +281,8 @@ def test_status_claims_no_rack_while_one_has_three_seats(start: Start) -> None:
     # The catalog learns of the move only when the map is on disk.
     (faults / "slow").touch()
     restart(moved)
-    status = cluster.wait_status("a verdict on the move", lambda status: (
-        status["nodes"][moved]["rack"] == crowded and (status["survives"] or "not yet spread" in str(status))))
+    status = cluster.wait_status("a verdict on the move", lambda now: (
+        now["nodes"][moved]["rack"] == crowded and (now["survives"] or "not yet spread" in str(now))))
     assert [node["node"] for node in status["nodes"] if node["catalog_member"]] == seats
     assert (status["survives"], status["healthy"]) == (None, False)
     (faults / "slow").unlink()
