@@ -3,7 +3,7 @@
 import re
 
 from faults.cluster import Cluster
-from support import FULL, MiB, Start, check, drain_held, put, shard_files
+from support import FULL, MiB, Start, archive_bytes_read, check, drain_held, put, put_cold, shard_files
 
 
 def start_sized(start: Start, *mib: int) -> Cluster:
@@ -25,6 +25,15 @@ def test_small_nodes_do_not_stop_what_fits_the_others(start: Start) -> None:
         assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
         cluster.kill(0)
         check(cluster, "r", 1, 30 * MiB)
+
+
+def test_small_nodes_do_not_stop_staging(start: Start) -> None:
+    cluster = start_sized(start, 128, 128, 128, 128, *[2] * 6)
+    put_cold(cluster, "r", 1, 96 * MiB)
+    cluster.run("stage", "r", 1)
+    fetched = archive_bytes_read(cluster)
+    check(cluster, "r", 1, 96 * MiB)
+    assert archive_bytes_read(cluster) - fetched < MiB
 
 
 def test_large_nodes_count_only_for_what_stripes_can_fill(start: Start) -> None:

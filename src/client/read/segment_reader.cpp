@@ -35,10 +35,11 @@ Status ending_of(const std::vector<commit::Record>& records) {
 
 NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
   const std::uint64_t hash = format::hash_of(segment);
-  std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranking;
+  const auto map = links.map();
+  std::vector<std::tuple<bool, bool, std::uint64_t, NodeId>> ranking;
   ranking.reserve(links.size());
   for (NodeId node = 0; node < links.size(); ++node)
-    ranking.emplace_back(!links.usable(node), mix(hash + node), node);
+    ranking.emplace_back(!links.usable(node), map->avoided(node), mix(hash + node), node);
   const auto chosen = ranking.begin() + skip % links.size();
   std::ranges::nth_element(ranking, chosen);
   return std::get<NodeId>(*chosen);
