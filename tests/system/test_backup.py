@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, ROOT, Cluster, wait_for
 from support import REFUSED, KiB, Start, check, content, info, put, put_cold, wait_state
 
 NODES = (0, 1, 2, 3)
@@ -36,12 +36,13 @@ def cp(source: str | Path, target: Path) -> None:
     subprocess.run(["cp", "-au", source, target], check=False)
 
 
-def back_up(cluster: Cluster, archive: Path, copy: Path) -> None:
-    copy.mkdir(exist_ok=True)
-    for part in sorted(archive.iterdir()):
-        cp(part, copy)
-    cp(archive / "data", copy)
-    cluster.run("verify", "r", "newest", "--archive", copy)
+def back_up(cluster: Cluster, archive: Path, copy: Path, first: str = "", passes: bool = True) -> None:
+    """Runs the page's own commands, after `first`."""
+    steps = (ROOT / "docs/backup.md").read_text().split("```")[1].removeprefix("sh")
+    for word, ours in ("/lustre/cairn", archive), ("/backup/cairn", copy), ("supernova", "r"):
+        steps = steps.replace(word, str(ours))
+    done = subprocess.run(["bash", "-c", f"PATH={BIN}:$PATH; {first}{steps}"], env=cluster.env, check=False)
+    assert done.returncode == 0 or not passes
 
 
 def packs(archive: Path) -> set[Path]:
@@ -82,6 +83,15 @@ def test_a_move(cluster: Cluster, archive: Path, copy: Path) -> None:
     put_cold(cluster, "r", 3, SIZE)
     check_alone(cluster, copy, 3)
     wait_for("the first pass's leftovers to go", lambda: not any(pack.exists() for pack in first))
+
+
+def test_a_copy_that_was_cut_short_is_completed(cluster: Cluster, archive: Path, copy: Path) -> None:
+    cluster.run("mark", "r", 1, "pinned")
+    put_cold(cluster, "r", 2, KiB)
+    back_up(cluster, archive, copy, first="ulimit -f 64", passes=False)
+    assert cluster.run("verify", "r", 1, "--archive", copy, code=None).code != 0
+    back_up(cluster, archive, copy)
+    check_alone(cluster, copy, 1)
 
 
 def test_going_back_to_a_backup(cluster: Cluster, archive: Path, copy: Path) -> None:
