@@ -11,13 +11,15 @@ A process remembers what each of its ranks last got from `restart`, and names th
    Then it waits for a sign of life from a rank that reads the pick, and is refused if there is none.
    A rank that only catches up with calls that others have made gets the pick too, if that is the newest fit version and the rank has joined no open version.
 4. A new process waits while its job has a version open. Any rank waits for a version that all have finished.
-5. If there is no pick, or the rank names it, the newest fit version becomes a new pick. So it does for the first `restart` after all ranks have only peeked, or after all had it and the job then had no process left.
+5. If there is no pick, or the rank names it, the newest fit version becomes a new pick. A process that replaces one which had the pick makes a new one too, of the same version. So it does for the first `restart` after all ranks have only peeked, or after all had it and the job then had no process left.
 6. Others get the pick if it is still the newest fit version, and are otherwise refused. One that names nothing starts a new round, so that the other ranks fall under line 3.
 
 Making a pick or a round needs a turn, as any order does, so a late copy of a call makes none. A commit drops the job's picks from before the version was begun.
 
 Each rank names its pick when it begins a version. Two different picks abort it, and so does one that was made after it was begun. `next` passes over such a version, so the
-second try is saved. A rank with no pick goes with any, because one rank may restart for all.
+second try is saved. A process with no pick has its rank's last. A rank with none goes with any, because one rank may restart for all.
+
+The catalog counts each rank's restarts and restores (`src/commit/tries.cpp`). That tells a new process from a late one, and keeps a command that has not restored from joining one that has.
 
 ## What was weighed
 
@@ -31,6 +33,4 @@ A higher attempt or a new token settles each.
 
 - Rank 0 asks twice and rank 1 once. Rank 0 may be going back, or may have looked first. It counts as going back, and the next saves abort if the picks differ.
 - If rank 1 then asks again before it has begun a version, it may be catching up, or going back. While the newest fit version is unchanged it counts as catching up, so that ranks which call equally often agree in any order.
-  Only the coordinator's memory has the counts: after a failover between such calls, the saves abort.
-- A rank that names no pick saves. It may have restored, or may be finishing an earlier try. So commands that go back, a relaunch within the lease of a launch that not all ranks had joined, and a job that never
-  called `restart` before it goes back, can still mix two tries under one token and attempt, if one rank saves before another has gone back.
+- So a rank that has called more often than the others [can mix two tries](bugs/extra-restart-lets-tries-mix.md), if it saves before it has gone back with them.

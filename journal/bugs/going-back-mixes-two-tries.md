@@ -7,7 +7,7 @@ Found by a tester (a model): C13 `going-back-mixes-two-tries`.
 **Cause.** Only the step and the attempt told versions apart.
 
 **Fix.** Each rank names the [pick](../restart-rule.md) that it goes on from. `next` passes over a version from before it, and ranks with different picks abort theirs.
-Processes that remember no pick can still mix under one token and attempt: that page shows why nothing can tell.
+For processes that remember no pick, see [commands](commands-going-back-mix-two-tries.md).
 
 **Test.** `TwoRanks.TheirSecondTry*`, `ARankThatHasNotGoneBack*` and `Restarts.InRandomOrders*` in tests/unit/commit/picks_test.cpp; `test_a_second_try_*` in tests/python/test_restarts.py.
 

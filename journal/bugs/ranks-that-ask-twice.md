@@ -11,7 +11,7 @@ Both hold only while the pick is the newest fit version and the rank has joined 
 
 **Test.** `ALateOneMayLookFirst*`, `EachMayRestartTwice*` and `OneGoesBackToJoin*` in tests/unit/commit/picks_test.cpp.
 
-**Cost.** The counts are in memory, so a failover between such calls still aborts the saves. If one rank alone has called `restart` twice, and all go back to the same version before another has begun one,
+**Cost.** The counts were in memory, and are [now stored](new-process-joins-an-earlier-try.md). If one rank alone has called `restart` twice, and all go back to the same version before another has begun one,
 that rank's call counts as made up: the saves abort, or mix two tries if the first rank saves before it has gone back.
 
 **Rejected.** Keeping the pick's ID while its version is unchanged would let any rank that has not gone back share a version with one that has.

@@ -16,6 +16,7 @@ struct Rank {
 
 struct Table {
   OwningProcess owner;
+  const std::uint64_t process = random_u64() | 1;
   std::mutex mutex;
   /// By cluster, run, job, rank and rank count.
   std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, Rank> ranks;
@@ -56,5 +57,7 @@ commit::PickId BegunVersions::pick(const std::string& run, const Participant& me
 void BegunVersions::note_pick(const std::string& run, const Participant& me, commit::PickId pick) const {
   with_rank(cluster_, run, me, [&](Rank& rank) { rank.pick = pick; });
 }
+
+std::uint64_t BegunVersions::process() { return table().process; }
 
 }  // namespace cairn::client

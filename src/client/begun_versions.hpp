@@ -21,6 +21,8 @@ class BegunVersions {
   /// 0 if it has not restarted.
   commit::PickId pick(const std::string& run, const Participant& me) const;
   void note_pick(const std::string& run, const Participant& me, commit::PickId pick) const;
+  /// Random, never 0, and another in a forked child.
+  static std::uint64_t process();
 
  private:
   std::string cluster_;

@@ -13,6 +13,7 @@
 #include "commit/permission.hpp"
 #include "commit/retention.hpp"
 #include "commit/run_names.hpp"
+#include "commit/tries.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::commit {
@@ -86,6 +87,12 @@ struct Answerer : Lookups {
     if (caller.allows(Access::write, query.run) &&
         ledger.run(query.run).readable.contains(query.start.version))
       note_start(state.ledger, query.run, query.start, query.restores);
+    return {};
+  }
+
+  Answer operator()(const query::Restoring& query) {
+    if (caller.allows(Access::write, query.run) && !ledger.run(query.run).readable.empty())
+      count_restore(state, versions, query);
     return {};
   }
 

@@ -14,6 +14,7 @@ constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
 constexpr std::string_view pick_prefix = "pick/";
+constexpr std::string_view calls_prefix = "calls/";
 constexpr std::string_view peeks_prefix = "peeks/";
 constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view fence_prefix = "fence/";
@@ -31,6 +32,12 @@ std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, numb
 std::string key_of(const JobPick& pick) {
   return fmt::format("{}{}/{}/{}/{}/{}", pick_prefix, pick.run.size(), pick.run, pick.job, pick.attempt,
                      pick.ranks);
+}
+
+std::string key_of(const RankCalls& calls) {
+  const TallyKey& key = calls.key;
+  return fmt::format("{}{}/{}/{}/{}/{}/{}/{}", calls_prefix, calls.run.size(), calls.run, key.job,
+                     key.attempt, key.ranks, static_cast<int>(key.counted), calls.rank);
 }
 
 // Only a user's order changes such a record again.
@@ -59,6 +66,8 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
     } else if (key.starts_with(pick_prefix)) {
       const auto pick = decode_stored<JobPick>(value);
       runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
+    } else if (key.starts_with(calls_prefix)) {
+      index(decode_stored<RankCalls>(value));
     } else if (key.starts_with(peeks_prefix)) {
       // Releases up to 0.3.0 kept these for launches, of which none outlives an upgrade.
     } else if (key.starts_with(starts_prefix)) {
@@ -207,6 +216,27 @@ void Ledger::save(const JobPick& pick) {
 void Ledger::drop(const JobPick& pick) {
   changes_.push_back({key_of(pick)});
   runs_[pick.run].picks.erase({pick.job, pick.attempt, pick.ranks});
+}
+
+void Ledger::index(const RankCalls& calls) {
+  Tally& tally = runs_[calls.run].tallies[calls.key];
+  tally.all_done += calls.done;
+  tally.all_done -= std::exchange(tally.ranks[calls.rank], calls).done;
+  tally.most_processes = std::max(tally.most_processes, calls.processes);
+  tally.most_done = std::max(tally.most_done, calls.done);
+  tally.changed = std::max(tally.changed, calls.changed);
+  tally.changed_after = std::max(tally.changed_after, calls.changed_after);
+}
+
+void Ledger::save(const RankCalls& calls) {
+  changes_.push_back({key_of(calls), encode_stored(calls)});
+  index(calls);
+}
+
+void Ledger::drop(const std::string& run, const TallyKey& key) {
+  const auto dropped = runs_[run].tallies.extract(key);
+  if (dropped.empty()) return;
+  for (const auto& [rank, calls] : dropped.mapped().ranks) changes_.push_back({key_of(calls)});
 }
 
 void Ledger::set_being_read(const std::string& run, TxnId txn, bool read) {

@@ -16,6 +16,16 @@ constexpr std::string_view cluster_key = "cluster";
 
 class Ledger {
  public:
+  struct Tally {
+    std::map<std::uint32_t, RankCalls> ranks;
+    // The highest of each among those, and the sum of their `done`.
+    std::uint32_t most_processes = 0;
+    std::uint32_t most_done = 0;
+    Millis changed{0};
+    std::uint64_t changed_after = 0;
+    std::uint64_t all_done = 0;
+  };
+
   struct Run {
     RunRecord record;
     std::set<std::string> fenced;
@@ -30,6 +40,7 @@ class Ledger {
     Rule rule;
     /// By job, attempt and rank count.
     std::map<std::tuple<std::string, std::uint32_t, std::uint32_t>, JobPick> picks;
+    std::map<TallyKey, Tally> tallies;
     std::vector<Start> starts;   ///< Oldest first.
     std::set<TxnId> being_read;  ///< For a restart without a claim. This alone is not stored.
   };
@@ -80,6 +91,9 @@ class Ledger {
   void save(const std::string& run, const Rule& rule);
   void save(const JobPick& pick);
   void drop(const JobPick& pick);
+  void save(const RankCalls& calls);
+  /// Drops the calls of all its ranks.
+  void drop(const std::string& run, const TallyKey& key);
   void set_being_read(const std::string& run, TxnId txn, bool read);
   void save(const std::string& run, const std::vector<Start>& starts);
   void save(const Grant& grant);
@@ -101,6 +115,7 @@ class Ledger {
 
  private:
   void index(const Record& record);
+  void index(const RankCalls& calls);
 
   std::map<TxnId, Record> records_;
   std::map<std::string, Run> runs_;

@@ -6,6 +6,7 @@
 #include "commit/nonces.hpp"
 #include "commit/picks.hpp"
 #include "commit/timing.hpp"
+#include "commit/tries.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -27,12 +28,15 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
 
 /// A rank that has not restarted goes with any other, as one rank may restart for all.
 std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version, const Report& report) {
-  if (report.pick == 0) return std::nullopt;
+  if (Status behind = check_restored(ledger, report); !behind.ok() && report.writing->txn == TxnId::none)
+    return behind;
+  const PickId pick = pick_of(ledger, report);
+  if (pick == 0) return std::nullopt;
   const std::uint32_t rank = report.writing->rank;
-  if (begun_before(ledger, version.record, report.pick))
+  if (begun_before(ledger, version.record, pick))
     return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", rank);
-  if (!version.pick) version.pick = {report.pick, rank};
-  if (version.pick->first == report.pick) return std::nullopt;
+  if (!version.pick) version.pick = {pick, rank};
+  if (version.pick->first == pick) return std::nullopt;
   return failure(Errc::aborted,
                  "ranks {} and {} go on from different calls of restart. Call it in all ranks with a higher "
                  "attempt; a rank that only looks must give rank 0 of 1",
@@ -272,6 +276,7 @@ void OpenVersions::commit(TxnId txn) {
   record.revision = 1;
   state_.announce(record);
   drop_picks(state_.ledger, version.record);
+  forget_restores(state_.ledger, version.record);
   close(txn);
 }
 

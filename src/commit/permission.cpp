@@ -13,7 +13,7 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
     if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
   };
   if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
-                      query::Peek, Reading, Started>) {
+                      query::Peek, Reading, Started, Restoring>) {
     grant.demand(Access::read, question.run);
   } else if constexpr (among<Question, Restart, Prune, SetRule, NextId>) {
     grant.demand(Access::write, question.run);

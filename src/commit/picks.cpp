@@ -7,7 +7,6 @@
 namespace cairn::commit {
 namespace {
 
-constexpr Millis pick_life = std::chrono::weeks(1);
 constexpr std::size_t most_picks = 65'536;
 constexpr std::size_t most_stored_calls = 256;
 constexpr std::size_t most_noted_calls = 2 * limits::ranks;
@@ -15,6 +14,11 @@ constexpr std::size_t most_noted_calls = 2 * limits::ranks;
 auto picks_of(const Ledger::Run& run, const std::string& job) {
   constexpr auto most = std::numeric_limits<std::uint32_t>::max();
   return std::pair(run.picks.lower_bound({job, 0, 0}), run.picks.upper_bound({job, most, most}));
+}
+
+void drop_pick(Ledger& ledger, const JobPick& pick) {
+  forget_restarts(ledger, pick);
+  ledger.drop(pick);
 }
 
 [[noreturn]] void refuse(const Ledger& ledger, const JobPick& pick) {
@@ -48,37 +52,40 @@ Answer Picks::choose(const Call& call) {
   const auto& picks = state_.ledger.run(call.run).picks;
   const auto known = picks.find({asker.job, asker.attempt, asker.ranks});
 
-  if (known != picks.end()) {
+  const Arrival arrival =
+      known == picks.end() ? Arrival::other : arrival_of(state_.ledger, known->second, asker);
+
+  if (known != picks.end() && arrival != Arrival::anew) {
     const auto& calls = round_of(known->second).calls;
     const auto had = calls.find(asker.rank);
-    if (had != calls.end() && had->second == asker.call) return give(call, known->second, false);
+    if (arrival == Arrival::repeated || (had != calls.end() && had->second == asker.call))
+      return give(call, known->second);
     if (had == calls.end() && !known->second.all_served && asker.named == 0)
       return give_late(call, known->second);
-    if (catches_up(call, known->second)) return give(call, known->second, false);
+    if (catches_up(call, known->second, arrival)) return give(call, known->second);
   }
   if (std::string reason = reason_to_wait(call); !reason.empty()) return {.waits_for = std::move(reason)};
-  const auto replaces = [&](const JobPick& pick) {
-    return asker.named == pick.id || (call.claims && !pick.claimed && pick.all_served);
-  };
-  if (known == picks.end() || replaces(known->second)) {
+  const bool replaces = known == picks.end() || asker.named == known->second.id ||
+                        (call.claims && !known->second.claimed && known->second.all_served);
+  if (!replaces && known->second.txn != call.lookups.newest(call.run, true))
+    refuse(state_.ledger, known->second);
+  if (replaces || arrival == Arrival::anew) {
     if (!in_turn) return state_.orders.send_back();
     Round round = known == picks.end() ? Round{.whole = true} : next_round(call, known->second);
     const JobPick made = make(call);
-    round.respawned = false;
     rounds_[made.id] = std::move(round);
-    return give(call, made, true);
+    return give(call, made, Change::pick);
   }
 
   JobPick pick = known->second;
-  if (pick.txn != call.lookups.newest(call.run, true)) refuse(state_.ledger, pick);
-  if (asker.named != 0) return give(call, std::move(pick), false);
+  if (asker.named != 0) return give(call, std::move(pick));
   // The job is probably asking again, so its other ranks count as yet to come.
   if (!in_turn) return state_.orders.send_back();
   rounds_[pick.id] = next_round(call, pick);
   pick.calls.clear();
   pick.all_served = false;
   pick.asked_after = state_.ledger.last_order();
-  return give(call, std::move(pick), true);
+  return give(call, std::move(pick), Change::round);
 }
 
 Picks::Round& Picks::round_of(const JobPick& pick) {
@@ -90,24 +97,22 @@ Picks::Round& Picks::round_of(const JobPick& pick) {
 Picks::Round Picks::next_round(const Call& call, const JobPick& pick) {
   Round last = std::move(round_of(pick));
   rounds_.erase(pick.id);
-  const bool names = call.asker.named != 0;
-  if (const auto own = last.missed.find({call.asker.rank, names}); own != last.missed.end()) {
+  if (call.asker.named != 0) return {.whole = true, .missed = std::move(last.missed)};
+  if (const auto own = last.missed.find(call.asker.rank); own != last.missed.end()) {
     if (--own->second == 0) last.missed.erase(own);
   } else if (last.whole) {
     for (std::uint32_t rank = 0; rank < pick.ranks; ++rank) {
-      if (rank != call.asker.rank && !last.calls.contains(rank)) ++last.missed[{rank, names}];
+      if (rank != call.asker.rank && !last.calls.contains(rank)) ++last.missed[rank];
     }
   }
-  return {.whole = true,
-          .respawned = call.claims && last.restarted.contains(call.asker.rank),
-          .missed = std::move(last.missed)};
+  return {.whole = true, .missed = std::move(last.missed)};
 }
 
 Answer Picks::give_late(const Call& call, const JobPick& pick) {
-  if (is_current(state_.ledger, pick, call.claims && pick.claimed)) return give(call, pick, false);
+  if (is_current(state_.ledger, pick, call.claims && pick.claimed)) return give(call, pick);
   // This may be a later launch under the same token, unless a reader of the first shows that it is alive.
   auto& late = round_of(pick).late;
-  if (late[call.asker.call]) return give(call, pick, false);
+  if (late[call.asker.call]) return give(call, pick);
   for (auto reader = readers_.lower_bound({pick.txn, 0});
        reader != readers_.end() && reader->first.first == pick.txn; ++reader) {
     if (reader->second.pick == pick.id)
@@ -118,25 +123,19 @@ Answer Picks::give_late(const Call& call, const JobPick& pick) {
   refuse(state_.ledger, pick);
 }
 
-bool Picks::catches_up(const Call& call, const JobPick& pick) {
+bool Picks::catches_up(const Call& call, const JobPick& pick, Arrival arrival) {
   const query::Asker& asker = call.asker;
-  Round& round = round_of(pick);
-  const bool names = asker.named != 0;
-  if (names && asker.named != pick.id) {
-    // It was there before, so the round that it seemed to miss may have been another rank's second look.
-    round.missed.erase({asker.rank, true});
-    return false;
-  }
   const bool saving = std::ranges::any_of(state_.ledger.run(call.run).open, [&](const auto& open) {
     const OpenVersion& version = versions_.all().at(open.second);
     return version.record.job == asker.job && version.ranks.find(asker.rank) != nullptr;
   });
   if (saving || !is_current(state_.ledger, pick, false)) return false;
-  if (!round.calls.contains(asker.rank)) return names && round.respawned;
-  const auto missed = round.missed.find({asker.rank, names});
+  if (arrival == Arrival::behind) return true;
   // One that names nothing may be a new launch, so it begins a round if it can.
-  if (missed == round.missed.end() || asker.has_begun || (!names && reason_to_wait(call).empty()))
-    return false;
+  if (asker.named != 0 || asker.has_begun || reason_to_wait(call).empty()) return false;
+  Round& round = round_of(pick);
+  const auto missed = round.missed.find(asker.rank);
+  if (missed == round.missed.end()) return restores_late(state_.ledger, call.run, asker);
   if (--missed->second == 0) round.missed.erase(missed);
   return true;
 }
@@ -158,7 +157,7 @@ JobPick Picks::make(const Call& call) {
   Ledger& ledger = state_.ledger;
   const auto& picks = ledger.run(call.run).picks;
   for (auto next = picks.begin(); next != picks.end();) {
-    if (const JobPick& old = next++->second; state_.since(old.made) > pick_life) ledger.drop(old);
+    if (const JobPick& old = next++->second; state_.since(old.made) > pick_life) drop_pick(ledger, old);
   }
   if (picks.size() >= most_picks && !call.claims) {
     fail(Errc::refused,
@@ -176,7 +175,7 @@ JobPick Picks::make(const Call& call) {
           .asked_after = ledger.last_order()};
 }
 
-Answer Picks::give(const Call& call, JobPick pick, bool changed) {
+Answer Picks::give(const Call& call, JobPick pick, Change change) {
   if (const Record* picked = state_.ledger.find(pick.txn); picked != nullptr && !picked->readable())
     refuse(state_.ledger, pick);
   if (++calls_noted_ > most_noted_calls) {
@@ -185,7 +184,7 @@ Answer Picks::give(const Call& call, JobPick pick, bool changed) {
   }
   Round& round = round_of(pick);
   round.late.erase(call.asker.call);
-  call.claims ? void(round.restarted.insert(call.asker.rank)) : void(round.restarted.erase(call.asker.rank));
+  bool changed = change != Change::none;
   auto& calls = round.calls;
   calls[call.asker.rank] = call.asker.call;
   if (calls.size() == pick.ranks) changed |= !std::exchange(pick.all_served, true);
@@ -195,6 +194,7 @@ Answer Picks::give(const Call& call, JobPick pick, bool changed) {
     pick.calls[call.asker.rank] = call.asker.call;
     state_.ledger.save(pick);
   }
+  count_restart(state_, pick, call.asker, change == Change::pick);
   Answer answer = call.lookups.found(pick.txn);
   answer.pick = pick.id;
   return answer;
@@ -236,6 +236,7 @@ bool begun_before(const Ledger& ledger, const Record& version, PickId pick) {
 
 void release_picks(Ledger& ledger, const std::string& run, const std::string& job) {
   for (auto [next, end] = picks_of(ledger.run(run), job); next != end; ++next) {
+    forget_restarts(ledger, next->second);
     if (JobPick pick = next->second; std::exchange(pick.claimed, false)) ledger.save(pick);
   }
 }
@@ -244,7 +245,7 @@ void drop_picks(Ledger& ledger, const Record& version) {
   for (auto [next, end] = picks_of(ledger.run(version.run), version.job); next != end;) {
     const JobPick& pick = next++->second;
     if (pick.asked_after < version.order && (pick.ranks == version.ranks || pick.all_served))
-      ledger.drop(pick);
+      drop_pick(ledger, pick);
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commit/lookups.hpp"
+#include "commit/tries.hpp"
 
 namespace cairn::commit {
 
@@ -37,18 +38,17 @@ class Picks {
   };
   using Readers = std::map<std::pair<TxnId, std::uint64_t>, Reader>;
 
-  /// A rank, and whether its call names a pick.
-  using Caller = std::pair<std::uint32_t, bool>;
   struct Round {
     /// The last call of each rank that is known to have had the pick.
     std::map<std::uint32_t, std::uint64_t> calls;
-    bool whole = false;                 ///< This coordinator has seen all of it.
-    bool respawned = false;             ///< A new process began it, in the place of one that had restarted.
-    std::set<std::uint32_t> restarted;  ///< The ranks whose last call was no peek.
-    std::map<Caller, std::uint32_t> missed;  ///< How many earlier rounds ended without a rank.
+    bool whole = false;                             ///< This coordinator has seen all of it.
+    std::map<std::uint32_t, std::uint32_t> missed;  ///< How many earlier rounds ended without a rank.
     /// By call, for those that wait for a sign of life from a reader: whether one has come.
     std::map<std::uint64_t, bool> late;
   };
+
+  /// What a call has begun.
+  enum class Change : std::uint8_t { none, round, pick };
 
   Round& round_of(const JobPick& pick);
   /// Ends the pick's round, and returns the one that the call begins.
@@ -56,11 +56,11 @@ class Picks {
   /// For a rank that has not had the pick. It must belong to the launch that made it, or lose nothing by it.
   Answer give_late(const Call& call, const JobPick& pick);
   /// Whether the call only matches one that another rank has made already.
-  bool catches_up(const Call& call, const JobPick& pick);
+  bool catches_up(const Call& call, const JobPick& pick, Arrival arrival);
   /// Why the call must wait for one of the job's open versions, if it must.
   std::string reason_to_wait(const Call& call) const;
   JobPick make(const Call& call);
-  Answer give(const Call& call, JobPick pick, bool changed);
+  Answer give(const Call& call, JobPick pick, Change change = Change::none);
   Readers::iterator forget(Readers::iterator reader);
 
   CoordinatorState& state_;

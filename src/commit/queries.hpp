@@ -28,9 +28,10 @@ struct Asker {
   std::uint32_t attempt = 0;
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;
-  std::uint64_t call = 0;  ///< Random, and the same in each repeat.
-  PickId named = 0;        ///< What this rank's last restart gave this process.
-  bool has_begun = false;  ///< This process has begun a version as this rank.
+  std::uint64_t call = 0;     ///< Random, and the same in each repeat.
+  PickId named = 0;           ///< What this rank's last restart gave this process.
+  bool has_begun = false;     ///< This process has begun a version as this rank.
+  std::uint64_t process = 0;  ///< Random, and the same in all restarts of a program. Otherwise 0.
 };
 struct Restart {
   std::string run;
@@ -43,6 +44,13 @@ struct Started {
   std::string run;
   Start start;
   bool restores = false;  ///< The job takes its state from it, and does not only look.
+};
+
+/// One of several ranks begins to restore a version with a command, or has done so. See tries.hpp.
+struct Restoring {
+  std::string run;
+  Asker asker;
+  bool done = false;
 };
 
 /// As Restart, for a job that need not own the run.
@@ -192,7 +200,7 @@ using Query =
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
                  query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
-                 query::GoOn, query::Reading>;
+                 query::GoOn, query::Reading, query::Restoring>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);

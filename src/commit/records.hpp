@@ -145,6 +145,32 @@ struct JobPick {
   bool claimed = false;  ///< A restart has had it, and not only peeks.
 };
 
+enum class Counted : std::uint8_t { restarts, restores };
+
+/// Whose calls are compared, and which.
+struct TallyKey {
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  Counted counted = Counted::restarts;
+
+  auto operator<=>(const TallyKey&) const = default;
+};
+
+/// How often one rank's programs have restarted, or its commands restored. See tries.hpp.
+struct RankCalls {
+  std::string run;
+  TallyKey key;
+  std::uint32_t rank = 0;
+  std::uint32_t processes = 0;      ///< That have made such a call.
+  std::uint32_t done = 0;           ///< Restarts after a process's first, or restores that succeeded.
+  std::uint64_t call = 0;           ///< The last restart, or the restore that has not ended.
+  std::uint64_t process = 0;        ///< Of that restart.
+  PickId pick = 0;                  ///< What that restart gave.
+  Millis changed{0};                ///< Since 1970.
+  std::uint64_t changed_after = 0;  ///< The last Record::order then.
+};
+
 /// The highest version that a job has read, to continue from it. See history.hpp.
 struct Start {
   std::string job;

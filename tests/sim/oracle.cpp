@@ -56,13 +56,13 @@ void Oracle::acknowledged(Incarnation incarnation, const std::vector<catalog::Ch
 }
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
+  demand(!book.halted || change.key == "cluster", "a halted catalog changes {}", change.key);
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
       change.key.starts_with("survivors/") || change.key.starts_with("starts/") ||
-      change.key.starts_with("pick/"))
+      change.key.starts_with("pick/") || change.key.starts_with("calls/"))
     return;
   const std::string& value = *change.value;
-  demand(!book.halted || change.key == "cluster", "a halted catalog changes {}", change.key);
   if (change.key.starts_with("txn/")) {
     take_record(book, decode_stored<Record>(value));
   } else if (change.key.starts_with("run/")) {

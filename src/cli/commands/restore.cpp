@@ -58,10 +58,21 @@ files::RestoreOptions restore_options(const Arguments& arguments, const files::M
 void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
                   const files::RestoreOptions& options) {
   const std::string folder = *arguments.text("DIR");
+  client::RunHandle& handle = client::RunHandle::of(run);
+  handle.restores = true;
+  const Participant& team = me.participant;
+  const commit::query::Asker asker{team.job, team.attempt, team.rank, team.ranks, random_u64() | 1};
+  // A later save cannot say which try it belongs to, so the store counts each rank's restores.
+  const auto count = [&](bool done) {
+    if (team.ranks > 1 && !handle.context->session.archive)
+      handle.context->ask(commit::query::Restoring{run.name(), asker, done});
+  };
+  count(false);
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
   const Version version = files::restore(
       run, pick(arguments, run, me, options), folder, me, options,
       [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
+  count(true);
   const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
   note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
   progress.reset();

@@ -90,6 +90,7 @@ std::optional<Version> Run::restart(const Participant& given) const {
   const Participant me = handle_->completed(given);
   query::Restart question{name(), asker_of(*handle_, me), handle_->origin_of(me)};
   question.asker.named = context->begun.pick(name(), me);
+  if (!handle_->restores) question.asker.process = client::BegunVersions::process();
   commit::Report claim = handle_->report_of(me);
   claim.restarts = true;
   handle_->take_run(claim);

@@ -39,7 +39,8 @@ class RunHandle {
 
   const std::shared_ptr<Context> context;
   const std::string name;
-  bool brief = false;  ///< See commit::Report.
+  bool brief = false;     ///< See commit::Report.
+  bool restores = false;  ///< It is a restore command's, whose process saves nothing.
 
  private:
   std::mutex mutex_;

@@ -19,6 +19,7 @@ class Job : public Rig {
     PickId pick = 0;
     VersionId begun = 0;
     std::uint32_t attempt = 0;
+    std::uint64_t id = 0;  ///< From its first restart on.
   };
 
   explicit Job(std::uint32_t size) : ranks(size) {
@@ -36,6 +37,13 @@ class Job : public Rig {
             ++last_id_, me.pick,    me.begun > 0};
   }
 
+  query::Restart restart_of(std::uint32_t rank) {
+    query::Restart question{"run", asker(rank)};
+    if (ranks[rank].id == 0) ranks[rank].id = ++last_id_;
+    question.asker.process = ranks[rank].id;
+    return question;
+  }
+
   /// Each request stays in `copies`.
   Answer call(const Query& query) {
     for (Ask request{query};; request.turn = *answer.again_with) {
@@ -50,8 +58,15 @@ class Job : public Rig {
     return given.records.at(0).version;
   }
 
-  std::optional<VersionId> restart(std::uint32_t rank) {
-    return hear(rank, call(query::Restart{"run", asker(rank)}));
+  std::optional<VersionId> restart(std::uint32_t rank) { return hear(rank, call(restart_of(rank))); }
+
+  /// As the command does. Returns whether it succeeded.
+  bool restore(std::uint32_t rank, bool fails = false) {
+    ranks[rank] = {.attempt = ranks[rank].attempt};
+    const query::Asker me = asker(rank);
+    call(query::Restoring{"run", me});
+    if (call(query::Peek{"run", asker(rank)}).records.empty() || fails) return false;
+    return call(query::Restoring{"run", me, true}).status.ok();
   }
 
   /// Hands in a rank's part of step 10.
@@ -227,6 +242,99 @@ TEST_F(TwoRanks, OneGoesBackToJoinTheOthersNewProcess) {
   save_both();
 }
 
+TEST_F(TwoRanks, EachMayRestartTwiceAcrossFailovers) {
+  for (const std::uint32_t rank : {0, 0, 1, 1}) {
+    EXPECT_EQ(restart(rank), 2);
+    change_coordinator();
+  }
+  save_both();
+}
+
+TEST_F(TwoRanks, EachMayRunTwoProgramsWithoutWaitingForTheOther) {
+  for (const std::uint32_t rank : {0, 1}) {
+    EXPECT_EQ(restart(rank), 2);
+    ranks[rank] = {};
+    EXPECT_EQ(restart(rank), 2);
+    save(rank);
+  }
+  EXPECT_EQ(newest_fit(), 3);
+}
+
+TEST_F(TwoRanks, OneMayRepeatARestartThatFailed) {
+  restart(0);
+  call(restart_of(1));
+  save(0);
+  change_coordinator();
+  EXPECT_EQ(restart(1), 2);
+  EXPECT_EQ(verdicts.at(save(1)).state, State::committed);
+}
+
+TEST_F(TwoRanks, ANewProcessDoesNotJoinTheOthersEarlierTry) {
+  restart_both(2);
+  ranks[1] = {};
+  restart(1);
+  save(0);
+  save(1);
+  EXPECT_EQ(newest_fit(), 2);
+  restart(0);
+  save_both();
+}
+
+TEST_F(TwoRanks, ANewProcessWaitsThoughBothLookedFirst) {
+  for (const std::uint32_t rank : {0, 1}) {
+    call(query::Peek{"run", asker(rank)});
+    restart(rank);
+  }
+  save(0);
+  ranks[1] = {};
+  EXPECT_EQ(restart(1), std::nullopt);
+  EXPECT_THAT(answer.waits_for, HasSubstr("version 3"));
+}
+
+TEST_F(TwoRanks, AChildSavesTheTryOfItsRank) {
+  restart_both(2);
+  restart(0);
+  save(0);
+  ranks[1] = {};
+  EXPECT_THAT(verdicts.at(save(1)).ending.message, HasSubstr("different calls of restart"));
+}
+
+TEST_F(TwoRanks, ACommandThatHasNotGoneBackDoesNotJoinOneThatHas) {
+  ASSERT_TRUE(restore(1));
+  change_coordinator();
+  save(1);
+  EXPECT_THAT(verdicts.at(save(0)).ending.message, HasSubstr("restored less often"));
+}
+
+TEST_F(TwoRanks, ARestoreByIdEndsTheVersionOfAnEarlierTry) {
+  const PartyId first_try = save(0);
+  const query::Asker me = asker(1);
+  for (const bool done : {false, true}) ask(query::Restoring{"run", me, done});
+  settle();
+  EXPECT_THAT(verdicts.at(first_try).ending.message, HasSubstr("before rank 1 restored"));
+}
+
+TEST_F(TwoRanks, EachMayRestoreTwiceAcrossAFailover) {
+  for (const std::uint32_t rank : {0, 1}) {
+    ASSERT_TRUE(restore(rank));
+    change_coordinator();
+    ASSERT_TRUE(restore(rank));
+    save(rank);
+  }
+  EXPECT_EQ(newest_fit(), 3);
+  EXPECT_TRUE(Ledger(catalog).run("run").tallies.empty());
+}
+
+TEST_F(TwoRanks, OneOrBothMayRepeatARestoreThatFailedInOne) {
+  for (const bool both : {false, true}) {
+    ASSERT_TRUE(restore(0));
+    ASSERT_FALSE(restore(1, true));
+    ASSERT_TRUE(restore(1));
+    ASSERT_TRUE(!both || restore(0));
+    save_both();
+  }
+}
+
 TEST_F(TwoRanks, NoVersionIsNoAnswerOnceThereIsAnUnfitOne) {
   call(query::Peek{"new", asker(0)});
   Report writer = finished(writer_of(100, 1));
@@ -263,7 +371,7 @@ class RandomOrders : public Job {
     for (const std::uint32_t rank : order) {
       ranks[rank].attempt = attempt_;
       work_[rank] = 0;
-      const query::Restart question{"run", asker(rank)};
+      const query::Restart question = restart_of(rank);
       // All but the last answer are lost with the connection.
       do {
         while (random_() % 3 == 0) happen(), fresh.insert(newest_fit());
@@ -341,6 +449,77 @@ TEST(Restarts, InRandomOrdersGiveOneVersionAndMixNone) {
   // Refusing everything would be safe too.
   EXPECT_GT(agreed, seeds * rounds / 2);
   EXPECT_GT(committed, seeds);
+}
+
+/// A job of programs or of commands goes back again and again. Its ranks hear of that one by one, and until
+/// then save their earlier try. Any may be replaced by a new process as it goes back, and all may look first.
+class RandomTries : public Job {
+ public:
+  explicit RandomTries(std::uint64_t seed)
+      : Job(2 + seed % 2), commands_(seed % 3 == 0), random_(seed), work_(ranks.size()) {}
+
+  /// Returns whether a version of this try has committed.
+  bool next_try() {
+    ++try_;
+    const bool look = !commands_ && try_ == 1 && random_() % 2 == 0;
+    std::vector<std::uint32_t> steps;
+    for (std::uint32_t rank = 0; rank < ranks.size(); ++rank) steps.insert(steps.end(), look ? 2 : 1, rank);
+    std::ranges::shuffle(steps, random_);
+    std::set<std::uint32_t> looked;
+    for (const std::uint32_t rank : steps) {
+      while (random_() % 2 == 0)
+        random_() % 4 == 0 ? change_coordinator() : save_work(random_() % ranks.size());
+      if (look && looked.insert(rank).second) {
+        call(query::Peek{"run", asker(rank)});
+      } else if (!go_back(rank)) {
+        return raise_attempt(), false;
+      }
+    }
+    const std::size_t saving = random_() % 2 == 0 ? ranks.size() : random_() % ranks.size();
+    for (std::uint32_t rank = 0; rank < saving; ++rank) save_work(rank);
+    std::map<TxnId, std::set<int>> tries;
+    for (const auto& [party, of_try] : parts_) {
+      if (verdicts.at(party).state == State::committed) tries[verdicts.at(party).txn].insert(of_try);
+    }
+    for (const auto& [txn, found] : tries) EXPECT_EQ(found.size(), 1) << "try " << try_;
+    return std::ranges::any_of(tries, [&](const auto& entry) { return entry.second.contains(try_); });
+  }
+
+ private:
+  bool go_back(std::uint32_t rank) {
+    if (random_() % 3 == 0) ranks[rank] = {.attempt = ranks[rank].attempt};
+    work_[rank] = try_;
+    return commands_ ? restore(rank) : restart(rank).has_value();
+  }
+
+  /// A rank saves once in a try.
+  void save_work(std::uint32_t rank) {
+    if (const int of_try = std::exchange(work_[rank], 0); of_try > 0) parts_[save(rank)] = of_try;
+  }
+
+  void raise_attempt() {
+    ranks.assign(ranks.size(), {.attempt = ranks[0].attempt + 1});
+    std::ranges::fill(work_, 0);
+    const Ledger ledger(catalog);
+    for (const auto& [version, txn] : ledger.run("run").open) ask(query::Abort{txn, "its launch has died"});
+  }
+
+  bool commands_;
+  std::mt19937_64 random_;
+  int try_ = 0;
+  std::vector<int> work_;  ///< For each rank, the try that it has yet to save, or 0.
+  std::map<PartyId, int> parts_;
+};
+
+TEST(Restarts, OfNewProcessesAndCommandsInRandomOrdersMixNoTries) {
+  constexpr int seeds = 600;
+  int saved = 0;
+  for (int seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomTries job(seed);
+    for (int tries = 0; tries < 5; ++tries) saved += job.next_try() ? 1 : 0;
+  }
+  EXPECT_GT(saved, seeds);
 }
 
 }  // namespace
