@@ -10,4 +10,4 @@
   A prune made new copies, for which a full archive had no room (`record-copies-use-up-the-reserve`); it now only rewrites those that exist, and goes on if that fails.
 - **Cost.** One more small object and round trip for each persisted version. A reader of the archive alone lists `data/` once. Two fields in `ClusterRecord`.
 - **Not taken.** A copy inside the version's folder: purges and sweeps would treat it as a pack. A chain of digests does not show a replaced last entry.
-- **What is left.** Versions that 0.3.0 or earlier persisted have no copy. A mark or prune in a lost last entry leaves no trace.
+- **What is left.** A mark or prune in a lost last entry leaves no trace.

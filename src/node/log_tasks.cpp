@@ -9,6 +9,7 @@
 #include "archive/names.hpp"
 #include "client/read/record_copies.hpp"
 #include "node/cluster_name.hpp"
+#include "node/old_records.hpp"
 
 namespace cairn::node {
 namespace {
@@ -79,11 +80,12 @@ void keep_reserve(archive::Archive& archive, const archive::Patience& patience) 
 }
 
 // Reads the log as a recovery would, up to the first entry that it could not get past.
-std::optional<std::uint64_t> find_damage(archive::Archive& archive, const archive::Patience& patience) {
+std::optional<std::uint64_t> find_damage(archive::Archive& archive, OldRecords& old,
+                                         const archive::Patience& patience) {
   std::uint64_t position = 0;
   const auto scanned = attempt([&] {
     archive::scan_log(
-        archive, 0, patience, [&](const archive::LogEntry&) { ++position; },
+        archive, 0, patience, [&](const archive::LogEntry& entry) { old.take(entry), ++position; },
         [&](std::uint64_t next) { position = next; });
   });
   if (scanned.ok()) return std::nullopt;
@@ -191,8 +193,10 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop) {
   const archive::Patience patience{archive_patience, stop};
+  OldRecords old(archive, patience);
   // The catalog has all that it said, and readers get past an entry that is absent.
-  if (const auto damaged = find_damage(archive, patience); damaged && *damaged < task.end) {
+  const auto damaged = find_damage(archive, old, patience);
+  if (damaged && *damaged < task.end) {
     demand_log_end(archive, task.end, patience);
     spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
     archive.remove(archive::log_name(*damaged), patience);
@@ -200,6 +204,8 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   const auto gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   if (!gap) keep_reserve(archive, patience);
+  // A full archive has no room for them.
+  if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation); });
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
   return {.gap = gap,
           .lacks_head = listed > task.incarnation ||

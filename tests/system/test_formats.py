@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import clean_up
-from faults.cluster import Cluster
+from faults.cluster import Cluster, wait_for
 from faults.sample import SAMPLES, codecs_in, sample_addresses
 from faults.tarball import unpack
 from support import NOT_FOUND, block
@@ -79,3 +79,21 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
     check_whole(stored, "client.toml", "persisted.txt", "unpersisted.txt")
     stored.run("put", "bases", 3, block(stored, "new", b"x"), "--base", 2)
     assert stored.run("get", "bases", 3, "field/f64").out == stored.run("get", "bases", 2, "field/f64").out
+
+
+@pytest.mark.parametrize("stored", ["0.2.0.tar.xz", "0.3.0.tar.xz"], indirect=True)
+def test_a_version_of_an_earlier_release_comes_to_outlive_its_entry(stored: Cluster) -> None:
+    archive = stored.dir / "archive"
+    stored.up()
+    stored.run("persist", "unpersisted", 7)
+    persisted = [entry for run in stored.json("ls") for entry in stored.json("ls", run)
+                 if entry["state"] == "persisted"]
+    wait_for("a copy of each record", lambda: len(list(archive.glob("copies/" + "?" * 16))) == len(persisted))
+    stored.wipe(0, 1, 2, 3)
+    for entry in archive.glob("log/**/*"):
+        if entry.is_file() and b"blocks" in entry.read_bytes():
+            entry.unlink()
+    stored.up(code=None)
+    stored.run("recover", "--yes")
+    assert [entry["version"] for entry in stored.json("ls", "blocks")] == [1, 3]
+    stored.run("verify", "blocks", 3)

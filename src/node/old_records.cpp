@@ -1,0 +1,41 @@
+#include "node/old_records.hpp"
+
+#include "archive/names.hpp"
+#include "client/read/record_copies.hpp"
+#include "node/cluster_name.hpp"
+
+namespace cairn::node {
+
+void OldRecords::take(const archive::LogEntry& entry) {
+  auto parsed = attempt([&] { return commit::parse_log_payload(entry.payload); });
+  if (!parsed.ok()) return;
+  const commit::LogPayload& payload = parsed.value();
+  founding_ = payload.founding;
+  if (!copies_ && !ClusterName{.founding = some_odd_founding}.fits(founding_)) return;
+  if (!copies_) {
+    const auto names = archive_.list(archive::folder_of(client::record_copy_name(TxnId::none)), patience_);
+    copies_.emplace(names.begin(), names.end());
+  }
+  for (const auto* records : {&payload.records, &payload.copies}) {
+    for (const commit::Record& record : *records) {
+      if (copies_->contains(client::record_copy_name(record.txn))) continue;
+      commit::Record& known = lacking_[record.txn];
+      if (record.revision > known.revision) known = record;
+    }
+  }
+}
+
+void OldRecords::write_copies(Incarnation incarnation) {
+  constexpr std::size_t batch = 256;
+  for (auto next = lacking_.begin(); next != lacking_.end();) {
+    commit::LogPayload payload{founding_};
+    for (; next != lacking_.end() && payload.records.size() < batch; ++next) {
+      if (next->second.state != State::persisted) continue;
+      payload.records.push_back(next->second);
+      payload.marked_early.push_back(next->first);
+    }
+    if (!payload.records.empty()) client::write_record_copies(archive_, incarnation, payload, patience_);
+  }
+}
+
+}  // namespace cairn::node

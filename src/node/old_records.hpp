@@ -1,0 +1,27 @@
+// Releases up to 0.3.0 kept a version's record only in its entry of the log. The audit gives each its copy.
+#pragma once
+
+#include "archive/log.hpp"
+#include "commit/records.hpp"
+
+namespace cairn::node {
+
+class OldRecords {
+ public:
+  OldRecords(archive::Archive& archive, archive::Patience patience)
+      : archive_(archive), patience_(std::move(patience)) {}
+
+  /// Takes in the log's next entry. These throw as the archive does.
+  void take(const archive::LogEntry& entry);
+  /// Call it once the whole log is taken in.
+  void write_copies(Incarnation incarnation);
+
+ private:
+  archive::Archive& archive_;
+  const archive::Patience patience_;
+  std::optional<std::set<std::string>> copies_;  ///< Listed at the first entry of such a release's cluster.
+  std::uint64_t founding_ = 0;
+  std::map<TxnId, commit::Record> lacking_;
+};
+
+}  // namespace cairn::node
