@@ -22,7 +22,7 @@ module cairn_mpi
   end interface
 
   external :: MPI_Initialized, MPI_Finalized, MPI_Comm_rank, MPI_Comm_size, MPI_Type_create_f90_integer, &
-    MPI_Comm_test_inter, MPI_Comm_get_name, MPI_Bcast
+    MPI_Comm_test_inter, MPI_Comm_get_name, MPI_Comm_get_parent, MPI_Bcast
 
 contains
 
@@ -59,22 +59,33 @@ contains
       end if
     end if
     if (code == cairn_ok .and. me%ranks == 1) then
-      if (is_world(comm)) code = c_check_world_of_one()
+      if (is_world_of_one(comm)) code = c_check_world_of_one()
     end if
     if (code == cairn_ok) code = c_agree_on_job(me%rank, c_funloc(broadcast), c_loc(comm), job)
     if (code == cairn_ok) me%job = text_at(job)
     call finish(code, stat, errmsg)
   end subroutine
 
-  ! The value of MPI_COMM_WORLD differs between MPI libraries, but its name does not.
-  logical function is_world(comm)
+  ! The value of MPI_COMM_WORLD differs between MPI libraries, and no call gives it. But that of MPI_COMM_NULL
+  ! tells Open MPI, MPICH and its kin, and the standard ABI apart. In any other, only the name shows the world.
+  logical function is_world_of_one(comm)
     integer, intent(in) :: comm
+    integer, parameter :: nulls(*) = [2, int(z'04000000'), int(z'100')]
+    integer, parameter :: worlds(*) = [0, int(z'44000000'), int(z'101')]
     character(1024) :: name
-    integer :: length, error
+    integer :: parent, family, ranks, length, error
 
-    call MPI_Comm_get_name(comm, name, length, error)
-    is_world = error == 0
-    if (is_world) is_world = name(:length) == 'MPI_COMM_WORLD'
+    call MPI_Comm_get_parent(parent, error)
+    family = 0
+    if (error == 0) family = findloc(nulls, parent, 1)
+    if (family > 0) then
+      call MPI_Comm_size(worlds(family), ranks, error)
+      is_world_of_one = error == 0 .and. ranks == 1
+    else
+      call MPI_Comm_get_name(comm, name, length, error)
+      is_world_of_one = error == 0
+      if (is_world_of_one) is_world_of_one = name(:length) == 'MPI_COMM_WORLD'
+    end if
   end function
 
   ! The value of MPI_CHARACTER differs between MPI libraries, but each can be asked for a type of integers.

@@ -64,3 +64,4 @@ launch 3 ./ranks
 echo "== Another MPI's launcher leaves each process a world of one"
 if PMI_RANK=0 PMI_SIZE=3 ./ranks >refused 2>&1; then exit 1; fi
 grep 'MPI_COMM_WORLD has one rank' refused
+PMI_RANK=0 PMI_SIZE=3 ./ranks copy

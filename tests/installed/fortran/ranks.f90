@@ -6,11 +6,18 @@ program ranks
   implicit none
   type(cairn_participant) :: me, alone
   type(cairn_array) :: array
-  integer :: error, all_ranks(3), group, both
+  integer :: error, all_ranks(3), group, both, copy
 
   call cairn_mpi_participant(MPI_COMM_WORLD, me, stat, message)
   call failed(cairn_invalid, 'MPI_Init')
   call MPI_Init(error)
+  if (command_argument_count() > 0) then
+    call MPI_Comm_dup(MPI_COMM_WORLD, copy, error)
+    call cairn_mpi_participant(copy, me, stat, message)
+    call failed(cairn_invalid, 'MPI_COMM_WORLD has one rank')
+    call MPI_Finalize(error)
+    stop
+  end if
   call cairn_mpi_participant(MPI_COMM_WORLD, me)
   call cairn_mpi_participant(MPI_COMM_SELF, alone)
   call check(me%ranks == 3 .and. alone%ranks == 1 .and. me%job == alone%job, 'one token for the launch')
