@@ -47,4 +47,4 @@ result no longer compiles, and takes `read_with_gaps`. Python asks for `allow_ga
 ## What stays the caller's word
 
 Memory of `void`, single bytes or structs; the type that a C struct states; and the meaning of a block of bytes. Numbers wider than 64
-bits are stored as bytes, so a part of such a block can be read as doubles. Only a new stored type would end that.
+bits [have stored types of their own](bugs/wide-numbers-read-as-others.md).

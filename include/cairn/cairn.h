@@ -67,7 +67,13 @@ enum {
   CAIRN_U64 = 8,
   CAIRN_F32 = 9,
   CAIRN_F64 = 10,
-  /// Only of memory: numbers of none of these types, such as long double. They go only with blocks of bytes.
+  /// Numbers of other widths are held as bytes, which shapes and strides count. These say which they are.
+  CAIRN_F16_BYTES = 11,
+  CAIRN_F80_BYTES = 12,  ///< The long double of x86, in 16 bytes.
+  CAIRN_F128_BYTES = 13,
+  CAIRN_I128_BYTES = 14,
+  CAIRN_U128_BYTES = 15,
+  /// Only of memory: numbers of none of these types. They go only with blocks of bytes.
   CAIRN_OTHER = -1
 };
 

@@ -9,17 +9,42 @@
 
 namespace cairn {
 
-enum class Type : std::uint8_t { bytes, i8, u8, i16, u16, i32, u32, i64, u64, f32, f64 };
+/// Numbers of other widths are held as bytes, and shapes and strides count those. The last five types say
+/// which numbers such bytes are, so that no read takes them for others.
+enum class Type : std::uint8_t {
+  bytes,
+  i8,
+  u8,
+  i16,
+  u16,
+  i32,
+  u32,
+  i64,
+  u64,
+  f32,
+  f64,
+  f16_bytes,
+  f80_bytes,  ///< The long double of x86, in 16 bytes.
+  f128_bytes,
+  i128_bytes,
+  u128_bytes
+};
+
+constexpr bool is_known(Type type) { return type <= Type::u128_bytes; }
+
+/// Bytes for numbers that are held as bytes, and any other type itself.
+constexpr Type held_as(Type type) { return type > Type::f64 ? Type::bytes : type; }
 
 constexpr std::size_t size_of(Type type) {
   constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8};
-  return sizes[static_cast<std::size_t>(type)];
+  return sizes[static_cast<std::size_t>(held_as(type))];
 }
 
 constexpr const char* name_of(Type type) {
-  constexpr const char* names[] = {"bytes", "i8",  "u8",  "i16", "u16", "i32",
-                                   "u32",   "i64", "u64", "f32", "f64"};
-  return type <= Type::f64 ? names[static_cast<std::size_t>(type)] : "unknown";
+  constexpr const char* names[] = {"bytes",     "i8",         "u8",         "i16",       "u16", "i32",
+                                   "u32",       "i64",        "u64",        "f32",       "f64", "f16_bytes",
+                                   "f80_bytes", "f128_bytes", "i128_bytes", "u128_bytes"};
+  return is_known(type) ? names[static_cast<std::size_t>(type)] : "unknown";
 }
 
 /// The element type for T; bytes for anything but a plain number.
@@ -50,13 +75,35 @@ struct Scalar<T, std::enable_if_t<std::is_array_v<T>>> : Scalar<std::remove_exte
 template <class T>
 struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0>>
     : Scalar<typename T::value_type> {};
+__extension__ template <>
+struct Scalar<float _Complex> : Scalar<float> {};
+__extension__ template <>
+struct Scalar<double _Complex> : Scalar<double> {};
+__extension__ template <>
+struct Scalar<long double _Complex> : Scalar<long double> {};
+
+/// For a number that type_of counts as bytes.
+template <class Number>
+constexpr std::optional<Type> type_of_other() {
+  if (std::is_same_v<Number, long double> && __LDBL_MANT_DIG__ == 64) return Type::f80_bytes;
+  if (std::is_same_v<Number, long double> && __LDBL_MANT_DIG__ == 113) return Type::f128_bytes;
+  if (std::is_same_v<Number, __int128_t>) return Type::i128_bytes;
+  if (std::is_same_v<Number, __uint128_t>) return Type::u128_bytes;
+#ifdef __x86_64__
+  if (std::is_same_v<Number, __float128>) return Type::f128_bytes;
+#endif
+#ifdef __FLT16_MAX__
+  if (__extension__ std::is_same_v<Number, _Float16>) return Type::f16_bytes;
+#endif
+  return std::nullopt;
+}
 
 /// What Pointer::type gives for memory of T.
-template <class T, class Number = typename Scalar<T>::Is>
+template <class T, class Number = std::remove_cv_t<typename Scalar<std::remove_cv_t<T>>::Is>>
 constexpr std::optional<Type> type_in() {
   if constexpr (!std::is_void_v<Number> && !std::is_class_v<Number> && !std::is_union_v<Number>) {
     if (sizeof(Number) > 1)
-      return type_of<Number>() == Type::bytes ? std::nullopt : std::optional(type_of<Number>());
+      return type_of<Number>() == Type::bytes ? type_of_other<Number>() : type_of<Number>();
   }
   return Type::bytes;
 }
@@ -123,8 +170,8 @@ class Pointer {
     return static_cast<T*>(address_);
   }
 
-  /// Bytes for memory that may hold anything: void, single bytes and structs. Empty for numbers that have no
-  /// Type, such as long double, which go only with blocks of bytes.
+  /// Bytes for memory that may hold anything: void, single bytes and structs. Empty for what has no Type,
+  /// such as a vector register, which goes only with blocks of bytes.
   std::optional<Type> type() const { return type_; }
 
  private:

@@ -6,19 +6,23 @@
 // clang-format off
 // Elsewhere, __float128 is absent or is long double.
 #ifdef __x86_64__
-#define CAIRN_QUAD(EACH) EACH(__float128, CAIRN_OTHER)
+__extension__ typedef _Complex float __attribute__((mode(TC))) cairn_complex_quad;
+#define CAIRN_QUAD(EACH) EACH(__float128, CAIRN_F128_BYTES) EACH(cairn_complex_quad, CAIRN_F128_BYTES)
 #else
 #define CAIRN_QUAD(EACH)
 #endif
 #ifdef __FLT16_MAX__
-#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_OTHER)
+#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_F16_BYTES)
 #else
 #define CAIRN_HALF(EACH)
 #endif
+#define CAIRN_LONG_DOUBLE \
+  (__LDBL_MANT_DIG__ == 64 ? CAIRN_F80_BYTES : __LDBL_MANT_DIG__ == 113 ? CAIRN_F128_BYTES : CAIRN_OTHER)
 // In gcc's C, these are types of their own.
 #if defined __FLT32X_MAX__ && !defined __cplusplus
-#define CAIRN_SIZED(EACH) \
-  EACH(_Float32, CAIRN_F32) EACH(_Float64, CAIRN_F64) EACH(_Float32x, CAIRN_F64) EACH(_Float64x, CAIRN_OTHER)
+#define CAIRN_SIZED(EACH)                                                                \
+  EACH(_Float32, CAIRN_F32) EACH(_Float64, CAIRN_F64) EACH(_Float32x, CAIRN_F64)         \
+  EACH(_Float64x, __FLT64X_MANT_DIG__ == 64 ? CAIRN_F80_BYTES : CAIRN_F128_BYTES)
 #else
 #define CAIRN_SIZED(EACH)
 #endif
@@ -29,8 +33,8 @@
   EACH(long long, CAIRN_I64) EACH(unsigned long long, CAIRN_U64)                         \
   EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_F32)                                 \
   EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_F64)                               \
-  EACH(long double, CAIRN_OTHER) EACH(long double _Complex, CAIRN_OTHER)                 \
-  EACH(__int128_t, CAIRN_OTHER) EACH(__uint128_t, CAIRN_OTHER)                           \
+  EACH(long double, CAIRN_LONG_DOUBLE) EACH(long double _Complex, CAIRN_LONG_DOUBLE)     \
+  EACH(__int128_t, CAIRN_I128_BYTES) EACH(__uint128_t, CAIRN_U128_BYTES)                 \
   CAIRN_QUAD(EACH) CAIRN_HALF(EACH) CAIRN_SIZED(EACH)
 // clang-format on
 

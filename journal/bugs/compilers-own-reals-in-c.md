@@ -5,4 +5,4 @@
 - **Cause:** The macro's list lacked the types that only some compilers have, and its default is raw bytes.
 - **Fix:** They are listed where the compiler has them.
 - **Test:** tests/installed/c/types.c.
-- **Cost:** None. Numbers that have no type in Cairn are still stored as bytes, which is a known issue.
+- **Cost:** None.

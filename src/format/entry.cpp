@@ -201,7 +201,7 @@ BlockEntry parse_block(std::string_view value) {
     serial::get(in, entry.rank);
   }
   check_end(in);
-  if (entry.layout.type > Type::f64 || (entry.first && entry.first->length > entry.size)) {
+  if (!is_known(entry.layout.type) || (entry.first && entry.first->length > entry.size)) {
     fail(Errc::corrupt, "a block's index entry makes no sense");
   }
   return entry;

@@ -7,7 +7,7 @@ namespace cairn::format {
 FramePlan plan_frames(const Layout& layout) {
   const std::uint64_t element_bytes = size_of(layout.type);
   const std::uint64_t most = limits::frame_bytes / element_bytes;
-  FramePlan plan{limits::frame_bytes, {layout.type}};
+  FramePlan plan{limits::frame_bytes, {held_as(layout.type)}};
 
   // A frame takes whole slices along as many of the fastest dimensions as fit, so that each frame starts
   // where a row, a plane or a volume does. A dimension of one says nothing about neighbours.

@@ -11,6 +11,9 @@ module cairn_constants
   !> Element types.
   integer, parameter :: cairn_bytes = 0, cairn_i8 = 1, cairn_u8 = 2, cairn_i16 = 3, cairn_u16 = 4, &
     cairn_i32 = 5, cairn_u32 = 6, cairn_i64 = 7, cairn_u64 = 8, cairn_f32 = 9, cairn_f64 = 10
+  !> Numbers of other widths, which are held as bytes.
+  integer, parameter :: cairn_f16_bytes = 11, cairn_f80_bytes = 12, cairn_f128_bytes = 13, &
+    cairn_i128_bytes = 14, cairn_u128_bytes = 15
 
   integer, parameter :: cairn_state_open = 0, cairn_state_finished = 1, cairn_state_committed = 2, &
     cairn_state_persisted = 3, cairn_state_aborted = 4, cairn_state_lost = 5, cairn_state_pruned = 6

@@ -90,7 +90,7 @@ end module
 module cairn_of_real80
 #ifdef __GFC_REAL_10__
 #define ELEMENT real(10)
-#define FAMILY of_reals
+#define FAMILY of_extended
 #include "typed.F90"
 #endif
 end module
@@ -98,7 +98,7 @@ end module
 module cairn_of_complex80
 #ifdef __GFC_REAL_10__
 #define ELEMENT complex(10)
-#define FAMILY of_complex
+#define FAMILY of_extended
 #include "typed.F90"
 #endif
 end module

@@ -9,8 +9,8 @@ module cairn_memory
   public :: memory, set_element, gfortran_span, check_memory, section_of, locate_box
 
   integer, parameter, public :: most_ranks = 15
-  integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4
-  integer, parameter :: other_numbers = -1  ! CAIRN_OTHER
+  integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4, &
+    of_extended = 5  !< Reals of 80 bits, complex or not, which take as many bytes as those of 128.
 
   !> An element that is none of Cairn's types counts as several, along an added first dimension: a complex
   !> number as two reals, anything else as bytes.
@@ -38,13 +38,22 @@ contains
     else if ((family == of_reals .or. family == of_complex) .and. (part == 4 .or. part == 8)) then
       place%type = merge(cairn_f32, cairn_f64, part == 4)
     else
-      place%type = merge(cairn_bytes, other_numbers, family == of_bytes)
+      select case (family)
+      case (of_integers)
+        place%type = cairn_i128_bytes
+      case (of_reals, of_complex)
+        place%type = cairn_f128_bytes
+      case (of_extended)
+        place%type = cairn_f80_bytes
+      case default
+        place%type = cairn_bytes
+      end select
       part = 1
     end if
     place%data = c_null_ptr
     place%misplaced = .false.
     place%element_bytes = bytes
-    place%added = merge(1, 0, family == of_complex .or. place%type <= cairn_bytes)
+    place%added = merge(1, 0, family == of_complex .or. place%type == cairn_bytes .or. place%type > cairn_f64)
     place%dimensions = place%added
     place%shape(1) = bytes / part
     place%strides(1) = part

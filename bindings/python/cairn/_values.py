@@ -16,8 +16,8 @@ Name: TypeAlias = str | bytes
 Key = TypeVar("Key", bound=Name)
 Values: TypeAlias = NDArray[Any]
 
-DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8".split())
-"""In the order of cairn::Type, whose first is plain bytes."""
+DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u1 u1 u1 u1".split())
+"""In the order of cairn::Type, whose first and last five are held as bytes."""
 
 _PLAIN_NUMBERS = frozenset({bool, int, float, complex})
 _FIRST_INEXACT_INTEGER = 2.0 ** 53

@@ -30,7 +30,8 @@ py::object read_into(const Self& self, const py::iterable& reads, bool gaps) {
   return to_python(self.use([&](const Array& array) {
     // NumPy has one type for both.
     for (RegionRequest& request : requests) {
-      if (request.into.type == Type::u8 && array.info().type == Type::bytes) request.into.type = Type::bytes;
+      if (request.into.type == Type::u8 && held_as(array.info().type) == Type::bytes)
+        request.into.type = Type::bytes;
     }
     if (gaps) return array.read_many_with_gaps(requests);
     array.read_many(requests);

@@ -23,7 +23,7 @@ Cells<Address> within(const Box& box, const Box& held, Byte* data, Type type, Or
 
 Point strides_of(const Point& count, Type type, Order order) {
   const format::Region region = format::region_of({Point(count.size()), count});
-  if (type > Type::f64 || order > Order::fortran) fail(Errc::invalid, "there is no such type or order");
+  if (!is_known(type) || order > Order::fortran) fail(Errc::invalid, "there is no such type or order");
   Point strides(count.size());
   auto stride = static_cast<std::int64_t>(size_of(type));
   for (std::size_t place = 0; place < count.size(); ++place) {

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "client/read/expectation.hpp"
 #include "commit/validate.hpp"
+#include "format/array/cell_type.hpp"
 
 namespace cairn::client {
 namespace {
@@ -52,13 +53,16 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
   std::vector<Strides> strides;
   regions.reserve(requests.size());
   strides.reserve(requests.size());
+  const auto check_type = [&](const Target& into, Type type) {
+    const Type wanted = memory_type(into.data, into.type);
+    if (format::alike(wanted, type) || differ_in_sign(wanted, type)) return;
+    fail(Errc::invalid, "the array {} in {} has cells of type {}, not {}", quote(info_.name),
+         version_->name(), name_of(type), name_of(wanted));
+  };
   for (const auto& [region, into] : requests) {
     strides.push_back(
         checked_strides(regions.emplace_back(checked(region)), into.data, into.type, into.strides));
-    if (into.type != info_.type && !differ_in_sign(into.type, info_.type)) {
-      fail(Errc::invalid, "the array {} in {} has cells of type {}, not {}", quote(info_.name),
-           version_->name(), name_of(info_.type), name_of(into.type));
-    }
+    check_type(into, info_.type);
   }
 
   FrameReads reads = version_->new_reads(FrameReads::Staging::if_most);
@@ -69,17 +73,19 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
   tree_.search(root_, regions, [&](const format::StoredBox& box, std::span<const std::size_t> meeting) {
     const format::BlockEntry entry = format::parse_block(box.value);
     const Order order = order_in(entry.layout, box.region);
-    if (entry.layout.type != info_.type || entry.size != bytes_in(box.region, cell_bytes))
+    if (held_as(entry.layout.type) != held_as(info_.type) || entry.size != bytes_in(box.region, cell_bytes))
       fail(Errc::corrupt, "a box of the array {} in {} has the wrong size", quote(info_.name),
            version_->name());
     for (const std::size_t i : meeting) {
+      // Boxes of bytes may lie beside those that say which numbers their bytes are.
+      if (entry.layout.type != info_.type) check_type(requests[i].into, entry.layout.type);
       const Region part = intersection(box.region, regions[i]);
       auto* place = static_cast<std::byte*>(requests[i].into.data);
       for (std::size_t axis = 0; axis < part.dimensions; ++axis)
         place += (part.low[axis] - regions[i].low[axis]) * strides[i][axis];
       plan(box.region, entry, CellMap(box.region, order, cell_bytes, part, place, strides[i]), reads);
       missing[i] -= *bytes_in(part, 1);
-      if (const Type type = requests[i].into.type; type != info_.type) {
+      if (const Type type = requests[i].into.type; differ_in_sign(type, info_.type)) {
         const Point steps(strides[i].begin(), strides[i].begin() + part.dimensions);
         of_other_sign.push_back({info_.name, box_of(part).count, {place, type, steps}});
       }

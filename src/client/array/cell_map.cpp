@@ -48,7 +48,7 @@ void copy_sheet(Sheet<const std::byte> from, Sheet<std::byte> to, std::int64_t r
 
 Strides checked_strides(const format::Region& region, Pointer<const void> data, Type type,
                         const Point& strides) {
-  if (type > Type::f64) fail(Errc::invalid, "the cells of {} have an unknown type", describe(region));
+  if (!is_known(type)) fail(Errc::invalid, "the cells of {} have an unknown type", describe(region));
   check_cell_type(data, type);
   if (!strides.empty() && strides.size() != region.dimensions)
     fail(Errc::invalid, "the box {} and its strides {} differ in dimensions", describe(region), strides);

@@ -10,18 +10,26 @@
 #include "base/result.hpp"
 #include "base/text.hpp"
 #include "client/array/cell_map.hpp"
+#include "format/array/cell_type.hpp"
 
 namespace cairn::client {
 namespace {
 
-bool is_real(Type type) { return type == Type::f32 || type == Type::f64; }
+bool is_real(Type type) { return type >= Type::f32 && type <= Type::f128_bytes; }
+
+std::size_t number_bytes(Type type) {
+  if (held_as(type) == type) return size_of(type);
+  return type == Type::f16_bytes ? 2 : 16;
+}
 
 std::string elements(Type type) {
-  return fmt::format("{}-bit {}", 8 * size_of(type), is_real(type) ? "reals" : "integers");
+  return fmt::format("{}{}-bit {}", type == Type::u128_bytes ? "unsigned " : "",
+                     type == Type::f80_bytes ? 80 : 8 * number_bytes(type),
+                     is_real(type) ? "reals" : "integers");
 }
 
 std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_t size) {
-  if (request.into.type > Type::f64)
+  if (!is_known(request.into.type))
     fail(Errc::invalid, "the place for {} has an unknown type", quote(request.key));
   std::size_t wanted = size_of(request.into.type);
   if (request.offset % wanted != 0)
@@ -50,8 +58,8 @@ Type memory_type(Pointer<const void> memory, Type stated) {
 }
 
 void check_cell_type(Pointer<const void> memory, Type stated) {
-  if (memory.type() != Type::bytes && memory.type().value_or(Type::bytes) != stated)
-    fail_type(memory, stated);
+  const Type held = memory.type().value_or(Type::bytes);
+  if (memory.type() != Type::bytes && held != stated && held_as(held) != stated) fail_type(memory, stated);
 }
 
 bool differ_in_sign(Type one, Type other) {
@@ -71,9 +79,9 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
   if (wanted != Type::bytes && type != Type::bytes && wanted != type && !differ_in_sign(wanted, type))
     fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
          elements(wanted));
-  if (wanted != Type::bytes && request.offset % size_of(type) != 0)
+  if (wanted != Type::bytes && request.offset % number_bytes(type) != 0)
     fail(Errc::invalid, "the offset {} in {} falls inside an element", request.offset, quote(request.key));
-  if (wanted != Type::bytes && request.size % size_of(type) != 0)
+  if (wanted != Type::bytes && request.size % number_bytes(type) != 0)
     fail(Errc::invalid, "the {} bytes to read from {} end inside an element", request.size,
          quote(request.key));
   if (request.whole && request.offset + request.size != size) {
@@ -87,13 +95,14 @@ std::uint64_t check_expectation(const BlockRequest& request, const Layout& layou
   if (request.match != BlockRequest::Match::shape) return check_loosely(request, layout.type, size);
   const std::uint64_t flat = size / size_of(layout.type);
   const auto shape = layout.shape.empty() ? std::span(&flat, 1) : std::span(layout.shape);
-  const auto plain = [](Type type) { return type == Type::bytes ? Type::u8 : type; };
-  if (plain(layout.type) == plain(request.into.type) &&
+  const auto plain = [](Type type) { return type == Type::u8 ? Type::bytes : type; };
+  const Type wanted = memory_type(request.into.data, request.into.type);
+  if (format::alike(plain(layout.type), plain(wanted)) &&
       std::ranges::equal(shape, request.shape,
                          [](auto one, auto other) { return std::cmp_equal(one, other); }))
     return size;
   fail(Errc::invalid, "the block {} is {} of shape {}, but the place for it is {} of shape {}",
-       quote(request.key), name_of(layout.type), shape, name_of(request.into.type), request.shape);
+       quote(request.key), name_of(layout.type), shape, name_of(wanted), request.shape);
 }
 
 void check_values(const ReadRequest& request, Type type) {

@@ -36,7 +36,7 @@ Intake::Intake(Context& context, std::stop_token stop)
 
 void Intake::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
   commit::check_key(key);
-  if (layout.type > Type::f64) fail(Errc::invalid, "the block {} has an unknown element type", quote(key));
+  if (!is_known(layout.type)) fail(Errc::invalid, "the block {} has an unknown element type", quote(key));
   if (layout.shape.size() > limits::dimensions) {
     fail(Errc::invalid, "the block {} has {} dimensions; the limit is {}", quote(key), layout.shape.size(),
          limits::dimensions);

@@ -55,7 +55,7 @@ void Packer::flush_shared() {
   if (shared_.sharers.empty()) return;
   Waiting frame{.shared = std::exchange(shared_, {})};
   frame.raw = Buffer::borrow(frame.shared.bytes);
-  frame.hint = {frame.shared.type};
+  frame.hint = {held_as(frame.shared.type)};
   add_frame(std::move(frame));
 }
 

@@ -5,6 +5,7 @@
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
 #include "client/at_exit.hpp"
+#include "client/read/expectation.hpp"
 #include "client/read/open_index.hpp"
 #include "client/write/hard_links.hpp"
 #include "commit/validate.hpp"
@@ -111,7 +112,8 @@ void Writer::put_box(std::string_view array, const Box& box, const Source& cells
   const CellMap map(region, order, size_of(cells.type), region,
                     static_cast<std::byte*>(const_cast<void*>(cells.data.get())), strides);
   try {
-    intake_.copy_box(format::box_key(array, region), map, format::box_layout(region, cells.type, order));
+    intake_.copy_box(format::box_key(array, region), map,
+                     format::box_layout(region, memory_type(cells.data, cells.type), order));
   } catch (...) {
     fail_put(array);
   }

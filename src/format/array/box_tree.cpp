@@ -37,7 +37,7 @@ ArrayHead parse_head(std::string_view name, std::string_view value) {
   serial::get(in, head.type);
   serial::get(in, head.order);
   std::vector<BoxLink> links = parse_links(in.rest());
-  if (head.type > Type::f64 || head.order > Order::fortran || links.size() != 1)
+  if (!is_known(head.type) || head.order > Order::fortran || links.size() != 1)
     fail(Errc::corrupt, "the index entry of the array {} makes no sense", quote(name));
   head.root = std::move(links.front());
   return head;

@@ -4,11 +4,21 @@
 
 namespace cairn::format {
 
+/// Whether they are one type, or numbers that are held as bytes and bytes that may be those.
+constexpr bool alike(Type one, Type other) {
+  return one == other || held_as(one) == other || one == held_as(other);
+}
+
 /// Returns what `work` does for a zero of the C++ type that has the cell's form.
 template <class Work>
 auto with_cell_type(Type type, const Work& work) {
   switch (type) {
     case Type::bytes:
+    case Type::f16_bytes:
+    case Type::f80_bytes:
+    case Type::f128_bytes:
+    case Type::i128_bytes:
+    case Type::u128_bytes:
     case Type::u8:
       return work(std::uint8_t{});
     case Type::i8:

@@ -4,6 +4,7 @@
 
 #include "base/serial.hpp"
 #include "base/text.hpp"
+#include "format/array/cell_type.hpp"
 #include "format/entry.hpp"
 #include "format/prefix.hpp"
 
@@ -49,7 +50,7 @@ void check_alike(std::string_view array, const StoredBox& one, const StoredBox& 
     fail(Errc::invalid, "{} and {} of the array {} differ in dimensions", describe(one, txn),
          describe(other, txn), quote(array));
   }
-  if (type != other_type) {
+  if (!alike(type, other_type)) {
     fail(Errc::invalid, "{} and {} of the array {} differ in type: {} and {}", describe(one, txn),
          describe(other, txn), quote(array), name_of(type), name_of(other_type));
   }

@@ -8,6 +8,9 @@
 #undef cairn_get
 
 _Static_assert(CAIRN_OTHER == -1, "");
+_Static_assert(CAIRN_F16_BYTES == 11 && CAIRN_F80_BYTES == 12 && CAIRN_F128_BYTES == 13 &&
+                   CAIRN_I128_BYTES == 14 && CAIRN_U128_BYTES == 15,
+               "");
 
 #define AT(member, offset, size) (offsetof(T, member) == (offset) && sizeof(((T*)0)->member) == (size))
 

@@ -19,6 +19,8 @@ int main(int count, char** words) {
   OK(cairn_put(transaction, "stated", doubles, sizeof doubles, &layout));
   OK(cairn_put(transaction, "seen", doubles, sizeof doubles, NULL));
   OK(cairn_put_borrowed(transaction, "borrowed", doubles, sizeof doubles, NULL));
+  for (int i = 0; i < 32; ++i) wide[i] = i / 3.0L;
+  OK(cairn_put(transaction, "wide", wide, sizeof wide, NULL));
   commit(transaction);
 
   cairn_version* version = open_version(run, 1);
@@ -27,10 +29,11 @@ int main(int count, char** words) {
     FAILS(cairn_get(version, keys[i], 0, floats, sizeof floats), CAIRN_INVALID, "not 32-bit reals");
     FAILS(cairn_get(version, keys[i], 0, planes, sizeof planes), CAIRN_INVALID, "not 32-bit reals");
     FAILS(cairn_get(version, keys[i], 0, integers, sizeof integers), CAIRN_INVALID, "not 64-bit integers");
-    FAILS(cairn_get(version, keys[i], 0, wide, sizeof wide), CAIRN_INVALID, "another type");
+    FAILS(cairn_get(version, keys[i], 0, wide, sizeof wide), CAIRN_INVALID, "holds 64-bit reals, not");
 #ifdef __x86_64__
     __extension__ __float128 quad;
-    FAILS(cairn_get(version, keys[i], 0, &quad, sizeof quad), CAIRN_INVALID, "another type");
+    FAILS(cairn_get(version, keys[i], 0, &quad, sizeof quad), CAIRN_INVALID, "not 128-bit reals");
+    FAILS(cairn_get(version, "wide", 0, &quad, sizeof quad), CAIRN_INVALID, "holds 80-bit reals");
 #endif
     cairn_read_request request = {keys[i], 0, floats, sizeof floats};
     FAILS(cairn_get_many(version, &request, 1), CAIRN_INVALID, "cairn_get_many_as");
@@ -43,6 +46,9 @@ int main(int count, char** words) {
     OK(cairn_get(version, keys[i], 0, (void*)integers, sizeof integers));
     CHECK(integers[63] == 0x3ff8000000000000);
   }
+  FAILS(cairn_get(version, "wide", 0, doubles, sizeof doubles), CAIRN_INVALID, "not 64-bit reals");
+  OK(cairn_get(version, "wide", sizeof wide[0], wide, sizeof wide[0]));
+  CHECK(wide[0] == 1 / 3.0L);
   cairn_close_version(version);
   cairn_close_run(run);
 }

@@ -76,6 +76,10 @@ contains
 #ifdef __GFC_REAL_16__
     call cairn_put(tx, 'r16', [0.1_real128, 2.0_real128])
 #endif
+#ifdef __GFC_REAL_10__
+    call cairn_put(tx, 'r10', [0.1_10, 2.0_10])
+    call cairn_put_box(tx, 'r10', [0.1_10, 2.0_10], [1])
+#endif
     call commit_and_open()
 
     call cairn_get(version, 'i1', i1)
@@ -104,9 +108,26 @@ contains
 #ifdef __GFC_REAL_16__
     block
       real(real128) :: r16(2)
+#ifdef __GFC_REAL_10__
+      real(10) :: r10(2)
+      type(cairn_array) :: array
+#endif
       call cairn_get(version, 'r16', r16)
       call check(all(r16 == [0.1_real128, 2.0_real128]), 'real128')
-      call expect_layout('r16', cairn_bytes, [16, 2])
+      call expect_layout('r16', cairn_f128_bytes, [16, 2])
+      call cairn_get(version, 'r16', r8, first=1, stat=stat, errmsg=message)
+      call failed(cairn_invalid, 'holds 128-bit reals, not 64-bit reals')
+#ifdef __GFC_REAL_10__
+      call cairn_get(version, 'r10', r16, stat=stat, errmsg=message)
+      call failed(cairn_invalid, 'holds 80-bit reals, not 128-bit reals')
+      call cairn_get(version, 'r10', r10(2:1:-1))
+      call check(all(r10 == [2.0_10, 0.1_10]), 'real(10)')
+      call cairn_open_array(version, 'r10', array)
+      call cairn_read(array, r16, [1], stat=stat, errmsg=message)
+      call failed(cairn_invalid, 'f80_bytes, not f128_bytes')
+      call cairn_read(array, r10, [1])
+      call check(all(r10 == [0.1_10, 2.0_10]), 'an array of real(10)')
+#endif
     end block
 #endif
   end subroutine

@@ -27,7 +27,7 @@ program languages
   call cairn_read(array, cells(1:1, 1), [1], stat=stat, errmsg=message)
   call failed(cairn_invalid, 'does not fit')
   call cairn_get(version, 'unsigned', wide, first=1, stat=stat, errmsg=message)
-  call failed(cairn_invalid, 'another type')
+  call failed(cairn_invalid, 'not 128-bit reals')
 
   call cairn_newest(run, id)
   call check(id == -huge(id) + 4, 'the ID 2**63 + 5 comes back less 2**64')

@@ -115,6 +115,42 @@ TEST_F(Api, EveryCallSeesTheTypeOfItsMemory) {
   EXPECT_THROW(array.read(box, cairn::cells_within(box, box, floats, Type::f64, cairn::Order::c)), Invalid);
 }
 
+TEST_F(Api, NumbersThatAreHeldAsBytesAreNotTakenForOthers) {
+  const std::vector<long double> wide{1.5L, 2.5L};
+  const cairn::Box row{{0, 0}, {1, 32}};
+  const cairn::Box untyped_row{{-1, 0}, {1, 32}};
+  auto tx = run.begin(1);
+  tx.put("wide", wide);
+  tx.put("untyped", static_cast<const void*>(wide.data()), 32);
+  tx.put_box("wide", row, {wide.data()});
+  tx.put_box("mixed", row, {wide.data()});
+  tx.put_box("mixed", untyped_row, {static_cast<const void*>(wide.data())});
+  tx.commit();
+
+  const auto version = run.open(1);
+  double doubles[4];
+  __int128_t integers[2];
+  EXPECT_THROW(version.get("wide", 0, doubles, sizeof doubles), Invalid);
+  EXPECT_THROW(version.get("wide", 0, integers, sizeof integers), Invalid);
+  EXPECT_THROW(version.get_blocks({{"wide", {32}, {integers}}}), Invalid);
+  for (const char* name : {"wide", "mixed"}) EXPECT_THROW(version.array(name).read(row, {integers}), Invalid);
+  std::vector<long double> back(2);
+  EXPECT_THROW(version.get("wide", 8, back.data(), 16), Invalid);
+  const auto take = [&] { return std::exchange(back, std::vector<long double>(2)); };
+  for (const char* key : {"wide", "untyped"}) {
+    version.get(key, 0, back.data(), 32);
+    EXPECT_EQ(take(), wide);
+    version.get(key, 0, static_cast<void*>(back.data()), 32);
+    EXPECT_EQ(take(), wide);
+    version.get_blocks({{key, {32}, {back.data()}}});
+    EXPECT_EQ(take(), wide);
+  }
+  for (const cairn::Box& box : {row, untyped_row}) {
+    version.array("mixed").read(box, {back.data()});
+    EXPECT_EQ(take(), wide);
+  }
+}
+
 TEST_F(Api, AReadOfAnArrayFillsAllItsMemoryOrFails) {
   const std::vector<std::uint32_t> cells{1, 2, 3, 4, 5, 6, 7, UINT32_MAX};
   auto tx = run.begin(1);
