@@ -1,8 +1,21 @@
 #include "commit/lookups.hpp"
 
+#include "base/serial.hpp"
 #include "base/text.hpp"
 
 namespace cairn::commit {
+namespace {
+
+template <class Item>
+struct Page {
+  std::vector<Item> items;
+  std::size_t bytes = 0;
+
+  bool full() const { return items.size() >= page_size || bytes >= listing_page_bytes; }
+  void add(const Item& item) { bytes += serial::encode(items.emplace_back(item)).size(); }
+};
+
+}  // namespace
 
 void check_exists(const Ledger& ledger, const std::string& run) {
   if (ledger.run(run).attempts.empty()) fail(Errc::not_found, "no such run: {}", quote(run));
@@ -75,41 +88,39 @@ Answer Lookups::operator()(const query::ByTxn& query) const {
 Answer Lookups::operator()(const query::Versions& query) const {
   const Ledger::Run& run = ledger.run(query.run);
   check_exists(ledger, query.run);
-  Answer page;
+  Page<Record> page;
   auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
-  for (; entry != run.attempts.end() && page.records.size() < page_size; ++entry) {
+  for (; entry != run.attempts.end() && !page.full(); ++entry) {
     const auto readable = run.readable.find(entry->first);
     const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
-    if (ledger.at(txn).state != State::pruned) page.records.push_back(ledger.at(txn));
+    if (ledger.at(txn).state != State::pruned) page.add(ledger.at(txn));
   }
-  return page;
+  return {.records = std::move(page.items)};
 }
 
 Answer Lookups::operator()(const query::Runs& query) const {
-  Answer page;
+  Page<std::string> page;
   const auto& runs = ledger.runs();
-  for (auto run = runs.upper_bound(query.after); run != runs.end() && page.runs.size() < page_size; ++run) {
-    if (!run->second.attempts.empty() && caller.allows(Access::read, run->first))
-      page.runs.push_back(run->first);
+  for (auto run = runs.upper_bound(query.after); run != runs.end() && !page.full(); ++run) {
+    if (!run->second.attempts.empty() && caller.allows(Access::read, run->first)) page.add(run->first);
   }
-  return page;
+  return {.runs = std::move(page.items)};
 }
 
 Answer Lookups::operator()(const query::Unpersisted& query) const {
-  Answer page;
+  Page<Record> page;
   auto entry = ledger.unpersisted().upper_bound(query.after_order);
-  for (; entry != ledger.unpersisted().end() && page.records.size() < page_size; ++entry) {
-    page.records.push_back(ledger.at(entry->second));
+  for (; entry != ledger.unpersisted().end() && !page.full(); ++entry) {
+    page.add(ledger.at(entry->second));
   }
-  return page;
+  return {.records = std::move(page.items)};
 }
 
 Answer Lookups::operator()(const query::Grants& query) const {
-  Answer page;
+  Page<Grant> page;
   auto entry = ledger.grants().upper_bound(query.after);
-  for (; entry != ledger.grants().end() && page.grants.size() < page_size / 2; ++entry)
-    page.grants.push_back(entry->second);
-  return page;
+  for (; entry != ledger.grants().end() && !page.full(); ++entry) page.add(entry->second);
+  return {.grants = std::move(page.items)};
 }
 
 }  // namespace cairn::commit

@@ -8,6 +8,8 @@ namespace cairn::commit {
 
 /// The most items in one answer.
 constexpr std::size_t page_size = 1000;
+/// A page also ends with the item that takes it past this.
+constexpr std::size_t listing_page_bytes = 256 * KiB;
 
 /// Throws NotFound if the run was never written.
 void check_exists(const Ledger& ledger, const std::string& run);

@@ -56,6 +56,7 @@ bool Connection::follow_client() {
     const std::optional<std::byte> first = stream_->peek().value();
     if (!first) return false;
     const bool encrypted = first == first_tls_byte;
+    if (encrypted && !has_room_for_tls()) return false;
     const TlsContext serving = std::exchange(serving_, nullptr);
     start_handshake(encrypted ? serving : nullptr);
     if (!encrypted && needs_tls(identity_->tls, ends().same_host)) {
@@ -117,9 +118,12 @@ void Connection::digest(std::size_t placed, ByteView more) {
     while (wants_messages()) {
       if (inbox_.stage() == Inbox::Stage::complete) {
         dispatch(inbox_.take());
-      } else if (inbox_.stage() == Inbox::Stage::needs_body) {
-        if (!std::exchange(body_asked_, true)) on_body_needed(inbox_.body_bytes(), inbox_.priority());
-        if (inbox_.stage() != Inbox::Stage::needs_body) continue;
+      } else if (needs_memory()) {
+        if (!std::exchange(memory_asked_, true)) {
+          stage() == Inbox::Stage::needs_head ? on_head_needed(inbox_.head_bytes())
+                                              : on_body_needed(inbox_.body_bytes(), inbox_.priority());
+        }
+        if (!needs_memory()) continue;
         unparsed_ += text_of(more);
         break;
       } else if (more.empty()) {
@@ -134,10 +138,20 @@ void Connection::digest(std::size_t placed, ByteView more) {
   digesting_ = false;
 }
 
+void Connection::allow_head() {
+  if (!open()) return;
+  inbox_.allow_head();
+  read_on();
+}
+
 void Connection::give_body(Buffer body) {
   if (!open()) return;
   inbox_.give_body(std::move(body));
-  body_asked_ = false;
+  read_on();
+}
+
+void Connection::read_on() {
+  memory_asked_ = false;
   read_at_ = loop_->awake();
   if (digesting_) return;
   std::string unparsed;
@@ -248,7 +262,7 @@ void Connection::close(const Status& why) {
   const State before = std::exchange(state_, State::closed);
   stream_.reset();
   greeting_ = false;
-  inbox_ = {};
+  std::exchange(inbox_, {});
   outbox_ = {};
   loop_->release(*this);
   on_closed();
@@ -258,7 +272,7 @@ void Connection::close(const Status& why) {
 void Connection::finish(const Status& why) {
   if (!open()) return;
   state_ = State::closing;
-  if (trusted_) inbox_ = {};
+  if (trusted_) std::exchange(inbox_, {});  // An assignment would keep the memory of its head.
   loop_->watch(*this);
   written_at_ = loop_->awake();
   flush_soon();

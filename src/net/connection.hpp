@@ -31,6 +31,10 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   virtual void on_message(Message message) = 0;
   /// The message being read needs a buffer. Nothing more is read until give_body, now or later.
   virtual void on_body_needed(std::size_t bytes, Priority priority) = 0;
+  /// The same for a head above the size given to ask_for_heads_above, until allow_head.
+  virtual void on_head_needed(std::size_t) {}
+  /// For a server whose client has begun TLS. After a no, it must be backlogged until it has room.
+  virtual bool has_room_for_tls() { return true; }
   virtual void on_bytes_heard(std::size_t bytes) = 0;
   virtual void on_message_queued() = 0;
   /// Returns whether more ticks are needed. Any traffic starts them again.
@@ -58,6 +62,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   void release_body();
   /// Answers a nudge.
   void show_life();
+  void ask_for_heads_above(std::size_t bytes) { inbox_.ask_above(bytes); }
+  void allow_head();
   void give_body(Buffer body);
   /// Reads on, if this end has stopped holding back.
   void await_bytes();
@@ -83,8 +89,9 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   /// The call that the message being read belongs to.
   std::uint64_t arriving_call() const { return inbox_.call(); }
   bool receiving() const { return inbox_.midway(); }
+  Inbox::Stage stage() const { return inbox_.stage(); }
   /// Whether it is this end that keeps bytes from arriving.
-  bool holding_back() const { return inbox_.stage() == Inbox::Stage::needs_body || backlogged(); }
+  bool holding_back() const { return needs_memory() || backlogged(); }
   Millis age() const { return loop_->awake() - begun_at_; }
   /// The time since a byte arrived or this end stopped holding back.
   Millis read_stall() const { return loop_->awake() - read_at_; }
@@ -94,9 +101,12 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
  private:
   enum class State : std::uint8_t { open, closing, closed };
 
+  bool needs_memory() const {
+    return stage() == Inbox::Stage::needs_head || stage() == Inbox::Stage::needs_body;
+  }
   bool wants_messages() const { return open() || greeting_; }
   bool wants_bytes() const {
-    return stream_ && (!(open() && holding_back()) || (body_asked_ && listening()));
+    return stream_ && (!(open() && holding_back()) || (memory_asked_ && listening()));
   }
   ByteSpan gap() { return wants_messages() ? inbox_.gap() : ByteSpan(); }
   void start_handshake(const TlsContext& tls);
@@ -104,6 +114,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   bool follow_client();
   void read();
   void digest(std::size_t placed, ByteView more);
+  /// Goes on with a message that has got its memory.
+  void read_on();
   void dispatch(Message message);
   void shake_hands(std::string_view head);
 
@@ -126,7 +138,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Millis begun_at_{}, read_at_{}, written_at_{};  ///< On the loop's awake clock.
   bool greeting_ = true;                          ///< The handshake has been neither finished nor given up.
   bool trusted_ = false;
-  bool body_asked_ = false;
+  bool memory_asked_ = false;
   bool digesting_ = false;
   bool awaiting_bytes_ = false;
   bool awaiting_room_ = false;

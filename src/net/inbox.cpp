@@ -37,6 +37,11 @@ ByteView Inbox::copy_in(ByteView bytes) {
 void Inbox::finish_header() {
   header_ = parse_header(header_bytes_, trusted_);
   content_.type = header_.type;
+  stage_ = Stage::needs_head;
+  if (header_.head_bytes <= unasked_bytes_) allow_head();
+}
+
+void Inbox::allow_head() {
   content_.head.resize(header_.head_bytes);
   stage_ = Stage::head;
   if (header_.head_bytes == 0) finish_head();

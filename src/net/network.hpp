@@ -29,6 +29,7 @@ struct Outgoing {
   Priority priority = Priority::small_read;
   /// For a call: where a reply's body of just this size is put. If the call fails, that may still go on.
   Buffer reply_place;
+  std::shared_ptr<void> share;  ///< Of a budget that counts the head. It is released once that is sent.
 };
 
 struct Incoming {
@@ -65,7 +66,7 @@ struct ServerHooks {
   /// After the connection's last on_message. `expelled` means that this end gave up on the client.
   std::function<void(std::uint64_t peer, bool expelled)> on_close;
   /// Bounds the received bodies that are still referenced. A connection with a body that does not fit is
-  /// not read until it does. Messages without a body never wait.
+  /// not read until it does. Messages without a body never wait for it.
   std::size_t body_budget_bytes = 256 * MiB;
   /// Schedules what comes in. The process may take turns of its own, for replies that it asks for.
   std::shared_ptr<Window> inflow = std::make_shared<Window>();
@@ -77,6 +78,10 @@ struct ServerHooks {
   std::size_t descriptors = 0;
   /// Tells clients which node this is.
   std::optional<NodeName> name;
+  /// Bounds the heads of clients' messages, and of the replies that they have yet to take.
+  std::size_t head_budget_bytes = 64 * MiB;
+  /// Bounds the TLS handshakes that are under way.
+  std::size_t handshake_budget_bytes = 256 * MiB;
 };
 
 /// A connection to one server, made when first needed and made again after a failure. Dropping the last

@@ -9,20 +9,23 @@ namespace {
 /// Shared by the copies of one Respond, to see that its call is answered exactly once.
 class Answer {
  public:
-  Answer(std::shared_ptr<Handle> handle, std::uint64_t call, std::size_t head_bytes)
-      : handle_(std::move(handle)), call_(call), head_bytes_(head_bytes) {}
+  Answer(std::shared_ptr<Handle> handle, std::uint64_t call, std::size_t head_bytes, Budget::Share share)
+      : handle_(std::move(handle)), call_(call), head_bytes_(head_bytes), share_(std::move(share)) {}
   ~Answer() {
     if (!given_) give(Status{Errc::unavailable, "the server dropped the call without an answer"});
   }
 
   void give(Result<Outgoing> result) {
-    if (!given_.exchange(true)) handle_->answer(call_, head_bytes_, std::move(result));
+    if (given_.exchange(true)) return;
+    share_.reset();
+    handle_->answer(call_, head_bytes_, std::move(result));
   }
 
  private:
   const std::shared_ptr<Handle> handle_;
   const std::uint64_t call_;
   const std::size_t head_bytes_;
+  Budget::Share share_;
   std::atomic<bool> given_ = false;
 };
 
@@ -54,6 +57,14 @@ void ServerConnection::answer(std::uint64_t call, std::size_t head_bytes, Result
     kind = Kind::failure;
     message = {0, serial::encode(sizes)};
   }
+  // The failure must be smaller than what it replaces.
+  if (handle_->client() != Owner::none && !message.share && message.head.size() > KiB) {
+    message.share = count_head(message.head.size(), outbox().bytes());
+    if (!message.share) {
+      --unanswered_;
+      return send_failure(call, "too many replies to this client are unread");
+    }
+  }
   if (is_paced(message)) {
     replies_.queue(call, std::move(message));
     return offer_reply();
@@ -67,14 +78,18 @@ void ServerConnection::on_trusted(const Caller& caller) {
   if (server_->hooks.admit) server_->hooks.admit(credential);
   const Owner client = client_of(credential, ends());
   server_->seats.prove(seat_, client);
+  handshake_share_.reset();
+  if (client != Owner::none) ask_for_heads_above(tuning::free_head_bytes);
   handle_->trust(credential, client, server_->processes.find(client, caller.process));
 }
 
 void ServerConnection::on_closed() {
+  handshake_share_.reset();
   if (seat_ != 0) server_->seats.leave(std::exchange(seat_, 0), handle_->client());
 }
 
 void ServerConnection::on_message(Message message) {
+  Budget::Share share = std::move(head_share_);
   if (message.kind == Kind::got) return confirm_reply();
   if (message.kind == Kind::held) return time_body(std::chrono::microseconds(message.call));
   if (message.kind == Kind::pulse) return;
@@ -82,16 +97,15 @@ void ServerConnection::on_message(Message message) {
   body_began_.reset();
   body_lapse_ = {};
   const bool bounded = handle_->client() != Owner::none;
-  Respond respond = [](const Result<Outgoing>&) {};
+  Respond respond = [share](const Result<Outgoing>&) {};
   if (message.kind == Kind::call) {
     const std::size_t head_bytes = message.content.head.size();
-    if (bounded && (unanswered_ >= tuning::unanswered_calls ||
-                    unanswered_head_bytes_ + head_bytes > tuning::unanswered_head_bytes)) {
+    if (bounded && !share) share = count_head(head_bytes, unanswered_head_bytes_);
+    if (bounded && (unanswered_ >= tuning::unanswered_calls || !share))
       return send_failure(message.call, "too many of this client's calls are unanswered");
-    }
     ++unanswered_;
     unanswered_head_bytes_ += head_bytes;
-    respond = [answer = std::make_shared<Answer>(handle_, message.call, head_bytes)](
+    respond = [answer = std::make_shared<Answer>(handle_, message.call, head_bytes, std::move(share))](
                   Result<Outgoing> result) { answer->give(std::move(result)); };
   } else if (message.kind != Kind::notice) {
     fail(Errc::invalid, "a client cannot send a message of kind {}", static_cast<int>(message.kind));
@@ -115,15 +129,13 @@ void ServerConnection::on_message_queued() {
 }
 
 bool ServerConnection::backlogged() const {
-  return outbox().bytes() >= tuning::queued_reply_bytes || recent_notices_ >= tuning::notices_per_tick;
+  return awaits_tls_room_ || outbox().bytes() >= tuning::queued_reply_bytes ||
+         recent_notices_ >= tuning::notices_per_tick;
 }
 
 bool ServerConnection::on_tick() {
   if (!trusted()) {
-    if (age() >= tuning::handshake_limit) {
-      reject(failure(Errc::unavailable, "the client left the handshake unfinished for {} ms",
-                     tuning::handshake_limit.count()));
-    }
+    watch_handshake();
     return true;
   }
   if (const char* fault = stalled()) {
@@ -132,7 +144,8 @@ bool ServerConnection::on_tick() {
   }
   const Millis now = loop()->awake();
   if (std::exchange(recent_notices_, 0) >= tuning::notices_per_tick) await_bytes();
-  watch_body(now);
+  watch_head(now);
+  if (open()) watch_body(now);
   if (!open()) return true;
   watch_replies(now);
   if ((offer_ || replies_.offered()) && presence_.doubt(server_->lapses, now)) send(Kind::nudge, 0, {});
@@ -185,6 +198,7 @@ const char* ServerConnection::stalled() {
 
 void ServerConnection::on_ended(const Status&) {
   end_wait();
+  head_share_.reset();
   body_turn_.reset();
   replies_ = {};
   if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id(), closing());

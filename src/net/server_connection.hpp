@@ -16,6 +16,15 @@ struct Server {
   const TlsContext tls;
   const ServerHooks hooks;
   Budget budget{hooks.body_budget_bytes};
+  /// Half is for large heads, which wait for it. Small ones and replies cannot wait, so they are only
+  /// counted.
+  Budget large_heads{hooks.head_budget_bytes / 2};
+  const std::shared_ptr<std::atomic<std::size_t>> counted_bytes =
+      std::make_shared<std::atomic<std::size_t>>();
+  const std::size_t most_handshakes =
+      std::max(hooks.handshake_budget_bytes / tuning::handshake_bytes, tuning::least_handshakes);
+  Budget handshakes{most_handshakes};
+  std::atomic<Instant> crowded_until{Instant::min()};  ///< A while after a handshake had to wait.
   const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
   Lapses lapses;
   Distances distances;
@@ -100,6 +109,13 @@ class ServerConnection final : public Connection {
   void send_reply(std::shared_ptr<Window::Turn> turn);
   void confirm_reply();
   void time_body(std::chrono::microseconds held);
+  bool has_room_for_tls() override;
+  void watch_handshake();
+  void on_head_needed(std::size_t bytes) override;
+  void watch_head(Millis now);
+  /// Counts a head for as long as the result lives. Null if this connection, which holds `held`, may have no
+  /// more.
+  Budget::Share count_head(std::size_t bytes, std::size_t held);
   void on_body_needed(std::size_t bytes, Priority priority) override;
   void queue_body();
   void take_body_turn(std::shared_ptr<Window::Turn> turn);
@@ -131,6 +147,12 @@ class ServerConnection final : public Connection {
   bool asking_ = false;
   std::optional<Millis> waiting_since_;  ///< While it hears nothing but pulses.
   Millis quiet_until_{};                 ///< As its last message has promised.
+
+  bool awaits_tls_room_ = false;
+  Budget::Share handshake_share_;
+  Millis handshake_began_{};
+  Budget::Share head_share_;  ///< Of the message being read.
+  Headway head_;
 
   struct Offer {
     std::size_t bytes;

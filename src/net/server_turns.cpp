@@ -70,6 +70,63 @@ void ServerConnection::time_body(std::chrono::microseconds held) {
     note_trip(*server_->hooks.inflow, body_bytes_, *trip - held, round_trip());
 }
 
+bool ServerConnection::has_room_for_tls() {
+  if (handshake_share_) return true;
+  awaits_tls_room_ = true;
+  const auto granted = [handle = handle_](Budget::Share share) {
+    handle->post([share = std::move(share)](ServerConnection& to) {
+      if (!to.open()) return;
+      to.handshake_share_ = share;
+      to.handshake_began_ = to.loop()->awake();
+      to.awaits_tls_room_ = false;
+      to.await_bytes();
+    });
+  };
+  server_->handshakes.acquire(1, granted, Owner{std::hash<std::string>{}(ends().other.host) | 1});
+  if (server_->handshakes.contended()) server_->crowded_until = after(tuning::memory_patience);
+  return false;
+}
+
+void ServerConnection::watch_handshake() {
+  const Millis patience = tuning::patience_per_handshake * server_->most_handshakes;
+  if (age() >= tuning::handshake_limit) {
+    reject(failure(Errc::unavailable, "the client left the handshake unfinished for {} ms",
+                   tuning::handshake_limit.count()));
+  } else if (handshake_share_ && loop()->awake() - handshake_began_ >= patience &&
+             (server_->handshakes.contended() || Clock::now() < server_->crowded_until.load())) {
+    close({Errc::unavailable, "the client left the handshake unfinished while others waited"});
+  }
+}
+
+// However large, one head leaves room for other clients'.
+void ServerConnection::on_head_needed(std::size_t bytes) {
+  const auto granted = [handle = handle_](Budget::Share share) {
+    handle->post([share = std::move(share)](ServerConnection& to) {
+      if (!to.open()) return;
+      to.head_share_ = share;
+      to.head_.start(to.loop()->awake(), to.heard_bytes_);
+      to.allow_head();
+    });
+  };
+  server_->large_heads.acquire(std::min(bytes, server_->hooks.head_budget_bytes / 4), granted,
+                               handle_->client());
+}
+
+void ServerConnection::watch_head(Millis now) {
+  // Its heartbeats may be behind that head.
+  if (stage() == Inbox::Stage::needs_head) handle_->note_heard();
+  if (head_share_ && stage() == Inbox::Stage::head &&
+      head_.stalled(now, heard_bytes_) >= tuning::memory_patience && server_->large_heads.contended())
+    reject({Errc::unavailable, "the client left a message unfinished while others waited for its memory"});
+}
+
+Budget::Share ServerConnection::count_head(std::size_t bytes, std::size_t held) {
+  const auto& counted = server_->counted_bytes;
+  if (held > tuning::free_head_bytes && *counted > server_->hooks.head_budget_bytes / 2) return nullptr;
+  *counted += bytes;
+  return {counted.get(), [counted, bytes](void*) { *counted -= bytes; }};
+}
+
 void ServerConnection::on_body_needed(std::size_t bytes, Priority priority) {
   if (priority == Priority::small_read) return ask_for_memory(bytes);
   queued_at_ = loop()->awake();

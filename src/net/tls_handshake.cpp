@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 
+#include "net/tuning.hpp"
+
 namespace cairn::net {
 namespace {
 
@@ -32,6 +34,28 @@ void move_out(BIO* memory, std::string& to) {
   const long size = BIO_get_mem_data(memory, &data);
   if (size > 0) to.append(data, size);
   BIO_reset(memory);
+}
+
+/// How many of a client's bytes are whole records. Empty if they have a hello that is large or is split, for
+/// which OpenSSL would take as much memory as it claims.
+std::optional<std::size_t> whole_records(std::string_view bytes) {
+  const auto number = [&](std::size_t at, std::size_t size) {
+    std::size_t value = 0;
+    for (const unsigned char byte : bytes.substr(at, size)) value = value << 8 | byte;
+    return value;
+  };
+  std::size_t whole = 0;
+  while (whole + SSL3_RT_HEADER_LENGTH <= bytes.size()) {
+    const std::size_t body = whole + SSL3_RT_HEADER_LENGTH;
+    const std::size_t size = number(whole + 3, 2);
+    const bool hello = bytes[whole] == SSL3_RT_HANDSHAKE;
+    if (size > (hello ? tuning::hello_bytes : SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH)) return std::nullopt;
+    if (body + size > bytes.size()) break;
+    if (hello && (size < SSL3_HM_HEADER_LENGTH || number(body + 1, 3) != size - SSL3_HM_HEADER_LENGTH))
+      return std::nullopt;
+    whole = body + size;
+  }
+  return whole;
 }
 
 }  // namespace
@@ -63,11 +87,14 @@ Result<std::optional<TrafficSecrets>> TlsHandshake::advance(std::string& input, 
   // OpenSSL's verdicts are read from a list of the thread's, which any other use of it may have added to.
   ERR_clear_error();
   SSL* ssl = ssl_.get();
-  const int size = static_cast<int>(input.size());
+  const auto whole = SSL_is_server(ssl) == 1 ? whole_records(input) : input.size();
+  if (!whole) return Status{Errc::unavailable, "TLS failed: a record is too large, or splits a hello"};
+  const int size = static_cast<int>(*whole);
   const bool given = size == 0 || BIO_write(SSL_get_rbio(ssl), input.data(), size) == size;
   const int result = given ? SSL_do_handshake(ssl) : 0;
-  input.clear();
+  const std::string rest = std::exchange(input, {}).substr(size);
   move_out(SSL_get_rbio(ssl), input);
+  input += rest;
   move_out(SSL_get_wbio(ssl), output);
   if (result == 1 && secrets_.sending.size() == secret_bytes && secrets_.receiving.size() == secret_bytes)
     return std::optional(std::move(secrets_));

@@ -30,13 +30,20 @@ constexpr std::size_t queued_notice_bytes = 4 * MiB;
 /// A server takes no more calls from a client for which this many bytes are queued.
 constexpr std::size_t queued_reply_bytes = 32 * MiB;
 
-/// A client's further calls on a connection fail at once while this many, or this many bytes of their heads,
-/// are unanswered.
+/// A client's further calls on a connection fail at once while this many are unanswered.
 constexpr std::size_t unanswered_calls = 1024;
-constexpr std::size_t unanswered_head_bytes = 64 * MiB;
+/// What a client's connection may hold in heads, each way, however little memory is left.
+constexpr std::size_t free_head_bytes = 16 * KiB;
 /// A client's connection is not read for the rest of a tick after this many notices.
 constexpr std::size_t notices_per_tick = 2000;
 constexpr std::size_t most_strangers = 16384;
+/// What OpenSSL holds for a half-done handshake, given a hello of at most the next.
+constexpr std::size_t handshake_bytes = 48 * KiB;
+constexpr std::size_t hello_bytes = 4 * KiB;
+constexpr std::size_t least_handshakes = 340;
+/// While others wait, a handshake keeps its memory this long for each that there is room for. The more run at
+/// once, the longer each takes on a crowded host.
+constexpr Millis patience_per_handshake = 4ms;
 
 /// A smaller body takes no turn on the link, since waiting for one would cost more than it saves.
 constexpr std::size_t paced_body_bytes = 16 * KiB;

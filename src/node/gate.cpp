@@ -63,7 +63,7 @@ class MaskedPeer final : public net::Peer {
 
 }  // namespace
 
-Gate::Gate(Resources& node, net::Router& router) : node_(node), router_(router) {
+Gate::Gate(Resources& node, net::Router& router) : node_(node), listings_(node.memory.listings, router) {
   serve_on<IssueCredential>(issuing_, router, [this](const IssueCredential& request) {
     const Grant& grant = request.grant;
     node_.session.ask(commit::query::SaveGrant{grant}, {5s, node_.stop()});
@@ -83,7 +83,7 @@ Gate::Gate(Resources& node, net::Router& router) : node_(node), router_(router) 
 }
 
 void Gate::receive(const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
-  if (peer->credential() == CredentialId::node) return router_.route(peer, std::move(in), std::move(respond));
+  if (peer->credential() == CredentialId::node) return listings_.route(peer, std::move(in), respond);
   consider({peer, std::move(in), std::move(respond)});
 }
 
@@ -104,8 +104,7 @@ void Gate::consider(Arrival arrival) {
   } catch (...) {
     return turn_away(arrival, current_failure());
   }
-  const auto routed = attempt([&] { router_.route(arrival.peer, std::move(arrival.in), arrival.respond); });
-  if (!routed.ok()) arrival.respond(routed.failure());
+  listings_.route(arrival.peer, std::move(arrival.in), arrival.respond);
 }
 
 void Gate::park(Arrival arrival, std::vector<TxnId> txns) {

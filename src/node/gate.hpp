@@ -1,6 +1,7 @@
 // Checks each message against its sender's credential before any duty sees it, and issues credentials.
 #pragma once
 
+#include "node/listings.hpp"
 #include "node/vouchers.hpp"
 
 namespace cairn::node {
@@ -35,7 +36,7 @@ class Gate {
   void turn_away(const Arrival& arrival, const Status& why) const;
 
   Resources& node_;
-  const net::Router& router_;
+  Listings listings_;
   Vouchers vouchers_{node_};
   Pool issuing_{1};
 };

@@ -21,6 +21,9 @@ constexpr std::size_t unplanned_bytes = 768 * MiB;
 void check_host_limits(const ClusterConfig& config, NodeId self) {
   // Otherwise glibc reserves 64 MiB for each thread.
   if (address_space_left()) mallopt(M_ARENA_MAX, 4);
+  // Otherwise each thread's heap keeps the largest message that it ever held.
+  mallopt(M_MMAP_THRESHOLD, 4 * MiB);
+  mallopt(M_TRIM_THRESHOLD, 8 * MiB);
   const std::size_t disks = std::max<std::size_t>(config.nodes[self].disks.size(), 1);
   const std::size_t needed =
       duty_threads + disks * threads_per_disk + network_threads(config, self) + passing_threads;

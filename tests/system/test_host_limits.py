@@ -1,7 +1,9 @@
-"""Nodes and programs under `ulimit -u` and `ulimit -v`."""
+"""Nodes and programs under `ulimit -u` and `ulimit -v`, and nodes under `node_memory`."""
 
 import os
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -77,3 +79,22 @@ def test_a_program_short_of_address_space_gets_an_error(start: Start, when: str,
             for spare in (0, 1, 9, 10, 17, 25, 28, 36, 48, 72, 100, 145, 160, 200, 1000)}
     assert not {spare: end.stderr for spare, end in ends.items() if end.returncode not in (0, 1)}
     assert ends[0].returncode == 1 and ends[1000].returncode == 0
+
+
+@unsanitized
+def test_many_listings_at_once_keep_a_node_small(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    cluster.down()
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub(r'node_memory = ".*"', 'node_memory = "32MiB"', config.read_text()))
+    cluster.up()
+    cluster.run("write", 400, program="listing_probe")
+    cluster.run("persist", "r", 400)
+
+    def peaks() -> list[int]:
+        texts = [Path(f"/proc/{cluster.group(node)}/status").read_text() for node in range(4)]
+        return [int(re.findall(r"VmHWM:\s*(\d+)", text)[0]) * KiB for text in texts]
+
+    before = peaks()
+    cluster.run("list", 400, program="listing_probe")
+    assert max(now - then for now, then in zip(peaks(), before)) < 32 * MiB
