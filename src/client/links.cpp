@@ -1,6 +1,7 @@
 #include "client/links.hpp"
 
 #include <algorithm>
+#include <random>
 #include <ranges>
 
 #include "base/units.hpp"
@@ -152,8 +153,30 @@ NodeId Links::next_usable(NodeId node) const {
   return next == nodes.end() ? nodes.front() : *next;
 }
 
-NodeId Links::next_in(NodeSearch& search, NodeId failed) const {
-  return search.next(failed, *book_.read(), std::bind_front(&Links::usable, this), random_u64());
+NodeId Links::next_in(NodeSearch& search, NodeId failed) {
+  const auto members = book_.read();
+  std::set<NodeId> greeted;
+  std::vector<NodeId> untried;
+  // With no map, the file is all that it has, and that may list many hosts that have gone.
+  if (map()->nodes.empty()) {
+    const std::lock_guard lock(mutex_);
+    for (const NodeId node : present_nodes(*members)) {
+      const auto last = handshakes_.find(node);
+      if (last == handshakes_.end()) untried.push_back(node);
+      if (last != handshakes_.end() && last->second.ok()) greeted.insert(node);
+    }
+  }
+  // Each silent one would cost a longer wait than the last, so from the third on many are dialled at once.
+  if (greeted.empty() && search.moves() > 0) {
+    std::ranges::shuffle(untried, std::mt19937_64(random_u64()));
+    untried.resize(std::min<std::size_t>(untried.size(), 4U << std::min(search.moves(), 8U)));
+    for (const NodeId node : untried) channel(node, Lane::small)->open();
+  }
+  greeted.erase(failed);
+  const auto likely = [&](NodeId node) {
+    return usable(node) && (greeted.empty() || greeted.contains(node));
+  };
+  return search.next(failed, *members, likely, random_u64());
 }
 
 NodeId Links::any_node() const {

@@ -122,7 +122,7 @@ class Links {
   /// The first usable node after `node`, or simply the next that has not retired.
   NodeId next_usable(NodeId node) const;
   /// Where that search goes after `failed`.
-  NodeId next_in(NodeSearch& search, NodeId failed) const;
+  NodeId next_in(NodeSearch& search, NodeId failed);
   /// A random one that has not retired.
   NodeId any_node() const;
 

@@ -1,8 +1,11 @@
 """Hosts with slow name servers, few threads, a full quota, or a log that nobody reads."""
 
+import contextlib
 import fcntl
 import os
+import re
 import select
+import socket
 import subprocess
 from pathlib import Path
 
@@ -43,6 +46,18 @@ def test_a_name_that_is_never_answered_holds_up_neither_the_others_nor_the_exit(
     check(shared, run, 1, 300 * KiB)
     config = named(shared, tmp_path, "9999.slow", "9999.slow")
     under(shared, preload("slow_names"), "newest", run, *config, "--timeout", "1s", code=UNAVAILABLE)
+
+
+def test_a_new_client_finds_the_cluster_among_many_silent_hosts(shared: Cluster, run: str,
+                                                                tmp_path: Path) -> None:
+    put(shared, run, 1, KiB)
+    flag, file = named(shared, tmp_path, "127.0.0.1", "127.0.0.1")
+    with contextlib.ExitStack() as stack:
+        silent = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(100)]
+        more = "".join(f', "127.0.0.1:{host.getsockname()[1]}"' for host in silent)
+        file.write_text(re.sub(r'(?ms)^(nodes = \[.*?"),?\s*\]', rf"\1{more}]", file.read_text()))
+        for client in [shared.spawn("newest", run, flag, file, "--timeout", "30s") for _ in range(8)]:
+            client.finish()
 
 
 def test_a_client_at_its_limit_of_threads_names_that(shared: Cluster, tmp_path: Path) -> None:
