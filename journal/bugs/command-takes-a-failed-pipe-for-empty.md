@@ -6,4 +6,3 @@
 - **Fix:** every pipe gets the byte that shows a read, and the options are set again after that file.
 - **Tests:** `test_exact_input.py`: `test_a_pipe_whose_producer_has_failed_is_not_empty`, `test_a_start_up_file_hides_no_failure`.
 - **Cost:** a command that reads an input which it does not need must say `</dev/null` also where a launcher gives it a closed pipe.
-- **Not changed:** a command that is itself a bash script runs `BASH_ENV` again, and what that prints is the command's output. Without the variable, such a script would lack the functions that the file defines.

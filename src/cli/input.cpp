@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <spawn.h>
 #include <sys/ioctl.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -41,17 +42,18 @@ int bytes_waiting(int pipe) {
 }
 
 /// A filter must not take an input that it cannot have for an empty one. It gets put's own if that is a file
-/// or surely empty. A pipe, even a closed one, does not show whether all its data came, so in its place goes
+/// or surely empty. A pipe or device does not show whether all its data came, so in its place goes
 /// one byte, which shows a read.
 class CommandInput {
  public:
   CommandInput() {
+    const dev_t null_device = makedev(1, 3);
     struct stat about{};
     const bool open = fstat(STDIN_FILENO, &about) == 0;
     if (open && S_ISREG(about.st_mode)) {
       given_ = Descriptor(::open("/proc/self/fd/0", O_RDONLY | O_CLOEXEC));
       if (given_.get() >= 0) lseek(given_.get(), lseek(STDIN_FILENO, 0, SEEK_CUR), SEEK_SET);
-    } else if (!open || S_ISCHR(about.st_mode)) {
+    } else if (!open || (S_ISCHR(about.st_mode) && about.st_rdev == null_device)) {
       given_ = open_file("/dev/null", O_RDONLY);
     }
     if (given_) return;
@@ -69,20 +71,35 @@ class CommandInput {
   bool stands_in_ = false;
 };
 
+/// A value for BASH_ENV that runs the same file, with its output on standard error. Bash expands the value,
+/// so each shell writes the few lines that it then reads, on whichever host it runs.
+std::string quieted(std::string_view start_up) {
+  constexpr std::string_view head = "$(cairn_file=$(command -p mktemp /tmp/cairn-start-XXXXXXXX) && ";
+  if (start_up.starts_with(head)) return std::string(start_up);
+  const std::string lines =
+      fmt::format(R"(command -p rm -f "$BASH_SOURCE"; cairn_env=$BASH_ENV; BASH_ENV="{}"; )"
+                  R"([ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2; BASH_ENV=$cairn_env; unset cairn_env)",
+                  start_up);
+  return fmt::format(R"({}printf '%s\n' {} >$cairn_file && echo $cairn_file || kill $$))", head,
+                     shell_word(lines));
+}
+
 /// With these options, a failure in any part of a list or pipeline is the command's.
 pid_t start_shell(std::string command, const Descriptor& input, const Descriptor& output) {
-  // What the shell's start-up file prints is not the command's, so the shell does not read it by itself.
+  // What the start-up file prints is not the command's, whether this shell reads it or a script's does.
   constexpr std::string_view start_up = "BASH_ENV=";
   std::vector<char*> variables;
+  std::string quiet;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (const std::string_view text = *variable; text.starts_with(start_up)) {
-      command = fmt::format(
-          R"(export BASH_ENV={}; [ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2 || true; set -eo pipefail; {})",
-          shell_word(std::string(text.substr(start_up.size()))), command);
+      if (text == start_up) continue;
+      quiet = std::string(start_up) + quieted(text.substr(start_up.size()));
+      command.insert(0, "set -eo pipefail; ");
     } else {
       variables.push_back(*variable);
     }
   }
+  if (!quiet.empty()) variables.push_back(quiet.data());
   variables.push_back(nullptr);
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
@@ -192,9 +209,8 @@ void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes
   if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0) fail_errno("cannot wait for " + source_);
   if (input.was_missed()) {
     fail(Errc::aborted,
-         "'{}' read its standard input, but put's own is a pipe, which it does not pass on. Make the "
-         "producer part "
-         "of the command, or add </dev/null to the command",
+         "'{}' read its standard input, but put's own is a pipe or device, which it does not pass on. "
+         "Make the producer part of the command, or add </dev/null to the command",
          source_);
   }
   if (WIFSIGNALED(status)) fail(Errc::aborted, "'{}' was ended by signal {}", source_, WTERMSIG(status));

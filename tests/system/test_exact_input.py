@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import pty
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -141,6 +142,27 @@ def test_what_start_up_files_print_is_not_stored(shared: Cluster, run: str, tmp_
     spawn(shared, "put", run, 1, "--command", "k=echo data", env=as_sshd).finish()
     spawn(shared, "put", run, 2, "--command", "k=say", env={"BASH_ENV": str(home / "env")}).finish()
     assert [shared.run("get", run, version, "k").out for version in (1, 2)] == [b"data\n"] * 2
+
+
+def test_what_a_script_s_start_up_file_prints_is_not_stored(shared: Cluster, run: str,
+                                                            tmp_path: Path) -> None:
+    home = write(tmp_path / "it's home", {"env": b"echo Loading; words=(my data); say() { echo $@; }\n",
+                                          "inner": b"#!/bin/bash\nsay ${words[1]}\n",
+                                          "outer": b'#!/bin/bash\nsay ${words[0]}; bash "$HOME/inner"\n'})
+    env = {"HOME": str(home), "BASH_ENV": "$HOME/env"}
+    done = spawn(shared, "put", run, 1, "--command", 'k=bash "$HOME/outer"', env=env).finish()
+    assert shared.run("get", run, 1, "k").out == b"my\ndata\n" and "Loading" in done.err
+
+
+def test_a_device_is_not_taken_for_empty(shared: Cluster, run: str) -> None:
+    terminal, its_end = pty.openpty()
+    for version, device in enumerate(("/dev/zero", os.ttyname(its_end))):
+        script = f"cairn put {run} {version} --command 'k=head -c 5' <{device}"
+        assert "does not pass on" in shell(shared, script, code=ABORTED).err
+    shell(shared, f"cairn put {run} 2 --command 'k=echo data' <{os.ttyname(its_end)}")
+    shell(shared, f"cairn put {run} 3 --command k=gzip </dev/null")
+    os.close(terminal)
+    os.close(its_end)
 
 
 def test_a_block_may_have_the_key_of_a_list(shared: Cluster, run: str, tmp_path: Path) -> None:
