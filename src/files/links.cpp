@@ -22,6 +22,15 @@ fs::path resolved(const fs::path& top, const fs::path& path) {
   return (unresolved ? (top / path).lexically_normal() : real).lexically_relative(top);
 }
 
+/// A ".." after a link to a folder may leave the tree, though the text seems not to.
+bool passes_outside(const fs::path& top, fs::path path) {
+  if (climbs_out(path)) return true;
+  for (; !path.empty(); path = path.parent_path()) {
+    if (path.filename() == ".." && climbs_out(resolved(top, path))) return true;
+  }
+  return false;
+}
+
 /// A link to nothing, or to a device such as /dev/null, has no data behind it.
 bool may_lead_to_data(Folder& folder, const std::string& path) {
   const Place place = folder.locate(path);
@@ -45,7 +54,7 @@ LinkSurvey survey_links(Folder& folder, const std::vector<Entry>& entries, const
     if (climbs_out(end)) {
       if (may_lead_to_data(folder, link.path))
         survey.outside.push_back(fmt::format("{} -> {}", folder.show(link.path), quote(link.target)));
-    } else if (climbs_out(written)) {
+    } else if (passes_outside(top, written)) {
       // The links within the folder that it passes through or leads to stay part of it.
       fs::path way_in = written.parent_path();
       fs::path rest = written.filename();

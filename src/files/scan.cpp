@@ -55,6 +55,9 @@ std::vector<Found> sorted(std::deque<Found> all) {
 void find_hard_links(std::vector<Found>& all) {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> first_names;
   for (Found& found : all) {
+    // Such a link's text may be rewritten, and then differs with the folder that each name is in.
+    const std::string& text = found.entry.target;
+    if (text.starts_with('/') || text.find("..") != std::string::npos) continue;
     if (!found.linked_on) continue;
     const auto [first, added] =
         first_names.try_emplace({*found.linked_on, found.stamp.inode}, found.entry.path);

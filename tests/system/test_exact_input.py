@@ -165,6 +165,19 @@ def test_a_device_is_not_taken_for_empty(shared: Cluster, run: str) -> None:
     os.close(its_end)
 
 
+def test_every_link_leads_to_the_restored_copy_of_its_file(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "state", {"one/field": b"1", "two/field": b"2"})
+    (tree / "one/initial").symlink_to(tree / "one/field")
+    os.link(tree / "one/initial", tree / "two/initial", follow_symlinks=False)
+    (tree / "one/top").symlink_to("..")
+    (tree / "one/through").symlink_to("top/../state/one/field")
+    cairn(shared, "save", run, 1, tree)
+    write(tree, {"one/field": b"later"})
+    cairn(shared, "restore", run, 1, tmp_path / "copy")
+    links = ["one/initial", "two/initial", "one/through"]
+    assert [(tmp_path / "copy" / link).read_bytes() for link in links] == [b"1"] * 3
+
+
 def test_a_block_may_have_the_key_of_a_list(shared: Cluster, run: str, tmp_path: Path) -> None:
     shared.run("put", run, 1, block(shared, ".cairn/list/0", b"no list"))
     assert keys(shared, run, 1) == [".cairn/list/0"]
