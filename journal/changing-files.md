@@ -22,7 +22,7 @@ ext4 and fails it on tmpfs.
 Two readings by one rank do not cover several ranks, which may read their pieces at different times. So each rank digests every mapped
 file during its scan, adds that to what the ranks must agree on, and compares again at the end. Here `/proc/*/maps` decides, and not the
 lease: an idle log that is open on one host would otherwise abort every save. A mapping that no rank can see in `/proc` is still caught within each share,
-but not between shares.
+and [on a local file system](bugs/another-users-mapping.md) between shares too.
 
 Medians of five saves, the two builds taking turns, on a machine with a load of 70 to 90. The wall times are within the noise.
 

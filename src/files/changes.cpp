@@ -31,6 +31,17 @@ bool has_own_process_ids() {
   return stat("/proc/self/ns/pid", &about) == 0 && about.st_ino != initial_namespace;
 }
 
+std::set<std::string> names_open_for_writing(const std::filesystem::path& process) {
+  namespace fs = std::filesystem;
+  std::set<std::string> names;
+  std::error_code gone;
+  for (fs::directory_iterator file(process / "fd", gone), end; file != end; file.increment(gone)) {
+    if ((fs::symlink_status(file->path(), gone).permissions() & fs::perms::owner_write) != fs::perms::none)
+      names.insert(fs::read_symlink(file->path(), gone).filename());
+  }
+  return names;
+}
+
 /// A network file system refuses leases for reasons of its own.
 bool is_local(const Descriptor& folder) {
   constexpr std::array<std::int64_t, 6> kinds{TMPFS_MAGIC,     HUGETLBFS_MAGIC,   EXT4_SUPER_MAGIC,
@@ -78,12 +89,14 @@ bool stamp_shows_changes(const Descriptor& file) {
          system.f_type != HUGETLBFS_MAGIC && system.f_type != RAMFS_MAGIC;
 }
 
-MappedFiles::MappedFiles(const Descriptor& folder) : hidden_(has_own_process_ids() && is_local(folder)) {
+MappedFiles::MappedFiles(const Descriptor& folder)
+    : local_(is_local(folder)), hidden_(local_ && has_own_process_ids()) {
   std::error_code absent;
   for (const auto& process : std::filesystem::directory_iterator("/proc", absent)) {
     if (std::isdigit(process.path().filename().native().front()) == 0) continue;
     auto maps = attempt([&] { return read_file(process.path() / "maps"); });
     if (!maps.ok()) continue;
+    if (local_ && !hidden_) open_names_.merge(names_open_for_writing(process.path()));
     // A line is "ADDRESSES PERMISSIONS OFFSET DEVICE INODE PATH".
     constexpr std::string_view shared_for_writing = " rw-s ";
     const std::string& text = maps.value();
@@ -103,7 +116,8 @@ MappedFiles::MappedFiles(const Descriptor& folder) : hidden_(has_own_process_ids
 
 // Btrfs and overlayfs give another device there than in a file's status.
 bool MappedFiles::contains(const Descriptor& file, const struct stat& about, std::string_view path) const {
-  if (hidden_ && try_lease(file) == EAGAIN) return true;
+  const int refusal = local_ ? try_lease(file) : 0;
+  if (refusal == EACCES || (refusal == EAGAIN && !open_names_.contains(name_in_parent(path)))) return true;
   const auto [first, last] = by_inode_.equal_range(about.st_ino);
   return std::any_of(first, last, [&](const auto& one) {
     return one.second.device == about.st_dev || one.second.name == name_in_parent(path);

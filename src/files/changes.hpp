@@ -9,6 +9,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/clock.hpp"
 #include "base/file.hpp"
@@ -49,14 +50,15 @@ class StampTick {
 /// is open for reading.
 bool stamp_shows_changes(const Descriptor& file);
 
-/// The files that this host's processes have mapped for writing, as far as this user may see. A container
-/// hides the processes outside it, so there any file on a local file system counts that is open for writing.
+/// The files that this host's processes have mapped for writing, as far as this user may see. Other users'
+/// processes are hidden, and so are those outside a container. So on a local file system a file also counts
+/// if it is another user's, or if a hidden process may be the one that has it open for writing.
 class MappedFiles {
  public:
   /// For the files below that folder.
   explicit MappedFiles(const Descriptor& folder);
 
-  bool may_contain(std::uint64_t inode) const { return hidden_ || by_inode_.contains(inode); }
+  bool may_contain(std::uint64_t inode) const { return local_ || by_inode_.contains(inode); }
   bool contains(const Descriptor& file, const struct stat& about, std::string_view path) const;
 
  private:
@@ -65,6 +67,8 @@ class MappedFiles {
     std::string name;
   };
   std::multimap<std::uint64_t, Mapping> by_inode_;
+  std::set<std::string> open_names_;  ///< Empty in a container, as ranks may each have their own.
+  bool local_ = false;
   bool hidden_ = false;
 };
 

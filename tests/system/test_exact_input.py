@@ -178,6 +178,14 @@ def test_every_link_leads_to_the_restored_copy_of_its_file(shared: Cluster, run:
     assert [(tmp_path / "copy" / link).read_bytes() for link in links] == [b"1"] * 3
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it gives a file to another user")
+@pytest.mark.parametrize("changes", [True, False])
+def test_ranks_agree_on_another_user_s_mapped_file(shared: Cluster, run: str, memory: Path,
+                                                   changes: bool) -> None:
+    os.chown(write(memory, {"field": 9 * MiB}) / "field", 65534, 65534)
+    test_ranks_in_containers_agree_on_a_mapped_file(shared, run, memory, changes)
+
+
 def test_a_block_may_have_the_key_of_a_list(shared: Cluster, run: str, tmp_path: Path) -> None:
     shared.run("put", run, 1, block(shared, ".cairn/list/0", b"no list"))
     assert keys(shared, run, 1) == [".cairn/list/0"]
