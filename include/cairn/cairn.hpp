@@ -148,6 +148,13 @@ class CAIRN_API Transaction {
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
     static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
+    static_assert(!std::is_pointer_v<T> && !detail::has<detail::Pointee, T>,
+                  "the elements refer to other memory");
+    if constexpr (detail::has<detail::Elements, const T>) {
+      if (values.size() > 0 && detail::is_view(*values.data()))
+        throw Invalid("the elements for " + std::string(key) +
+                      " are views of other memory; put each of them");
+    }
     if (!detail::is_dense(values))
       throw Invalid("the view for " + std::string(key) +
                     " has gaps or runs backwards; put a copy, or use put_box");

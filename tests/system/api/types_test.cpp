@@ -151,6 +151,13 @@ TEST_F(Api, NumbersThatAreHeldAsBytesAreNotTakenForOthers) {
   }
 }
 
+TEST_F(Api, APutNeverSavesTheAddressesOfViews) {
+  auto tx = run.begin(1);
+  EXPECT_THROW(tx.put("views", std::vector<std::string_view>{"one", "two"}), Invalid);
+  tx.put("arrays", std::vector<std::array<double, 2>>{{1, 2}});
+  tx.commit();
+}
+
 TEST_F(Api, AReadOfAnArrayFillsAllItsMemoryOrFails) {
   const std::vector<std::uint32_t> cells{1, 2, 3, 4, 5, 6, 7, UINT32_MAX};
   auto tx = run.begin(1);
