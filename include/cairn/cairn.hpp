@@ -202,6 +202,7 @@ class CAIRN_API Transaction {
 
  private:
   friend class Run;
+  friend class client::Writer;
   explicit Transaction(std::shared_ptr<client::Writer> writer) : writer_(std::move(writer)) {}
 
   std::shared_ptr<client::Writer> writer_;

@@ -1,16 +1,20 @@
 #include "cli/writing.hpp"
 
+#include <unistd.h>
+
 #include <charconv>
 #include <cmath>
 #include <cstring>
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
+#include "base/threads.hpp"
 #include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/launcher.hpp"
+#include "client/write/writer.hpp"
 #include "commit/validate.hpp"
 
 namespace cairn::cli {
@@ -57,7 +61,6 @@ History history_of(const Arguments& arguments) {
 }
 
 Transaction begin_version(const Arguments& arguments, const Run& run, const Part& part) try {
-  const TimeLimit limit(arguments.timeout(), "the version was not begun");
   const Progress progress("beginning a version of " + printable(run.name()));
   return part.version ? run.begin(*part.version, part.me, part.options)
                       : run.begin_next(part.me, part.options);
@@ -65,8 +68,21 @@ Transaction begin_version(const Arguments& arguments, const Run& run, const Part
   fail_with_launch_advice(arguments, error);
 }
 
+/// Ends the process if its version has ended and it does not notice, as when its input has stalled.
+std::jthread watch_for_abort(const client::Writer& writer) {
+  return start_thread([&writer](const std::stop_token& stop) {
+    while (sleep_for(250ms, stop) && !writer.ready(0ms)) {
+    }
+    if (!sleep_for(3s, stop)) return;
+    const Status outcome = writer.outcome();
+    tell(outcome.message + "\nThis rank was still waiting for its input");
+    _exit(exit_code(outcome.code));
+  });
+}
+
 void fill_or_abort(Transaction& transaction, const Part& part, Progress& progress) {
   try {
+    const std::jthread watch = watch_for_abort(client::Writer::of(transaction));
     part.fill(transaction, progress);
   } catch (const Error& error) {
     // The first failure is the one to report, whether or not the store hears of it.
@@ -182,12 +198,12 @@ WriteOptions options_of(const Arguments& arguments) {
   return options;
 }
 
-void write_version(const Arguments& arguments, const Run& run, const Part& part) {
-  const Instant began = Clock::now();
+void write_version(const Arguments& arguments, Prelude& prelude, const Run& run, const Part& part) {
   // What this command has opened, as a base, is not where its data came from.
   client::RunHandle::of(run).context->forget_opened(run.name());
   client::RunHandle::of(run).brief = true;
   Transaction transaction = begin_version(arguments, run, part);
+  prelude.limit.reset();
   const Target target{run, transaction.id()};
   const std::string advice =
       fmt::format("ask with: cairn outcome {} {} --job {} --attempt {}", shell_word(target.run.name()),
@@ -195,7 +211,7 @@ void write_version(const Arguments& arguments, const Run& run, const Part& part)
   WriteStats stats;
   try {
     const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice + launch_advice(arguments),
-                          began);
+                          prelude.began);
     std::optional<Progress> progress(std::in_place, "writing " + target.label(), part.bytes);
     fill_or_abort(transaction, part, *progress);
     progress.emplace("waiting for the commit of " + target.label());

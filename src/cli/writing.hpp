@@ -28,6 +28,15 @@ WriteOptions options_of(const Arguments& arguments);
 /// Splits at the first =. `form` is what the word should look like, for the message.
 std::pair<std::string, std::string> split_pair(const std::string& word, std::string_view form);
 
+/// Holds a command to its --timeout, from its start until its version is begun.
+struct Prelude {
+  explicit Prelude(const Arguments& arguments)
+      : limit(std::in_place, arguments.timeout(), "the version was not begun") {}
+
+  const Instant began = Clock::now();
+  std::optional<TimeLimit> limit;
+};
+
 struct Part {
   std::optional<VersionId> version;
   Participant me;
@@ -37,6 +46,6 @@ struct Part {
 };
 
 /// Begins the version, fills it and waits for the commit. If filling fails, all ranks are told why.
-void write_version(const Arguments& arguments, const Run& run, const Part& part);
+void write_version(const Arguments& arguments, Prelude& prelude, const Run& run, const Part& part);
 
 }  // namespace cairn::cli

@@ -1,7 +1,14 @@
-"""A caller's timeout holds while others, with longer ones, wait for the same silent archive."""
+"""A caller's timeout holds, whatever it waits for and whoever else waits for that."""
+
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
 
 from faults.cluster import Cluster
-from support import UNAVAILABLE, MiB, content, put_cold
+from support import ABORTED, UNAVAILABLE, MiB, content, put_cold
+from test_changing_files import preloading
+from trees import spawn, write
 
 
 def test_no_caller_inherits_anothers_patience(cluster: Cluster) -> None:
@@ -20,3 +27,45 @@ def test_no_caller_inherits_anothers_patience(cluster: Cluster) -> None:
     same = patient[0].finish().out == content("r", 1, 8 * MiB)
     assert same
     patient[1].finish()
+
+
+def hanging(folder: Path, tmp_path: Path) -> dict[str, str]:
+    """The environment of a program whose reads below that folder never return."""
+    faults = write(tmp_path / "faults", {"hang": b""})
+    return preloading("bad_disk") | {"BAD_DISK_FOLDER": str(folder), "BAD_DISK_FAULTS": str(faults)}
+
+
+def test_a_directory_that_hangs_is_unavailable(start: Callable[..., Cluster], tmp_path: Path) -> None:
+    archive = tmp_path / "cluster-0/archive"
+    cluster = start("--nodes", 4, "--capacity", "200MiB", "--archive", archive)
+    put_cold(cluster, "r", 1, MiB)
+    for folder in archive, archive / "data":
+        reader = spawn(cluster, "get", "r", 1, "data", "--archive", archive, "--timeout", "2s",
+                       env=hanging(folder, tmp_path))
+        assert "does not answer" in reader.finish(UNAVAILABLE, limit_s=25).err
+
+
+def test_the_timeout_of_a_save_covers_its_base(cluster: Cluster, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {os.urandom(100).hex(): b"1" for _ in range(3000)})
+    cluster.run("save", "r", 1, tree)
+    cluster.run("persist", "r", 1)
+    cluster.run("evict", "r", 1)
+    cluster.run("up", cluster.dir, "--archive-rate", "10kB/s")
+    slow = cluster.spawn("save", "r", 2, tree, "--base", 1, "--timeout", "8s")
+    slow.finish(UNAVAILABLE, limit_s=20)
+
+
+def test_the_timeout_of_persist_covers_a_late_stall(cluster: Cluster, tmp_path: Path) -> None:
+    with cluster.paused("archive"):
+        cluster.run("save", "r", 1, write(tmp_path / "tree", {"file": 1}))
+        persist = cluster.spawn("persist", "r", 1, "--timeout", "20s")
+        time.sleep(18)
+        with cluster.paused(0), cluster.paused(1), cluster.paused(2), cluster.paused(3):
+            persist.finish(UNAVAILABLE, limit_s=14)
+
+
+def test_a_put_ends_with_its_version(shared: Cluster, run: str, tmp_path: Path) -> None:
+    os.mkfifo(tmp_path / "pipe")
+    put = shared.spawn("put", run, 1, f"k={tmp_path / 'pipe'}", "--allow-pipe", "--deadline", "2s")
+    assert "waiting for its input" in put.finish(ABORTED, limit_s=40).err
+    (tmp_path / "pipe").unlink()

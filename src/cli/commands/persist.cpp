@@ -7,6 +7,7 @@ namespace {
 
 void persist(const Arguments& arguments) {
   const Millis limit = arguments.timeout().value_or(Millis::max());
+  const TimeLimit hard_limit(arguments.timeout(), "the version is not known to be persisted");
   const Target target = find_target(arguments);
   const Progress progress("persisting " + target.label());
   if (target.run.persist(target.version, limit)) return;

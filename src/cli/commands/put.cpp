@@ -61,6 +61,7 @@ void check_not_empty(const Run& run) {
 }
 
 void put(const Arguments& arguments) {
+  Prelude prelude(arguments);
   const std::optional<VersionId> version = new_version_of(arguments);
   const Participant me = participant_of(arguments);
   WriteOptions options = options_of(arguments);
@@ -85,7 +86,7 @@ void put(const Arguments& arguments) {
     for (Input& input : inputs) input.send(transaction, [&](std::uint64_t bytes) { progress.add(bytes); });
     for (const Input& input : inputs) input.check_contents(transaction);
   };
-  write_version(arguments, run, {version, me, options, total_size(inputs), fill});
+  write_version(arguments, prelude, run, {version, me, options, total_size(inputs), fill});
 }
 
 }  // namespace

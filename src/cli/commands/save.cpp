@@ -45,6 +45,7 @@ void check_complete(const Arguments& arguments, const Run& run, const files::Sav
 }
 
 void save(const Arguments& arguments) {
+  Prelude prelude(arguments);
   const std::optional<VersionId> version = new_version_of(arguments);
   const files::Member me = member_of(arguments);
   WriteOptions options = options_of(arguments);
@@ -62,7 +63,7 @@ void save(const Arguments& arguments) {
   if (share.empty() && (!same_for_all || me.participant.rank == 0)) tell(quote(folder) + " holds no data");
   options.agreed = share.agreed();
   write_version(
-      arguments, run,
+      arguments, prelude, run,
       {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
          if (!same_for_all) check_complete(arguments, run, share);
          share.write(transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); });

@@ -1,6 +1,7 @@
 #include "client/read/bare_archive.hpp"
 
 #include "archive/log.hpp"
+#include "archive/reading.hpp"
 #include "client/read/archived_frames.hpp"
 #include "client/read/record_copies.hpp"
 
@@ -12,7 +13,8 @@ constexpr Millis longest_unproved = 10s;
 
 }  // namespace
 
-BareArchive::BareArchive(const ArchiveConfig& config) : url_(config.url), archive_(archive::open(config)) {}
+BareArchive::BareArchive(const ArchiveConfig& config)
+    : url_(config.url), archive_(archive::open_for_reading(config)) {}
 
 archive::Patience BareArchive::patience(Millis timeout) const {
   return {std::max<Millis>(timeout, 1s), stopping_.get_token()};

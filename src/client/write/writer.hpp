@@ -15,6 +15,8 @@ class Writer {
   /// Leaves without waiting for an outcome.
   ~Writer();
 
+  static const Writer& of(const Transaction& transaction) { return *transaction.writer_; }
+
   VersionId version() const { return version_; }
   std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
