@@ -56,7 +56,7 @@ inline bool probe_entry(std::string_view bytes) {
   if (extent) inside(*extent);
   const auto block = decoded(bytes, format::parse_block, format::encode_block);
   if (block && block->first) inside(*block->first);
-  if (block) require(block->layout.type <= Type::f64, "a block has a known type");
+  if (block) require(is_known(block->layout.type), "a block has a known type");
   return extent || block;
 }
 
