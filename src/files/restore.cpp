@@ -27,8 +27,18 @@ namespace {
 void check_may_create(const std::string& path) {
   std::error_code error;
   std::filesystem::path above = std::filesystem::absolute(path, error);
-  while (!std::filesystem::exists(above, error) && above.has_relative_path()) above = above.parent_path();
+  // A link that leads nowhere is in the way, as a file is.
+  while (!std::filesystem::exists(std::filesystem::symlink_status(above, error)) && above.has_relative_path())
+    above = above.parent_path();
   if (access((above / ".").c_str(), W_OK) != 0) fail_to_create(path);
+}
+
+/// Its owner may, whatever its mode, unless the file system is read-only.
+void check_may_write(Folder& target) {
+  if (faccessat(target.locate("").folder, ".", W_OK, 0) == 0) return;
+  const int error = errno;
+  if (error == EACCES && target.status("").value().st_uid == geteuid()) return;
+  fail(Errc::invalid, "cannot write into the folder {}: {}", target.show(""), std::strerror(error));
 }
 
 /// A new target is never open to more users than the saved folder was. Returns its mode to be, if it is new.
@@ -127,6 +137,7 @@ void check_restore(const Version& version, const std::string& folder, const Memb
   if (me.idle()) return;
   if (std::error_code error; !std::filesystem::is_directory(folder, error)) return check_may_create(folder);
   Folder target(folder);
+  check_may_write(target);
   check_target(target, folder, wanted, options, version.id());
 }
 
