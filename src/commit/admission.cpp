@@ -12,10 +12,19 @@
 namespace cairn::commit {
 namespace {
 
-Status check_base_is_fit(const Ledger& ledger, const Report& report) {
-  const auto base = report.writing->options.base;
+/// Refuses a version for a reason that may pass.
+Status check_can_open(const Ledger& ledger, const OpenVersions& versions, const std::string& run,
+                      std::optional<VersionId> base) {
+  if (base && !ledger.run(run).readable.contains(*base))
+    return failure(Errc::not_found, "run {} has no committed version {} to be a base", quote(run), *base);
+  if (versions.all().size() < limits::open_versions) return {};
+  return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
+                 limits::open_versions);
+}
+
+Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::optional<VersionId> base) {
   if (!base) return {};
-  const Record& record = ledger.at(ledger.run(report.run).readable.at(*base));
+  const Record& record = ledger.at(ledger.run(run).readable.at(*base));
   // While it is being drained again, an heir's own drain finds out what came of that.
   if (record.loss && !record.draining_again()) {
     return failure(Errc::refused, "{} cannot be a base: {}; write the whole version without one (--base)",
@@ -24,7 +33,7 @@ Status check_base_is_fit(const Ledger& ledger, const Report& report) {
   if (!record.unfit) return {};
   return failure(Errc::refused,
                  "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
-                 *base, quote(report.run));
+                 *base, quote(run));
 }
 
 Status check_purpose(const Ledger& ledger, const Report& claim) {
@@ -98,7 +107,7 @@ void Admission::consider(Party& party) {
 
   // These checks come before the claim, so that a refused begin fences no one.
   if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
-  const Status unfit = check_base_is_fit(state_.ledger, report);
+  const Status unfit = check_base_is_fit(state_.ledger, report.run, writing.options.base);
   const auto& open = ledger.run(report.run).open;
   const bool beside_owner = ledger.run(report.run).record.owner != report.job && (fenced || !open.empty());
   if (!unfit.ok() && (writing.ranks == 1 || beside_owner)) return refuse(party, unfit);
@@ -115,6 +124,7 @@ void Admission::consider(Party& party) {
 
 void Admission::reconsider() {
   std::erase_if(returns_by_, [this](const auto& entry) { return entry.second <= state_.now; });
+  std::erase_if(turned_away_, [this](const auto& entry) { return entry.second.until <= state_.now; });
   release_deserted();
   for (const PartyId id : std::exchange(waiting_, {})) {
     Party* party = state_.parties.find(id);
@@ -139,7 +149,7 @@ void Admission::continue_version(Party& party, const Record& record) {
   versions_.update(party, record.txn);
 }
 
-Status Admission::check_new_version(const Report& report) const {
+Status Admission::check_new_version(const Report& report) {
   const Writing& writing = *report.writing;
   const Ledger::Run& run = state_.ledger.run(report.run);
   if (!run.readable.empty() && writing.version <= run.readable.rbegin()->first) {
@@ -153,15 +163,36 @@ Status Admission::check_new_version(const Report& report) const {
     return failure(Errc::refused, "attempt {} at {} is older than attempt {}; use a higher attempt",
                    writing.attempt, name_of(*latest), latest->attempt);
   }
-  if (writing.options.base && !run.readable.contains(*writing.options.base)) {
-    return failure(Errc::not_found, "run {} has no committed version {} to be the base of version {}",
-                   quote(report.run), *writing.options.base, writing.version);
-  }
-  if (versions_.all().size() >= limits::open_versions) {
-    return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
-                   limits::open_versions);
-  }
+  if (Status refusal = check_with_team(report); !refusal.ok()) return refusal;
   return run.fenced.contains(report.job) ? Status{} : check_history(state_.ledger, report);
+}
+
+Status Admission::check_with_team(const Report& report) {
+  const Writing& writing = *report.writing;
+  const WriteOptions& options = writing.options;
+  Status refusal = check_can_open(state_.ledger, versions_, report.run, options.base);
+  if (writing.ranks == 1 || (refusal.ok() && turned_away_.empty())) return refusal;
+  const std::string team =
+      serial::encode(std::pair(std::pair(report.run, report.job),
+                               fmt::format("{} {} {} {} {}", writing.version, writing.attempt, writing.ranks,
+                                           options.base.value_or(0), options.step.value_or(0))));
+  auto known = turned_away_.find(team);
+  if (known != turned_away_.end() && known->second.ranks.contains(writing.rank)) {
+    // The job is trying again.
+    turned_away_.erase(known);
+    known = turned_away_.end();
+  }
+  if (known != turned_away_.end()) {
+    known->second.ranks.insert(writing.rank);
+    return refusal.ok() ? known->second.why : refusal;
+  }
+  if (!refusal.ok() && turned_away_.size() < limits::open_versions) {
+    turned_away_[team] = {failure(refusal.code, "rank {} was refused, so all ranks must begin again: {}",
+                                  writing.rank, refusal.message),
+                          {writing.rank},
+                          state_.now + std::min<Millis>(options.deadline, 1h)};
+  }
+  return refusal;
 }
 
 bool Admission::claim(Party& party) {

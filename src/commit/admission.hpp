@@ -16,7 +16,10 @@ class Admission {
 
  private:
   void continue_version(Party& party, const Record& record);
-  Status check_new_version(const Report& report) const;
+  Status check_new_version(const Report& report);
+  /// A refusal whose reason has passed goes to the job's later ranks too, which would wait for the first in
+  /// vain.
+  Status check_with_team(const Report& report);
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);
   /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.
@@ -27,6 +30,12 @@ class Admission {
   void release_deserted();
   void refuse(Party& party, Status why);
 
+  struct TurnedAway {
+    Status why;
+    std::set<std::uint32_t> ranks;
+    Millis until{0};
+  };
+
   CoordinatorState& state_;
   OpenVersions& versions_;
   std::set<PartyId> waiting_;
@@ -35,6 +44,7 @@ class Admission {
   Millis released_{0};
   /// By run: until when a process whose connection has closed may turn up at another home.
   std::map<std::string, Millis> returns_by_;
+  std::map<std::string, TurnedAway> turned_away_;  ///< By the version that they would have begun.
 };
 
 }  // namespace cairn::commit
