@@ -50,7 +50,8 @@ bool has_reached(const Ledger& ledger, const Ledger::Run& run, const Report& rep
   return report.next_step->opened >= lowest ||
          std::any_of(run.attempts.lower_bound(lowest), run.attempts.end(),
                      [&](const auto& tried) { return std::ranges::any_of(tried.second, saved); }) ||
-         std::ranges::any_of(run.starts, read);
+         std::ranges::any_of(run.starts, read) ||
+         std::ranges::any_of(run.more_starts, [&](const auto& entry) { return read(entry.second); });
 }
 
 std::string described(const Record& record) {
@@ -123,7 +124,16 @@ void note_start(Ledger& ledger, const std::string& name, const Start& start, boo
   const auto weight = [&](const Start& known) {
     return std::pair(point == nullptr || known.version >= point->version, known.restores);
   };
-  if (starts.size() > remembered_starts) starts.erase(std::ranges::min_element(starts, {}, weight));
+  const auto needed = [&](const Start& known) { return weight(known) == std::pair(true, true); };
+  for (auto next = run.more_starts.begin(); next != run.more_starts.end();) {
+    if (const Start& known = next++->second; !needed(known)) ledger.drop(name, Start(known));
+  }
+  if (starts.size() > remembered_starts) {
+    const auto least = std::ranges::min_element(starts, {}, weight);
+    // The list is written whole, so it stays short.
+    if (needed(*least)) ledger.save(name, *least);
+    starts.erase(least);
+  }
   ledger.save(name, starts);
 }
 

@@ -17,6 +17,8 @@ constexpr std::string_view pick_prefix = "pick/";
 constexpr std::string_view calls_prefix = "calls/";
 constexpr std::string_view peeks_prefix = "peeks/";
 constexpr std::string_view starts_prefix = "starts/";
+constexpr std::string_view start_prefix = "start/";
+constexpr std::string_view reading_prefix = "reading/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view grant_prefix = "grant/";
 constexpr std::string_view survivors_prefix = "survivors/";
@@ -38,6 +40,11 @@ std::string key_of(const RankCalls& calls) {
   const TallyKey& key = calls.key;
   return fmt::format("{}{}/{}/{}/{}/{}/{}/{}", calls_prefix, calls.run.size(), calls.run, key.job,
                      key.attempt, key.ranks, static_cast<int>(key.counted), calls.rank);
+}
+
+std::string key_of(const std::string& run, const Start& start) {
+  return fmt::format("{}{}/{}/{}/{}/{}", start_prefix, run.size(), run, start.job.size(), start.job,
+                     start.origin);
 }
 
 // Only a user's order changes such a record again.
@@ -72,6 +79,11 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       // Releases up to 0.3.0 kept these for launches, of which none outlives an upgrade.
     } else if (key.starts_with(starts_prefix)) {
       runs_[key.substr(starts_prefix.size())].starts = decode_stored<std::vector<Start>>(value);
+    } else if (key.starts_with(start_prefix)) {
+      const auto [run, start] = decode_stored<std::pair<std::string, Start>>(value);
+      runs_[run].more_starts[{start.job, start.origin}] = start;
+    } else if (key.starts_with(reading_prefix)) {
+      runs_[key.substr(reading_prefix.size())].being_read = decode_stored<std::set<TxnId>>(value);
     } else if (key.starts_with(fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
@@ -241,13 +253,26 @@ void Ledger::drop(const std::string& run, const TallyKey& key) {
 
 void Ledger::set_being_read(const std::string& run, TxnId txn, bool read) {
   Run& entry = runs_[run];
+  if (read == entry.being_read.contains(txn)) return;
   read ? void(entry.being_read.insert(txn)) : void(entry.being_read.erase(txn));
+  changes_.push_back({std::string(reading_prefix) + run});
+  if (!entry.being_read.empty()) changes_.back().value = encode_stored(entry.being_read);
   if (!read && entry.rule.keep) changed_runs_.insert(run);
 }
 
 void Ledger::save(const std::string& run, const std::vector<Start>& starts) {
   changes_.push_back({std::string(starts_prefix) + run, encode_stored(starts)});
   runs_[run].starts = starts;
+}
+
+void Ledger::save(const std::string& run, const Start& start) {
+  changes_.push_back({key_of(run, start), encode_stored(std::pair(run, start))});
+  runs_[run].more_starts[{start.job, start.origin}] = start;
+}
+
+void Ledger::drop(const std::string& run, const Start& start) {
+  changes_.push_back({key_of(run, start)});
+  runs_[run].more_starts.erase({start.job, start.origin});
 }
 
 void Ledger::save(const Grant& grant) {

@@ -41,8 +41,10 @@ class Ledger {
     /// By job, attempt and rank count.
     std::map<std::tuple<std::string, std::uint32_t, std::uint32_t>, JobPick> picks;
     std::map<TallyKey, Tally> tallies;
-    std::vector<Start> starts;   ///< Oldest first.
-    std::set<TxnId> being_read;  ///< For a restart without a claim. This alone is not stored.
+    std::vector<Start> starts;  ///< Oldest first.
+    /// By job and origin, the restores of the restart point for which that list has had no room.
+    std::map<std::pair<std::string, std::string>, Start> more_starts;
+    std::set<TxnId> being_read;  ///< For a restart without a claim.
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -96,6 +98,9 @@ class Ledger {
   void drop(const std::string& run, const TallyKey& key);
   void set_being_read(const std::string& run, TxnId txn, bool read);
   void save(const std::string& run, const std::vector<Start>& starts);
+  /// These two are for Run::more_starts.
+  void save(const std::string& run, const Start& start);
+  void drop(const std::string& run, const Start& start);
   void save(const Grant& grant);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);

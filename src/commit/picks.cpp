@@ -42,6 +42,13 @@ bool is_current(const Ledger& ledger, const JobPick& pick, bool may_be_unfit) {
 
 }  // namespace
 
+Picks::Picks(CoordinatorState& state, const OpenVersions& versions) : state_(state), versions_(versions) {
+  // An earlier coordinator's readers have as long to be heard as any.
+  for (const auto& [name, run] : state.ledger.runs()) {
+    for (const TxnId txn : run.being_read) readers_[{txn, 0}] = {name, 0, timing::reading_life};
+  }
+}
+
 Answer Picks::choose(const Call& call) {
   const query::Asker& asker = call.asker;
   check_job_token(asker.job);
@@ -232,6 +239,16 @@ bool begun_before(const Ledger& ledger, const Record& version, PickId pick) {
   return std::any_of(first, end, [&](const auto& entry) {
     return entry.second.id == pick && version.order <= entry.second.made_after;
   });
+}
+
+void check_first_restart(const Ledger& ledger, const std::string& run, const std::string& job,
+                         std::uint32_t attempt, std::uint32_t ranks) {
+  const auto& picks = ledger.run(run).picks;
+  const auto known = picks.find({job, attempt, ranks});
+  if (known == picks.end() || known->second.all_served) return;
+  const Record* picked = ledger.find(known->second.txn);
+  if (!is_current(ledger, known->second, false) || (picked != nullptr && !picked->readable()))
+    refuse(ledger, known->second);
 }
 
 void release_picks(Ledger& ledger, const std::string& run, const std::string& job) {

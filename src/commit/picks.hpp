@@ -13,7 +13,7 @@ class OpenVersions;
 /// What is known of the picks besides their records. A new coordinator does without it.
 class Picks {
  public:
-  Picks(CoordinatorState& state, const OpenVersions& versions) : state_(state), versions_(versions) {}
+  Picks(CoordinatorState& state, const OpenVersions& versions);
 
   struct Call {
     const Lookups& lookups;
@@ -73,6 +73,9 @@ class Picks {
 
 /// Whether the version was begun before its job made that pick, so that it belongs to an earlier try.
 bool begun_before(const Ledger& ledger, const Record& version, PickId pick);
+/// For a job that has yet to claim the run. Throws Refused if a restart of such ranks would.
+void check_first_restart(const Ledger& ledger, const std::string& run, const std::string& job,
+                         std::uint32_t attempt, std::uint32_t ranks);
 /// For a job that has no process left. Whoever asks next may be a new launch, which must see new marks.
 void release_picks(Ledger& ledger, const std::string& run, const std::string& job);
 /// For an open version that commits: its job has got past the picks from before it, and next needs a new one.

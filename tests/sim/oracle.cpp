@@ -60,7 +60,8 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
       change.key.starts_with("survivors/") || change.key.starts_with("starts/") ||
-      change.key.starts_with("pick/") || change.key.starts_with("calls/"))
+      change.key.starts_with("pick/") || change.key.starts_with("calls/") ||
+      change.key.starts_with("reading/"))
     return;
   const std::string& value = *change.value;
   if (change.key.starts_with("txn/")) {

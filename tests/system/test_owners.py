@@ -1,13 +1,14 @@
 """A live job keeps its run, and a restore keeps its version."""
 
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 from faults.client import Job
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block,
                      commit, content, info, job_of, put, put_cold, start_put, start_rank, succeed,
                      wait_state)
@@ -90,6 +91,25 @@ def test_a_restore_that_is_refused_takes_no_run_over(shared: Cluster, run: str, 
     assert list(tmp_path.iterdir()) == [tmp_path / "used"]
 
 
+def test_a_restore_behind_a_link_that_leads_nowhere_takes_no_run_over(shared: Cluster, run: str,
+                                                                      tmp_path: Path) -> None:
+    put(shared, run, 1, 100, "--job", "owner")
+    (tmp_path / "link").symlink_to(tmp_path / "not-mounted/scratch")
+    for folder in ("link", "link/below"):
+        shared.run("restore", run, 1, tmp_path / folder, "--take-over", code=INVALID)
+    put(shared, run, 2, 100, "--job", "owner")
+
+
+def test_a_restore_into_a_read_only_file_system_takes_no_run_over(shared: Cluster, run: str,
+                                                                  tmp_path: Path) -> None:
+    put(shared, run, 1, 100, "--job", "owner")
+    mounted = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o ro none "$0" && exec "$@"', str(tmp_path)]
+    done = subprocess.run([*mounted, str(BIN / "cairn"), "restore", run, "1", str(tmp_path), "--take-over"],
+                          env=shared.env, capture_output=True, text=True)
+    assert done.returncode == INVALID and "Read-only" in done.stderr
+    put(shared, run, 2, 100, "--job", "owner")
+
+
 def test_overlapping_puts_on_the_newest_drop_no_key(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 100)
     keys = set()
@@ -124,3 +144,22 @@ def test_a_restore_of_the_restart_point_is_spared_until_it_ends(cluster: Cluster
     restore.finish()
     assert (tmp_path / "out/data").read_bytes() == content("r", 1, 4 * MiB)
     wait_for("the rule", lambda: not info(cluster, "r", 1))
+
+
+def test_a_restore_is_spared_by_a_coordinator_that_has_yet_to_hear_of_it(cluster: Cluster,
+                                                                         tmp_path: Path) -> None:
+    put_cold(cluster, "r", 1, 4 * MiB)
+    cluster.set_archive("rate=30000")
+    restore = cluster.spawn("restore", "r", "restart", tmp_path / "out")
+    wait_for("the restore", lambda: any(tmp_path.glob("out/.cairn-incomplete-*")))
+    start_put(cluster, "r", 2, 100).finish()
+    cluster.run("persist", "r", 2)
+    restore.process.send_signal(signal.SIGSTOP)
+    try:
+        cluster.kill(cluster.coordinator())
+        cluster.run("prune", "r", "--keep-last", 1)
+    finally:
+        restore.process.send_signal(signal.SIGCONT)
+    cluster.set_archive("rate=0")
+    assert info(cluster, "r", 1), "it was pruned under the restore"
+    restore.finish()

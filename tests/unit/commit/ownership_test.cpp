@@ -133,6 +133,35 @@ TEST_F(Ownership, ReadersDoNotMakeTheStoreForgetARestore) {
   EXPECT_TRUE(check_history(ledger, save).ok());
 }
 
+TEST_F(Ownership, OtherRestoresDoNotMakeTheStoreForgetOne) {
+  report(0, finished(writer_of(3, 1)));
+  settle();
+  for (int job = 0; job < 1030; ++job) ask(query::Started{"run", {std::to_string(job), "", 1}, true});
+  Report save = claim_of(4, "0");
+  save.next_step = {10};
+  EXPECT_TRUE(check_history(Ledger(catalog), save).ok());
+  report(0, finished(writer_of(5, 2)));
+  settle();
+  ask(query::Started{"run", {"later", "", 2}, true});
+  EXPECT_TRUE(Ledger(catalog).run("run").more_starts.empty());
+}
+
+TEST_F(Ownership, ARankIsRefusedABaseThatCommittedAfterAnotherWasRefusedIt) {
+  const auto begin = [this](PartyId party, std::uint32_t rank) {
+    Report writer = writer_of(party, 2, rank, 2);
+    writer.writing->options.base = 1;
+    report(0, writer);
+    settle();
+    return verdicts.at(party);
+  };
+  EXPECT_EQ(begin(3, 0).ending.code, Errc::not_found);
+  report(0, finished(writer_of(4, 1)));
+  settle();
+  EXPECT_THAT(begin(5, 1).ending.message, HasSubstr("rank 0 was refused"));
+  EXPECT_EQ(begin(6, 1).state, State::open);
+  EXPECT_EQ(begin(7, 0).state, State::open);
+}
+
 TEST_F(Ownership, ARevocationAbortsAlsoAVersionThatItsHolderHasFinished) {
   const Grant grant{.id = CredentialId{7}, .name = "ada", .access = Access::write, .runs = {"run"}};
   ask(query::SaveGrant{grant});

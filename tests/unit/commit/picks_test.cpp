@@ -208,6 +208,15 @@ TEST_F(TwoRanks, ALateReaderIsRefusedTheVersionOfOneThatHasDied) {
   EXPECT_EQ(call(late).status.code, Errc::refused);
 }
 
+TEST_F(TwoRanks, ANewCoordinatorKnowsWhatIsBeingRead) {
+  const TxnId txn = call(query::Peek{"run", {"reader", 0, 0, 1, 7}}).records.at(0).txn;
+  change_coordinator();
+  pass(timing::reading_beat);
+  EXPECT_TRUE(Ledger(catalog).run("run").being_read.contains(txn));
+  pass(timing::reading_life);
+  EXPECT_TRUE(Ledger(catalog).run("run").being_read.empty());
+}
+
 TEST_F(TwoRanks, ALateOneMayLookFirstAsTheOtherDid) {
   for (const std::uint32_t rank : {0, 1}) {
     call(query::Peek{"run", asker(rank)});
