@@ -145,6 +145,15 @@ Victim last_with_room(const Line& line) {
   return std::nullopt;
 }
 
+// Small versions get past nodes that are too full for the first in line, and free only what they took.
+bool only_small_ones_passed(const CoordinatorState& state, const Line& line) {
+  const auto& unpersisted = state.ledger.unpersisted();
+  if (!unpersisted.empty() && unpersisted.begin()->first < line.front()->record.order) return false;
+  std::uint64_t bytes = state.ledger.unpersisted_totals().footprint;
+  for (const OpenVersion* version : line) bytes += version->finished() ? version->room() : 0;
+  return bytes < limits::segment_bytes;
+}
+
 // Rations let a version of up to half of the buffer finish, and its last shards may take a while.
 bool one_may_finish(const CoordinatorState& state, const Line& line) {
   const std::uint64_t half = writable(state.roster.live_capacity()) / 2;
@@ -160,8 +169,9 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   OpenVersion& first = *line.front();
   // Nodes keep what the archive has lost until that is mended.
   const bool mending = !first.blocked && !state.ledger.at_risk().empty();
-  if (!waits_for_room(roster, first) || mending || one_may_finish(state, line) ||
-      room_will_return(state, line)) {
+  const bool hope = first.blocked ? room_will_return(state, line) || one_may_finish(state, line)
+                                  : room_will_return(state, line) && !only_small_ones_passed(state, line);
+  if (!waits_for_room(roster, first) || mending || hope) {
     first.ranks.end_standstill();
     return std::nullopt;
   }
@@ -222,6 +232,8 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
 }
 
 void share_room(CoordinatorState& state, OpenVersions& versions) {
+  // A node that has just come back changes which others count.
+  state.roster.avoid_nodes();
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
     Rations rations(line, survey_room(state, versions), state.now);

@@ -1,9 +1,11 @@
 """Nodes of two sizes."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.cluster import Cluster
-from support import FULL, MiB, Start, archive_bytes_read, check, drain_held, put, put_cold, shard_files
+from support import (FULL, MiB, Start, archive_bytes_read, begin_and_put, check, commit, digests, drain_held,
+                     job_of, put, put_cold, shard_files, start_rank, succeed)
 
 
 def start_sized(start: Start, *mib: int) -> Cluster:
@@ -59,3 +61,39 @@ def test_small_nodes_stay_unused_while_a_large_one_is_down(start: Start) -> None
         put(cluster, "r", 1, 20 * MiB, "--when-full", "refuse")
         assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
         check(cluster, "r", 1, 20 * MiB)
+
+
+def stop_a_large_node(cluster: Cluster) -> int:
+    node = (cluster.coordinator() + 1) % 3
+    cluster.stop(node)
+    cluster.wait_status("the small nodes' room", lambda status: status["room"]["limit_bytes"] < 100 * MiB)
+    return node
+
+
+def test_ranks_that_waited_for_a_large_node_do_not_go_to_the_small_ones(start: Start) -> None:
+    cluster = start_sized(start, 256, 256, 256, 4, 4)
+    away = stop_a_large_node(cluster)
+    ranks = [start_rank(cluster, "r", 1, rank, 16, size=2 * MiB) for rank in range(16)]
+    cluster.wait_status("the wait", lambda status: [
+        (version["arrived"], version["waiting_for"]) for version in status["open"]] == [(16, "room")])
+    cluster.start_node(away)
+    for rank in ranks:
+        rank.finish()
+    check(cluster, "r", 1, 2 * MiB, "rank-15")
+
+
+def test_the_return_of_a_large_node_aborts_no_version(start: Start) -> None:
+    cluster = start_sized(start, 256, 256, 256, 8)
+    with job_of(cluster, "a", 1, "a") as first, job_of(cluster, "b", 1, "b") as second:
+        sent = [begin_and_put(job, 1, 32 * MiB) for job in (first, second)]
+        cluster.wait_status("their room", lambda status: all(
+            version["claimed_bytes"] > 32 * MiB for version in status["open"]))
+        away = stop_a_large_node(cluster)
+        with ThreadPoolExecutor() as pool:
+            commits = [pool.submit(commit, job, 1) for job in (first, second)]
+            cluster.wait_status("the wait", lambda status: [
+                version["waiting_for"] for version in status["open"]] == ["room", "room"])
+            cluster.start_node(away)
+            for outcome in commits:
+                succeed(outcome.result())
+    assert [digests(cluster, run, 1) for run in "ab"] == sent

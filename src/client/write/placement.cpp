@@ -58,4 +58,13 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
                            choice->draw(width, random)};
 }
 
+bool Placer::in_use(const format::SegmentRef& segment) const {
+  const auto map = links_.map();
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    const auto holders = map->holders(segment, index);
+    if (holders.empty() || !map->takes_new_segments(holders.front())) return false;
+  }
+  return true;
+}
+
 }  // namespace cairn::client

@@ -15,6 +15,8 @@ class Placer {
   std::uint32_t data_shards();
   /// Empty if too few nodes are up.
   std::optional<format::Placement> place(const format::SegmentId& id, std::uint32_t length);
+  /// Whether all its nodes still take new segments.
+  bool in_use(const format::SegmentRef& segment) const;
 
  private:
   std::optional<commit::StripeChoice> open_slots(const commit::ClusterMap& map);

@@ -43,12 +43,18 @@ format::SegmentBuilder& SegmentWriter::open(std::size_t capacity) {
 
 format::SegmentRef SegmentWriter::seal() {
   const std::uint32_t length = open_.value().size();
-  const format::SegmentRef segment{id_, length, *await_nodes([&] { return placer_.place(id_, length); })};
+  const auto place = [&] { return *await_nodes([&] { return placer_.place(id_, length); }); };
+  format::SegmentRef segment{id_, length, place()};
+  // Room is granted on the nodes that are in use by then, which may be others than before the wait.
+  for (;;) {
+    setup_.await_room(totals_.footprint + format::footprint_of(segment));
+    if (placer_.in_use(segment)) break;
+    segment.placement = place();
+  }
   totals_ += {.stored_bytes = length,
               .footprint = format::footprint_of(segment),
               .shard_sum = format::shard_sum_of(segment),
               .staged_sum = format::hash_of(format::ShardId{id_, format::staged_copy})};
-  setup_.await_room(totals_.footprint);
   sender_->send(segment, std::move(*open_).cut(segment), std::move(piece_));
   open_.reset();
 

@@ -88,6 +88,15 @@ TEST_F(Standstill, FullNodesAreWaitedForWhileSomethingCanDrain) {
   EXPECT_TRUE(open(2));
 }
 
+TEST_F(Standstill, VersionsThatPassOneAtFullNodesDoNotKeepItWaiting) {
+  begin(1, "run", "job", 3 * GiB).held = true;
+  fill_three_nodes();
+  live(1s);
+  commit(2, "small", KiB);
+  live(deadline);
+  EXPECT_EQ(ending(1).code, Errc::buffer_full);
+}
+
 TEST_F(Standstill, JobsThatFitOnlyInTurnCostNoneAnother) {
   constexpr std::uint64_t segment = 64 * MiB;
   constexpr std::uint64_t size = 24 * segment;
