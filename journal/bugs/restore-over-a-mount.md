@@ -5,5 +5,5 @@
 - **Cause:** files are renamed from one staging folder, and nothing checked devices before the first move.
 - **Fix:** a mount point is refused before any move.
 - **Test:** `test_all_or_nothing.py::test_a_mount_point_stops_a_restore_before_any_move`.
-- **Cost:** such a folder cannot be restored into. A project quota's boundary still fails midway, with DIR marked incomplete.
+- **Cost:** such a folder cannot be restored into.
 - **Design, and what was rejected:** [all-or-nothing.md](../all-or-nothing.md).
