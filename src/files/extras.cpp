@@ -1,6 +1,10 @@
 #include "files/extras.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <climits>
 #include <cstdio>
 
 #include "base/result.hpp"
@@ -13,7 +17,7 @@ namespace {
 
 bool is_no_data(std::string_view path) {
   return path.starts_with(staging_prefix) || path.starts_with(record_prefix) ||
-         path.starts_with(extra_prefix) || path == "lost+found";
+         path.starts_with(extra_prefix) || path == "lost+found" || name_in_parent(path) == probe_name;
 }
 
 std::string listed(const Folder& target, const std::vector<std::string>& paths) {
@@ -21,6 +25,21 @@ std::string listed(const Folder& target, const std::vector<std::string>& paths) 
   lines.reserve(paths.size());
   for (const std::string& path : paths) lines.push_back(target.show(path));
   return some_of(lines);
+}
+
+/// Moves a name, also a read-only one, to the place `to`, which is `new_path` in `into`. Returns 0 or an
+/// errno.
+int move(Folder& folder, const std::string& path, const Place& to, Folder& into,
+         const std::string& new_path) {
+  // Moving a folder changes its entry for "..".
+  const auto there = folder.status(path);
+  const auto mode = there && S_ISDIR(there->st_mode) ? make_writable(folder, path) : std::nullopt;
+  const auto parent_mode = make_writable(folder, parent_of(path));
+  const Place from = folder.locate(path);
+  const int error = renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()) == 0 ? 0 : errno;
+  if (mode) try_set_mode(error == 0 ? into : folder, error == 0 ? new_path : path, *mode);
+  if (parent_mode) try_set_mode(folder, parent_of(path), *parent_mode);
+  return error;
 }
 
 }  // namespace
@@ -62,25 +81,33 @@ void refuse_extras(const Folder& target, const std::vector<std::string>& paths, 
        target.show(""), version, listed(target, paths));
 }
 
-void move_extras(Folder& target, const std::vector<std::string>& paths, const Warn& warn) {
+void move_extras(Folder& target, const Place& way, const std::vector<std::string>& paths, const Warn& warn) {
   if (paths.empty()) return;
   for (const std::string& path : paths) check_can_move(target, path);
   std::string name;
   for (unsigned number = 1; name.empty() || !target.make_folder(name); ++number)
     name = fmt::format("{}{}", extra_prefix, number);
   Folder aside = target.below(name);
-  for (const std::string& path : paths) {
-    for (std::size_t slash = 0; (slash = path.find('/', slash + 1)) != std::string::npos;)
-      aside.make_folder(path.substr(0, slash));
-    // Moving a folder changes its entry for "..".
-    const auto there = target.status(path);
-    const auto mode = there && S_ISDIR(there->st_mode) ? make_writable(target, path) : std::nullopt;
-    const auto parent_mode = make_writable(target, parent_of(path));
-    const Place from = target.locate(path);
-    const Place to = aside.locate(path);
-    target.check(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "move", path);
-    if (mode) try_set_mode(aside, path, *mode);
-    if (parent_mode) try_set_mode(target, parent_of(path), *parent_mode);
+  for (auto path = paths.begin(); path != paths.end(); ++path) {
+    for (std::size_t slash = 0; (slash = path->find('/', slash + 1)) != std::string::npos;)
+      aside.make_folder(path->substr(0, slash));
+    // A path that is too long for one call takes two.
+    const std::string first = path->size() < PATH_MAX / 2 ? *path : std::string(staging_prefix);
+    const int error = move(target, *path, {way.folder, join(join(way.name, name), first)}, aside, first);
+    if (error == EXDEV) {
+      for (const std::string& moved : std::span(paths.begin(), path)) {
+        const auto parent_mode = make_writable(target, parent_of(moved));
+        Folder back = target;
+        errno = move(aside, moved, back.locate(moved), target, moved);
+        target.check(-errno, "move back", moved);
+        if (parent_mode) try_set_mode(target, parent_of(moved), *parent_mode);
+      }
+    }
+    if (error != 0) unlinkat(target.locate("").folder, name.c_str(), AT_REMOVEDIR);
+    if (error == EXDEV) fail_out_of_reach(target, *path);
+    errno =
+        error != 0 || first == *path ? error : move(aside, first, Folder(aside).locate(*path), aside, *path);
+    target.check(-errno, "move", *path);
   }
   warn(fmt::format("moved what the version lacks into {}:{}", target.show(name), listed(target, paths)));
 }

@@ -15,6 +15,7 @@ std::vector<std::string> find_extras(Folder& target, const std::vector<Entry>& e
 
 /// Moves them into a new folder in the target, which only its owner can enter, and says so. Throws Invalid,
 /// having moved nothing, if one is on another file system.
-void move_extras(Folder& target, const std::vector<std::string>& paths, const Warn& warn);
+/// They go by `way`, which leads to the target.
+void move_extras(Folder& target, const Place& way, const std::vector<std::string>& paths, const Warn& warn);
 
 }  // namespace cairn::files

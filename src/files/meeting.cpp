@@ -136,4 +136,19 @@ void outdate_records(Meeting& meeting) {
   }
 }
 
+void outdate_own_records(Meeting& meeting, Time changed) {
+  constexpr std::int64_t clocks_differ_s = 2;
+  for (const std::string& name : fresh_names(meeting.target, "")) {
+    if (!name.starts_with(std::string(record_prefix) + meeting.launch)) continue;
+    // Its last rank may remove it meanwhile.
+    (void)attempt([&] {
+      Folder record = meeting.target.below(name);
+      const auto begun = record.status("round");
+      if (begun && changed.seconds + clocks_differ_s >= begun->st_ctim.tv_sec)
+        leave_failure(
+            record, {Errc::refused, "another restore of this job has since replaced what this one brought"});
+    });
+  }
+}
+
 }  // namespace cairn::files

@@ -6,6 +6,7 @@
 
 #include <cairn/types.hpp>
 
+#include "client/tree/tree.hpp"
 #include "files/notes.hpp"
 
 namespace cairn::files {
@@ -52,5 +53,9 @@ void leave(Meeting& meeting, const Round& round);
 
 /// Before a new round: late ranks of earlier ones must not take the target for theirs.
 void outdate_records(Meeting& meeting);
+
+/// A job may restore several things into one folder, so its own records count until what they stand for is
+/// displaced. `changed` is the latest change time of what now goes.
+void outdate_own_records(Meeting& meeting, Time changed);
 
 }  // namespace cairn::files

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/result.hpp"
+#include "files/changes.hpp"
 #include "files/properties.hpp"
 
 namespace cairn::files {
@@ -56,7 +57,39 @@ void check_own_staging(Folder& target, const std::string& name) {
       target.show(name));
 }
 
+/// Nothing but a try shows every boundary of a quota.
+void check_reachable(Folder& tree, Folder& target, std::string_view folder) {
+  const std::string own(staging_prefix);
+  const std::string name(probe_name);
+  if (const auto taken = target.status(join(folder, name)); taken && taken->st_size > 0) return;
+  tree.open(own, O_WRONLY | O_CREAT);
+  const int there = target.locate(join(folder, name)).folder;
+  if (renameat(tree.locate("").folder, own.c_str(), there, name.c_str()) == 0) {
+    unlinkat(there, name.c_str(), 0);
+  } else if (errno == EXDEV) {
+    fail_out_of_reach(target, folder);
+  }
+}
+
+/// A file goes by way of the tree, so that none goes once a later restore has removed that.
+void clear_away(Folder& tree, Folder& target, std::string_view path, int flags) {
+  const std::string own(staging_prefix);
+  const int top = tree.locate("").folder;
+  const Place place = target.locate(path);
+  if (flags == AT_REMOVEDIR)
+    return target.check(unlinkat(place.folder, place.name.c_str(), flags), "replace", path);
+  target.check(renameat(place.folder, place.name.c_str(), top, own.c_str()), "replace", path);
+  unlinkat(top, own.c_str(), 0);
+}
+
 }  // namespace
+
+void fail_out_of_reach(const Folder& target, std::string_view path) {
+  fail(Errc::invalid,
+       "the file system moves nothing to or from {}, as when it has another project's quota; nothing was "
+       "moved. Restore into another folder, and copy from there",
+       target.show(path));
+}
 
 void check_can_move(Folder& target, std::string_view path) {
   for (; !path.empty(); path = parent_of(path)) check_not_mounted(target, path);
@@ -90,19 +123,23 @@ void check_folders(Folder& target, const std::vector<Entry>& entries,
 }
 
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
-           const std::function<void()>& before_moving, const std::function<void()>& pulse) {
+           const std::function<void(Time)>& before_moving, const std::function<void()>& pulse) {
   Folder originals = tree;
   // The folders that the target has already. Any other moves as a whole.
   std::set<std::string_view> merged{""};
   std::map<std::string_view, unsigned> modes_after;
   std::vector<Move> moves;
+  Time replaced;
   for (const Entry& entry : entries | std::views::drop(1)) {
     pulse();
     complete(entry, tree, originals);
     if (!merged.contains(parent_of(entry.path))) continue;
     const auto there = target.status(entry.path);
     const bool folder_there = there && S_ISDIR(there->st_mode);
-    if (there && (!folder_there || entry.kind != Kind::folder)) check_not_mounted(target, entry.path);
+    if (there && (!folder_there || entry.kind != Kind::folder)) {
+      check_not_mounted(target, entry.path);
+      if (there->st_ctim.tv_sec > replaced.seconds) replaced = time_of(there->st_ctim);
+    }
     if (folder_there && entry.kind == Kind::folder) {
       merged.insert(entry.path);
       const unsigned mode = narrowed_mode(*there, entry);
@@ -127,15 +164,22 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     if (entry.kind == Kind::folder && !merged.contains(entry.path)) set_properties(tree, entry);
   }
 
-  before_moving();
+  std::set<std::string_view> reached{""};
+  for (const Move& move : moves) {
+    pulse();
+    if (reached.insert(parent_of(move.entry->path)).second)
+      check_reachable(tree, target, parent_of(move.entry->path));
+  }
+
+  before_moving(replaced);
   for (const auto& [entry, clear] : moves) {
     pulse();
     // Moving a folder changes its entry for "..".
     const bool is_folder = entry->kind == Kind::folder;
     const auto mode = is_folder ? make_writable(tree, entry->path) : std::nullopt;
+    if (clear) clear_away(tree, target, entry->path, *clear);
     const Place from = tree.locate(entry->path);
     const Place to = target.locate(entry->path);
-    if (clear) target.check(unlinkat(to.folder, to.name.c_str(), *clear), "replace", entry->path);
     target.check(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "replace",
                  entry->path);
     if (mode) target.check(try_set_mode(target, entry->path, *mode) ? 0 : -1, "set the mode of", entry->path);

@@ -9,6 +9,7 @@
 #include "base/text.hpp"
 #include "base/threads.hpp"
 #include "client/tree/digest.hpp"
+#include "files/changes.hpp"
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
@@ -193,7 +194,16 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
       check_folders(target, wanted.entries,
                     [&](const std::string& path) { return std::ranges::binary_search(going, path); });
     });
-    const auto clear = [&] { while_pulsing(staging, [&] { move_extras(target, going, warn); }); };
+    const auto clear = [&](Time displaced) {
+      while_pulsing(staging, [&] {
+        for (const std::string& path : going) {
+          const auto there = target.status(path);
+          if (there && there->st_ctim.tv_sec > displaced.seconds) displaced = time_of(there->st_ctim);
+        }
+        staging.displace(displaced);
+        move_extras(target, staging.way_to_target(), going, warn);
+      });
+    };
     place(wanted.entries, staging.tree(), target, clear, [&] { staging.pulse(); });
     // Before the target stops looking incomplete.
     while_pulsing(staging, [&] {

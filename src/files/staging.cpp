@@ -102,7 +102,10 @@ void Staging::supersede_others() {
     if (!other.ok()) continue;
     leave_failure(other.value(), {Errc::refused, "another restore into the same folder has begun"});
     // It looks for that note after its last move, so it cannot succeed with what is left of its tree.
-    if (!read_failure(other.value()).ok()) other.value().remove("tree");
+    if (read_failure(other.value()).ok()) continue;
+    // It may still be adding to its tree, which a rename takes away all the same.
+    (void)attempt([&] { rename_in(other.value(), "tree", "dropped"); });
+    for (const char* tree : {"dropped", "tree"}) other.value().remove(tree);
   }
 }
 

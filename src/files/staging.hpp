@@ -22,6 +22,11 @@ class Staging {
 
   /// Where the tree is built.
   Folder tree() { return own_->below("tree"); }
+  /// A way to the target that a later restore cuts before it moves anything. Whatever this one takes out of
+  /// the target goes that way, so it takes nothing of the later one's, however long it was held up.
+  Place way_to_target() { return {own_->locate("").folder, "tree/../.."}; }
+  /// Before anything is replaced or moved aside, with the latest change time of those things.
+  void displace(Time changed) { outdate_own_records(meeting_, changed); }
   /// Tells the waiting ranks that work goes on. Safe on any thread.
   void pulse();
 

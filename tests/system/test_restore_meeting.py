@@ -7,8 +7,9 @@ import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, Command
+from faults.cluster import Cluster, Command, wait_for
 from support import INVALID, REFUSED, UNAVAILABLE, MiB
+from test_changing_files import preloading
 from trees import cairn, describe, markers, on_hosts, spawn, write
 
 
@@ -148,3 +149,41 @@ def test_a_rank_that_waits_holds_no_file_open(shared: Cluster, run: str, tmp_pat
     held = [file.resolve() for file in Path(f"/proc/{waiting.process.pid}/fd").iterdir()]
     waiting.kill()
     assert {file.is_dir() for file in held if tmp_path / "target" in file.parents} == {True}
+
+
+@pytest.mark.parametrize("second, code", [("file", REFUSED), ("other", 0)])
+def test_a_late_rank_knows_what_its_own_job_has_restored_since(shared: Cluster, run: str, tmp_path: Path,
+                                                               second: str, code: int) -> None:
+    for version, name in (1, "file"), (2, second):
+        cairn(shared, "save", run, version, write(tmp_path / f"{version}", {name: b"%d" % version}))
+    flags = (tmp_path / "target", "--extra", "keep", "--deadline", "10m")
+    for version, number in (1, 0), (2, 0), (2, 1):
+        rank(shared, number, run, version, *flags).finish()
+    rank(shared, 1, run, 1, *flags).finish(code)
+
+
+@pytest.mark.parametrize("earlier", ["old", "new/in-a-folder"])
+def test_an_overtaken_restore_takes_no_file_away(shared: Cluster, run: str, tmp_path: Path,
+                                                 earlier: str) -> None:
+    for version, name in (1, earlier), (2, "new"):
+        cairn(shared, "save", run, version, write(tmp_path / f"{version}", {name: 1}))
+    target = write(tmp_path / "target", {"new": 1})
+    first = spawn(shared, "restore", run, 1, target, "--extra", "move",
+                  env=preloading("bad_renames") | {"STOP_AT_NAME": "new"})
+    wait_for("it to stop", lambda: "T (stopped)" in Path(f"/proc/{first.process.pid}/status").read_text())
+    cairn(shared, "restore", run, 2, target)
+    first.process.send_signal(signal.SIGCONT)
+    assert first.finish(None).code != 0
+    assert os.listdir(target) == ["new"]
+    assert (target / "new").read_bytes() == (tmp_path / "2/new").read_bytes()
+
+
+@pytest.mark.parametrize("saved", ["quota/field", "z"])
+def test_a_quota_s_boundary_stops_a_restore_with_nothing_moved(shared: Cluster, run: str, tmp_path: Path,
+                                                               saved: str) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": b"1", saved: b"1"}))
+    names = ["a", "extra/file", "quota/field"]
+    target = write(tmp_path / "target", dict.fromkeys(names, b"2"))
+    env = preloading("bad_renames") | {"OTHER_QUOTA": str(target / "quota")}
+    assert "quota" in spawn(shared, "restore", run, 1, target, "--extra", "move", env=env).finish(INVALID).err
+    assert [(target / name).read_bytes() for name in names] == [b"2"] * 3
