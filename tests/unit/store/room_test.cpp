@@ -171,6 +171,32 @@ TEST_F(Room, AWriteOutwaitsASlowEvictionUnderAQuota) {
   EXPECT_EQ(putting.get(), Errc::ok);
 }
 
+TEST(SlowDeletions, RefusalsMeanwhileDoNotCountAgainstAPut) {
+  constexpr int files = 64;
+  constexpr int refusals = 48;
+  std::atomic<int> refused = 0;
+  std::atomic<int> removals = 0;
+  const auto disk = std::make_shared<FakeDisk>();
+  Tuning tuning = quick_tuning(16 * MiB);
+  tuning.file_bytes = 128 * KiB;
+  ShardStore store({"buffer", 16 * MiB}, disk, tuning);
+  fill(store, 1, files, eighth);
+  const std::vector<std::string> old = disk->names_ending(".shards");
+  // Each deletion makes room for one more try, which a quota refuses.
+  disk->set_hook([&](Op op, const std::string& name) {
+    if (!name.ends_with(".shards")) return 0;
+    if (std::ranges::count(old, name) == 0) return op == Op::write && ++refused <= refusals ? ENOSPC : 0;
+    if (op == Op::remove) eventually([&, turn = ++removals] { return refused >= std::min(turn, refusals); });
+    return 0;
+  });
+  const auto dropping = std::async(std::launch::async, [&] { store.drop(TxnId{1}); });
+  ASSERT_TRUE(eventually([&] { return removals > 0; }));
+  EXPECT_EQ(put(store, shard(2, 0), eighth), Errc::ok);
+  EXPECT_GT(refused.exchange(refusals), refusals);
+  dropping.wait();
+  disk->set_hook({});
+}
+
 TEST_F(Room, ASyncThatFindsTheDiskFullIsNotRetried) {
   fill(store, 1, 2, eighth);
   store.allow_eviction(TxnId{1}, 0);
