@@ -187,6 +187,25 @@ def test_outages_excuse_errors_but_not_wrong_answers() -> None:
     assert check(GOOD + BAD["a committed version denied"][1], outages=True)
 
 
+def test_an_outage_excuses_only_the_calls_and_versions_that_it_met() -> None:
+    def rules(outage_at: float, *calls: Call) -> set[str]:
+        return {violation.rule for violation in check([*GOOD, call(outage_at, "outage"), *calls])}
+
+    failed = call(60, "open", 3, error="unavailable")
+    aborted = call(58, "begin", 5, job="b"), call(62, "wait", 5, error="aborted", job="b")
+    assert rules(60.2, failed) == rules(60, *aborted) == set()
+    assert rules(59, failed) == rules(61, failed) == {"one_failure_costs_only_time"}
+    assert rules(57, *aborted) == rules(63, *aborted) == {"one_failure_costs_only_time"}
+    assert "absence_is_true" in rules(60, *BAD["a committed version denied"][1])
+
+
+def test_a_restart_is_refused_just_when_every_version_is_unfit() -> None:
+    written, mark = GOOD + saved(10, 1, run="u"), call(20, "mark", 1, mark="unfit", run="u")
+    refused = call(30, "restart", error="refused", message="every version of run u is unfit", run="u")
+    assert not check([*written, mark, refused])
+    assert check([*written, refused]) and check([*written, mark, call(30, "restart", run="u")])
+
+
 def test_a_purge_excuses_only_errors_that_name_the_gap_and_the_listing_of_old_versions() -> None:
     def purged(start: float = 60, before: float = 55) -> list[Call]:
         return GOOD + [call(start, "purge", before=before)]

@@ -143,6 +143,8 @@ def newest_never_goes_back(facts: Facts) -> Findings:
         least = facts.newest_before(call) if call.op == "newest" else facts.newest_fit_before(call)
         if call.ok and version_given(call) < least:
             yield f"version {least} had been seen before", call
+        elif call.ok and call.result is None and facts.newest_before(call):
+            yield "the run has versions, so it must not start from the beginning", call
         mark = facts.marks.get((call.run, version_given(call), "unfit"))
         if call.op == "restart" and mark and mark.ok and facts.before(mark, call):
             yield "it had been marked unfit", call
@@ -230,6 +232,8 @@ def excused(facts: Facts, call: Call) -> bool:
         return call.error == "not_found"
     if call.op in WRITES:
         return call.txn in facts.doomed and call.error in ("aborted", "refused")
+    if call.op == "restart" and call.error == "refused" and "is unfit" in call.message:
+        return facts.newest_before(call) > 0 and facts.newest_fit_before(call) == 0
     if call.op == "next":  # The caller's own limit may be shorter than a failover.
         return call.error == "unavailable" and call.end - call.start >= call.args["limit_ms"] / 1000
     if call.error == "not_found":  # absence_is_true judges these.
@@ -238,8 +242,14 @@ def excused(facts: Facts, call: Call) -> bool:
 
 
 def one_failure_costs_only_time(facts: Facts) -> Findings:
-    for call in facts.calls:
-        if call.error not in (None, "killed", "hung", "crashed", "unanswered") and not excused(facts, call):
+    """An outage lasts until the cluster is healthy again. A writer may hear of it at any later call."""
+    outages = list(facts.of("outage"))
+    begun: dict[Txn, Call] = {}
+    for call in sorted(facts.calls, key=lambda call: call.start):
+        first = begun.setdefault(call.txn, call) if call.op in WRITES else call
+        if call.error in (None, "killed", "hung", "crashed", "unanswered") or excused(facts, call):
+            continue
+        if all(facts.before(outage, first) or facts.before(call, outage) for outage in outages):
             yield "nothing was done to cause this error", call
 
 
@@ -272,9 +282,8 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
 
 
 def check(calls: list[Call], skew_s: float = 0, outages: bool = False) -> list[Violation]:
-    """With `outages`, several nodes were down at once: calls may fail, but answers must be right."""
+    """With `outages`, several nodes were down at unrecorded times: any call may fail, but none may lie."""
     facts = Facts(archive_rules.without_gap_errors(calls), skew_s)
-    outages = outages or any(facts.of("outage"))
     found = [Violation(promise, rule.__name__, text, call) for promise, rule in RULES
              if not (outages and rule is one_failure_costs_only_time) for text, call in rule(facts)]
     return sorted(found, key=lambda violation: violation.call.start)

@@ -6,6 +6,7 @@ The caller must be alone in new network and process namespaces. Clients and the 
 import contextlib
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -44,6 +45,7 @@ class HostedCluster(Cluster):
         self.env.update(AWS_ACCESS_KEY_ID=secrets.token_hex(8), AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
         configure(["ip", "-batch", "-"], f"link set lo up\nlink add hub up type bridge\n"
                                          f"address add {HUB}/24 dev hub\n")
+        self.racks: dict[int, str] = {}
         self.holders: list[int] = []
         for node in range(nodes):
             self.add_host(node)
@@ -73,7 +75,7 @@ class HostedCluster(Cluster):
                   f"link set lo up\nlink set eth0 up\naddress add {address_of(node)}/24 dev eth0\n")
 
     def create(self, node_capacity: int, replace_after_s: int, in_racks: bool) -> None:
-        """If `in_racks`, each two nodes share a rack, and each has two disks inside its folder."""
+        """If `in_racks`, each two nodes share a rack, and each has two disks."""
         self.bucket.mkdir(parents=True)
         (self.dir / "logs").mkdir()
         self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
@@ -86,17 +88,27 @@ class HostedCluster(Cluster):
                  "--archive-region", "us-east-1", "--archive-tls", "off",
                  "--replace-after", f"{replace_after_s}s")
         if in_racks:
+            self.racks = {node: f"r{node // 2}" for node in self.members}
             config = self.dir / "cluster.toml"
             head, *tables = config.read_text().split("\n[[node]]\n")
             config.write_text(head + "".join(
-                f'\n[[node]]\nrack = "r{node // 2}"\ndisks = {list(map(str, self.disks(node)))}\n{table}'
+                f'\n[[node]]\nrack = "{self.racks[node]}"\ndisks = {list(map(str, self.disks(node)))}\n{table}'
                 for node, table in enumerate(tables)))
         for node in self.members:
             self.start_node(node)
         self.wait_healthy()
 
     def disks(self, node: int) -> list[Path]:
-        return [self.node_dir(node) / "disk-a", self.node_dir(node) / "disk-b"]
+        """They are named after the node, so a successor gets its own."""
+        return [self.dir / disk / f"node-{node}" for disk in ("disk-a", "disk-b")] if self.racks else []
+
+    def rack_of(self, node: int) -> list[int]:
+        return [member for member in self.members if self.racks[member] == self.racks[node]]
+
+    def wipe(self, *nodes: int) -> None:
+        super().wipe(*nodes)
+        for disk in (disk for node in nodes for disk in self.disks(node)):
+            shutil.rmtree(disk)
 
     def administer(self, *args: object) -> None:
         self.run(*args, "--config", self.dir / "cluster.toml", "--timeout", f"{PATIENCE_S}s")
@@ -108,6 +120,8 @@ class HostedCluster(Cluster):
         self.administer(*(["add"] if replaces is None else ["replace", str(replaces)]), address_of(node))
         self.start_node(node)
         self.members.append(node)
+        if replaces in self.racks:
+            self.racks[node] = self.racks[replaces]
         self.wait_status("the new node", lambda status: status["nodes"][-1]["serving"])
 
     def retire(self, node: int) -> None:

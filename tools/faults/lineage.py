@@ -1,8 +1,11 @@
 """A run whose versions stand on bases, hold an array, and are marked and pruned as they go."""
 
+import contextlib
+import itertools
+import threading
 import time
 
-from .client import Client
+from .client import Client, Job
 from .readers import Reader
 from .writers import KEYS, Writers
 
@@ -53,6 +56,19 @@ class Heirs(Writers):
             return False
         mark = self.random.choices([None, "pinned", "unfit"], [18, 1, has_older])[0]
         return mark is None or self.step("mark", self.last, who=[0], mark=mark) and mark != "unfit"
+
+
+class Unfit(Writers):
+    """A run whose only version is unfit. One new job after another tries to restart it."""
+
+    def work(self, stop: threading.Event) -> None:
+        with contextlib.closing(self.connect()) as client:
+            self.job = Job(self.run, "first", [client])
+            if self.plain():
+                self.step("mark", self.last, mark="unfit")
+        with contextlib.closing(self.connect()) as client:
+            for number in itertools.takewhile(lambda _: not stop.wait(1), itertools.count()):
+                Job(self.run, f"job-{number}", [client]).step("restart", take_over=True)
 
 
 def tend(reader: Reader, client: Client, run: str) -> None:

@@ -12,7 +12,7 @@ from . import credentials
 from .client import Client
 from .folders import Folders
 from .history import Recorder
-from .lineage import KEEP, Heirs, tend
+from .lineage import KEEP, Heirs, Unfit, tend
 from .readers import Look, Reader, read_versions, saved_versions
 from .tiers import browse
 from .writers import Writers
@@ -30,7 +30,7 @@ def runs_of(names: list[str]) -> list[str]:
 
 
 class Load:
-    """Writes the runs NAME-0, NAME-1 and so on, NAME-lineage and NAME-folders, which must be new.
+    """Writes the runs NAME-0, NAME-1 and so on, NAME-lineage, NAME-unfit and NAME-folders, which must be new.
 
     `config` must be an administrator's. `archive` is a file with the cluster's [archive].
     """
@@ -41,8 +41,9 @@ class Load:
         self.recorder = recorder
         self.name = name
         self.lineage = f"{name}-lineage"
+        self.unfit = f"{name}-unfit"
         self.folders = Folders(f"{name}-folders", config, recorder, timeout_s)
-        self.runs = [*runs_of([name]), self.lineage, self.folders.run]
+        self.runs = [*runs_of([name]), self.lineage, self.unfit, self.folders.run]
         self.timeout_s = timeout_s
 
     def connect(self, config: Path | None = None) -> Client:
@@ -64,6 +65,7 @@ class Load:
         yield partial(credentials.keep_usable, self.config, issued)
         scoped = partial(self.connect, issued.writer)
         yield Heirs(self.lineage, f"{seed} {self.lineage}", version_bytes, scoped, self.recorder).work
+        yield Unfit(self.unfit, f"{seed} {self.unfit}", version_bytes, scoped, self.recorder).work
         for number, tending in enumerate(LINEAGE_LOOKS):
             yield reader(tending, [self.lineage], f"{self.lineage} {number}", scoped)
 

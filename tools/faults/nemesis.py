@@ -15,12 +15,12 @@ from .history import Recorder
 from .hosts import CUTS, HostedCluster
 from .outages import OUTAGES, Outage
 
-DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", *OUTAGES)
+DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", "rot", *OUTAGES)
 CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
 USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 DURING_CHANGE = ("kill-during-change", "pause-during-change")
 IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
-WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log"], 3)}
+WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot"], 3)}
 
 
 def repaired(status: dict[str, Any]) -> bool:
@@ -28,8 +28,10 @@ def repaired(status: dict[str, Any]) -> bool:
     if status["healthy"]:
         return True
     still_open = [problem for problem in status["problems"] if "lacks shards of an open version" in problem]
+    # A node misses a lost disk until those too are repaired.
+    first = next((problem for problem in status["problems"] if "misses the disk" not in problem), "")
     # The count of those that await repair is the last of the causes, so it is first only if it is alone.
-    alone = re.fullmatch(rf"{len(still_open)} versions? awaits? repair", status["problems"][0])
+    alone = re.fullmatch(rf"{len(still_open)} versions? awaits? repair", first)
     return bool(alone) and any("to get room" in problem for problem in still_open)
 
 
@@ -71,6 +73,7 @@ class Nemesis:
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
             self.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
+        outage = self.recorder.sent("outage", {"step": kind}) if kind in OUTAGES else None
         if kind in CHANGES:
             self.change(kind, node)
         elif kind in DURING_CHANGE:
@@ -81,6 +84,8 @@ class Nemesis:
             OUTAGES[kind](Outage(self.cluster, self.recorder, self.random, self.snapshots), node)
         elif kind == "purge-log":
             self.purge_log(seconds)
+        elif kind == "rot":
+            self.rot(node, seconds)
         else:
             self.inflict(kind, node, seconds)
         self.recorder.got(*record, {})
@@ -88,6 +93,8 @@ class Nemesis:
         if kind in DESTRUCTIVE or settle:
             self.wait_healthy()
         self.cluster.wait_serving()
+        if outage:
+            self.recorder.got(*outage, {})
 
     def change(self, kind: str, node: int) -> None:
         if kind == "restart-all":
@@ -140,8 +147,19 @@ class Nemesis:
         wait_for("the log's mend", lambda: self.cluster.run("verify", run, version, code=None).code == 0)
         self.recorder.got(*purge, {})
 
+    def rot(self, node: int, seconds: float) -> None:
+        """The scrub would take too long to find what no reader meets, so the disk is then replaced."""
+        draw = random.Random(seconds)
+        for file in list(self.cluster.node_dir(node).rglob("*.shards")):
+            with contextlib.suppress(FileNotFoundError), file.open("r+b", buffering=0) as shards:
+                for _ in range(1 + (size := file.stat().st_size) // 50_000):
+                    shards.seek(draw.randint(0, max(0, size - 8)))
+                    shards.write(draw.randbytes(min(size, 8)))
+        time.sleep(seconds)
+        self.inflict("wipe", node, 0)
+
     def inflict_in_rack(self, kind: str, node: int, seconds: float) -> None:
-        rack = (node, node ^ 1)
+        rack = self.cluster.rack_of(node)
         if kind == "isolate-rack":
             with contextlib.ExitStack() as cuts:
                 for member in rack:
@@ -150,7 +168,8 @@ class Nemesis:
         elif kind == "lose-disk":
             disk = self.cluster.disks(node)[0]
             shutil.rmtree(disk.rename(self.cluster.dir / "lost-disk"))
-            self.cluster.wait_status("the loss of a disk", lambda status: status["nodes"][node]["lost_disks"])
+            self.cluster.wait_status("the loss of a disk", lambda status: any(
+                each["lost_disks"] for each in status["nodes"] if each["node"] == node))
             # What does not fit on its other disk has nowhere to go until the node has its room back.
             self.cluster.wait_status("repair", lambda status: repaired(status) or any(
                 f"node {node} lacks room" in problem for problem in status["problems"]))
