@@ -162,7 +162,8 @@ void Office::step() {
   coordinator.set_wall_clock(world_.now());
   coordinator.step();
   if (auto changes = coordinator.outbox().begin_flush()) {
-    world_.oracle.decided(*changes, held_->heard, std::exchange(held_->flushed, held_->clock));
+    world_.oracle.decided(held_->claim.term, *changes, held_->heard,
+                          std::exchange(held_->flushed, held_->clock));
     flush(std::move(*changes), [this] {
       held_->coordinator->outbox().end_flush();
       step_soon();

@@ -24,7 +24,9 @@ bool pruned_above(const std::map<TxnId, Record>& records, const Record& record) 
 
 }  // namespace
 
-void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since) {
+void Oracle::decided(Term term, const std::vector<catalog::Change>& changes, const Heard& heard,
+                     Millis since) {
+  const bool deposed = term < offices_.rbegin()->first;
   for (const catalog::Change& change : changes) {
     if (!change.key.starts_with("txn/") || !change.value) continue;
     const auto record = decode_stored<Record>(*change.value);
@@ -34,7 +36,7 @@ void Oracle::decided(const std::vector<catalog::Change>& changes, const Heard& h
       // A failure that the coordinator cannot have noticed yet is the one that P1 covers.
       const Segment& segment = world_.tiers.segment(number);
       // A deposed coordinator may decide after its successor has swept the base. No catalog takes that.
-      if (segment.archived || gone_for_good(segment.ref.id.pack.txn)) continue;
+      if (segment.archived || (deposed && gone_for_good(segment.ref.id.pack.txn))) continue;
       std::set<std::uint8_t> slots;
       std::set<NodeId> nodes;
       for (const auto& [slot, node, life] : segment.copies) {
@@ -56,7 +58,9 @@ void Oracle::acknowledged(Incarnation incarnation, const std::vector<catalog::Ch
 }
 
 void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& change) {
-  demand(!book.halted || change.key == "cluster", "a halted catalog changes {}", change.key);
+  // A founding that is already superseded halts in the write that clears its survivors.
+  const bool founding = change.key.starts_with("survivors/") && !book.founded;
+  demand(!book.halted || change.key == "cluster" || founding, "a halted catalog changes {}", change.key);
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
       change.key.starts_with("survivors/") || change.key.starts_with("starts/") ||
@@ -305,7 +309,6 @@ void Oracle::take_founding(Book& book, Incarnation incarnation) {
   for (const auto& [txn, record] : old.records) {
     const bool kept = book.records.contains(txn);
     if (!kept) given_up_.insert(txn);
-    if (old.groups != book.groups && record.state == State::committed) regrouped_.insert(txn);
     demand(record.state != State::persisted || readable(incarnation, txn) || gone_for_good(txn),
            "P1: a recovery drops {}, which was persisted", name_of(record));
     demand(kept || !record.readable() || !book.attested.contains(txn),
@@ -412,7 +415,7 @@ bool Oracle::exists(const Record& record) {
 void Oracle::check_data() {
   for (const auto& [txn, record] : records()) {
     if (!record.readable()) continue;
-    if (record.state == State::committed && (given_up_.contains(txn) || regrouped_.contains(txn))) continue;
+    if (record.state == State::committed && given_up_.contains(txn)) continue;
     if (record.state == State::committed) check_racks(record);
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
       if (world_.tiers.whole(books_[current_].groups, number)) world_.tiers.segment(number).blows.clear();

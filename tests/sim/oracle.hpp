@@ -18,7 +18,7 @@ class Oracle {
   explicit Oracle(World& world) : world_(world) {}
 
   /// A coordinator made these changes at some time after `since` on its clock.
-  void decided(const std::vector<catalog::Change>& changes, const Heard& heard, Millis since);
+  void decided(Term term, const std::vector<catalog::Change>& changes, const Heard& heard, Millis since);
   /// The catalog's next write may now be acted on.
   void acknowledged(Incarnation incarnation, const std::vector<catalog::Change>& changes);
   void published(Incarnation incarnation, const commit::LogPayload& payload);
@@ -104,7 +104,6 @@ class Oracle {
   std::set<std::pair<Term, NodeId>> offices_;
   std::set<TxnId> given_up_;
   std::map<TxnId, std::vector<format::FrameRef>> decided_;  ///< The roots that coordinators tried to commit.
-  std::set<TxnId> regrouped_;  ///< Unpersisted when a recovery forgot who stood in for whom.
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;
   std::set<std::pair<std::string, VersionId>> once_unfit_;
