@@ -92,7 +92,8 @@ class HostedCluster(Cluster):
             config = self.dir / "cluster.toml"
             head, *tables = config.read_text().split("\n[[node]]\n")
             config.write_text(head + "".join(
-                f'\n[[node]]\nrack = "{self.racks[node]}"\ndisks = {list(map(str, self.disks(node)))}\n{table}'
+                f'\n[[node]]\nrack = "{self.racks[node]}"\n'
+                f'disks = {list(map(str, self.disks(node)))}\n{table}'
                 for node, table in enumerate(tables)))
         for node in self.members:
             self.start_node(node)

@@ -60,7 +60,7 @@ BUGS = {
               "--faults 14 --kinds pause isolate cut-from-nodes", "newest_never_goes_back"),
     "catalog": Bug("any three members elect, steady or not",
                    [("catalog/election.cpp", "if (reply.steady && reply", "if (reply")],
-                   "--faults 3 --nodes 5 --kinds outvote", "newest_never_goes_back"),
+                   "--faults 3 --nodes 5 --kinds outvote", "one_bad_disk_needs_no_recovery"),
 }
 
 
