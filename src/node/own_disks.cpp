@@ -62,10 +62,10 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
     const auto is_it = [&](const Place& place) { return same_folder(place.path, disk); };
     if (is_it(folder_) || std::ranges::any_of(disks_, is_it)) continue;
     if (is_unmounted(disk)) {
-      mounts_[disk] = unmounted_[disk] = folder_.mark->mounts.at(disk);
+      mounts_[disk] = unmounted_[disk] = last_mount_point(disk).value();
       continue;
     }
-    mounts_[disk] = mount_point_of(disk);
+    if (const fs::path point = mount_point_of(disk); !point.empty()) mounts_[disk] = point;
     // Any other failure is the disk's, which the store reports.
     auto lock = attempt([&] { return lock_folder(disk); });
     if (lock.code() == Errc::refused) raise(lock.failure());
@@ -73,12 +73,24 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
   }
 }
 
+std::optional<std::string> OwnDisks::last_mount_point(const fs::path& disk) const {
+  if (!folder_.mark) return std::nullopt;
+  if (folder_.mark->mounts.contains(disk)) return folder_.mark->mounts.at(disk);
+  std::error_code unreadable;
+  const bool upgraded = folder_.mark->id == 0 && exists(map_file(folder_.path), unreadable);
+  return upgraded ? std::optional<std::string>("") : std::nullopt;
+}
+
 // A new disk is mounted where the old one was, or the path leads elsewhere.
 bool OwnDisks::is_unmounted(const fs::path& disk) const {
-  if (!folder_.mark || !folder_.mark->mounts.contains(disk)) return false;
+  const auto was = last_mount_point(disk);
+  if (!was) return false;
   if (const auto mark = read_mark(disk); mark && folder_.mark->disks.contains(mark->id)) return false;
-  const fs::path was = folder_.mark->mounts.at(disk), now = mount_point_of(disk);
-  return !now.empty() && now != was && lies_in(was, now);
+  const fs::path now = mount_point_of(disk);
+  if (now.empty()) return false;
+  if (!was->empty()) return now != *was && lies_in(*was, now);
+  std::error_code unreadable;
+  return !exists(disk / "shards", unreadable) && lies_in(mount_point_of(folder_.path), now);
 }
 
 std::optional<ClusterConfig> OwnDisks::usable_config() const {
@@ -95,9 +107,11 @@ std::vector<std::string> OwnDisks::unmounted() const {
   std::vector<std::string> sentences;
   sentences.reserve(unmounted_.size());
   for (const auto& [disk, point] : unmounted_) {
-    sentences.push_back(fmt::format(
-        "{} is not used while nothing is mounted at {}; mount a disk there, or change the node's disks", disk,
-        point));
+    const std::string cause =
+        point.empty()
+            ? "it has no folder `shards`; mount its disk, or make that folder if the disk is new"
+            : fmt::format("nothing is mounted at {}; mount a disk there, or change the node's disks", point);
+    sentences.push_back(fmt::format("{} is not used while {}", disk, cause));
   }
   return sentences;
 }
@@ -161,7 +175,13 @@ void OwnDisks::mark() {
     if (disk.mark->id != 0) found_[disk.mark->id] = disk.path;
   }
   if (folder_.mark) missing_ = folder_.mark->disks;
-  std::erase_if(missing_, [this](const auto& disk) { return found_.contains(disk.first); });
+  // The disks of an earlier release have no IDs. Even numbers stand in for them, until they are mounted.
+  for (const auto& [disk, point] : unmounted_) {
+    if (folder_.mark->id == 0) missing_.emplace(2 * (missing_.size() + 1), disk);
+  }
+  std::erase_if(missing_, [this](const auto& disk) {
+    return disk.first % 2 == 0 ? !unmounted_.contains(disk.second) : found_.contains(disk.first);
+  });
   for (const std::string& path : missing()) spdlog::warn("the disk that was at {} is missing", path);
   mark_folder();
 }

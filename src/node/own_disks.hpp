@@ -43,7 +43,7 @@ class OwnDisks {
   /// Stored: see base/serial.hpp before changing it.
   struct Mark {
     NodeId node = 0;
-    DiskId id = 0;       ///< Random. 0 is no mark.
+    DiskId id = 0;       ///< Random and odd. 0 is no mark.
     std::string folder;  ///< The node's, when it last started.
     Paths disks;         ///< Only in that folder: those that may have its shards.
     Mounts mounts;       ///< Only there too.
@@ -58,6 +58,8 @@ class OwnDisks {
 
   static std::optional<Mark> read_mark(const std::filesystem::path& folder);
   static void write_mark(Place& place, const Mark& mark);
+  /// Empty if the path is new, and "" if a release up to 0.3.0 was the last to use it.
+  std::optional<std::string> last_mount_point(const std::filesystem::path& disk) const;
   bool is_unmounted(const std::filesystem::path& disk) const;
   void mark_folder();
 

@@ -186,6 +186,24 @@ def test_no_shard_goes_to_a_bare_mount_point(start: Start, tmp_path: Path, other
     assert (device / "node-2/shards").exists()
 
 
+def test_an_upgraded_node_waits_for_a_disk_that_has_no_shards(start: Start, tmp_path: Path) -> None:
+    disk = tmp_path / "disk"
+    cluster = with_disks(start, disk)
+    put_unpersisted(cluster)
+    cluster.kill(*range(4))
+    for mark in list(tmp_path.rglob("node-name")):
+        mark.unlink()
+    disk.rename(tmp_path / "unmounted")
+    for node in range(4):
+        cluster.start_node(node)
+    logs = list(cluster.dir.glob("logs/node-*.log"))
+    wait_for("their word", lambda: disk.exists() or all("is not used" in log.read_text() for log in logs))
+    assert not disk.exists()
+    (tmp_path / "unmounted").rename(disk)
+    cluster.wait_healthy()
+    check(cluster, "r", 1, 4 * MiB)
+
+
 def test_a_disk_that_was_replaced_is_forgotten_once_it_is_rebuilt(start: Start, tmp_path: Path) -> None:
     cluster = with_disks(start, tmp_path / "disk")
     put_unpersisted(cluster)
