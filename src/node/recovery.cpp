@@ -166,7 +166,12 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
       return catalog_.begin_recovery(named, stop);
     });
     if (!poll.ok() && !is_lost(0ms, stop)) return false;
-    const Incarnation last = poll.value();
+    // A disk may outlive its catalog and the archive's last entries. Only a later incarnation frees its
+    // shards.
+    Incarnation last = poll.value();
+    for (auto& name : node_.links().ask_all(GetClusterName{}, {10s, 2s})) {
+      if (name.ok()) last = std::max(last, name.value().incarnation);
+    }
     if (!archive::has_log(*node_.archive, {.stop = stop}))
       fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
     archive_.confirm({.stop = stop});

@@ -339,3 +339,26 @@ def test_an_old_client_finds_a_host_under_its_new_number(start: Start, tmp_path:
         status = cluster.status()
     assert [node["address"] for node in status["nodes"] if node["reachable"]] == [first]
     check(cluster, "r", 1, MiB)
+
+
+def test_going_back_to_before_a_recovery_frees_the_disks(start: Start, tmp_path: Path) -> None:
+    cluster = with_disks(start, tmp_path / "disk")
+    archive = cluster.dir / "archive/cairn"
+
+    def recover_on_empty_folders() -> None:
+        for node in range(4):
+            shutil.rmtree(cluster.node_dir(node))
+        cluster.up()
+        cluster.run("recover", "--yes")
+
+    cluster.kill(*range(4))
+    shutil.copytree(archive, tmp_path / "backup")
+    recover_on_empty_folders()
+    put(cluster, "r", 1, 4 * MiB)
+    cluster.run("persist", "r", 1)
+    cluster.down()
+    shutil.rmtree(archive)
+    (tmp_path / "backup").rename(archive)
+    recover_on_empty_folders()
+    cluster.wait_status("the shards to go", lambda status: not any(
+        node["used_bytes"] for node in status["nodes"]))
