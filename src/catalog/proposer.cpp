@@ -130,7 +130,7 @@ void Proposer::conclude_poll() {
     if (!answer.granted) rumoured_ = answer.heard->node;
   }
   choose_first_state();
-  if (spread_first_state() || votes < Votes::cold || !current) return end_election();
+  if (spread_first_state() || awaits_founder(head) || votes < Votes::cold || !current) return end_election();
   enough_ = Votes::cold;
   election_->ask_promises(head.incarnation(), true, calls_);
 }
@@ -210,6 +210,17 @@ bool Proposer::spread_first_state() {
     offered = true;
   }
   return offered;
+}
+
+// A member that never gets the first state would later count as a lost disk.
+bool Proposer::awaits_founder(const Head& head) {
+  const Replies& answers = election_->answers();
+  const auto answered = [&](NodeId node) { return answers.contains(node); };
+  if (head.stamp != Stamp{{1}} || count_votes(head, answers) < Votes::cold ||
+      std::ranges::all_of(head.seats.current, answered))
+    return false;
+  diagnosis_ = {"the catalog will be founded when the first five nodes answer"};
+  return true;
 }
 
 void Proposer::count_promises() {

@@ -85,6 +85,7 @@ class Proposer {
   void conclude_rejoin_poll();
   void choose_first_state();
   bool spread_first_state();
+  bool awaits_founder(const Head& head);
   void count_promises();
 
   Millis replace_after_;

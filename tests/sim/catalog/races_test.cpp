@@ -271,6 +271,24 @@ TEST_F(Races, TwoSilentNodesOfFourAreNoSignOfALoss) {
   EXPECT_TRUE(elects(1, everyone));
 }
 
+TEST_F(Races, NoCatalogServesBeforeEveryFounderHasItsFirstState) {
+  start(5);
+  held = [](const Request& request) { return request.to == 4 && is<Found>(request); };
+  reach[0] = everyone;
+  ASSERT_TRUE(eventually([&] { return disk(3).state.head.exists(); }));
+  crash({4});
+  held = {};
+  EXPECT_FALSE(elects(0, everyone));
+  cluster().start(4);
+  ASSERT_TRUE(elects(0, everyone));
+  ASSERT_TRUE(write(0, "a"));
+
+  crash({0, 1, 2, 3, 4});
+  put_back(2, {});
+  for (const NodeId id : {0, 1, 4}) cluster().start(id);
+  EXPECT_TRUE(elects(0, everyone));
+}
+
 // Node 5's poll finds blank disks, and waits for node 4 while the others found the catalog.
 TEST_F(Races, APollFromBeforeTheFoundingIsNoSignOfALoss) {
   start(6);
