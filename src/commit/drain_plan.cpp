@@ -187,6 +187,11 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
           fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
     }
   }
+  for (const CredentialId id : result.revoked) {
+    if (const auto& grants = state_.ledger.grants(); !grants.contains(id) || !grants.at(id).revoked)
+      return state_.set_halted(
+          "the catalog is behind the archive, which has a revocation; run `cairn recover`");
+  }
   const auto pass_entries = [&] {
     if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
       cluster.log_position = result.position;

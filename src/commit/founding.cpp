@@ -82,6 +82,9 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   }
   superseded |= incarnation >= own;
   last_incarnation = incarnation;
+  if (parsed.doubted_gap)
+    std::tie(doubted_gap, doubt_known_to) = std::pair(*parsed.doubted_gap, log_position);
+  revoked.merge(parsed.revoked);
   log_start = std::max(log_start, parsed.whole_from);
   if (gap && gap->next <= log_start) gap.reset();
   if (gap) {
@@ -158,6 +161,15 @@ void amend(Record& logged, const Record& survivor) {
   logged.state = before.state;
   logged.ending = before.ending;
   logged.times = before.times;
+}
+
+// Another cluster's entries may have taken the places of some, which leaves no gap for an audit to find.
+bool log_lacks_records(const Ledger& ledger, const Remains& remains) {
+  std::map<TxnId, std::uint32_t> logged;
+  for (const Record& record : remains.archived)
+    logged[record.txn] = std::max(logged[record.txn], record.revision);
+  return std::ranges::any_of(ledger.records(),
+                             [&](const auto& entry) { return entry.second.published > logged[entry.first]; });
 }
 
 template <class Names>
@@ -306,13 +318,24 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   const std::set<std::string> given_up = restore_versions(ledger, remains);
   restore_fences(ledger);
-  const std::vector<std::string> ruled = allow_for_lag(ledger);
+  const std::vector<std::string> ruled = allow_for_lag(ledger, remains.revoked);
+  // Of the adopted records and the log, the later says whether an earlier gap is still in doubt.
+  const bool adopted_later = ledger.survivors().log_position >= remains.doubt_known_to;
+  std::string gap = adopted_later ? ledger.cluster().founded_over_gap : remains.doubted_gap;
+  if (remains.gap) gap = remains.gap->describe();
   ledger.save(members);
   ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
-  ledger.save(ClusterRecord{ledger.cluster().founding, true, remains.log_position,
-                            std::string(remains.superseded ? superseded_message : ""), remains.log_start,
-                            remains.gap ? remains.gap->describe() : "", std::nullopt, remains.gap.has_value(),
-                            describe_left_behind(ledger, remains, given_up, ruled)});
+  ledger.save(ClusterRecord{ledger.cluster().founding,
+                            true,
+                            remains.log_position,
+                            std::string(remains.superseded ? superseded_message : ""),
+                            remains.log_start,
+                            gap,
+                            std::nullopt,
+                            !gap.empty(),
+                            describe_left_behind(ledger, remains, given_up, ruled),
+                            {},
+                            log_lacks_records(ledger, remains)});
   ledger.save(Survivors{});
 }
 

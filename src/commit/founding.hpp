@@ -37,6 +37,9 @@ struct Remains {
   std::optional<Gap> gap;
   std::uint64_t log_start = 0;  ///< No entry before this is needed.
   Unlogged unlogged;
+  std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
+  std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
+  std::set<CredentialId> revoked;
 
   /// The versions of which the copy of a record could tell nothing new.
   std::set<TxnId> settled() const;

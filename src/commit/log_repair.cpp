@@ -14,14 +14,29 @@ constexpr Millis mention_mending_for = 24h;
 
 constexpr std::size_t copy_bytes_per_entry = 256 * KiB;
 constexpr std::size_t most_unswept = 1024;
+constexpr Millis count_period = 200ms;
+
+std::set<CredentialId> revoked_in(const Ledger& ledger) {
+  std::set<CredentialId> ids;
+  for (const auto& [id, grant] : ledger.grants()) {
+    if (grant.revoked) ids.insert(id);
+  }
+  return ids;
+}
 
 }  // namespace
 
 void LogRepair::advance() {
   if (audit_ && audit_->result()) collect(*std::exchange(audit_, nullptr)->result());
   renew_ |= state_.now - appended_at_ >= longest_idle;
-  if (audit_ || wants_entry() || state_.now < audit_at_) return;
   const ClusterRecord& cluster = state_.ledger.cluster();
+  if (cluster.log_lacks_records && !gap_)
+    gap_ = Gap{.position = std::max<std::uint64_t>(cluster.log_start, 1), .copy_start = cluster.log_position};
+  if (state_.now >= count_at_) {
+    count_at_ = state_.now + count_period;
+    revocations_ = revoked_in(state_.ledger).size();
+  }
+  if (audit_ || wants_entry() || state_.now < audit_at_) return;
   audit_ =
       state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
 }
@@ -41,6 +56,10 @@ void LogRepair::collect(const TaskResult& audit) {
 void LogRepair::fill(LogPayload& payload) {
   for (const TxnId txn : state_.ledger.unswept() | std::views::take(most_unswept))
     payload.unswept.push_back(txn);
+  if (const ClusterRecord& cluster = state_.ledger.cluster(); !cluster.founded_over_gap.empty())
+    payload.doubted_gap = cluster.gap_in_doubt ? cluster.founded_over_gap : "";
+  if (gap_ || has_revocations()) payload.revoked = revoked_in(state_.ledger);
+  revocations_sent_ = payload.revoked.size();
   copy_under_way_ = gap_.has_value();
   if (gap_) copy_records(payload);
 }
@@ -63,9 +82,14 @@ void LogRepair::copy_records(LogPayload& payload) {
 void LogRepair::appended() {
   renew_ = false;
   appended_at_ = state_.now;
+  ClusterRecord cluster = state_.ledger.cluster();
+  if (revocations_sent_ > cluster.revocations_logged) {
+    cluster.revocations_logged = revocations_sent_;
+    state_.ledger.save(cluster);
+  }
   if (!std::exchange(copy_under_way_, false)) return;
   if (gap_->sent) return void(gap_->copied = *gap_->sent);
-  ClusterRecord cluster = state_.ledger.cluster();
+  cluster.log_lacks_records = false;
   cluster.log_start = gap_->copy_start;
   cluster.log_mended = state_.wall;
   state_.ledger.save(cluster);

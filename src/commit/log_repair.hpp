@@ -1,5 +1,5 @@
 // Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
-// appended again, so that nothing before that copy is needed.
+// appended again, so that nothing before that copy is needed. It also sees that the log has every revocation.
 #pragma once
 
 #include "commit/state.hpp"
@@ -13,7 +13,7 @@ class LogRepair {
   /// Starts and collects audits. Call it only once the catalog has been compared with the log.
   void advance();
   /// Whether an entry should be appended even if no version has changed.
-  bool wants_entry() const { return renew_ || gap_; }
+  bool wants_entry() const { return renew_ || gap_ || has_revocations(); }
   bool has_gap() const { return gap_.has_value(); }
   /// Adds what the next entry must repeat of earlier ones.
   void fill(LogPayload& payload);
@@ -22,6 +22,7 @@ class LogRepair {
   void describe(Health& health) const;
 
  private:
+  bool has_revocations() const { return revocations_ > state_.ledger.cluster().revocations_logged; }
   void collect(const TaskResult& audit);
   void copy_records(LogPayload& payload);
 
@@ -38,6 +39,9 @@ class LogRepair {
   std::string exposure_;
   bool renew_ = false;
   Millis appended_at_{0};
+  Millis count_at_{0};
+  std::size_t revocations_ = 0;
+  std::size_t revocations_sent_ = 0;  ///< In the entry that was last filled.
   std::optional<Gap> gap_;
   bool copy_under_way_ = false;  ///< The entry that was last filled is part of the gap's copy.
 };

@@ -265,6 +265,7 @@ struct TaskResult {
   bool abandoned = false;      ///< Its node went out of touch, so the failure says nothing about the work.
   std::vector<TxnId> unwhole;  ///< Publish: it appended nothing, as its archive lacks packs of these.
   bool behind = false;         ///< Publish: it failed because its archive is behind the catalog.
+  std::set<CredentialId> revoked;  ///< Publish: by entries that it had to pass.
 };
 
 struct Announce {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/credential.hpp"
 #include "base/serial.hpp"
 #include "format/segment.hpp"
 
@@ -209,6 +210,9 @@ struct ClusterRecord {
   bool gap_in_doubt = false;         ///< Nobody has yet agreed that what that gap may hide counts as absent.
   std::string left_behind;           ///< Describes what its founding came upon, and could not take in.
   std::vector<Reviser> revisers;     ///< The latest, oldest first.
+  bool log_lacks_records =
+      false;  ///< Its founding missed some that had been published, and they are not back.
+  std::uint64_t revocations_logged = 0;
 };
 
 constexpr std::string_view superseded_message =
@@ -242,6 +246,9 @@ struct LogPayload {
   std::vector<Record> copies;    ///< Of records in earlier entries.
   std::uint64_t whole_from = 0;  ///< The entries from there to this one have every record. 0 says nothing.
   std::vector<TxnId> adopted;    ///< Unpersisted versions that a new catalog has taken over from the last.
+  /// If its catalog was founded over a gap: that gap while it is in doubt, and then "".
+  std::optional<std::string> doubted_gap;
+  std::set<CredentialId> revoked;  ///< All that are, or none if earlier entries have them.
 
   /// Whether this is the entry in which that one of its records becomes persisted.
   bool persists(const Record& record) const {

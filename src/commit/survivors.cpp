@@ -38,6 +38,8 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
   Survivors survivors = survivors_of(old, adopted.incarnation);
   survivors.behind |= adopted.behind;
   fresh.save(std::move(survivors));
+  if (old.cluster().gap_in_doubt)
+    fresh.save(ClusterRecord{.founded_over_gap = old.cluster().founded_over_gap, .gap_in_doubt = true});
   for (const auto& [id, grant] : old.grants()) fresh.save(grant);
   for (const auto& [name, run] : old.runs()) {
     // A pick names a version that may be gone.
@@ -76,9 +78,12 @@ void restore_fences(Ledger& ledger) {
   }
 }
 
-std::vector<std::string> allow_for_lag(Ledger& ledger) {
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log) {
   std::vector<std::string> ruled;
-  if (!is_behind(ledger)) return ruled;
+  const auto lives = [&](CredentialId id) {
+    return ledger.grants().contains(id) && !ledger.grants().at(id).revoked;
+  };
+  if (!is_behind(ledger) && std::ranges::none_of(revoked_in_log, lives)) return ruled;
   for (const auto& [id, kept] : ledger.grants()) {
     Grant grant = kept;
     if (!std::exchange(grant.revoked, true)) ledger.save(grant);

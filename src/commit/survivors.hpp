@@ -15,6 +15,6 @@ void restore_fences(Ledger& ledger);
 
 /// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
 /// of a rule. So their credentials and rules end. Returns the runs of those rules, in quotes.
-std::vector<std::string> allow_for_lag(Ledger& ledger);
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log = {});
 
 }  // namespace cairn::commit

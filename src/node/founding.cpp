@@ -11,7 +11,9 @@ namespace cairn::node {
 void found_catalog(Resources& node, OwnArchive& own_archive, Registry& registry, catalog::Catalog& catalog,
                    Incarnation incarnation, commit::Ledger& ledger, const std::stop_token& stop) {
   if (ledger.cluster().founding == 0) {
-    ledger.save(commit::ClusterRecord{draw_founding()});
+    commit::ClusterRecord cluster = ledger.cluster();
+    cluster.founding = draw_founding();
+    ledger.save(cluster);
     catalog.write(ledger.take_changes(), stop);
   }
   const std::uint64_t founding = ledger.cluster().founding;

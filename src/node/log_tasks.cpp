@@ -141,6 +141,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     result.superseded |= payload.founding != task.payload.founding;
     if (result.superseded) return;
     std::ranges::move(payload.records, std::back_inserter(result.met));
+    result.revoked.merge(payload.revoked);
   };
   // The audit finds whatever this skips.
   const auto skip = [&](std::uint64_t next) { result.position = next; };

@@ -3,8 +3,8 @@
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster
-from support import KiB, UNAVAILABLE, Start, check, newest, put, start_put
+from faults.cluster import Cluster, wait_for
+from support import KiB, REFUSED, UNAVAILABLE, Start, check, newest, put, start_put
 
 NODES = range(4)
 
@@ -65,6 +65,22 @@ def test_a_paused_coordinator_does_not_vouch_for_the_old_disks_of_the_rest(start
     for command in asked:
         command.finish(UNAVAILABLE)
     cluster.wait_status("the halt", lambda status: "behind the archive" in str(status))
+
+
+def test_old_disks_do_not_undo_a_revocation(cluster: Cluster, tmp_path: Path) -> None:
+    key = tmp_path / "ada.toml"
+    cluster.run("credential", "issue", "ada", "--access", "read", "--all-runs", "--output", key)
+    old = [cluster.snapshot(node) for node in NODES]
+    entries = set(tmp_path.glob("archive/log/" + "?" * 20))
+    cluster.run("credential", "revoke", "ada")
+    wait_for("its entry", lambda: set(tmp_path.glob("archive/log/" + "?" * 20)) - entries, 30)
+    cluster.kill(*NODES)
+    for node in NODES:
+        cluster.roll_back(node, old[node])
+    cluster.up(code=None)
+    cluster.run("get", "r", 1, "data", "--config", key, "--timeout", "2s", code=UNAVAILABLE)
+    cluster.run("recover", "--yes")
+    cluster.run("get", "r", 1, "data", "--config", key, code=REFUSED)
 
 
 @pytest.mark.parametrize("way_on", ["the archive", "the operator"])

@@ -85,6 +85,42 @@ def test_what_a_gap_may_hide_is_never_absent(cluster: Cluster, archive: Path) ->
         cluster.run(*command, code=NOT_FOUND)
 
 
+@pytest.mark.parametrize("catalogs_left", [0, 1])
+def test_a_second_recovery_keeps_a_gap_in_doubt(cluster: Cluster, archive: Path, catalogs_left: int) -> None:
+    hidden = persist(cluster, archive, "hidden", 1)
+    persist(cluster, archive, "r", 1)
+    lose(cluster, *hidden["log"], *hidden["copies"])
+    recover(cluster)
+    cluster.wait_status("the mended log", lambda status: "has been mended" in str(status["problems"]))
+    cluster.wipe(*NODES[catalogs_left:])
+    assert "--accept-gap" in recover(cluster)
+    assert "--accept-gap" in cluster.run("newest", "hidden", code=1).err
+
+
+def test_a_mark_whose_entry_a_trial_has_replaced_is_logged_again(cluster: Cluster, archive: Path,
+                                                                 start: Start, tmp_path: Path) -> None:
+    def fit_in_archive() -> str:
+        return cluster.run("newest", "r", "--fit", "--archive", archive, code=None).text
+
+    for version in (1, 2):
+        persist(cluster, archive, "r", version)
+    trial = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", tmp_path / "copy")
+    trial.wipe(*NODES)
+    shutil.rmtree(tmp_path / "copy")
+    with cluster.paused(*NODES):
+        shutil.copytree(archive, tmp_path / "copy")
+    cluster.run("mark", "r", 2, "unfit")
+    wait_for("the mark in the log", lambda: fit_in_archive() == "1\n")
+    wait_for("the notes to go", lambda: not list(cluster.dir.glob("node-*/committed/*")))
+    recover(trial)
+    trial.down()
+    cluster.down()
+    shutil.copytree(tmp_path / "copy", archive, dirs_exist_ok=True)
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    wait_for("the mark in the log again", lambda: fit_in_archive() == "1\n", 60)
+
+
 def test_an_unpersisted_heir_outlives_its_bases_record(cluster: Cluster, archive: Path) -> None:
     base = persist(cluster, archive, "r", 1)
     persist(cluster, archive, "other", 1)

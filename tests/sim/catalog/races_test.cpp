@@ -255,16 +255,12 @@ TEST_F(Races, ANewCoordinatorKeepsALeavingMemberThatItNeeds) {
   EXPECT_TRUE(write(2, "a"));
 }
 
-// Node 3 was down when the catalog first served, and node 0 is wiped.
+// Nodes 0 and 3 are wiped.
 TEST_F(Races, TwoSilentNodesOfFourAreNoSignOfALoss) {
-  start(4);
-  reach[0] = everyone;
-  ASSERT_TRUE(eventually([&] { return disk(0).state.head.exists(); }));
-  crash({3});
-  ASSERT_TRUE(elects(0, everyone));
+  found(4);
   crash({1, 2});
   put_back(0, {});
-  restart({3});
+  put_back(3, {});
   ASSERT_FALSE(disk(3).state.head.exists());
   EXPECT_FALSE(eventually([&] { return cluster()[0].host.status().needs_recovery; }));
   restart({1, 2});
