@@ -280,13 +280,17 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
   const auto may_be_logged = [&](const Record& heir) {
     return remains.gap && remains.gap->may_hide(heir.run, heir.base->version);
   };
+  // An earlier recovery has found all that it borrows.
+  const auto outlives = [](const Record& heir, const Record* base) {
+    return heir.loss && base != nullptr && base->state == State::lost;
+  };
   for (const auto& [id, txn] : by_id) {
     if (ledger.find(txn) != nullptr || ledger.run(id.first).readable.contains(id.second)) continue;
     Record record = latest.at(txn);
     record.order = ledger.next_order();
     // A gap may have taken the base's record and left its packs, which the heir's drain then looks for.
     if (const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
-        record.state == State::committed && record.base &&
+        record.state == State::committed && record.base && !outlives(record, base) &&
         (base != nullptr ? !base->readable() : !may_be_logged(record))) {
       record.state = State::lost;
       record.ending = failure(Errc::lost, "{} is lost: its base, version {}, is gone", name_of(record),

@@ -13,10 +13,21 @@ void lose(CoordinatorState& state, Record record, std::string_view reason) {
   state.announce(record);
 }
 
-// Each comes before those that inherit from it.
-std::vector<TxnId> with_heirs(const Ledger& ledger, const Record& base) {
+// From here on it is treated as if the archive had lost the base's packs.
+void borrow_on(CoordinatorState& state, Record record, VersionId base) {
+  ArchiveLoss loss = record.loss.value_or(ArchiveLoss{.first = base, .last = base});
+  loss.first = std::min(loss.first, base);
+  loss.last = std::max(loss.last, base);
+  if (std::exchange(record.loss, loss) == loss) return;
+  ++record.revision;
+  state.announce(record);
+}
+
+// Each comes before those that inherit from it. The heirs of the `last` are left out.
+std::vector<TxnId> with_heirs(const Ledger& ledger, const Record& base, const std::set<TxnId>& last = {}) {
   std::vector<TxnId> line{base.txn};
   for (std::size_t next = 0; next < line.size(); ++next) {
+    if (last.contains(line[next])) continue;
     const auto [first, end] = ledger.run(base.run).heirs.equal_range(line[next]);
     for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
   }
@@ -25,10 +36,21 @@ std::vector<TxnId> with_heirs(const Ledger& ledger, const Record& base) {
 
 }  // namespace
 
+std::vector<const Record*> outliving(const Ledger& ledger, const Record& lost) {
+  std::vector<const Record*> heirs;
+  if (lost.state != State::lost) return heirs;
+  for (const TxnId txn : with_heirs(ledger, lost)) {
+    if (const Record& heir = ledger.at(txn); heir.readable() || heir.state == State::pruned)
+      heirs.push_back(&heir);
+  }
+  return heirs;
+}
+
 bool lost_for_good(const Ledger& ledger, const Record& record) {
   const auto ended = [&](TxnId txn) {
     const Record& one = ledger.at(txn);
-    return one.state == State::aborted || (one.state == State::lost && one.published >= one.revision);
+    return one.state == State::aborted || one.swept ||
+           (one.state == State::lost && one.published >= one.revision);
   };
   return record.state == State::lost && std::ranges::all_of(with_heirs(ledger, record), ended);
 }
@@ -36,20 +58,16 @@ bool lost_for_good(const Ledger& ledger, const Record& record) {
 std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
                                     std::string_view reason, const std::set<TxnId>& spared) {
   const Record& base = state.ledger.at(txn);
-  for (const TxnId one : spared) {
-    const Record* heir = state.ledger.find(one);
-    if (heir == nullptr || heir->state != State::committed || !heir->base || heir->base->txn != txn) continue;
-    Record record = *heir;
-    record.base = base.base;
-    ++record.revision;
-    state.announce(record);
-  }
-  const std::vector<TxnId> line = with_heirs(state.ledger, base);
+  const std::vector<TxnId> line = with_heirs(state.ledger, base, spared);
   // Heirs go first, so that a crash leaves none without its base.
   const std::string inherited = fmt::format("it inherits from version {}, which is lost", base.version);
   std::vector<Record> lost;
   for (const TxnId one : std::views::reverse(line)) {
     const Record& record = state.ledger.at(one);
+    if (spared.contains(one) && record.readable()) {
+      borrow_on(state, record, base.version);
+      continue;
+    }
     if (record.state == State::open) versions.abort(one, Errc::aborted, inherited);
     if (record.state == State::committed) lose(state, record, one == txn ? reason : inherited);
     if (record.state == State::lost) lost.push_back(record);

@@ -1,6 +1,7 @@
 #include "commit/state.hpp"
 
 #include "commit/high_water.hpp"
+#include "commit/loss.hpp"
 
 namespace cairn::commit {
 
@@ -28,8 +29,11 @@ std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
     return std::nullopt;
   }
   if (record->state == State::open || record->state == State::committed) return std::nullopt;
+  // Once its heirs are persisted, the nodes are told what to keep for them.
+  const std::vector<const Record*> heirs = outliving(ledger, *record);
+  if (std::ranges::count(heirs, State::committed, &Record::state) > 0) return std::nullopt;
   return Fate{txn,
-              record->state == State::persisted || record->state == State::pruned,
+              record->state == State::persisted || record->state == State::pruned || !heirs.empty(),
               record->order,
               record->base || ledger.run(record->run).heirs.contains(txn),
               settings.incarnation,

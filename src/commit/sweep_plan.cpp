@@ -1,6 +1,7 @@
 #include "commit/sweep_plan.hpp"
 
 #include "commit/archive_loss.hpp"
+#include "commit/loss.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -13,8 +14,12 @@ constexpr Millis failing_turn = 2s;
 }  // namespace
 
 Patch patch_of(const Ledger& ledger, const Record& pruned) {
+  // A lost version may lie between others that share packs.
   const auto base_of = [&](const Record* heir) {
-    return heir->base ? ledger.find(heir->base->txn) : nullptr;
+    do {
+      heir = heir->base ? ledger.find(heir->base->txn) : nullptr;
+    } while (heir != nullptr && heir->state == State::lost);
+    return heir;
   };
   const Record* top = &pruned;
   const Record* base = base_of(top);
@@ -23,10 +28,12 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
   Patch patch{{top->txn}};
   if (base != nullptr) patch.kept.push_back(base->root);
   const auto& heirs = ledger.run(pruned.run).heirs;
-  for (std::size_t next = 0; next < patch.pruned.size(); ++next) {
-    const auto [first, end] = heirs.equal_range(patch.pruned[next]);
+  std::vector<TxnId> ended{top->txn};
+  for (std::size_t next = 0; next < ended.size(); ++next) {
+    const auto [first, end] = heirs.equal_range(ended[next]);
     for (auto entry = first; entry != end; ++entry) {
       const Record& heir = ledger.at(entry->second);
+      if (heir.gone_for_good() || heir.state == State::lost) ended.push_back(heir.txn);
       if (heir.gone_for_good()) {
         patch.pruned.push_back(heir.txn);
       } else if (heir.readable() || heir.state == State::pruned) {

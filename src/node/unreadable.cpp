@@ -31,7 +31,7 @@ bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record&
   const auto visited = attempt([&] {
     if (record.base && !unreadable.empty()) {
       format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
-        if (unreadable.contains(segment.id.pack.txn)) fail(Errc::lost, "it borrows from a lost version");
+        if (unreadable.contains(segment.id.pack.txn)) check.add(segment);
       });
     }
     format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
@@ -143,11 +143,10 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
   for (const commit::Record& record : unpersisted) {
     if (!can_be_read(node, check, record, unreadable, patience)) {
       unreadable.insert(record.txn);
-    } else if (record.base && unreadable.contains(record.base->txn)) {
+    } else if (record.loss || (record.base && unreadable.contains(record.base->txn))) {
       spared.insert(record.txn);
     }
   }
-  // Heirs go first, so that each that is spared has come to inherit from the next to be lost.
   for (const commit::Record& record : std::views::reverse(unpersisted)) {
     if (!unreadable.contains(record.txn)) continue;
     const query::Lose lose{

@@ -42,7 +42,7 @@ class ReadabilityCheck {
   client::Survey survey_;
 };
 
-/// Marks as lost each unpersisted version that cannot be read or borrows from one that cannot, and adds it to
+/// Marks as lost each unpersisted version that needs a segment which cannot be read, and adds it to
 /// `lost` under its run. Throws before it gives up any if it cannot tell.
 void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disks_gone,
                      const client::Patience& patience, std::map<std::string, std::set<VersionId>>& lost);

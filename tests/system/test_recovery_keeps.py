@@ -3,9 +3,10 @@
 import shutil
 from pathlib import Path
 
-from faults.cluster import Cluster, wait_for
-from support import (KiB, REFUSED, MiB, Start, block, check, content, drain_held, fail, info, job_of, put,
-                     shard_files, stopped, succeed)
+import pytest
+from faults.cluster import Cluster, Command, wait_for
+from support import (KiB, REFUSED, MiB, Start, block, check, content, drain_held, fail, info, job_of,
+                     keep_unpersisted, put, shard_files, stopped, succeed)
 
 
 def test_no_version_is_given_up_for_nodes_that_are_only_down(cluster: Cluster) -> None:
@@ -47,6 +48,59 @@ def test_an_heir_that_needs_nothing_of_a_lost_base_is_kept(cluster: Cluster) -> 
     cluster.run("evict", "r", 4)
     check(cluster, "r", 4, KiB, "field")
     assert cluster.run("get", "r", 4, "data").out == content("r", 1, KiB)
+
+
+@pytest.mark.parametrize("then", ["it goes on", "the catalog is lost too"])
+def test_an_heir_keeps_what_survives_of_a_lost_base(cluster: Cluster, then: str) -> None:
+    def files() -> set[Path]:
+        return {file for node in range(6) for file in shard_files(cluster, node)}
+
+    def start_part(rank: int, key: str) -> Command:
+        return cluster.spawn("put", "r", 2, block(cluster, key, content("r", 2, MiB, key)), "--base", 1,
+                             "--rank", rank, "--ranks", 2, "--job", "job")
+
+    def check_heir() -> None:
+        for version, size, key in (1, KiB, "data"), (2, MiB, "kept"), (3, KiB, "doomed"):
+            assert cluster.run("get", "r", 3, key).out == content("r", version, size, key)
+
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    with drain_held(cluster):
+        for part in [start_part(0, "kept"), start_part(1, "doomed")]:
+            part.finish()
+        cluster.run("put", "r", 3, block(cluster, "doomed", content("r", 3, KiB, "doomed")), "--base", 2)
+        cluster.kill(*range(6))
+        doomed = content("r", 2, MiB, "doomed")
+        for file in files():
+            data = file.read_bytes()
+            for at in range(0, MiB, 4 * KiB):
+                data = data.replace(doomed[at:at + 16], bytes(16))
+            file.write_bytes(data)
+        cluster.up()
+        cluster.run("verify", "r", 2, code=1)
+        assert cluster.json("recover", "--yes")["lost"] == [{"run": "r", "version": 2}]
+        check_heir()
+        cluster.kill(*range(6))
+        blockers = keep_unpersisted(cluster)
+    for node in range(6 if then == "the catalog is lost too" else 0):
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    cluster.up()
+    assert cluster.json("recover", "--yes")["lost"] == []
+    for blocker in blockers:
+        blocker.unlink()
+    cluster.run("persist", "r", 3)
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1]
+    wait_for("the sweep", lambda: len(list(cluster.dir.glob("archive/cairn/copies/*"))) == 1)
+    cluster.wipe(*range(6))
+    cluster.up()
+    cluster.run("recover", "--yes")
+    check_heir()
+
+    put(cluster, "r", 4, KiB)
+    cluster.run("persist", "r", 4)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("all other packs to go", lambda: len(
+        {pack.parent for pack in cluster.dir.glob("archive/cairn/data/*/*")}) == 1)
 
 
 def test_a_mark_that_the_archive_lacks_outlives_the_catalog(cluster: Cluster) -> None:
