@@ -58,7 +58,7 @@ None of these lost a write.
   the promise. It cannot be told from one bad disk and a dead node, which must elect. The whole system's faults do go past
   the limit, so such a seed ends and is counted, if two bad nodes promised one ballot and one of them had records. The
   simulator of 0.2.0 needed no such excuse. Wiped disks alone, in any number, get none.
-- A member that has never been written to counts as empty. With it, a wiped member and a dead one, the cluster waits for
+- A member that a recovery has never written to counts as empty. With it, a wiped member and a dead one, the cluster waits for
   the dead one. The catalog's seeds do not demand service there.
 - SQLite, the threads of `catalog.cpp` and states imported from 0.1.0 and 0.2.0 are not simulated.
 

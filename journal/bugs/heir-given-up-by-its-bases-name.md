@@ -6,4 +6,4 @@
 - **Fix.** An heir that borrows nothing from a lost version is kept, and takes that version's base as its own, so that prunes still spare what it borrows from there. An heir whose base a gap may hide is kept, and its drain checks the packs.
 - **Test.** `test_an_heir_that_needs_nothing_of_a_lost_base_is_kept`, `test_an_unpersisted_heir_outlives_its_bases_record`.
 - **Cost.** `cairn ls` shows another base for such an heir.
-- **What is left.** An heir that borrows a surviving segment of a lost base is lost with it. Only a version's own drain uploads its packs.
+- **Replaced since.** The heir keeps its base, and [may borrow from it](heir-of-a-partly-lost-base.md).
