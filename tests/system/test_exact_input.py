@@ -35,6 +35,15 @@ def test_a_put_changes_no_other_name(shared: Cluster, run: str, tmp_path: Path) 
     shared.run("put", run, 5, "--base", 1, first, further)
 
 
+def test_a_file_that_a_put_resizes_has_a_new_time(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"file": b"old"})
+    os.utime(tree / "file", (0, 0))
+    cairn(shared, "save", run, 1, tree)
+    shared.run("put", run, 2, "--base", 1, block(shared, "file", b"newer"))
+    cairn(shared, "restore", run, 2, tmp_path / "copy")
+    assert (tmp_path / "copy/file").stat().st_mtime >= (tree / "file").stat().st_ctime - 1
+
+
 def test_a_name_that_is_erased_stays_gone(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"a": b"one", "kept": 1})
     os.link(tree / "a", tree / "hard")

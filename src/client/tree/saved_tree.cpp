@@ -164,8 +164,13 @@ SavedTree load_tree(const Version& version) {
   // A block that has replaced a private file is private too.
   for (Entry& entry : tree.entries) {
     const Entry* replaced = entry.was_put() ? find(inherited, entry.path) : nullptr;
-    if (const Entry* file = replaced != nullptr ? file_behind(inherited, *replaced) : nullptr)
+    if (const Entry* file = replaced != nullptr ? file_behind(inherited, *replaced) : nullptr) {
       entry.properties = file->properties;
+      // With the old time, it would pass for unchanged.
+      const std::int64_t ms = version.info().times.opened.count();
+      if (entry.properties)
+        entry.properties->modified = {ms / 1000, static_cast<std::uint32_t>(ms % 1000 * 1'000'000)};
+    }
   }
   return tree;
 }
