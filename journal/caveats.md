@@ -94,3 +94,63 @@ tables and a listing of 1.2 million packs a version, which is what `verify` does
 
 - That the danger lay only in half a list of notes. The second proof, by a persisted version, was open as long as any note was old.
 - That killing any holder of a pruned version shows the slow answer. The first test passed on 0.2.0, because its node held only the index.
+
+## Where 0.3.0's manual promised less than the design
+
+Each of the 31 places was looked up in the manual of 0.4.0. "Limit" means that it breaks no promise: it lies beyond one failure, is a
+refusal with its cause, or is the caller's part. "Open" means that it is in the README's known issues. Only the scripts named here were run.
+
+| | Caveat | In the manual | Verdict |
+|---|---|---|---|
+| W1 | A job that never restarted may save after the newest | No | Fixed: [one history](one-history.md). Open for scripts without a token: `two-scripts-take-turns` |
+| W2 | An evicted version needs the archive | Yes | Limit. The error is "unavailable" |
+| W3 | Timeouts, Glacier, a directory that hangs | Yes | Fixed for a reader of the archive alone. A node still cannot end such a call, which costs time |
+| W4 | A purge takes persisted versions | Yes | Fixed where the buffer has them: [lost packs](lost-packs.md). Open: `room-drops-copy-of-unnoticed-loss` |
+| W5 | Persisted versions are not repaired; only `verify` finds wrong bytes in a pack | Yes | Limit, since the archive is trusted. Open for a version that drains again |
+| W6 | A gap in the log with no cluster | Yes | Versions are found by copies of their records. Open for a mark in the last entry: `lost-last-entry-hides-a-mark` |
+| W7 | What S3 and a directory must provide | Yes | Limit. A server that lacks it is refused |
+| W8 | A commit with one parity shard missing | Yes | Limit. It survives one more failure |
+| W9 | Racks count only where status says so | Yes | Limit |
+| W10 | One bad disk at a time | Yes | Limit. Open: `unwritten-member-stops-the-catalog` |
+| W11 | Every disk is put back | Yes | Fixed for all that the archive or a note shows. Open: `old-disks-forget-a-commit`, `old-disks-undo-a-revocation` |
+| W12 | A new catalog forgets | Only if its members are gone | Fixed by [the recovery's election](recovery.md). Open: `lost-catalogs-forget-a-fence` |
+| W13 | Shards of nodes that are down count as gone | No | Fixed: `recover` waits until they answer or are named. The names must be true |
+| W14 | A replaced cluster goes on; the archive alone lags | Yes | `recover` refuses beside one that serves. Open: `old-hosts-serve-beside-a-copy`. The lag is a limit |
+| W15 | The deadline stops, and starts again | Yes | Open: `failover-restarts-the-deadline`. The rest are bounded waits |
+| W16 | Other causes of an abort | Yes | Limit: the writer is told. Open: `open-version-is-not-repaired` |
+| W17 | "Outcome unknown"; a failed commit at exit | The first | The program now exits 1. The first is a true answer |
+| W18 | Ranks that no launcher marks | Yes | Open: `unmarked-ranks-commit-a-part` |
+| W19 | Another rank count; only rank 0's labels | Yes | Different steps now abort. The rest is a limit |
+| W20 | `peek` and `restore` agree for 64 jobs, and claim nothing | Not the count | Fixed: [the restart rule](restart-rule.md). Several ranks on an archive alone are refused |
+| W21 | Ranks agree only until the next commit or call | In part | Refused where they might differ. Open: `extra-restart-lets-tries-mix` |
+| W22 | What `save`, `put` and `restore` leave out | Owners and NFS | Pipes and arrays are now refused. Open: `save-misses-unflushed-writes`. Owners are a limit |
+| W23 | AMReX's `Geometry`; symbols in a build folder | The first | The library is now shielded there too. The first is a limit |
+| W24 | Early eviction; staged copies end at a start | Yes | Limit. Only persisted versions are concerned |
+| W25 | No quotas | Yes | Limit. Writes wait or are refused |
+| W26 | Packs that stay; no command deletes a run | Yes | Limit. Open: `packs-of-a-lost-drain-stay` |
+| W27 | Fortran and IDs from 2^63 | Yes | Limit, refused with its cause |
+| W28 | `wait` misses a fresh loss; `retire` and upgrades | Not the first | [Fixed](bugs/wait-misses-a-fresh-loss.md). The rest costs time |
+| W29 | A dead or diverged member in an upgrade | Yes | The upgrade now waits for one that matters. Open: `upgrade-gives-up-an-aborted-commit` |
+| W30 | What was never run; live nodes count as down on capped links | The first | The second did not show in four runs of `bench/repair.sh` on 8 nodes. Its cause was never measured, and it was not tried on separate machines again |
+| W31 | Records stay; lists of over 400,000 versions | Yes | The lists are open. The rest is a limit |
+
+Three of the open ones have no fix, since nothing that is left differs from a right state:
+
+- `old-disks-forget-a-commit`: the disks and the archive are, byte for byte, those of a cluster that stopped before the commit.
+- `lost-last-entry-hides-a-mark`: the archive is that of a cluster that never made the mark, without the head that a purge may also take.
+- `unmarked-ranks-commit-a-part`: the first process has the arguments and the variables of a job of one rank.
+
+## Tests that excused too much
+
+| Excuse or gap | Now |
+|---|---|
+| Two bad disks excused any later divergence | Only one that their ballot caused |
+| Any coordinator could decide on a swept segment | Only one whose successor has taken office |
+| Shards on stand-ins were not demanded after a recovery | They are. With the row above, 21,000 seeds showed no loss |
+| One outage excused a whole history's errors | Only those of calls and versions that it met. A purge excuses only errors that name its gap |
+| No replacement among racks, no run with only unfit versions, no damaged bytes, no more than 16 nodes | The harness has the first three, and ran 12 faults on 18 nodes. That showed two mistakes of the harness, and none of the store |
+| Repair under a trickle; refusals during a deletion | `test_repair_pace.py` and `SlowDeletions.*`. Each fails with its rule taken out |
+| The planted bugs had not been run on this catalog | All nine fail the harness. The planted election now ends in a halt, so another rule catches it |
+
+Still unchecked under random faults: wrong parity, full disks, `peek`, `begin_next` and `buffered`. The last depends on how soon nodes answer, so a
+rule for it would fail on a busy machine. No power cut has tested a directory archive or a restore.

@@ -134,7 +134,8 @@ races of that width need staging too.
 
 ## What it excuses
 
-- A version that two separate faults took shards from may be lost.
+- A version may be lost if two faults took shards from a segment before it was whole again.
+- A deposed coordinator may decide a commit on a segment that its successor has swept. No catalog takes that write.
 - A node that died too recently for the coordinator to know still counts toward k+1.
 - One lost disk may force a recovery while the catalog has three members, or before its founders have
   all caught up.
@@ -142,5 +143,4 @@ races of that width need staging too.
 - The operator recovers after 20 s with no catalog, as the command does. Without that, 3 seeds in 100,000
   stayed stuck while no node said that a recovery was needed. In the two that were traced, at least two
   disks had been wiped or rolled back.
-- A recovery forgets which nodes stood in for dead ones, so unpersisted shards on those are not demanded.
 - Elections and rounds of replication are single steps, and a shard has no contents.
