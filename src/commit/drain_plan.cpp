@@ -29,6 +29,7 @@ void DrainPlan::advance(bool repairing) {
   if (checked_) {
     drain_data(repairing);
     log_repair_.advance();
+    clearance_.collect();
     pack_audit_.advance();
     check_borrowed();
   }
@@ -46,6 +47,19 @@ std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& quer
   // The gap may have held the version's entry.
   if (log_repair_.has_gap()) return Status{Errc::unavailable, "the archive's log has a gap"};
   return pack_audit_.outcome(query);
+}
+
+std::map<TxnId, Millis> DrainPlan::clear(const query::MayEvict& query) {
+  std::map<TxnId, Millis> cleared;
+  for (const TxnId txn : query.txns) {
+    if (pack_audit_.keeps(txn)) {
+      cleared[txn] = 0ms;
+    } else if (const Millis time = clearance_.time_for(txn); time > 0ms) {
+      cleared[txn] = time;
+    }
+  }
+  if (checked_) clearance_.start_looks();
+  return cleared;
 }
 
 void DrainPlan::drain_data(bool repairing) {

@@ -1,6 +1,7 @@
 // Moves committed versions to the archive: data first, in commit order, then the manifest into the log.
 #pragma once
 
+#include "commit/clearance.hpp"
 #include "commit/drain_meter.hpp"
 #include "commit/log_repair.hpp"
 #include "commit/pack_audit.hpp"
@@ -10,7 +11,8 @@ namespace cairn::commit {
 
 class DrainPlan {
  public:
-  explicit DrainPlan(CoordinatorState& state) : state_(state), log_repair_(state), pack_audit_(state) {}
+  explicit DrainPlan(CoordinatorState& state)
+      : state_(state), log_repair_(state), pack_audit_(state), clearance_(state) {}
 
   /// Records what has reached the archive's log. Call it before room is shared out.
   void collect();
@@ -24,6 +26,8 @@ class DrainPlan {
   bool checked() const { return checked_; }
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
+  /// See Answer::cleared.
+  std::map<TxnId, Millis> clear(const query::MayEvict& query);
   PackAudit& pack_audit() { return pack_audit_; }
   /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
   bool take_older_archive() { return takes_older_ = behind_; }
@@ -47,6 +51,7 @@ class DrainPlan {
 
   LogRepair log_repair_;
   PackAudit pack_audit_;
+  Clearance clearance_;
   TaskBoard::Handle publishing_;
   bool appending_ = false;         ///< That task does not only read.
   std::vector<Record> published_;  ///< What that task carries.

@@ -202,7 +202,8 @@ struct CheckTask {
   enum class Scope : std::uint8_t {
     whole,
     borrowed,
-    sample,  ///< Also the suspects, and one pack of each version that it borrows from.
+    sample,      ///< Also the suspects, and one pack of each version that it borrows from.
+    own_sample,  ///< Nothing that it borrows.
   };
 
   Portion portion;

@@ -36,7 +36,14 @@ std::uint64_t packs_of(const Record& record) {
   return std::max(record.totals.bytes, record.totals.stored_bytes) / usual_pack_bytes + record.ranks;
 }
 
+std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
+
 }  // namespace
+
+Portion sample_of(const Record& record, std::uint64_t random) {
+  const std::uint64_t samples = samples_in(record);
+  return {record.root, static_cast<std::uint32_t>(random % samples), static_cast<std::uint32_t>(samples)};
+}
 
 PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {}
 
@@ -149,13 +156,11 @@ bool PackAudit::has_place(Scope scope, bool mends) const {
 void PackAudit::start(const Record& record, CheckTask task) {
   if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
   const bool sample = task.scope == Scope::sample;
-  const std::uint64_t samples = 1 + packs_of(record) / packs_per_sample;
-  const Portion slice{record.root, static_cast<std::uint32_t>(state_.random() % samples),
-                      static_cast<std::uint32_t>(samples)};
+  const Portion slice = sample_of(record, state_.random());
   // Every portion of a small table reads all of it, so only uploads are cut finely.
   const std::size_t nodes = state_.roster.up_nodes().size();
   const std::size_t parts =
-      task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples);
+      task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
   const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
                                           record.base ? record.totals.bytes / limits::segment_bytes : 0);
   Spread spread(record.root, sample ? 0 : segments, sample ? 1 : parts, [=](const Portion& portion) {
@@ -219,8 +224,8 @@ void PackAudit::review_losses() {
   }
 }
 
-// Nodes evict the oldest first, and ask nobody. So the restart points that will go next are looked for as
-// fast as the buffer fills.
+// Nodes evict the oldest first, and do not wait for a slow look. So the restart points that will go next are
+// looked for ahead, as fast as the buffer fills.
 void PackAudit::sample_next_evicted() {
   const Ledger& ledger = state_.ledger;
   std::uint64_t pinned = 0;
@@ -318,6 +323,7 @@ void PackAudit::conclude(const Record& record, const Check& check) {
   }
   switch (check.scope) {
     case Scope::sample:
+    case Scope::own_sample:
       sample_requests_ += findings.requests;
       // Someone may have put the packs back.
       if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);

@@ -9,6 +9,9 @@
 
 namespace cairn::commit {
 
+/// About a thousand of the version's packs, chosen by that number, or all if it has no more.
+Portion sample_of(const Record& record, std::uint64_t random);
+
 class PackAudit {
  public:
   explicit PackAudit(CoordinatorState& state);
@@ -19,6 +22,7 @@ class PackAudit {
   void tell_kept();
   /// Tells a node that has begun a session.
   void tell_kept(NodeId node) { state_.roster.ruling(node).kept = kept_; }
+  bool keeps(TxnId txn) const { return std::ranges::count(kept_, txn) > 0; }
 
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
   /// Call it in every step, once the earlier versions of its lineage are in the archive.

@@ -129,6 +129,10 @@ struct CheckArchived {
   std::uint64_t call = 0;  ///< The same in each repeat.
   bool reads = false;      ///< See CheckTask.
 };
+/// Has the archive checked for what a node is about to evict. It is repeated until each is `cleared`.
+struct MayEvict {
+  std::vector<TxnId> txns;
+};
 /// Has the cluster go on in an archive that is behind its catalog. Refused unless it is.
 struct TakeOlderArchive {};
 struct Health {
@@ -200,7 +204,7 @@ using Query =
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
                  query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
-                 query::GoOn, query::Reading, query::Restoring>;
+                 query::GoOn, query::Reading, query::Restoring, query::MayEvict>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -252,6 +256,8 @@ struct Answer {
   bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
   PickId pick = 0;
   std::string waits_for;  ///< Why a Restart or Peek has no answer yet, and is to be asked again.
+  /// From MayEvict: for how long each may be evicted. It is zero for one that is to be kept.
+  std::map<TxnId, Millis> cleared;
 };
 
 /// Client to any node, which passes it to the coordinator.

@@ -83,6 +83,7 @@ void Housekeeper::settle(const commit::Fate& fate) {
   const TxnId txn = fate.txn;
   if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
   arrears_.forget(txn);
+  if (!fate.persisted) drop(txn);
   const std::lock_guard lock(mutex_);
   if (fate.persisted && fate.in_lineage) in_lineage_.insert(txn);
   const auto note = testimonies_.find(txn);
@@ -90,7 +91,11 @@ void Housekeeper::settle(const commit::Fate& fate) {
                                           testimonies_.erase(txn) + unread_.erase(file) > 0)
     files_.run(file, [file] { fs::remove(file); });
   if (fate.persisted && !std::exchange(eviction_due_, true)) chore([this] { evict_small_versions(); });
-  if (fate.persisted || !dropping_.insert(txn).second) return;
+}
+
+void Housekeeper::drop(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  if (!dropping_.insert(txn).second) return;
   chore([this, txn] {
     {
       const std::lock_guard begun(mutex_);
@@ -119,15 +124,16 @@ void Housekeeper::evict_small_versions() {
 
   std::vector<store::TxnUsage> held = node_.store.usage().txns;
   std::ranges::sort(held, std::greater(), &store::TxnUsage::age);
+  std::set<TxnId> surplus;
   std::size_t plain = 0;
   std::size_t in_lineages = 0;
   for (const store::TxnUsage& txn : held) {
     const bool lineage = absent.erase(txn.txn) > 0;
     if (!txn.evictable || txn.kept || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes)
       continue;
-    const bool surplus = lineage ? ++in_lineages > most_in_lineages : ++plain > most_small_versions;
-    if (surplus && !node_.stop().stop_requested()) node_.store.drop(txn.txn);
+    if (lineage ? ++in_lineages > most_in_lineages : ++plain > most_small_versions) surplus.insert(txn.txn);
   }
+  guard_.set_surplus(std::move(surplus));
   lock.lock();
   for (const TxnId txn : absent) in_lineage_.erase(txn);
 }

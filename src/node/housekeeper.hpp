@@ -8,6 +8,7 @@
 #include "commit/messages.hpp"
 #include "node/arrears.hpp"
 #include "node/damage_count.hpp"
+#include "node/eviction_guard.hpp"
 #include "node/file_chores.hpp"
 #include "node/resources.hpp"
 
@@ -32,6 +33,7 @@ class Housekeeper {
   /// Why a note is not as it should be on the disk. Empty if all are.
   std::string trouble() const { return files_.trouble(); }
   void stop() {
+    guard_.stop();
     files_.stop();
     arrears_.stop();
     chores_.stop();
@@ -43,6 +45,7 @@ class Housekeeper {
   /// cannot.
   void load(const std::filesystem::path& file);
   void chore(std::function<void()> work);
+  void drop(TxnId txn);
   void evict_small_versions();
 
   Resources& node_;
@@ -58,6 +61,7 @@ class Housekeeper {
   Arrears arrears_{node_};
   Pool chores_{1};
   FileChores files_;
+  EvictionGuard guard_{node_, std::bind_front(&Housekeeper::drop, this)};
 };
 
 }  // namespace cairn::node

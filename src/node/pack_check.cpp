@@ -51,7 +51,7 @@ class PackChecker::Work {
     Packs needed;
     if (task_.scope == Scope::borrowed) {
       needed = list_needed();
-    } else if (!succeeds([&] { needed = list_needed(); })) {
+    } else if (!succeeds([&] { needed = list_needed(task_.scope != Scope::own_sample); })) {
       return {{task_.portion.root.segment.id.pack}, false, true, requests_};
     }
     std::map<TxnId, Packs> lacking = find_lacking(needed);
@@ -59,7 +59,7 @@ class PackChecker::Work {
       if (task_.mends) mend(owner, packs);
       if (!packs.empty()) findings_.lacking.push_back(packs.begin()->first);
     }
-    if (task_.scope != Scope::sample) sync(needed);
+    if (task_.scope == Scope::whole || task_.scope == Scope::borrowed) sync(needed);
     findings_.requests = requests_;
     return findings_;
   }

@@ -329,6 +329,14 @@ void DiskSet::keep(const std::set<TxnId>& txns) {
   for (const auto& disk : disks_) disk->keep(txns);
 }
 
+void DiskSet::guard_evictions(const EvictionCheck& may_evict) {
+  for (const auto& disk : disks_) disk->guard_evictions(may_evict);
+}
+
+void DiskSet::resume_puts() {
+  for (const auto& disk : disks_) disk->resume_puts();
+}
+
 void DiskSet::drop(TxnId txn) {
   for (const auto& disk : disks_) disk->drop(txn);
 }

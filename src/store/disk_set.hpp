@@ -39,6 +39,8 @@ class DiskSet {
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(const std::set<TxnId>& txns);
+  void guard_evictions(const EvictionCheck& may_evict);
+  void resume_puts();
   void drop(TxnId txn);
 
   /// Why each failed disk has failed.

@@ -226,6 +226,24 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   return staged_in_use;
 }
 
+std::vector<TxnId> Holdings::next_evicted(const File& victim, std::uint64_t bytes) const {
+  constexpr std::size_t most = 16;
+  std::vector<TxnId> next{victim.name.txn};
+  const auto add = [&](TxnId txn, std::uint64_t charge) {
+    if (charge == 0 || kept_.contains(txn)) return true;
+    if (std::ranges::count(next, txn) == 0) next.push_back(txn);
+    bytes -= std::min(bytes, charge);
+    return bytes > 0 && next.size() < most;
+  };
+  for (const auto& [serial, file] : staged_files_) {
+    if (!add(file->name.txn, file->charge)) return next;
+  }
+  for (const auto& [age, txn] : by_age_) {
+    if (!add(txn, txns_.at(txn).shards.charge)) break;
+  }
+  return next;
+}
+
 std::vector<File*> Holdings::files_of(TxnId id) const {
   std::vector<File*> files;
   if (const Txn* txn = find_txn(id)) {

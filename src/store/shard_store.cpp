@@ -131,6 +131,16 @@ void ShardStore::keep(std::set<TxnId> txns) {
   impl_->writer.pump();
 }
 
+void ShardStore::guard_evictions(EvictionCheck may_evict) {
+  const Guard guard(impl_->state);
+  impl_->state.may_evict = std::move(may_evict);
+}
+
+void ShardStore::resume_puts() {
+  const Guard guard(impl_->state);
+  impl_->writer.pump();
+}
+
 void ShardStore::on_wholly_evicted(std::function<void(TxnId)> tell) {
   const Guard guard(impl_->state);
   impl_->state.wholly_evicted = std::move(tell);

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -161,6 +162,52 @@ def test_evict_looks_before_it_drops_the_last_copy(either: Cluster) -> None:
     either.run("persist", "r", 1)
     either.run("evict", "r", 1)
     check_alone(either, 1, MiB)
+
+
+@pytest.mark.parametrize("loss", ["own", "staged", "pruned base's"])
+def test_eviction_for_room_looks_before_it_drops_the_last_copy(either: Cluster, loss: str) -> None:
+    put_persisted(either, 1, 16 * MiB)
+    lost = packs(either, "0-*")
+    if loss != "pruned base's":
+        put_persisted(either, 2, 100)  # A restart point would also be sampled ahead, in a race.
+    if loss == "staged":
+        either.run("evict", "r", 1)
+        either.run("stage", "r", 1)
+    if loss == "pruned base's":
+        either.run("put", "r", 2, block(either, "own", b"x"), "--base", 1)
+        either.run("persist", "r", 2)
+        either.run("prune", "r", "--keep-last", 1)
+        wait_for("the prune to end", lambda: len(packs(either, "index-*")) == 1)
+    large = block(either, "data", content("other", 1, 54 * MiB))
+    delete(lost)
+    either.run("put", "other", 1, large)
+    same = either.run("get", "r", 1 + (loss == "pruned base's"), "data").out == content("r", 1, 16 * MiB)
+    assert same
+
+
+def test_a_small_version_is_looked_for_before_it_is_evicted(cluster: Cluster) -> None:
+    for version in range(1, 33):
+        put(cluster, "r", version, 100)
+        if version == 2:
+            cluster.run("persist", "r", 2)
+            lost = max(packs(cluster, "0-*"), key=lambda pack: pack.stat().st_mtime_ns)
+    cluster.run("persist", "r", 32)
+    lost.unlink()
+    for version in range(33, 36):
+        put(cluster, "r", version, 100)
+    wait_for("a later one to go", lambda: not info(cluster, "r", 3)["buffered"])
+    check(cluster, "r", 2, 100)
+
+
+def test_an_outage_holds_up_eviction_for_room_only_once(cluster: Cluster) -> None:
+    for version in range(1, 21):
+        put(cluster, "r", version, 2 * MiB)
+    cluster.run("persist", "r", 20)
+    with cluster.paused("archive"):
+        began = time.monotonic()
+        put(cluster, "other", 1, 54 * MiB)
+        assert time.monotonic() - began < 40  # A wait for each version would take longer.
+        check(cluster, "other", 1, 54 * MiB)
 
 
 def test_a_staged_copy_is_drained_again_unasked(cluster: Cluster) -> None:
