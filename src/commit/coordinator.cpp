@@ -169,6 +169,7 @@ void Coordinator::step() {
   } else if (deciding()) {
     list_unpersisted();
     admission_.reconsider();
+    repair_.keep(drain_.pack_audit().kept());
     turnover_.advance();
     repair_.observe();
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);

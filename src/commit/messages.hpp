@@ -164,6 +164,7 @@ struct Portion {
 
 struct RepairTask {
   Portion portion;
+  bool evictable = false;  ///< The version has been persisted, so what the buffer cannot give is left out.
 };
 
 /// A version or a portion up to this size drains beside the large ones, not behind them.

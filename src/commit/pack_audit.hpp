@@ -22,6 +22,7 @@ class PackAudit {
   void tell_kept();
   /// Tells a node that has begun a session.
   void tell_kept(NodeId node) { state_.roster.ruling(node).kept = kept_; }
+  const std::vector<TxnId>& kept() const { return kept_; }
   bool keeps(TxnId txn) const { return std::ranges::count(kept_, txn) > 0; }
 
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.

@@ -31,11 +31,37 @@ void RepairPlan::observe() {
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
   // The newest go first: a restart needs them, and the drain reaches them last.
-  for (const auto& [order, txn] : state_.ledger.unpersisted() | std::views::reverse) {
-    if (!due_.contains(txn)) line_up(txn);
-    due_[txn] = {state_.now, due_[txn].trouble};
-    tell_nodes(txn);
+  for (const auto& [order, txn] : state_.ledger.unpersisted() | std::views::reverse) doubt(txn);
+  for (const TxnId txn : kept_) doubt(txn);
+}
+
+// Nothing has repaired a version while it counted as persisted.
+void RepairPlan::keep(const std::vector<TxnId>& txns) {
+  if (txns == told_kept_) return;
+  told_kept_ = txns;
+  const std::set<TxnId> before = std::exchange(kept_, {});
+  for (const TxnId txn : txns) {
+    const State state = state_.ledger.at(txn).state;
+    if (state == State::aborted || state == State::lost || state == State::open) continue;
+    kept_.insert(txn);
+    if (!before.contains(txn)) doubt(txn);
   }
+}
+
+bool RepairPlan::needs_parity(TxnId txn) const {
+  return state_.ledger.at(txn).state == State::committed || kept_.contains(txn);
+}
+
+void RepairPlan::doubt(TxnId txn) {
+  if (!due_.contains(txn)) line_up(txn);
+  due_[txn] = {state_.now, due_[txn].trouble};
+  tell_nodes(txn);
+}
+
+std::optional<TxnId> RepairPlan::first_due() const {
+  const auto due = std::ranges::find_if(
+      due_, [this](const auto& entry) { return state_.ledger.at(entry.first).state == State::committed; });
+  return due == due_.end() ? std::nullopt : std::optional(due->first);
 }
 
 void RepairPlan::add(TxnId txn) {
@@ -66,18 +92,19 @@ std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
 
 bool RepairPlan::start(TxnId txn, std::size_t places) {
   if (running_.size() >= places) return false;
-  if (due_.at(txn).at <= state_.now)
-    running_.try_emplace(txn, state_.ledger.at(txn), gatherers(state_.roster), make_task<RepairTask>);
+  const Record& record = state_.ledger.at(txn);
+  const auto make = [&record](const Portion& portion) {
+    return RepairTask{portion, record.state != State::committed};
+  };
+  if (due_.at(txn).at <= state_.now) running_.try_emplace(txn, record, gatherers(state_.roster), make);
   return true;
 }
 
 void RepairPlan::advance(const OpenVersions& versions) {
-  const auto settled = [this](const auto& entry) {
-    return state_.ledger.at(entry.first).state != State::committed;
-  };
+  const auto settled = [this](const auto& entry) { return !needs_parity(entry.first); };
   std::erase_if(running_, settled);
   std::erase_if(due_, settled);
-  std::erase_if(crowded_, [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; });
+  std::erase_if(crowded_, [this](TxnId txn) { return !needs_parity(txn); });
 
   for (const auto& [txn, version] : versions.all()) {
     for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);

@@ -1,4 +1,5 @@
-// Brings unpersisted versions back to full parity, on the active nodes that now hold their slots.
+// Brings unpersisted versions back to full parity, on the active nodes that now hold their slots. So too what
+// the buffer keeps because the archive has lost it.
 #pragma once
 
 #include "commit/open_versions.hpp"
@@ -11,15 +12,16 @@ class RepairPlan {
 
   /// Notes what has happened to the nodes. Call it before commits are decided.
   void observe();
+  /// See kept_in_buffer.
+  void keep(const std::vector<TxnId>& txns);
   /// The version has just committed with a shard missing.
   void add(TxnId txn);
   /// The unpersisted versions that this one inherits from, and that are not known to survive one more
   /// failure.
   std::vector<TxnId> doubted_bases(const Record& record) const;
-  /// A version that is not known to be whole on active nodes.
-  std::optional<TxnId> first_due() const {
-    return due_.empty() ? std::nullopt : std::optional(due_.begin()->first);
-  }
+  /// An unpersisted version that is not known to be whole on active nodes.
+  std::optional<TxnId> first_due() const;
+  bool idle() const { return due_.empty(); }
   /// Versions that open ones wait for go first.
   void advance(const OpenVersions& versions);
   /// Whether a version is being repaired for the first time since it became due, and has met no trouble.
@@ -36,6 +38,8 @@ class RepairPlan {
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
   };
 
+  bool needs_parity(TxnId txn) const;
+  void doubt(TxnId txn);
   /// Puts the version at the end of the line.
   void line_up(TxnId txn);
   /// Has the nodes keep the room for their shards of it.
@@ -53,6 +57,8 @@ class RepairPlan {
   std::map<TxnId, std::uint64_t> turns_;
   std::uint64_t last_turn_ = 0;
   std::map<TxnId, Spread> running_;
+  std::set<TxnId> kept_;
+  std::vector<TxnId> told_kept_;
   std::set<TxnId> crowded_;  ///< As last surveyed.
 };
 

@@ -182,7 +182,7 @@ std::string Turnover::obstacle(NodeId leaving) const {
   for (const auto& [txn, version] : versions_.all()) {
     if (awaited_.contains(txn) && may_need(txn, leaving)) return name_commit(state_, versions_, version);
   }
-  // No repair moves the shards of a version that had been persisted. A dead node has none to give.
+  // No repair moves the staged copies of a version that had been persisted. A dead node has none to give.
   const bool dead =
       !state_.roster.map().up(leaving) && state_.now - state_.roster.last_up(leaving) > restart_time;
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
@@ -203,7 +203,7 @@ void Turnover::retire_those_done() {
 void Turnover::regroup_nodes() {
   const Roster& roster = state_.roster;
   const auto long_dead = std::bind_front(&Turnover::long_dead, this);
-  const bool moved = awaited_.empty() && !repair_.first_due();
+  const bool moved = awaited_.empty() && repair_.idle();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved);
   if (seen == at_rest_) return;
   const std::vector<Group> groups = regroup(roster.map(), long_dead, moved);

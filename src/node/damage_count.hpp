@@ -11,7 +11,8 @@ namespace cairn::node {
 
 struct DamageCount {
   std::uint64_t persisted = 0;
-  std::uint64_t committed = 0;  ///< And not persisted. What is in neither count may be of an open version.
+  std::uint64_t committed =
+      0;  ///< And not persisted, or kept. What is in neither count may be of an open version.
   std::map<TxnId, std::uint64_t> sorted;
 
   /// Sorts what is new since the last call.
@@ -21,9 +22,10 @@ struct DamageCount {
       if (count <= known) continue;
       const std::uint64_t fresh = count - std::exchange(known, count);
       const auto held = std::ranges::find(usage.txns, txn, &store::TxnUsage::txn);
-      if (held != usage.txns.end() && held->evictable) {
+      const bool evictable = held != usage.txns.end() && held->evictable;
+      if (evictable && !held->kept) {
         persisted += fresh;
-      } else if (is_committed(txn)) {
+      } else if (evictable || is_committed(txn)) {
         committed += fresh;
       }
     }

@@ -1,6 +1,7 @@
 #include "node/repair.hpp"
 
 #include "base/interrupt.hpp"
+#include "client/read/shard_fetch.hpp"
 #include "client/tiers/survey.hpp"
 #include "client/write/shard_sender.hpp"
 #include "commit/holding_set.hpp"
@@ -159,8 +160,9 @@ void mend(Resources& node, Repairs& repairs, client::SegmentReader& reader, cons
 
 }  // namespace
 
-std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::Portion& portion,
+std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
                                     const std::stop_token& stop) {
+  const commit::Portion& portion = task.portion;
   client::SegmentReader reader(node.session, {background_patience, stop});
   const auto map = node.links().map();
   const Boots boots = boots_of(node.links(), *map);
@@ -171,6 +173,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
     std::vector<Mending> all;
     for (const Survey::Finding& finding : findings) {
       if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+      if (task.evictable && !finding.readable()) continue;
       const format::SegmentRef& segment = finding.segment;
       Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
@@ -189,11 +192,15 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   };
   Survey survey(node.links(), map, [&](NodeId other) { return boots.contains(other); }, wait, take_in);
   commit::SegmentShare share(portion);
-  visit_portion({.root = portion.root, .stretch = portion.stretch}, reader,
-                [&](const format::SegmentRef& segment) {
-                  if (share.takes(segment)) survey.add(segment);
-                });
-  survey.settle();
+  const auto surveyed = attempt([&] {
+    visit_portion({.root = portion.root, .stretch = portion.stretch}, reader,
+                  [&](const format::SegmentRef& segment) {
+                    if (share.takes(segment)) survey.add(segment);
+                  });
+    survey.settle();
+  });
+  const bool gone = client::surely_gone(surveyed.code()) || surveyed.code() == Errc::lost;
+  if (!surveyed.ok() && !(task.evictable && gone)) raise(surveyed.failure());
   return holdings.joined();
 }
 

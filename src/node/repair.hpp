@@ -15,7 +15,7 @@ struct Repairs {
 };
 
 /// Returns who holds the portion's shards afterwards. Shards of nodes that are down stay missing.
-std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::Portion& portion,
+std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
                                     const std::stop_token& stop);
 
 }  // namespace cairn::node

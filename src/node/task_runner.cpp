@@ -39,7 +39,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   check_stop(stop);
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
-    return {.holdings = repair(node_, repairs_, mend->portion, stop)};
+    return {.holdings = repair(node_, repairs_, *mend, stop)};
   }
   watch_.demand_usable();
   archive_.confirm_url({background_patience, stop});

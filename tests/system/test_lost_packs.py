@@ -11,7 +11,7 @@ import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from faults.sample import SAMPLES
 from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content,
-                     damage, drain_held, info, job_of, put, put_cold, succeed, wait_state)
+                     damage, drain_held, info, job_of, put, put_cold, shard_files, succeed, wait_state)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -193,7 +193,7 @@ def test_a_small_version_is_looked_for_before_it_is_evicted(cluster: Cluster) ->
             lost = max(packs(cluster, "0-*"), key=lambda pack: pack.stat().st_mtime_ns)
     cluster.run("persist", "r", 32)
     lost.unlink()
-    for version in range(33, 36):
+    for version in range(33, 65):
         put(cluster, "r", version, 100)
     wait_for("a later one to go", lambda: not info(cluster, "r", 3)["buffered"])
     check(cluster, "r", 2, 100)
@@ -243,6 +243,33 @@ def test_the_buffer_keeps_the_last_copy_until_it_is_drained_again(cluster: Clust
     cluster.wait_healthy()
     wait_for("nothing to be kept",
              lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
+
+
+@pytest.mark.parametrize("first_loss", ["before the purge", "after it"])
+def test_what_is_drained_again_is_repaired_meanwhile(cluster: Cluster, first_loss: str) -> None:
+    def replace_disk(node: int) -> None:
+        cluster.wipe(node)
+        cluster.start_node(node)
+        cluster.wait_status("the catalog to be whole", lambda now: "catalog" not in str(now["problems"])
+                            and all(one["serving"] and one["catalog_member"] for one in now["nodes"]))
+
+    def await_repair(node: int) -> None:
+        cluster.wait_status("the repair", lambda now: now["versions_awaiting_repair"] == 0 and sum(
+            file.stat().st_size for file in shard_files(cluster, node)) > MiB // 2)
+
+    put_persisted(cluster, 1)
+    if first_loss == "before the purge":
+        replace_disk(0)
+    blocker = block_uploads(cluster)
+    cluster.run("evict", "r", 1, code=REFUSED)
+    for node in (0, 1, 2):
+        if node > 0 or first_loss == "after it":
+            replace_disk(node)
+        await_repair(node)
+    check(cluster, "r", 1, MiB)
+    blocker.unlink()
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, MiB)
 
 
 def test_advice_does_not_count_what_is_kept_as_free(cluster: Cluster) -> None:
