@@ -1,13 +1,23 @@
 # Eviction for room took the last copy of packs that had just vanished
 
-**Found by** a developer (a model), who noted it in the manual.
+**Found by** a developer (a model), who noted it in the manual, and then a tester (a model): `room-drops-copy-of-unnoticed-loss`.
 
-**Cause.** Nodes evict persisted versions by themselves, and the archive was sampled only every 10 s or more, 16 runs at a time.
+**How it showed.** A purge took a version's packs, and another run's write evicted its shards before a sample had noticed. `get` then exited 1. So it was for a small version beyond a node's last 32.
 
-**Fix, in part.** Each time writers fill a sixteenth of the buffer, the restart points that will be evicted next are sampled at once (`sample_next_evicted`).
+**Cause.** Nodes evicted persisted versions by themselves, and the archive was sampled only every 10 s or more.
 
-**Why not whole.** Packs can vanish between any look and the eviction, or just after it, with the same result. To wait for a look would also stop all commits in an outage of the archive.
+**First fix.** Restart points were sampled ahead as the buffer filled (`sample_next_evicted`). That is a race, and left out all other versions. It stays for archives that are slower than a node waits.
 
-**Test.** `LostPacks.ARestartPointIsLookedForBeforeWritersPushItOut`.
+**Fix.** A store asks before each eviction (`eviction_guard`). The coordinator has one node look for the version's packs, or for a pruned base's heirs, and clears it for all (`clearance`).
+A loss goes into the record, so the version is kept and drained again. A look holds for ten times as long as it took, from 0.25 to 30 s, and is renewed ahead while writes go on.
 
-**Cost.** Up to 256 samples for each filling of the buffer.
+**In an outage** a node waits 3 s once, and then evicts unasked until it gets an answer again. To wait for good would let one fault stop all commits as soon as the buffer was full, which it always is.
+
+**What no look can cover.** Packs that vanish after the look, or unseen during an outage, are lost like those that vanish after the eviction. Of a version of over 1,000 packs the look takes about 1,000:
+all 1.2 million of the lab's would hold writers for 39 s.
+
+**Test.** `test_eviction_for_room_looks_before_it_drops_the_last_copy`, `test_a_small_version_is_looked_for_before_it_is_evicted` and `test_an_outage_holds_up_eviction_for_room_only_once` in tests/system/test_lost_packs.py.
+
+**Cost.** The first write into a full buffer waits for one look, or 3 s at most, so a deadline below that can pass in an outage. A `HEAD` for each pack of an evicted version, up to about 1,000 for each look.
+
+**Rejected.** Each node looking for the packs of the file that it evicts: 16 requests for each pack, and only the coordinator knows who borrows from a pruned version.

@@ -16,4 +16,4 @@ Rules spare the run's fallback even with a loss. Such a version counts as unpers
 
 **Tried.** At first `retire` waited only for a node that was up. A coordinator that has just handed over counts as down for a moment, and slipped through.
 
-**Not covered.** Such a version's shards are still not repaired.
+The repair of such a version has [its own entry](kept-version-is-not-repaired.md).
