@@ -134,11 +134,7 @@ refusal with its cause, or is the caller's part. "Open" means that it is in the 
 | W30 | What was never run; live nodes count as down on capped links | The first | The second did not show in four runs of `bench/repair.sh` on 8 nodes. Its cause was never measured, and it was not tried on separate machines again |
 | W31 | Records stay; lists of over 400,000 versions | Yes | The lists are open. The rest is a limit |
 
-Three of the open ones have no fix, since nothing that is left differs from a right state:
-
-- `old-disks-forget-a-commit`: the disks and the archive are, byte for byte, those of a cluster that stopped before the commit.
-- `lost-last-entry-hides-a-mark`: the archive is that of a cluster that never made the mark, without the head that a purge may also take.
-- `unmarked-ranks-commit-a-part`: the first process has the arguments and the variables of a job of one rank.
+Why W6, W11 and W18 stay open is told in [bugs/](bugs), under the names of their scripts.
 
 ## Tests that excused too much
 
