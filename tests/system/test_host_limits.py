@@ -63,9 +63,10 @@ def test_the_archive_alone_is_read_in_little_address_space(start: Start) -> None
     for version in range(1, 41):
         put(cluster, "r", version, KiB)
         cluster.run("persist", "r", version)
-    got = cluster.run(f"--as={500 * MiB}", BIN / "cairn", "get", "r", 40, "data", "--archive",
-                      cluster.dir / "cluster.toml", program="/usr/bin/prlimit")
-    assert got.out == content("r", 40, KiB)
+    for most in range(400, 1000, 100):
+        got = cluster.run(f"--as={most * MiB}", BIN / "cairn", "get", "r", 40, "data", "--archive",
+                          cluster.dir / "cluster.toml", program="/usr/bin/prlimit")
+        assert got.out == content("r", 40, KiB)
 
 
 @unsanitized
