@@ -1,10 +1,14 @@
 // The calls behind `cairn credential`.
 #pragma once
 
+#include "base/clock.hpp"
 #include "base/result.hpp"
 #include "commit/grant.hpp"
 
 namespace cairn::protocol {
+
+/// How long a node honours a credential after it last asked the catalog about it.
+constexpr Millis voucher_life = 30s;
 
 /// Records the grant, and replies with the credential. It may be repeated.
 struct IssueCredential {
@@ -13,11 +17,11 @@ struct IssueCredential {
   commit::Grant grant;
 };
 
-/// Tells a node at once of a revocation that the catalog holds.
+/// Tells a node at once of revocations that the catalog holds.
 struct NoteRevoked {
   static constexpr std::uint16_t type = 41;
   using Reply = Done;
-  commit::Grant grant;
+  std::vector<commit::Grant> grants;
 };
 
 /// Replies with the PEM certificate that signs the nodes' own.

@@ -206,9 +206,9 @@ struct Answerer : Lookups {
   Answer operator()(const query::SaveGrant& query) { return save_grant(state.ledger, query.grant), Answer{}; }
 
   Answer operator()(const query::Revoke& query) {
-    revoke(state.ledger, query.id);
-    versions.revoked(query.id);
-    return {};
+    Answer answer = revoke(state.ledger, query, caller.id);
+    for (const Grant& grant : answer.grants) versions.revoked(grant.id);
+    return answer;
   }
 };
 

@@ -31,6 +31,7 @@ struct Grant {
   std::optional<WallTime> expires;
   std::string issuer;
   bool revoked = false;
+  std::optional<CredentialId> issuer_id;  ///< Older records have only the name.
 
   bool all_runs() const;
   bool allows(Access wanted, std::string_view run) const;

@@ -28,6 +28,11 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
   }
 }
 
+bool was_issued_by(const Grant& grant, const Grant& issuer) {
+  if (grant.issuer_id) return grant.issuer_id == issuer.id;
+  return issuer.access == Access::administer && grant.issuer == issuer.name;
+}
+
 }  // namespace
 
 Grant grant_of(const Ledger& ledger, CredentialId caller) {
@@ -76,6 +81,7 @@ Answer vouch(const Ledger& ledger, const query::Vouch& query) {
 
 void save_grant(Ledger& ledger, const Grant& grant) {
   check(grant);
+  if (grant.issuer_id) grant_of(ledger, *grant.issuer_id);
   for (const auto& [id, other] : ledger.grants()) {
     if (other == grant) return;
     if (id == grant.id || (other.name == grant.name && !other.revoked))
@@ -84,11 +90,23 @@ void save_grant(Ledger& ledger, const Grant& grant) {
   ledger.save(grant);
 }
 
-void revoke(Ledger& ledger, CredentialId id) {
-  const auto found = ledger.grants().find(id);
+Answer revoke(Ledger& ledger, const query::Revoke& query, CredentialId caller) {
+  const auto found = ledger.grants().find(query.id);
   if (found == ledger.grants().end()) fail(Errc::not_found, "there is no such credential");
-  Grant grant = found->second;
-  if (!std::exchange(grant.revoked, true)) ledger.save(grant);
+  std::vector<Grant> line{found->second};
+  std::set<CredentialId> passed{query.id, caller};
+  for (std::size_t i = 0; i < line.size() && !query.keeps_issued; ++i) {
+    if (line[i].access != Access::administer) continue;
+    for (const auto& [id, grant] : ledger.grants()) {
+      if (was_issued_by(grant, line[i]) && passed.insert(id).second) line.push_back(grant);
+    }
+  }
+  Answer answer;
+  for (Grant& grant : line) {
+    if (!std::exchange(grant.revoked, true)) ledger.save(grant);
+    answer.grants.push_back({.id = grant.id, .name = grant.name, .revoked = true});
+  }
+  return answer;
 }
 
 }  // namespace cairn::commit

@@ -18,6 +18,8 @@ Health redact(Health health, const Grant& caller);
 Answer vouch(const Ledger& ledger, const query::Vouch& query);
 /// Throws Refused if the ID is taken, or the name is that of a credential which has not been revoked.
 void save_grant(Ledger& ledger, const Grant& grant);
-void revoke(Ledger& ledger, CredentialId id);
+/// Also revokes what the credential issued, and what those did in turn, except for the caller and what it
+/// issued.
+Answer revoke(Ledger& ledger, const query::Revoke& query, CredentialId caller);
 
 }  // namespace cairn::commit

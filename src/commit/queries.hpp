@@ -171,8 +171,10 @@ struct Vouch {
 struct SaveGrant {
   Grant grant;
 };
+/// Finds the ID and name of it, and of all that end with it. See permission.hpp.
 struct Revoke {
   CredentialId id{};
+  bool keeps_issued = false;
 };
 /// A page of them.
 struct Grants {

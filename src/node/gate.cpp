@@ -72,9 +72,11 @@ Gate::Gate(Resources& node, net::Router& router) : node_(node), listings_(node.m
     return issue_credential(node_.config.secret, grant.id);
   });
   serve_now<NoteRevoked>(router, [this](NoteRevoked request) {
-    spdlog::info("credential {} is revoked", quote(request.grant.name));
-    request.grant.revoked = true;
-    vouchers_.note(std::move(request.grant));
+    for (Grant& grant : request.grants) {
+      spdlog::info("credential {} is revoked", quote(grant.name));
+      grant.revoked = true;
+      vouchers_.note(std::move(grant), Clock::now());
+    }
     return Done{};
   });
   serve_now<GetAuthority>(
@@ -127,7 +129,10 @@ void Gate::confine(Arrival& arrival, const std::shared_ptr<const Grant>& grant) 
   if (in.type == commit::Ask::type) {
     amend<commit::Ask>(in, [&](commit::Ask& ask) { ask.caller = grant->id; });
   } else if (in.type == IssueCredential::type) {
-    amend<IssueCredential>(in, [&](IssueCredential& request) { request.grant.issuer = grant->name; });
+    amend<IssueCredential>(in, [&](IssueCredential& request) {
+      request.grant.issuer = grant->name;
+      request.grant.issuer_id = grant->id;
+    });
   } else if (grant->id == CredentialId::owner) {
     return;
   } else if (in.type == commit::ReportNotice::type) {

@@ -1,12 +1,12 @@
 #include "node/vouchers.hpp"
 
+#include "client/credential_protocol.hpp"
+
 namespace cairn::node {
 namespace {
 
 /// An older voucher still counts, but its use fetches a new one.
 constexpr Millis fresh_for = 5s;
-/// So a node that is cut off honours a revoked credential for at most this long.
-constexpr Millis good_for = 30s;
 /// Rides out a change of coordinator.
 constexpr Millis patience = 5s;
 
@@ -18,13 +18,13 @@ std::shared_ptr<const commit::Grant> Vouchers::grant(CredentialId id) {
   const auto found = vouchers_.find(id);
   if (found == vouchers_.end()) return nullptr;
   const Voucher voucher = found->second;
-  const auto age = Clock::now() - voucher.heard;
+  const auto age = Clock::now() - voucher.asked;
   const bool renew = age > fresh_for && !waiting_.contains({id, {}});
   lock.unlock();
 
   if (!voucher.grant) commit::refuse_unknown_credential();
   voucher.grant->demand_valid(commit::wall_time());
-  if (age > good_for) return nullptr;
+  if (age > protocol::voucher_life) return nullptr;
   if (renew) fetch(id, {}, [](const Status&) {});
   return voucher.grant;
 }
@@ -45,19 +45,19 @@ void Vouchers::fetch(CredentialId id, std::vector<TxnId> txns, Fetched done) {
   ask(question, after(patience));
 }
 
-void Vouchers::note(commit::Grant grant) {
+void Vouchers::note(commit::Grant grant, Instant asked) {
   const std::lock_guard lock(mutex_);
   Voucher& voucher = vouchers_[grant.id];
   // An answer from before a revocation can arrive after the news of it.
   if (voucher.grant && voucher.grant->revoked) return;
-  voucher = {std::make_shared<commit::Grant>(std::move(grant)), Clock::now()};
+  voucher = {std::make_shared<commit::Grant>(std::move(grant)), asked};
 }
 
 void Vouchers::ask(const Question& question, Instant deadline) {
-  const auto answered = [=, this](Result<commit::Answer> reply) {
+  const auto answered = [=, this, asked = Clock::now()](Result<commit::Answer> reply) {
     Status status = reply.ok() ? reply.value().status : reply.failure();
     if (status.ok()) {
-      take(question, std::move(reply.value()));
+      take(question, std::move(reply.value()), asked);
     } else if (Clock::now() < deadline) {
       return node_.session.network.schedule(50ms, [=, this] { ask(question, deadline); });
     } else {
@@ -72,8 +72,8 @@ void Vouchers::ask(const Question& question, Instant deadline) {
   node_.links().call(node_.self, client::Lane::small, vouch, {.timeout = 1s}, answered);
 }
 
-void Vouchers::take(const Question& question, commit::Answer answer) {
-  if (!answer.grants.empty()) note(std::move(answer.grants.front()));
+void Vouchers::take(const Question& question, commit::Answer answer, Instant asked) {
+  if (!answer.grants.empty()) note(std::move(answer.grants.front()), asked);
   const std::lock_guard lock(mutex_);
   if (answer.grants.empty()) vouchers_[question.first] = {};
   for (std::size_t i = 0; i < std::min(question.second.size(), answer.runs.size()); ++i) {

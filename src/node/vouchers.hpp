@@ -20,17 +20,17 @@ class Vouchers {
   std::optional<std::string> run_of(TxnId txn);
   /// Asks about both. `done` may run on any thread, and must not block.
   void fetch(CredentialId id, std::vector<TxnId> txns, Fetched done);
-  void note(commit::Grant grant);
+  void note(commit::Grant grant, Instant asked);
 
  private:
   using Question = std::pair<CredentialId, std::vector<TxnId>>;
   struct Voucher {
     std::shared_ptr<const commit::Grant> grant;  ///< Null if the catalog does not know it.
-    Instant heard;
+    Instant asked;
   };
 
   void ask(const Question& question, Instant deadline);
-  void take(const Question& question, commit::Answer answer);
+  void take(const Question& question, commit::Answer answer, Instant asked);
 
   Resources& node_;
   const std::shared_ptr<const commit::Grant> owner_ =

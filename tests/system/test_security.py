@@ -19,7 +19,8 @@ from pathlib import Path
 import pytest
 from faults.client import Client, Job
 from faults.cluster import BIN, Cluster, wait_for
-from support import INVALID, NOT_FOUND, REFUSED, KiB, MiB, Start, block, check, commit, content, put, succeed
+from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, KiB, MiB, Start, block, check, commit, content,
+                     put, succeed)
 
 
 def issue(cluster: Cluster, name: str, *flags: object) -> tuple[str, Path]:
@@ -133,6 +134,40 @@ def test_a_reader_reads_until_its_credential_expires(shared: Cluster, run: str) 
     assert "expired" in shared.run("newest", run, *brief, code=REFUSED).err
     states = {entry["name"]: entry["state"] for entry in shared.json("credential", "list")}
     assert (states["reader"], states["brief"]) == ("valid", "expired")
+
+
+def test_what_an_administrator_issued_ends_with_it(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    admin, reader = ("--access", "administer"), ("--access", "read", "--all-runs")
+    bob = issue(cluster, "bob", *admin)
+    spare = issue(cluster, "spare", *admin, *bob)
+    far = issue(cluster, "far", *reader, *spare)
+    heir = issue(cluster, "heir", *admin, *bob)
+    user = issue(cluster, "user", *reader, *heir)
+    for holder in spare, far:
+        cluster.run("status", *holder)
+    told = cluster.run("credential", "revoke", "bob", *heir).err
+    assert '"spare"' in told and '"far"' in told
+    for holder in bob, spare, far:
+        assert "revoked" in cluster.run("ls", *holder, code=REFUSED).err
+
+    cluster.run("credential", "revoke", "heir", "--keep-issued")
+    heir[1].unlink()
+    issue(cluster, "heir", *admin)
+    cluster.run("credential", "revoke", "heir")
+    cluster.run("ls", *user)
+
+
+def test_revoke_succeeds_only_when_no_node_honours_the_credential(start: Start) -> None:
+    cluster = start("--nodes", 5, "--capacity", "256MiB")
+    issue(cluster, "ada", "--access", "read", "--all-runs")
+    silent = (cluster.coordinator() + 1) % 5
+    with cluster.paused(silent):
+        early = cluster.run("credential", "revoke", "ada", "--timeout", "8s", code=UNAVAILABLE)
+        assert f"node {silent} has not heard" in early.err
+        began = time.monotonic()
+        cluster.run("credential", "revoke", "ada")
+        assert time.monotonic() - began >= 30
 
 
 def test_a_revocation_stops_open_handles_and_outlasts_a_restart(start: Start) -> None:

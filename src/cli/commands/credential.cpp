@@ -2,6 +2,7 @@
 
 #include "base/file.hpp"
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "cli/target.hpp"
@@ -98,22 +99,47 @@ void issue(const Arguments& arguments) {
   print_line("Wrote {}, which its holder gives as CAIRN_CONFIG.", printable(file.string()));
 }
 
+/// Returns once every node has heard, or has forgotten what it knew of them before.
+void spread(Cluster& cluster, const protocol::NoteRevoked& news, Instant deadline) {
+  const Instant forgotten = after(protocol::voucher_life);
+  std::vector<NodeId> untold = present_nodes(*cluster.session.links.book().read());
+  for (bool first = true; Clock::now() < forgotten; first = false) {
+    const auto told = cluster.session.links.ask_all(news, {2s, 1s});
+    // A node refuses one who has revoked their own credential if it knows that.
+    std::erase_if(untold, [&](NodeId node) {
+      return told[node].ok() || told[node].code() == Errc::not_found ||
+             (told[node].code() == Errc::refused && news.grants.size() == 1);
+    });
+    if (untold.empty()) return;
+    const std::string warning = fmt::format("node {} has not heard, and may honour it for {} more",
+                                            untold.front(), format_roughly(until(forgotten)));
+    if (Clock::now() >= deadline) fail(Errc::unavailable, "the credential is revoked, but {}", warning);
+    if (first) tell(warning + "; waiting");
+    std::this_thread::sleep_for(std::min<Millis>(until(forgotten), 500ms));
+  }
+}
+
 void revoke(const Arguments& arguments) {
   const std::string name = required(arguments, "NAME");
   if (name == Grant::unlimited(CredentialId::owner).name)
     fail(Errc::refused, "the owner's credential ends only with the cluster's secret; see docs/security.md");
   Cluster cluster(arguments);
-  std::vector<Grant> named = cluster.grants();
+  const Instant deadline = after(cluster.patience.timeout);
+  const std::vector<Grant> all = cluster.grants();
+  std::vector<Grant> named = all;
   std::erase_if(named, [&](const Grant& grant) { return grant.name != name; });
   if (named.empty()) fail(Errc::not_found, "there is no credential {}", quote(name));
-  const Grant& grant = *std::ranges::min_element(named, {}, &Grant::revoked);
-  cluster.session.ask(commit::query::Revoke{grant.id}, cluster.patience);
-  const auto told = cluster.session.links.ask_all(protocol::NoteRevoked{grant}, {2s, 1s});
-  for (NodeId node = 0; node < told.size(); ++node) {
-    if (told[node].code() == Errc::unavailable)
-      tell(
-          fmt::format("node {} does not answer; if it is running, it may take 30 s more to refuse it", node));
+  // The valid one, or else the latest.
+  const Grant& grant = *std::ranges::min_element(named.rbegin(), named.rend(), {}, &Grant::revoked);
+  const protocol::NoteRevoked news{
+      cluster.session.ask(commit::query::Revoke{grant.id, arguments.has("--keep-issued")}, cluster.patience)
+          .grants};
+  for (const Grant& ended : news.grants) {
+    const auto before = std::ranges::find(all, ended.id, &Grant::id);
+    if (ended.id != grant.id && (before == all.end() || !before->revoked))
+      tell(fmt::format("also revoked {}, which goes back to {}", quote(ended.name), quote(name)));
   }
+  spread(cluster, news, deadline);
 }
 
 std::string time_of(commit::WallTime time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time.count())); }
@@ -153,6 +179,8 @@ void list(const Arguments& arguments) {
 
 void credential(const Arguments& arguments) {
   const std::string action = *arguments.text("ACTION");
+  if (action != "revoke" && arguments.has("--keep-issued"))
+    fail(Errc::invalid, "--keep-issued goes only with cairn credential revoke");
   if (action == "issue") return issue(arguments);
   for (const char* flag : {"--access", "--run", "--prefix", "--all-runs", "--expires", "--output"}) {
     if (arguments.has(flag)) fail(Errc::invalid, "{} goes only with cairn credential issue", flag);
@@ -178,6 +206,7 @@ Command credential_command() {
            {"--all-runs", "It is for every run"},
            {"--expires TIME", "How long it lasts [until revoked]"},
            {"--output FILE", "The client's configuration to write, readable only by you"},
+           {"--keep-issued", "Revoke an administrator, but not the credentials that it issued"},
            json_parameter},
           {"cairn credential issue ada --access write --prefix ada/ --output ada.toml",
            "cairn credential issue plots --access read --run supernova --expires 30d --output plots.toml",
