@@ -65,6 +65,24 @@ TEST_F(UnevenRoom, ASuccessorThatHasYetToStartFreesNone) {
   EXPECT_EQ(free_bytes(), 0);
 }
 
+TEST_F(UnevenRoom, ASuccessorIsOwedWhatItsPredecessorHasOfAnOpenVersion) {
+  report(0, writer_of(2, 2));
+  settle();
+  facts[3].open_bytes[verdicts.at(2).txn] = 50 * MiB;
+  ASSERT_TRUE(ask(query::Enlist{4, {.address = {"new", 1}, .replaces = 3}}).status.ok());
+  relays.emplace_back(4, boot_of(4), lease).follow(term);
+  facts.push_back({GiB});
+  std::map<NodeId, std::uint64_t> told;
+  watch = [&](NodeId node, const Relay::Effects& effects) {
+    if (effects.bequeathed_bytes > 0) told[node] = *effects.bequeathed_bytes;
+  };
+  for (int tick = 0; tick < 15; ++tick) {
+    upward(4);
+    pass(100ms);
+  }
+  EXPECT_EQ(told, (decltype(told){{4, 50 * MiB}}));
+}
+
 TEST_F(UnevenRoom, AWipedNodeIsAsFullAsRepairWillMakeIt) {
   facts[3].owed_bytes = std::exchange(facts[3].pinned_bytes, 0);
   pass(500ms);
