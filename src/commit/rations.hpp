@@ -1,7 +1,7 @@
 // Hands out the free room in one pass along the line of open versions.
 //
 // Nobody knows how large a version will be, so many that each take a part could fill the buffer with none
-// able to finish. Therefore one job leads, and the unfinished versions of all others hold at most half of the
+// able to finish. Therefore one run leads, and the unfinished versions of all others hold at most half of the
 // buffer together. A version of up to half can then always finish when its turn to lead has come.
 #pragma once
 
@@ -24,11 +24,11 @@ class Rations {
 
  private:
   bool leads(const OpenVersion& version) const {
-    return leader_ == nullptr || version.record.job == leader_->record.job;
+    return leader_ == nullptr || version.record.run == leader_->record.run;
   }
 
   const OpenVersion* leader_ = nullptr;  ///< The largest of those that are still taking room.
-  std::uint64_t free_;                   ///< For the leading job, which waits behind no other.
+  std::uint64_t free_;                   ///< For the leading run, which waits behind no other.
   std::uint64_t in_turn_;                ///< For the rest: none once a version ahead of them lacks room.
   std::uint64_t others_;                 ///< What is left of their half.
 };
