@@ -48,6 +48,7 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
     if (!record.owner.empty()) fresh.save(name, record);
     if (run.rule.revision > 0) fresh.save(name, run.rule);
     if (!run.starts.empty()) fresh.save(name, run.starts);
+    for (const auto& [job, start] : run.more_starts) fresh.save(name, start);
     for (const std::string& job : run.fenced) fresh.fence(name, job);
   }
   catalog::Records records;
