@@ -12,5 +12,4 @@ Found by a tester (a model): `refused-restore-fences-the-job`.
 
 **Cost.** With `--take-over`, each rank lists the version and the folder once more.
 
-**Not fixed.** A `restart` that is refused because its job's pick is stale has claimed the run by then. The claim would have to carry the rank, the rank count and the attempt.
-Each rank checks for itself, so one whose folder is in order takes the run though another is refused.
+**Not fixed.** Each rank checks for itself, so one whose folder is in order takes the run though another is refused. For a stale pick, see [the later fix](restore-still-fences.md).

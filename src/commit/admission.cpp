@@ -36,11 +36,21 @@ Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::opti
                  *base, quote(run));
 }
 
-Status check_purpose(const Ledger& ledger, const Report& claim) {
-  if (!claim.restarts) return check_history(ledger, claim);
-  const auto newest =
-      attempt([&] { return Lookups{ledger, grant_of(ledger, claim.caller)}.newest(claim.run, true); });
-  return newest.ok() ? Status{} : newest.failure();
+Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
+  const auto& purpose = claim.purpose;
+  if (claim.restarts) {
+    const auto checked = attempt([&] {
+      Lookups{ledger, grant_of(ledger, claim.caller)}.newest(claim.run, true);
+      if (purpose) check_first_restart(ledger, claim.run, claim.job, purpose->attempt, purpose->ranks);
+    });
+    return checked.ok() ? Status{} : checked.failure();
+  }
+  if (purpose) {
+    if (Status refusal = check_can_open(ledger, versions, claim.run, purpose->base); !refusal.ok())
+      return refusal;
+    if (Status unfit = check_base_is_fit(ledger, claim.run, purpose->base); !unfit.ok()) return unfit;
+  }
+  return check_history(ledger, claim);
 }
 
 }  // namespace
@@ -219,7 +229,8 @@ bool Admission::claim(Party& party) {
     return false;
   }
   // A job whose call will be refused must not fence the one that goes on.
-  if (Status refusal = report.admitted ? Status{} : check_purpose(state_.ledger, report); !refusal.ok()) {
+  if (Status refusal = report.admitted ? Status{} : check_purpose(state_.ledger, versions_, report);
+      !refusal.ok()) {
     refuse(party, std::move(refusal));
     return false;
   }

@@ -6,6 +6,9 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t copies = 3;
+constexpr Millis waits_beat = 1s;
+/// A rank whose time was nearly up has this long to reach a new coordinator.
+constexpr Millis failover_grace = 5s;
 
 // Each in a failure domain of its own, and none in the coordinator's.
 std::vector<NodeId> choose_keepers(const CoordinatorState& state) {
@@ -29,6 +32,43 @@ void Attendance::hear(const Batch& batch) {
     }
     open->second.keepers.insert(batch.node);
     open->second.ranks.expect(copy.ranks);
+    if (!copy.waited || copy.waited->term == state_.settings.term) continue;
+    Waited& earlier = earlier_[txn];
+    const Millis for_absent = std::max(earlier.for_absent, copy.waited->for_absent);
+    if (copy.waited->for_stalled > earlier.for_stalled) earlier = *copy.waited;
+    earlier.for_absent = for_absent;
+  }
+}
+
+Waited Attendance::waited(const OpenVersion& version) const {
+  const auto found = earlier_.find(version.record.txn);
+  const Waited earlier = found == earlier_.end() ? Waited{} : found->second;
+  const RankSet& ranks = version.ranks;
+  Waited all{state_.settings.term};
+  if (ranks.admitted_count() < version.record.ranks) all.for_absent = earlier.for_absent + ranks.clock();
+  for (const auto& [number, rank] : ranks.by_arrival()) {
+    if (rank.finished_at || rank.queued) continue;
+    const bool same = number == earlier.rank && rank.progress == earlier.progress;
+    const Millis idle = ranks.clock() - ranks.progressed(rank) + (same ? earlier.for_stalled : 0ms);
+    if (idle > all.for_stalled) all = {all.term, all.for_absent, idle, number, rank.progress};
+  }
+  return all;
+}
+
+void Attendance::end_overdue() {
+  std::erase_if(earlier_, [this](const auto& entry) { return !versions_.all().contains(entry.first); });
+  for (const auto& [txn, earlier] : earlier_) {
+    const OpenVersion& version = versions_.all().at(txn);
+    const Millis deadline = version.options.deadline;
+    const Waited all = waited(version);
+    if (version.finished() || version.ranks.arrived() == 0 ||
+        std::max(all.for_absent, all.for_stalled) < deadline)
+      continue;
+    const RankSet& ranks = version.ranks;
+    const Millis now_waited =
+        all.for_absent >= deadline ? ranks.clock() : ranks.clock() - ranks.progressed(*ranks.find(all.rank));
+    if (now_waited >= failover_grace)
+      versions_.abort(txn, Errc::aborted, missed_deadline(deadline, ranks.overdue(failover_grace)));
   }
 }
 
@@ -39,6 +79,11 @@ void Attendance::tell() {
   if (upheaval) chosen_ = choose_keepers(state_);
   const bool bytes_due = state_.now - bytes_told_at_ >= timing::node_beat;
   if (bytes_due) bytes_told_at_ = state_.now;
+  const bool waits_due = state_.now - waits_told_at_ >= waits_beat;
+  if (waits_due) {
+    waits_told_at_ = state_.now;
+    end_overdue();
+  }
   for (auto& [txn, version] : versions_.all()) {
     const bool afresh = upheaval || version.keepers.empty();
     OpenCopy news{version.ranks.take_newcomers()};
@@ -49,6 +94,7 @@ void Attendance::tell() {
     }
     if (version.bytes_known && (afresh || (bytes_due && std::exchange(version.bytes_rose, false))))
       news.most_bytes = version.most_bytes;
+    if (waits_due && version.ranks.arrived() > 0) news.waited = waited(version);
     if (news.empty()) continue;
     for (const NodeId node : version.keepers) state_.roster.ruling(node).copies[txn] = news;
   }

@@ -1,7 +1,7 @@
 // Keeps a copy, on a few other nodes, of which ranks each open version has admitted. Without it, a writer
 // that died with its home and the coordinator would look to the next coordinator like one that is yet to
 // come. The bytes that each node has had go with it, or the loss of the coordinator's own disk would not
-// show.
+// show. So does the time that it has waited for ranks, or each failover would start its deadline again.
 #pragma once
 
 #include "commit/open_versions.hpp"
@@ -18,11 +18,18 @@ class Attendance {
   void tell();
 
  private:
+  /// With what it had waited before this term.
+  Waited waited(const OpenVersion& version) const;
+  /// Aborts the versions whose deadline has passed only with that.
+  void end_overdue();
+
   CoordinatorState& state_;
   OpenVersions& versions_;
   std::vector<NodeId> chosen_;
   std::uint64_t chosen_at_upheaval_ = 0;
   Millis bytes_told_at_{0};
+  Millis waits_told_at_{0};
+  std::map<TxnId, Waited> earlier_;
 };
 
 }  // namespace cairn::commit

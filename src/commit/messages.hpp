@@ -62,6 +62,13 @@ struct NextStep {
   VersionId begun = 0;              ///< The highest that this rank has begun.
 };
 
+/// The restart or the save that a claim is made for. It fences nobody if that will be refused.
+struct Purpose {
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  std::optional<VersionId> base;
+};
+
 /// A coordinator's term and clock, as someone last heard them.
 struct Date {
   Term term = 0;
@@ -89,6 +96,7 @@ struct Report {
   bool left = false;      ///< It is gone because it has said so. The home sets this.
   /// Its process has its rank in MPI communicators with these ranks 0. A version's ranks must share one.
   std::set<std::uint64_t> roots;
+  std::optional<Purpose> purpose;
 
   /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
   bool renew(const Date& heard) {
@@ -316,13 +324,24 @@ struct SessionMark {
   std::uint64_t number = 0;
 };
 
+/// For how long an open version has waited, on the clock of its deadline.
+struct Waited {
+  Term term = 0;         ///< Of the coordinator that says so.
+  Millis for_absent{0};  ///< For a rank that no coordinator has admitted.
+  // For the rank that has been without progress longest, and how far that has got.
+  Millis for_stalled{0};
+  std::uint32_t rank = 0;
+  std::uint64_t progress = 0;
+};
+
 /// What a node keeps of an open version for the next coordinator, or an addition to that. See Attendance.
 struct OpenCopy {
   RankBits ranks;  ///< That some coordinator has admitted.
   /// The most bytes of its shards that each node has reported. Only one who knows them all gives them.
   std::optional<std::map<NodeId, std::uint64_t>> most_bytes;
+  std::optional<Waited> waited;
 
-  bool empty() const { return ranks.empty() && !most_bytes; }
+  bool empty() const { return ranks.empty() && !most_bytes && !waited; }
 };
 
 /// Node to coordinator.

@@ -55,6 +55,10 @@ std::optional<Status> check_same_communicator(OpenVersion& version, const Report
 
 }  // namespace
 
+std::string missed_deadline(Millis deadline, const std::string& ranks) {
+  return fmt::format("the deadline of {} passed with no progress from {}", format_duration(deadline), ranks);
+}
+
 Verdict final_verdict(const CoordinatorState& state, const Record& record) {
   Verdict verdict{record.txn, record.state, record.ending, record.commit_term, 0, record.root};
   if (record.readable()) verdict.high_water = high_water(state);
@@ -212,8 +216,7 @@ void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
     } else if (version.held_until <= outbox.done()) {
       version.ranks.pass(elapsed);
       if (const std::string ranks = version.ranks.overdue(deadline); !ranks.empty()) {
-        overdue.emplace_back(txn, fmt::format("the deadline of {} passed with no progress from {}",
-                                              format_duration(deadline), ranks));
+        overdue.emplace_back(txn, missed_deadline(deadline, ranks));
       }
     }
   }

@@ -103,6 +103,9 @@ class OpenVersions {
 /// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.
 Status reserve_nonces(Ledger& ledger, OpenVersion& version);
 
+/// The reason to abort a version for the `ranks` that RankSet::overdue names.
+std::string missed_deadline(Millis deadline, const std::string& ranks);
+
 /// What a party to a version that is no longer open is told.
 Verdict final_verdict(const CoordinatorState& state, const Record& record);
 

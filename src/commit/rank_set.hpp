@@ -54,6 +54,7 @@ class RankSet {
   std::string missing() const;
   /// Those that are present or expected.
   const RankBits& admitted() const { return admitted_; }
+  std::uint32_t admitted_count() const { return admitted_count_; }
   /// Those of them that are new since the last call.
   RankBits take_newcomers() { return std::exchange(newcomers_, {}); }
 

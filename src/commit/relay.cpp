@@ -103,6 +103,7 @@ void Relay::keep_copies(const Ruling& ruling) {
     OpenCopy& copy = copies_[txn];
     copy.ranks.insert(news.ranks);
     if (news.most_bytes) copy.most_bytes = news.most_bytes;
+    if (news.waited) copy.waited = news.waited;
     if (news.empty()) copies_.erase(txn);
   }
   for (const Testimony& testimony : ruling.committed) copies_.erase(testimony.record.txn);

@@ -110,6 +110,16 @@ def test_a_restore_into_a_read_only_file_system_takes_no_run_over(shared: Cluste
     put(shared, run, 2, 100, "--job", "owner")
 
 
+def test_a_restore_whose_restart_point_is_outdated_takes_no_run_over(shared: Cluster, run: str,
+                                                                     tmp_path: Path) -> None:
+    restore = ("restore", run, "restart", tmp_path, "--per", "rank", "--ranks", 2, "--job", "other")
+    put(shared, run, 1, 100, "--job", "owner")
+    shared.run(*restore, "--rank", 0)
+    put(shared, run, 2, 100, "--job", "owner")
+    assert "no longer the newest" in shared.run(*restore, "--rank", 1, "--take-over", code=REFUSED).err
+    put(shared, run, 3, 100, "--job", "owner")
+
+
 def test_overlapping_puts_on_the_newest_drop_no_key(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 100)
     keys = set()

@@ -74,6 +74,7 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
     } catch (const Refused&) {
       // A rank with another step may have opened this ID since it was given out, or another job committed it.
       if (context.ask(question).next_id == id) throw;
+      report.purpose = {me.attempt, me.ranks, options.base};
       handle_->take_run(report);
       id = context.ask(question).next_id;
     }

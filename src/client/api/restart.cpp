@@ -93,6 +93,7 @@ std::optional<Version> Run::restart(const Participant& given) const {
   if (!handle_->restores) question.asker.process = client::BegunVersions::process();
   commit::Report claim = handle_->report_of(me);
   claim.restarts = true;
+  claim.purpose = {me.attempt, me.ranks};
   handle_->take_run(claim);
   const commit::Answer answer = await_pick(*context, question);
   context->begun.note_pick(name(), me, answer.pick);

@@ -146,6 +146,20 @@ TEST_F(Ownership, OtherRestoresDoNotMakeTheStoreForgetOne) {
   EXPECT_TRUE(Ledger(catalog).run("run").more_starts.empty());
 }
 
+TEST_F(Ownership, AClaimForASaveThatWillBeRefusedFencesNobody) {
+  report(0, finished(writer_of(3, 1)));
+  settle();
+  ask(query::Mark{verdicts.at(3).txn, {true}});
+  rival.take_over = true;
+  for (const VersionId base : {1, 7}) {
+    rival.party = 10 + base;
+    rival.purpose = {0, 1, base};
+    wait(100ms);
+    EXPECT_TRUE(verdicts.at(rival.party).refusal());
+    EXPECT_EQ(owner(), "job");
+  }
+}
+
 TEST_F(Ownership, ARankIsRefusedABaseThatCommittedAfterAnotherWasRefusedIt) {
   const auto begin = [this](PartyId party, std::uint32_t rank) {
     Report writer = writer_of(party, 2, rank, 2);
