@@ -1,5 +1,7 @@
 """`cairn up` and `cairn down` on processes that they cannot inspect, or have no record of."""
 
+from pathlib import Path
+
 import pytest
 from faults.cluster import BIN, Cluster, Command, group_alive
 from support import REFUSED
@@ -23,3 +25,14 @@ def test_a_node_whose_start_was_never_recorded_is_found(cluster: Cluster) -> Non
         assert not group_alive(group)
     finally:
         cluster.pid_file(0).write_text(f"{group}\n")
+
+
+def test_up_spares_another_clusters_client_file(shared: Cluster, tmp_path: Path) -> None:
+    text = (shared.dir / "client.toml").read_text()
+    (tmp_path / "client.toml").write_text(text)
+    other = Cluster(tmp_path)
+    try:
+        assert "client.toml exists" in other.up("--nodes", 4, "--capacity", "128MiB", code=REFUSED).err
+    finally:
+        other.close()
+    assert (tmp_path / "client.toml").read_text() == text

@@ -82,6 +82,10 @@ void create_cluster(const Folder& folder, const Request& request, Ports& ports, 
     fail(Errc::refused, "{} has nodes' folders but no cluster.toml; restore that file, or delete the folders",
          folder.path().string());
   }
+  if (exists(folder.client_file())) {
+    fail(Errc::refused, "{} exists, and its credential would be lost; move it away, or choose another folder",
+         folder.client_file().string());
+  }
   const Settings settings = new_settings(request, ports);
   stop(folder.recorded_nodes());
   stop({folder.object_service()});
