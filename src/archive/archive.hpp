@@ -73,8 +73,8 @@ class Archive {
   virtual void sync(const std::string& /*folder*/, const Patience& /*patience*/) {}
   /// If it is known that every user can read the archive, says so, and how to end that.
   virtual std::string exposure(const Patience& /*patience*/) { return {}; }
-  /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes. Once
-  /// it has passed, it does nothing.
+  /// Throws Refused if the server lets `create` replace an object, or answers a range with other bytes, or
+  /// if a directory may not be written. A server that has passed is not asked again.
   virtual void check_server(const Patience& /*patience*/) {}
   /// Stores a small object unless the name exists. Returns what the name then holds, read back. It calls
   /// check_server first.

@@ -51,6 +51,15 @@ class DirectoryArchive final : public Archive {
     return fmt::format("every user can read the archive; close it with `chmod -R go-rwx {}`", root_.string());
   }
 
+  void check_server(const Patience& patience) override {
+    Effort(patience).persevere([&] {
+      // One that is not mounted yet says nothing of the nodes' rights.
+      const auto tree = FileTree::open(root_);
+      if (!tree || !has_log(*tree)) fail(Errc::unavailable, "{} has no archive", root_.string());
+      tree->demand_writable({packs_prefix, log_prefix, incarnations_prefix});
+    });
+  }
+
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
     check_name(name);
     return Effort(patience).persevere([&] {
@@ -115,10 +124,14 @@ class DirectoryArchive final : public Archive {
     return std::move(*tree);
   }
 
+  // The cheapest first. A purge takes the log's first entry, and older releases wrote no heads.
+  static bool has_log(const FileTree& tree) {
+    return tree.find(log_name(0)) || !tree.list(incarnations_prefix).empty() ||
+           !tree.list(log_prefix).empty();
+  }
+
   void check_is_archive(const FileTree& tree) const {
-    // The cheapest first. A purge takes the log's first entry, and older releases wrote no heads.
-    if (tree.find(log_name(0)) || !tree.list(incarnations_prefix).empty() || !tree.list(log_prefix).empty())
-      return;
+    if (has_log(tree)) return;
     fail(Errc::refused, "{} is not an archive, as it has no log; mount its file system, or run `cairn init`",
          root_.string());
   }

@@ -178,6 +178,15 @@ bool FileTree::open_to_all(const std::string& folder) const {
   return (status.st_mode & S_IXOTH) != 0;
 }
 
+void FileTree::demand_writable(std::vector<std::string> top_folders) const {
+  const auto writable = [&](const char* folder) {
+    return ::faccessat(root_.get(), folder, W_OK | X_OK, AT_EACCESS) == 0;
+  };
+  top_folders.emplace_back(uploads_folder);
+  for (const std::string& folder : top_folders)
+    check(writable(folder.c_str()) || (nothing_there() && writable(".")), "write in", path_, folder);
+}
+
 void FileTree::remove(const std::vector<std::string>& names) const {
   std::map<std::string, std::vector<std::string>> by_folder;
   for (const std::string& name : names) by_folder[folder_of(name)].push_back(name);

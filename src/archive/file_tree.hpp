@@ -66,6 +66,8 @@ class FileTree {
   void sync_folder(const std::string& folder) const;
   /// Whether its mode lets every user in.
   bool open_to_all(const std::string& folder) const;
+  /// Throws unless this user may write in the folder for uploads and in these, or may make them.
+  void demand_writable(std::vector<std::string> top_folders) const;
   /// Also removes the folders that this leaves empty.
   void remove(const std::vector<std::string>& names) const;
   /// Deletes what crashed writers left. A live upload that it hits fails, and can be tried again.

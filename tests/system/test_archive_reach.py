@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import KiB, MiB, Start, check, put, put_cold
+from trees import AS_A_USER
 
 VERSIONS = range(1, 17)
 SIZE = 100 * KiB
@@ -67,3 +68,20 @@ def test_a_prune_frees_room_in_a_full_archive(start: Start) -> None:
     cluster.run("prune", "r", "--keep-last", 1)
     cluster.run("persist", "r", 4, "--timeout", "120s")
     wait_for("a new reserve", (bucket / "reserve").exists)
+
+
+@pytest.mark.parametrize("folder", ["data", "log", ".Uploads"])
+def test_a_directory_that_the_nodes_may_not_write_is_not_healthy(start: Start, tmp_path: Path,
+                                                                 folder: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB", "--archive", tmp_path / "archive")
+    put_cold(cluster, "r", 1, SIZE)
+    cluster.down()
+    (tmp_path / "archive" / folder).chmod(0o500)
+    for node in range(4):
+        cluster.start_node(node, *AS_A_USER)
+    cause = f"cannot persist versions: cannot write in {tmp_path}/archive/{folder}"
+    assert not cluster.wait_status("the cause", lambda now: cause in str(now["problems"]))["healthy"]
+    check(cluster, "r", 1, SIZE)
+    (tmp_path / "archive" / folder).chmod(0o700)
+    cluster.wait_healthy()
+    put_cold(cluster, "r", 2, SIZE)
