@@ -37,6 +37,44 @@ ClusterName name_in_map(const std::filesystem::path& folder) {
           map.founding == 0 ? some_odd_founding : map.founding};
 }
 
+/// Those of the folder's map, if that gives the node its address. Otherwise none.
+Membership members_in_map(const NodeConfig& own, NodeId self) {
+  auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file(own.folder)); });
+  if (!map.ok()) return {};
+  const Membership& members = map.value().members;
+  return self < members.size() && members[self].address == own.address ? members : Membership{};
+}
+
+/// The other nodes of one list.
+class Witnesses {
+ public:
+  Witnesses(net::Network& network, const Membership& members, NodeId self) {
+    const auto check = std::make_shared<NodeCheck>(members);
+    for (const NodeId node : present_nodes(members)) {
+      if (node == self) continue;
+      channels_.push_back(network.connect(members[node].address,
+                                          {.check_node = std::bind_front(&NodeCheck::require, check, node)}));
+    }
+  }
+
+  std::ptrdiff_t size() const { return std::ssize(channels_); }
+
+  std::vector<ClusterName> names() const {
+    std::vector<std::future<Result<ClusterName>>> calls;
+    calls.reserve(channels_.size());
+    for (const auto& channel : channels_)
+      calls.push_back(net::start(*channel, GetClusterName{}, node_patience));
+    std::vector<ClusterName> names;
+    for (auto& call : calls) {
+      if (auto name = call.get(); name.ok() && name.value().founding != 0) names.push_back(name.value());
+    }
+    return names;
+  }
+
+ private:
+  std::vector<std::shared_ptr<net::Channel>> channels_;
+};
+
 /// One other node must agree, so that one wrong disk never passes. What an earlier incarnation has left
 /// counts for nothing, whoever's it is.
 bool most_agree(const ClusterName& own, const std::vector<ClusterName>& others) {
@@ -136,26 +174,18 @@ bool FolderCheck::await_nodes(const std::stop_token& stop) {
   };
   const Membership members = membership_of(config_.nodes);
   network.listen(config_.nodes.at(self_).address, {.on_message = receive, .name = name_in(members, self_)});
-  const auto check = std::make_shared<NodeCheck>(members);
-  std::vector<std::shared_ptr<net::Channel>> channels;
-  for (const NodeId node : present_nodes(members)) {
-    if (node != self_)
-      channels.push_back(network.connect(members[node].address,
-                                         {.check_node = std::bind_front(&NodeCheck::require, check, node)}));
-  }
+  const Witnesses configured(network, members, self_);
+  // An old file may list only nodes that have retired. But the map is the folder's word, so it comes second.
+  const Witnesses mapped(network, members_in_map(config_.nodes.at(self_), self_), self_);
   for (; !stop.stop_requested(); sleep_for(node_retry, stop)) {
-    std::vector<std::future<Result<ClusterName>>> calls;
-    calls.reserve(channels.size());
-    for (const auto& channel : channels)
-      calls.push_back(net::start(*channel, GetClusterName{}, node_patience));
-    std::vector<ClusterName> others;
-    for (auto& call : calls) {
-      if (auto name = call.get(); name.ok() && name.value().founding != 0) others.push_back(name.value());
-    }
+    std::vector<ClusterName> others = configured.names();
+    const bool by_map = others.empty() && mapped.size() > 0;
+    if (by_map) others = mapped.names();
+    const std::ptrdiff_t asked = (by_map ? mapped : configured).size();
     const auto agreed = [&](const auto& own) {
       if (!archive_differs_) return most_agree(own.first, others);
       const auto same = [&](const ClusterName& other) { return own.first.fits(other.founding); };
-      return 2 * (std::ranges::count_if(others, same) + 1) > std::ssize(channels) + 1;
+      return 2 * (std::ranges::count_if(others, same) + 1) > asked + 1;
     };
     if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed)) return true;
   }

@@ -28,6 +28,7 @@ Registry::Registry(Resources& node, net::Router& router) : node_(node), file_(ma
   serve_now<GetKeptMap>(router, [this](const GetKeptMap& request) {
     const std::lock_guard lock(mutex_);
     if (!unread_.ok()) raise(unread_);
+    if (!has_map()) return list_as_map();
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{.stamp = kept_.stamp};
   });
   if (auto name = attempt([&] { return read_name(node.own().folder); }); name.ok()) name_ = name.value();
@@ -58,8 +59,27 @@ void Registry::learn(const Membership& members, AddressBook::Edition edition) {
   node_.book.learn(members, edition);
 }
 
+commit::ClusterMap Registry::list_as_map() const {
+  commit::ClusterMap map;
+  map.members = *node_.book.read();
+  return map;
+}
+
+// An old list is the start of today's, and no retirement is undone, so two files add up.
+void Registry::add_to_list(const Membership& other) {
+  Membership members = *node_.book.read();
+  if (first_misplaced(members, other)) return;
+  for (NodeId node = 0; node < other.size(); ++node) {
+    if (node == members.size()) members.push_back(other[node]);
+    if (other[node].retired() && other[node].address == members[node].address)
+      members[node].tenure = Tenure::retired;
+  }
+  if (members != *node_.book.read()) learn(members, {});
+}
+
 void Registry::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
+  if (map.stamp == commit::MapStamp{} && !has_map()) return add_to_list(map.members);
   if (const ClusterName name{static_cast<Incarnation>(map.stamp.term >> 32), map.founding};
       name.founding != 0 && name.incarnation >= name_.incarnation && std::exchange(name_, name) != name)
     chores_.run(node_.own().folder, [this, name] { write_name(node_.own(), name); });
@@ -92,8 +112,8 @@ void Registry::compare_with(NodeId node) {
 
 void Registry::offer(NodeId node, const commit::MapStamp& theirs) {
   std::unique_lock lock(mutex_);
-  if (!kept_.stamp.outdates(theirs)) return;
-  const KeepMap request{kept_};
+  if (has_map() ? !kept_.stamp.outdates(theirs) : theirs != commit::MapStamp{}) return;
+  const KeepMap request{has_map() ? kept_ : list_as_map()};
   lock.unlock();
   node_.links().call(node, client::Lane::small, request, {2s}, [](const Result<Done>&) {});
 }

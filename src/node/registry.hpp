@@ -1,6 +1,7 @@
 // Keeps the latest members and groups on the node's disk, and passes them between nodes that have no
 // coordinator. So a node with an old configuration finds the catalog, and a new catalog finds the shards.
-// The map also brings the cluster's name for the node's folders.
+// The map also brings the cluster's name for the node's folders. Nodes that have no map pool their files'
+// lists.
 #pragma once
 
 #include "node/cluster_name.hpp"
@@ -43,6 +44,10 @@ class Registry {
   /// Takes in the map that an earlier life has kept. Throws if the disk does not give it.
   void load();
   commit::MapStamp kept_stamp() const;
+  /// These three need the lock. A list goes as a map with no stamp.
+  bool has_map() const { return kept_.stamp != commit::MapStamp{}; }
+  commit::ClusterMap list_as_map() const;
+  void add_to_list(const Membership& other);
   void offer(NodeId node, const commit::MapStamp& theirs);
 
   Resources& node_;

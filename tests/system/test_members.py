@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -175,6 +176,41 @@ def test_a_wiped_node_is_found_though_its_file_lists_only_retired_nodes(start: S
         cluster.run("recover", "--yes")
     cluster.run("wait", "--timeout", "30s")
     assert members(cluster) == [0, 4, 5, 6]
+    check(cluster, "r", 1, MiB)
+
+
+def test_a_node_whose_file_lists_only_retired_nodes_starts_without_the_archive(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
+    old = Path(shutil.copy(cluster.dir / "cluster.toml", cluster.dir / "old.toml"))
+    cluster.up("--nodes", 7)
+    cluster.run("wait")
+    admin(cluster, "retire", 1, 2, 3)
+    cluster.run("wait")
+    cluster.kill(0, 1, 2, 3, "archive")
+    cluster.start_node(0, config=old)
+    cluster.wait_status("its return", lambda status: status["nodes"][0]["serving"])
+
+
+def test_a_recovery_takes_the_nodes_of_every_file(start: Start) -> None:
+    cluster = start("--nodes", 5, "--capacity", "512MiB")
+    config = cluster.dir / "cluster.toml"
+    old = Path(shutil.copy(config, cluster.dir / "old.toml"))
+    put(cluster, "r", 1, MiB)
+    cluster.run("persist", "r", 1)
+    admin(cluster, "retire", 4)
+    cluster.up()
+    was = tomllib.loads(old.read_text())["node"][4]
+    admin(cluster, "add", was["address"])
+    config.write_text(config.read_text() + f"http_port = {was['http_port']}\n")  # The default may be taken.
+    cluster.up()
+    cluster.wait_healthy()
+    cluster.wipe(0, 1, 2, 3, 5)
+    for node in range(4):
+        cluster.start_node(node, config=old)
+    cluster.start_node(5)
+    cluster.run("recover", "--yes")
+    cluster.run("wait", "--timeout", "30s")
+    assert members(cluster) == [0, 1, 2, 3, 5]
     check(cluster, "r", 1, MiB)
 
 
