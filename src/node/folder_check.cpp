@@ -110,10 +110,10 @@ ClusterName FolderCheck::own_name() const {
   return latest.founding == some_odd_founding ? ClusterName{} : latest;
 }
 
-bool FolderCheck::pass(const std::stop_token& stop) {
-  if (names_.empty()) return true;
+bool FolderCheck::pass(const std::stop_token& stop, const std::function<bool()>& replaced) {
+  if (names_.empty()) return !replaced();
   asker_ = start_thread([this](const std::stop_token& enough) { ask_archive(enough); });
-  const bool passed = archive_confirms(archive_lead, stop) || await_nodes(stop);
+  const bool passed = (archive_confirms(archive_lead, stop) || await_nodes(stop, replaced)) && !replaced();
   asker_.request_stop();
   if (passed && own_name().founding != 0) write_name(config_.nodes.at(self_), own_name());
   return passed;
@@ -159,7 +159,7 @@ bool FolderCheck::archive_confirms(Millis wait, const std::stop_token& stop) {
 }
 
 // The others may be waiting too, so it answers their question meanwhile, and nothing else.
-bool FolderCheck::await_nodes(const std::stop_token& stop) {
+bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<bool()>& replaced) {
   const std::string problem = fmt::format(
       "node {} waits for the archive or the other nodes to confirm that {} is this cluster's; if it is left "
       "from another, move it aside",
@@ -177,7 +177,7 @@ bool FolderCheck::await_nodes(const std::stop_token& stop) {
   const Witnesses configured(network, members, self_);
   // An old file may list only nodes that have retired. But the map is the folder's word, so it comes second.
   const Witnesses mapped(network, members_in_map(config_.nodes.at(self_), self_), self_);
-  for (; !stop.stop_requested(); sleep_for(node_retry, stop)) {
+  for (; !stop.stop_requested() && !replaced(); sleep_for(node_retry, stop)) {
     std::vector<ClusterName> others = configured.names();
     const bool by_map = others.empty() && mapped.size() > 0;
     if (by_map) others = mapped.names();

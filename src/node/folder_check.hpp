@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 
 #include "base/result.hpp"
@@ -16,9 +17,9 @@ class FolderCheck {
   /// The node's folder must be locked, and its catalog closed.
   FolderCheck(const ClusterConfig& config, NodeId self);
 
-  /// Waits until the disks may be used, and returns false if it is stopped first. Throws Refused if one
-  /// belongs to another cluster than the archive.
-  bool pass(const std::stop_token& stop);
+  /// Waits until the disks may be used, and returns false if it is stopped first, or others have `replaced`
+  /// them. Throws Refused if one belongs to another cluster than the archive.
+  bool pass(const std::stop_token& stop, const std::function<bool()>& replaced);
 
  private:
   using Names = std::map<ClusterName, std::filesystem::path>;  ///< With a place that has each.
@@ -26,7 +27,7 @@ class FolderCheck {
   ClusterName own_name() const;
   bool archive_confirms(Millis wait, const std::stop_token& stop);
   void ask_archive(const std::stop_token& stop);
-  bool await_nodes(const std::stop_token& stop);
+  bool await_nodes(const std::stop_token& stop, const std::function<bool()>& replaced);
 
   const ClusterConfig& config_;
   const NodeId self_;

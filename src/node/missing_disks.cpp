@@ -1,6 +1,7 @@
 #include "node/missing_disks.hpp"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "client/recover.hpp"
 
@@ -49,7 +50,7 @@ MissingDisks::MissingDisks(Resources& node, OwnDisks& disks, const RelayHost& re
     return Done{};
   });
   node_.misses_disk = !disks_.missing().empty();
-  if (awaits_a_disk()) watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
+  watcher_ = start_thread(std::bind_front(&MissingDisks::watch, this));
 }
 
 void MissingDisks::stop() {
@@ -74,8 +75,10 @@ void MissingDisks::watch(const std::stop_token& stop) {
     auto found = attempt(condition);
     return found.ok() && found.value();
   };
-  while (awaits_a_disk() && !returned_ && sleep_for(watch_period, stop)) {
-    returned_ = holds([this] { return disks_.missing_has_returned(); });
+  while (!returned_ && sleep_for(watch_period, stop)) {
+    returned_ =
+        disks_.covered() || (awaits_a_disk() && holds([this] { return disks_.missing_has_returned(); }));
+    if (returned_) spdlog::warn("a disk has been mounted, so the node starts again");
     if (!returned_ && node_.misses_disk && holds(repaired)) forget();
   }
 }

@@ -13,7 +13,8 @@ class MissingDisks {
 
   /// For the node's status.
   std::vector<std::string> problems() const;
-  /// Whether one has been mounted, which the node can use only by starting again.
+  /// Whether one has been mounted, or another folder or disk over one in use, which the node can use only by
+  /// starting again.
   bool returned() const { return returned_; }
   void stop();
 

@@ -235,12 +235,12 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
     for (const std::string& why : disks.unmounted()) spdlog::error("{}", why);
     const std::optional<ClusterConfig> usable = disks.usable_config();
     if (!usable) {
-      while (sleep_for(200ms, stop) && !disks.missing_has_returned()) continue;
+      while (sleep_for(200ms, stop) && !disks.missing_has_returned() && !disks.covered()) continue;
       continue;
     }
     upgrade::import_old_catalog(*usable, self);
     FolderCheck folders(*usable, self);
-    if (!folders.pass(stop)) return;
+    if (!folders.pass(stop, std::bind_front(&OwnDisks::covered, &disks))) continue;
     disks.mark();
     Node node(*usable, self, disks);
     node.start();

@@ -4,6 +4,7 @@
 #include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <ranges>
 
@@ -22,9 +23,11 @@ constexpr std::string_view numbering =
 
 fs::path mark_file(const fs::path& folder) { return folder / "node-name"; }
 
+fs::path lock_file(const fs::path& folder) { return folder / "lock"; }
+
 Descriptor lock_folder(const fs::path& folder) {
   create_private_folder(folder);
-  Descriptor lock = open_file(folder / "lock", O_RDWR | O_CREAT);
+  Descriptor lock = open_file(lock_file(folder), O_RDWR | O_CREAT);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
   if (errno == EWOULDBLOCK) fail(Errc::refused, "another node is using {}", folder.string());
   fail_errno("cannot lock " + folder.string());
@@ -187,7 +190,7 @@ void OwnDisks::mark() {
 }
 
 void OwnDisks::mark_folder() {
-  if (!folder_.mark) return;
+  if (!folder_.mark || covered()) return;
   Paths disks = found_;
   disks.insert(missing_.begin(), missing_.end());
   write_mark(folder_, {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path,
@@ -208,6 +211,16 @@ bool OwnDisks::missing_has_returned() const {
     const std::lock_guard lock(mutex_);
     return mark && missing_.contains(mark->id);
   });
+}
+
+bool OwnDisks::covered() const {
+  const auto is_covered = [](const Place& place) {
+    struct stat held{}, found{};
+    return place.lock && fstat(place.lock.get(), &held) == 0 &&
+           stat(lock_file(place.path).c_str(), &found) == 0 &&
+           (held.st_dev != found.st_dev || held.st_ino != found.st_ino);
+  };
+  return is_covered(folder_) || std::ranges::any_of(disks_, is_covered);
 }
 
 void OwnDisks::forget_missing() {

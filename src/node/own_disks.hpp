@@ -32,6 +32,9 @@ class OwnDisks {
   std::vector<std::string> unmounted() const;
   /// Whether one of either kind has been mounted since. It reads the disks.
   bool missing_has_returned() const;
+  /// Whether a path now leads to another folder with a lock than the one that was locked, as after a late
+  /// mount. One that has only vanished does not count.
+  bool covered() const;
   /// For when no version depends on them, or they are given up.
   void forget_missing();
 
