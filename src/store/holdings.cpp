@@ -14,19 +14,17 @@ File& Holdings::add_file(const FileName& name) {
   return file;
 }
 
-bool Holdings::deserves_table(bool staged, std::uint64_t end) const {
-  return !staged && end >= tuning_.seal_from_bytes;
-}
+bool Holdings::deserves_table(std::uint64_t end) const { return end >= tuning_.seal_from_bytes; }
 
-std::uint64_t Holdings::charge_for(bool staged, std::uint64_t end, std::uint64_t records) const {
-  return end + (deserves_table(staged, end) ? table_bytes(records) : 0);
+std::uint64_t Holdings::charge_for(std::uint64_t end, std::uint64_t records) const {
+  return end + (deserves_table(end) ? table_bytes(records) : 0);
 }
 
 void Holdings::resize(File& file, std::uint64_t end, std::uint64_t records) {
   file.end = end;
   file.records = records;
-  set_charge(file, charge_for(file.name.staged, end, records));
-  if (!file.closed && deserves_table(file.name.staged, end)) to_close_[file.name.serial] = &file;
+  set_charge(file, charge_for(end, records));
+  if (!file.closed && deserves_table(end)) to_close_[file.name.serial] = &file;
 }
 
 void Holdings::set_charge(File& file, std::uint64_t charge) {

@@ -57,8 +57,8 @@ class Holdings {
   File& add_file(const FileName& name);
   std::uint64_t next_serial() const { return next_serial_; }
   /// What the file would be charged with these records.
-  std::uint64_t charge_for(bool staged, std::uint64_t end, std::uint64_t records) const;
-  bool deserves_table(bool staged, std::uint64_t end) const;
+  std::uint64_t charge_for(std::uint64_t end, std::uint64_t records) const;
+  bool deserves_table(std::uint64_t end) const;
   void resize(File& file, std::uint64_t end, std::uint64_t records);
   void close(File& file);
   /// Forgets the file and its shards, and its transaction if nothing else is left. Its bytes stay used

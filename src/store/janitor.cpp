@@ -18,7 +18,7 @@ void Janitor::tend(File& file) {
     if (file.slack > 0) {
       post([this, kept, bytes = state_.holdings.retire_slack(file)] { cut_slack(*kept, bytes); });
     }
-    if (file.sealed || file.suspect || !state_.holdings.deserves_table(file.name.staged, file.end)) return;
+    if (file.sealed || file.suspect || !state_.holdings.deserves_table(file.end)) return;
     file.sealed = true;
     file.entries.shrink_to_fit();
     post([this, kept] { seal(*kept); });
@@ -204,7 +204,11 @@ void Janitor::seal(File& file) {
   // A closed file that is not busy changes neither its entries nor its end.
   const Buffer table = encode_table(file.entries, file.name, file.end);
   const ByteView pages = table;
-  judge(error_of([&] { state_.disk->open(file.name.text(), Access::write)->write({&pages, 1}, file.end); }));
+  judge(error_of([&] {
+    const auto handle = state_.disk->open(file.name.text(), Access::write);
+    if (file.name.staged) handle->sync();  // Their puts did not.
+    handle->write({&pages, 1}, file.end);
+  }));
 }
 
 void Janitor::unseal(File& file) {

@@ -21,7 +21,7 @@ std::optional<std::uint32_t> parse_format_marker(std::string_view name);
 std::string trimmed_marker(TxnId txn);
 std::optional<TxnId> parse_trimmed_marker(std::string_view name);
 
-/// An empty file, which says that the archive lacks some of the transaction, so its staged copies must stay.
+/// An empty file, which says that the archive lacks some of the transaction, so none of it may be evicted.
 std::string kept_marker(TxnId txn);
 std::optional<TxnId> parse_kept_marker(std::string_view name);
 

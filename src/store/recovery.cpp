@@ -182,8 +182,7 @@ void recover(State& state) {
   std::vector<Found> files;
   for (const std::string& name : names) {
     const auto file = FileName::parse(name);
-    // Staged copies have no table, so they are not worth a scan while the archive has them.
-    if (name == probe_file || (file && file->staged && !kept.contains(file->txn))) {
+    if (name == probe_file) {
       disk.remove(name);
     } else if (file) {
       files.push_back({*file});

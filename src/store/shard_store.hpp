@@ -59,8 +59,8 @@ using EvictionCheck = std::function<bool(const std::vector<TxnId>&)>;
 /// A put or a read fails with Unavailable if the process has run out of descriptors.
 class ShardStore {
  public:
-  /// Finds the shards that earlier runs left, ignoring torn ones, and deletes the staged copies that were not
-  /// kept. Creates the folder if need be. Throws Refused for a folder of a newer format, and IoError.
+  /// Finds the shards that earlier runs left, ignoring torn ones. Creates the folder if need be. Throws
+  /// Refused for a folder of a newer format, and IoError.
   explicit ShardStore(const StoreOptions& options);
   /// For tests and benchmarks.
   ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning);

@@ -63,7 +63,7 @@ bool Writer::start_write(Line& line) {
   if (writes_ > 0 && (head->bytes() > allowed_bytes() || awaits_more(line))) return false;
   File* file = choose_file(*head);
 
-  const std::uint64_t needed = growth(file, head->staged(), head->bytes(), 1);
+  const std::uint64_t needed = growth(file, head->bytes(), 1);
   if (const std::uint64_t least = holdings.immovable_bytes(head->header.id) + needed;
       least > state_.capacity_bytes()) {
     state_.out_of_space |= !head->staged() && least <= state_.options.capacity_bytes;
@@ -120,7 +120,7 @@ File* Writer::file_to_recycle(const Put& put) const {
     return nullptr;
   }
   File* victim = holdings.victim(put.header.id);
-  const std::uint64_t least = std::max(file_bytes / 2, growth(nullptr, false, put.bytes(), 1));
+  const std::uint64_t least = std::max(file_bytes / 2, growth(nullptr, put.bytes(), 1));
   return victim != nullptr && !victim->busy && victim->charge >= least && may_evict(*victim) ? victim
                                                                                              : nullptr;
 }
@@ -138,10 +138,9 @@ File* Writer::choose_file(const Put& put) {
 }
 
 /// What more records would add to a file's charge. Null stands for a new file.
-std::uint64_t Writer::growth(const File* file, bool staged, std::uint64_t bytes,
-                             std::uint64_t records) const {
-  if (file == nullptr) return state_.holdings.charge_for(staged, bytes, records);
-  return state_.holdings.charge_for(staged, file->end + bytes, file->records + records) - file->charge;
+std::uint64_t Writer::growth(const File* file, std::uint64_t bytes, std::uint64_t records) const {
+  if (file == nullptr) return state_.holdings.charge_for(bytes, records);
+  return state_.holdings.charge_for(file->end + bytes, file->records + records) - file->charge;
 }
 
 bool Writer::fits(const File* file, std::uint64_t bytes) const {
@@ -190,8 +189,7 @@ Writer::Puts Writer::take_batch(Line& line, const File& file) {
         continue;
       }
       if (total > std::min(state_.throttle.write_bytes(), allowed_bytes()) ||
-          start + total > state_.tuning.file_bytes ||
-          !fits(&file, growth(&file, put->staged(), total, batch.size() + 1))) {
+          start + total > state_.tuning.file_bytes || !fits(&file, growth(&file, total, batch.size() + 1))) {
         break;
       }
     }

@@ -53,7 +53,7 @@ class Writer {
 
   bool start_write(Line& line);
   File* choose_file(const Put& put);
-  std::uint64_t growth(const File* file, bool staged, std::uint64_t bytes, std::uint64_t records) const;
+  std::uint64_t growth(const File* file, std::uint64_t bytes, std::uint64_t records) const;
   std::uint64_t allowed_bytes() const;
   bool is_writing(const File& file) const;
   bool awaits_more(const Line& line) const;

@@ -1,6 +1,7 @@
 """What `stage` brings into the buffer is there, is found by readers, and is checked by `verify`."""
 
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,23 @@ def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, arch
     wait_for("the version to be listed as buffered", lambda: bool(info(cluster, "r", 1)["buffered"]))
     take_away(archive)
     check_spread(cluster)
+
+
+def test_a_restored_backup_gets_a_version_that_was_only_staged(cluster: Cluster, archive: Path) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    backup = Path(shutil.copytree(archive, archive.with_name("backup")))
+    put_cold(cluster, "r", 2, SIZE)
+    cluster.run("stage", "r", 2)
+    cluster.down()
+    take_away(archive)
+    backup.rename(archive)
+    for node in range(4):
+        cluster.start_node(node)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    cluster.run("recover", "--older-archive")
+    check(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2)
+    assert cluster.run("get", "r", 2, "data", "--archive", archive).out == content("r", 2, SIZE)
 
 
 def test_a_node_with_no_room_is_left_out(cluster: Cluster, archive: Path) -> None:

@@ -48,6 +48,20 @@ TEST_F(Restart, SealsAFileThatWasLeftIdle) {
   EXPECT_TRUE(eventually([&] { return disk->total_bytes() == 9 * page_bytes; }));
 }
 
+TEST_F(Restart, ReadsOnlyTheTableOfStagedCopies) {
+  Tuning tuning = sealing();
+  tuning.seal_after = 1ms;
+  {
+    ShardStore store({"buffer", 64 * MiB}, disk, tuning);
+    ASSERT_EQ(put(store, staged(1, 0), filling(8 * page_bytes)), Errc::ok);
+    ASSERT_TRUE(eventually([&] { return disk->total_bytes() == 9 * page_bytes; }));
+  }
+  const std::uint64_t before = disk->bytes_read();
+  ShardStore store = open_sealing();
+  EXPECT_EQ(disk->bytes_read() - before, page_bytes);
+  EXPECT_TRUE(serves(store, staged(1, 0), filling(8 * page_bytes)));
+}
+
 TEST_F(Restart, AddsNoTableToAFolderThatHasNoRoomForIt) {
   {
     ShardStore store = open_store(disk);
@@ -111,17 +125,19 @@ TEST_F(Restart, SyncsWhatACrashLeftBeforeVouchingForIt) {
   EXPECT_THROW(open_store(failing), IoError);
 }
 
-TEST_F(Restart, DeletesStagedCopiesAndLeavesStrangersAlone) {
+TEST_F(Restart, KeepsStagedCopiesAndLeavesStrangersAlone) {
   {
     ShardStore store = open_store(disk);
     ASSERT_EQ(put(store, staged(1, 0), 10), Errc::ok);
   }
   disk->open("notes.shards", Access::create);
-  EXPECT_FALSE(open_store(disk).holds(staged(1, 0)));
+  ShardStore store = open_store(disk);
+  EXPECT_TRUE(serves(store, staged(1, 0), 10));
+  store.drop(TxnId{1});
   EXPECT_THAT(disk->list(), ElementsAre("format-2", "notes.shards"));
 }
 
-TEST_F(Restart, KeepsStagedCopiesForAsLongAsTheyAreKept) {
+TEST_F(Restart, PinsStagedCopiesForAsLongAsTheyAreKept) {
   {
     ShardStore store = open_store(disk);
     ASSERT_EQ(put(store, staged(1, 0), 10), Errc::ok);
@@ -135,7 +151,7 @@ TEST_F(Restart, KeepsStagedCopiesForAsLongAsTheyAreKept) {
     store.keep({});
     ASSERT_TRUE(eventually([&] { return disk->names_ending(".kept").empty(); }));
   }
-  EXPECT_FALSE(open_store(disk).holds(staged(1, 0)));
+  EXPECT_EQ(open_store(disk).usage().pinned_bytes, 0);
 }
 
 TEST_F(Restart, RefusesANewerFormat) {
