@@ -205,23 +205,31 @@ std::uint64_t Holdings::immovable_bytes(const format::ShardId& incoming) const {
   return pinned_bytes() + (own != nullptr ? own->staged.charge : 0);
 }
 
-File* Holdings::victim(const format::ShardId& incoming) const {
-  // Staged copies go first. But one restart may stage several transactions, which must not chase each
-  // other out while old shards sit idle: for a staged copy, those in use go last.
-  File* staged_in_use = nullptr;
+std::set<TxnId> Holdings::staged_in_use() const {
   const Instant stale = Clock::now() - tuning_.staged_stale_after;
+  std::set<TxnId> txns;
   for (const auto& [serial, file] : staged_files_) {
-    if (kept_.contains(file->name.txn)) continue;
-    if (!is_staged(incoming)) return file;
-    if (file->name.txn == incoming.segment.pack.txn) continue;
-    if (file->used < stale) return file;
-    if (staged_in_use == nullptr) staged_in_use = file;
+    if (file->used >= stale) txns.insert(file->name.txn);
+  }
+  return txns;
+}
+
+File* Holdings::victim(const format::ShardId& incoming) const {
+  // Staged copies go first. But neither a writer nor another stage may undo one that is under way while old
+  // shards sit idle, so a transaction's copies go last while any of them is in use.
+  const std::set<TxnId> in_use = staged_in_use();
+  File* last_resort = nullptr;
+  for (const auto& [serial, file] : staged_files_) {
+    const TxnId txn = file->name.txn;
+    if (kept_.contains(txn) || (is_staged(incoming) && txn == incoming.segment.pack.txn)) continue;
+    if (!in_use.contains(txn)) return file;
+    if (last_resort == nullptr) last_resort = file;
   }
   for (const auto& [age, txn] : by_age_) {
     const Files& files = txns_.at(txn).shards.files;
     if (!files.empty() && !kept_.contains(txn)) return files.begin()->second;
   }
-  return staged_in_use;
+  return last_resort;
 }
 
 std::vector<TxnId> Holdings::next_evicted(const File& victim, std::uint64_t bytes) const {
@@ -233,8 +241,9 @@ std::vector<TxnId> Holdings::next_evicted(const File& victim, std::uint64_t byte
     bytes -= std::min(bytes, charge);
     return bytes > 0 && next.size() < most;
   };
+  const std::set<TxnId> in_use = staged_in_use();
   for (const auto& [serial, file] : staged_files_) {
-    if (!add(file->name.txn, file->charge)) return next;
+    if (!in_use.contains(file->name.txn) && !add(file->name.txn, file->charge)) return next;
   }
   for (const auto& [age, txn] : by_age_) {
     if (!add(txn, txns_.at(txn).shards.charge)) break;

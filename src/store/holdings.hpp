@@ -159,6 +159,7 @@ class Holdings {
   void list(File& file, std::uint32_t slot);
   bool unlist(File& file, std::uint32_t slot);
   const Txn* find_txn(TxnId txn) const;
+  std::set<TxnId> staged_in_use() const;
   Group& group_of(const File& file);
   void set_charge(File& file, std::uint64_t charge);
 

@@ -79,16 +79,29 @@ TEST_F(Room, StagedCopiesYieldToShardsButNotToTheirOwn) {
   EXPECT_EQ(put(store, staged(3, 0), eighth), Errc::ok);
   EXPECT_FALSE(store.holds(staged(2, 0)));
 
-  store.allow_eviction(TxnId{1}, 0);
   EXPECT_EQ(put(store, shard(4, 0), eighth), Errc::ok);
   EXPECT_FALSE(store.holds(staged(2, 1)));
-  EXPECT_FALSE(usage_of(store, 1).trimmed);
   EXPECT_FALSE(usage_of(store, 2).trimmed);
+  store.allow_eviction(TxnId{1}, 0);
 
   // Two transactions that are being staged together take idle shards' room, not each other's.
   EXPECT_EQ(put(store, staged(3, 1), eighth), Errc::ok);
   EXPECT_TRUE(store.holds(staged(2, 2)));
   EXPECT_TRUE(usage_of(store, 1).trimmed);
+}
+
+TEST_F(Room, AWriterTakesStagedCopiesBeforeOldShardsOnlyOnceTheyAreIdle) {
+  for (const Millis stale_after : {Millis(1h), Millis(0)}) {
+    Tuning tuning = quick_tuning(MiB);
+    tuning.staged_stale_after = stale_after;
+    ShardStore own({"buffer", MiB}, std::make_shared<FakeDisk>(), tuning);
+    fill(own, 1, 7, eighth);
+    own.allow_eviction(TxnId{1}, 0);
+    ASSERT_EQ(put(own, staged(2, 0), eighth), Errc::ok);
+    ASSERT_EQ(put(own, shard(3, 0), eighth), Errc::ok);
+    EXPECT_EQ(own.holds(staged(2, 0)), stale_after > 0ms);
+    EXPECT_EQ(usage_of(own, 1).trimmed, stale_after > 0ms);
+  }
 }
 
 TEST_F(Room, AReadThatLosesToEvictionIsNotDamage) {
