@@ -27,6 +27,8 @@ struct OpenVersion {
   std::uint64_t index_room = 0;
   std::uint64_t room_seen = 0;  ///< When room was last shared out.
   std::optional<Millis> grew;   ///< When that last rose.
+  std::optional<Millis>
+      pressed;  ///< When it last began to take room, or had more to send than the store took.
   bool blocked = false;
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
   bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.

@@ -46,7 +46,7 @@ void RankSet::update(const Report& report, NodeId home) {
   }
   Rank& rank = at(writing.rank);
   rank.progressed = progressed(rank);
-  rank.queued = writing.queued;
+  queued_ += static_cast<int>(writing.queued) - static_cast<int>(std::exchange(rank.queued, writing.queued));
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
 
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;

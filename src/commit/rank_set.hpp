@@ -61,6 +61,8 @@ class RankSet {
   std::uint32_t finished() const { return finished_; }
   /// Whether a rank waits for nodes that are down or full.
   bool any_held() const { return held_ > 0; }
+  /// Whether a rank's shards wait for their turn at the nodes.
+  bool any_queued() const { return queued_ > 0; }
   Millis clock() const { return clock_; }
 
   std::uint64_t room() const { return room_; }
@@ -99,6 +101,7 @@ class RankSet {
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
   std::uint32_t held_ = 0;
+  std::uint32_t queued_ = 0;
   std::uint64_t room_ = 0;
   std::uint64_t shortfall_ = 0;
   bool excused_ = false;

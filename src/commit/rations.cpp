@@ -5,9 +5,17 @@
 namespace cairn::commit {
 namespace {
 
+void observe(OpenVersion& version, Millis now) {
+  const bool grows = std::exchange(version.room_seen, version.room()) < version.room();
+  const bool steady = version.grew_within(timing::lead_life, now);
+  if (version.blocked || (steady ? version.ranks.any_queued() : grows)) version.pressed = now;
+  if (grows) version.grew = now;
+}
+
+// Room that was kept for a version whose program sets the pace would lie idle.
 bool takes_room(const OpenVersion& version, Millis now) {
   if (version.finished()) return false;
-  return version.ranks.shortfall() > 0 || version.grew_within(timing::lead_life, now);
+  return version.ranks.shortfall() > 0 || (version.pressed && now - *version.pressed < timing::lead_life);
 }
 
 void take(std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, bytes); }
@@ -17,7 +25,7 @@ void take(std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, byt
 Rations::Rations(std::span<OpenVersion* const> line, const Room& room, Millis now)
     : free_(room.free()), in_turn_(free_), others_(room.limit / 2) {
   for (OpenVersion* version : line) {
-    if (std::exchange(version->room_seen, version->room()) < version->room()) version->grew = now;
+    observe(*version, now);
     if (takes_room(*version, now) && (leader_ == nullptr || version->room() > leader_->room()))
       leader_ = version;
   }

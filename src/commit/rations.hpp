@@ -27,7 +27,7 @@ class Rations {
     return leader_ == nullptr || version.record.run == leader_->record.run;
   }
 
-  const OpenVersion* leader_ = nullptr;  ///< The largest of those that are still taking room.
+  const OpenVersion* leader_ = nullptr;  ///< The largest of those that press for room.
   std::uint64_t free_;                   ///< For the leading run, which waits behind no other.
   std::uint64_t in_turn_;                ///< For the rest: none once a version ahead of them lacks room.
   std::uint64_t others_;                 ///< What is left of their half.

@@ -127,6 +127,26 @@ TEST_F(Standstill, AVersionThatTakesNoMoreRoomHasNoneKeptForIt) {
   EXPECT_TRUE(open(1) && open(2) && open(3));
 }
 
+TEST_F(Standstill, RoomIsKeptOnlyForAVersionThatTheStoreSlowsDown) {
+  Writing& leading = begin(1, "leading", "a", 1200 * MiB);
+  begin(2, "second", "b", 1000 * MiB);
+  Writing& third = begin(3, "third", "c", 800 * MiB);
+  const auto grow_for = [&](Millis time) {
+    for (; time > 0ms; time -= 500ms) {
+      leading.wanted = leading.spent += MiB;
+      live(500ms, {1, 2});
+    }
+  };
+  leading.queued = true;
+  grow_for(500ms);
+  third.wanted += 700 * MiB;
+  grow_for(8s);
+  EXPECT_LT(verdicts.at(3).allowed, third.wanted);
+  leading.queued = false;
+  grow_for(4s);
+  EXPECT_GE(verdicts.at(3).allowed, third.wanted);
+}
+
 TEST_F(Standstill, AVersionIsNotAbortedWhileItSendsItsLastShards) {
   begin(1, "first", "a", 1000 * MiB);
   begin(2, "second", "b", 1200 * MiB);
