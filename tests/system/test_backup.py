@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, ROOT, Cluster, wait_for
-from support import REFUSED, KiB, Start, check, content, info, put, put_cold, wait_state
+from support import REFUSED, KiB, MiB, Start, block, check, content, info, put, put_cold, wait_state
 
 NODES = (0, 1, 2, 3)
 SIZE = 100 * KiB
@@ -92,6 +92,19 @@ def test_a_copy_that_was_cut_short_is_completed(cluster: Cluster, archive: Path,
     assert cluster.run("verify", "r", 1, "--archive", copy, code=None).code != 0
     back_up(cluster, archive, copy)
     check_alone(cluster, copy, 1)
+
+
+def test_a_version_that_is_persisted_during_a_backup_leaves_no_gap(cluster: Cluster, archive: Path,
+                                                                   copy: Path) -> None:
+    put_cold(cluster, "large", 1, 4 * MiB)
+    # As if each command took long: versions are persisted while it runs.
+    persist = f"cairn put busy $((++n)) {block(cluster, 'k', b'x')} && cairn persist busy newest"
+    slowly = f"""rsync() {{
+        (while [ ! -e {copy}.done ]; do {persist}; sleep 0.2; done) & command rsync --bwlimit=2m "$@"
+        touch {copy}.done; wait; rm {copy}.done; n=$((n + 1000)); }}
+    """
+    back_up(cluster, archive, copy, first=slowly)
+    cluster.run("ls", "busy", "--archive", copy)
 
 
 def test_going_back_to_a_backup(cluster: Cluster, archive: Path, copy: Path) -> None:
