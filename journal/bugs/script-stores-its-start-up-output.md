@@ -7,3 +7,4 @@
 - **Test:** `test_exact_input.py::test_what_a_script_s_start_up_file_prints_is_not_stored`.
 - **Cost:** With `BASH_ENV` set, each shell needs a writable `/tmp`, and the version aborts without one.
 - **Rejected:** Unsetting the variable, as scripts would lack its arrays and options. A file in `/proc`, which means something else on another host.
+- **Later:** A tester (a model) found that this fix skipped a file named with `~`, and failed under `noclobber`. The same test now has both.

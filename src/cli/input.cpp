@@ -76,11 +76,15 @@ class CommandInput {
 std::string quieted(std::string_view start_up) {
   constexpr std::string_view head = "$(cairn_file=$(command -p mktemp /tmp/cairn-start-XXXXXXXX) && ";
   if (start_up.starts_with(head)) return std::string(start_up);
+  // Quotes would keep a leading ~/ or ~USER/ from being expanded.
+  const std::size_t slash = start_up.find_first_of("/ \t\n\"'`$;&|<>()\\");
+  const std::size_t home =
+      start_up.starts_with('~') && slash < start_up.size() && start_up[slash] == '/' ? slash + 1 : 0;
   const std::string lines =
-      fmt::format(R"(command -p rm -f "$BASH_SOURCE"; cairn_env=$BASH_ENV; BASH_ENV="{}"; )"
+      fmt::format(R"(command -p rm -f "$BASH_SOURCE"; cairn_env=$BASH_ENV; BASH_ENV={}"{}"; )"
                   R"([ ! -f "$BASH_ENV" ] || . "$BASH_ENV" >&2; BASH_ENV=$cairn_env; unset cairn_env)",
-                  start_up);
-  return fmt::format(R"({}printf '%s\n' {} >$cairn_file && echo $cairn_file || kill $$))", head,
+                  start_up.substr(0, home), start_up.substr(home));
+  return fmt::format(R"({}printf '%s\n' {} >|$cairn_file && echo $cairn_file || kill $$))", head,
                      shell_word(lines));
 }
 

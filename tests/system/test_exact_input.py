@@ -153,12 +153,13 @@ def test_what_start_up_files_print_is_not_stored(shared: Cluster, run: str, tmp_
     assert [shared.run("get", run, version, "k").out for version in (1, 2)] == [b"data\n"] * 2
 
 
-def test_what_a_script_s_start_up_file_prints_is_not_stored(shared: Cluster, run: str,
-                                                            tmp_path: Path) -> None:
+@pytest.mark.parametrize("more", [{}, {"BASH_ENV": "~/env"}, {"SHELLOPTS": "noclobber"}])
+def test_what_a_script_s_start_up_file_prints_is_not_stored(shared: Cluster, run: str, tmp_path: Path,
+                                                            more: dict[str, str]) -> None:
     home = write(tmp_path / "it's home", {"env": b"echo Loading; words=(my data); say() { echo $@; }\n",
                                           "inner": b"#!/bin/bash\nsay ${words[1]}\n",
                                           "outer": b'#!/bin/bash\nsay ${words[0]}; bash "$HOME/inner"\n'})
-    env = {"HOME": str(home), "BASH_ENV": "$HOME/env"}
+    env = {"HOME": str(home), "BASH_ENV": "$HOME/env", **more}
     done = spawn(shared, "put", run, 1, "--command", 'k=bash "$HOME/outer"', env=env).finish()
     assert shared.run("get", run, 1, "k").out == b"my\ndata\n" and "Loading" in done.err
 
