@@ -6,7 +6,7 @@ Found by reading, when [readers were first spared](../restart-rule.md). The rest
 
 **Fix.** The catalog has the versions that are being read. A new coordinator gives their readers the usual 10 s to be heard.
 
-**Test.** `TwoRanks.ANewCoordinatorKnowsWhatIsBeingRead` in tests/unit/commit/picks_test.cpp; `test_a_restore_is_spared_by_*` in tests/system/test_owners.py.
+**Test.** `TwoRanks.ANewCoordinatorKnowsWhatIsBeingRead` in tests/unit/commit/picks_test.cpp; `test_a_restore_is_spared_by_*` in tests/system/test_owners.py. Both fail without the fix, and the second passed ten runs of ten with it.
 
 **Cost.** One catalog write when a version's first reader comes, and one when its last leaves.
 

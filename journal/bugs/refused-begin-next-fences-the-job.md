@@ -8,4 +8,6 @@ Found by a tester (a model): `refused-begin-next-fences-the-job`.
 
 **Fix.** A claim says what it is made for. One for a save passes the checks of its base and of the limit on open versions before it fences anyone.
 
-**Test.** `Ownership.AClaimForASaveThatWillBeRefused*` in tests/unit/commit/ownership_test.cpp. **Cost.** Reports have a new field.
+**Test.** `Ownership.AClaimForASaveThatWillBeRefused*` in tests/unit/commit/ownership_test.cpp, which fails without the fix. In the tester's script, 500 refused calls now fence nobody.
+
+**Cost.** Reports have a new field.

@@ -8,7 +8,7 @@ Found by a tester (a model): `restore-still-fences`, and the rest of [`refused-r
 
 **Fix.** The check asks both. The claim names the attempt and the rank count, so the coordinator refuses it in the same step in which it would fence.
 
-**Test.** `test_a_restore_*_takes_no_run_over` in tests/system/test_owners.py.
+**Test.** `test_a_restore_*_takes_no_run_over` in tests/system/test_owners.py. The three for this bug fail without the fix, and passed ten runs of ten with it. A tester's `refused-restart-fences-the-job` passes too.
 
 **Cost.** A late rank that claims the run for a restart is refused an outdated pick even while another rank reads it through `peek`.
 

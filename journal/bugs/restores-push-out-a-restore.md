@@ -6,4 +6,6 @@ Found by a tester (a model): `restores-push-out-a-restore`. After 1,024 other jo
 
 **Fix.** A restore of the restart point for which the list has no room gets a key of its own, until the restart point moves on.
 
-**Test.** `Ownership.OtherRestoresDoNotMake*` in tests/unit/commit/ownership_test.cpp. **Cost.** A new kind of key, of some 100 bytes for each such job.
+**Test.** `Ownership.OtherRestoresDoNotMake*` in tests/unit/commit/ownership_test.cpp, and for a recovery `Surviving.RestoresForWhich*` in survivors_test.cpp. Each fails without its fix.
+
+**Cost.** A new kind of key, of some 100 bytes for each such job.

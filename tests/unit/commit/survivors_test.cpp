@@ -75,6 +75,11 @@ TEST_F(Surviving, MarksAndCommitsThatOnlyTheyHaveAreKept) {
   EXPECT_TRUE(trusts_rights(fresh));
 }
 
+TEST_F(Surviving, RestoresForWhichTheListHadNoRoomAreKept) {
+  old.save("r", Start{"job", "origin", 1});
+  EXPECT_TRUE(recover().run("r").more_starts.contains({"job", "origin"}));
+}
+
 TEST_F(Surviving, ANoteOfACommitThatTheyLackEndsTheirCredentialsAndRules) {
   old.save(version(1, State::aborted, 0));
   remains.testimonies = {{1, version(1, State::committed)}};
