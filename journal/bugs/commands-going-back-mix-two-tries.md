@@ -12,5 +12,6 @@ A restore that no other rank has yet matched aborts the version that still waits
 **Test.** `TwoRanks.ACommandThatHasNotGoneBack*`, `ARestoreById*`, `OneOrBothMayRepeat*` and `Restarts.OfNewProcesses*` in tests/unit/commit/picks_test.cpp; tests/system/test_tries.py.
 
 **Cost.** Two catalog writes for each rank of a restore. If one rank restores alone without `--ranks 1`, or again after it has succeeded, its job's saves abort until the attempt is raised.
+On one crowded machine with six nodes, 1,000 ranks of `restore`, 100 at a time, took 8.6 and 9.7 s, against 7.7 and 7.2 s before. That includes [the turn](late-copy-of-next-id.md) that each needs.
 
 **Rejected.** Counting calls, or only successes: either aborts the saves after a restore that failed in one rank is repeated, by that rank or by all.

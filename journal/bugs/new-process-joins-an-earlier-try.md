@@ -13,5 +13,6 @@ A process that replaces one which had the pick waits for open versions and makes
 **Test.** `TwoRanks.ANewProcess*`, `EachMayRestartTwiceAcrossFailovers` and `Restarts.OfNewProcesses*` in tests/unit/commit/picks_test.cpp; `test_a_new_process_*` in tests/system/test_tries.py.
 
 **Cost.** Each rank's `restart` writes a record of about 100 bytes, which the job's next commit deletes. After one rank is replaced, saves abort until the others have called `restart` too.
+On one crowded machine with six nodes, 1,000 ranks restarted in 0.26 s, against 0.23 s before (medians of five).
 
 **Rejected.** A new ID for every round, with the callers in memory: after a failover, the repeat of a call whose answer was lost would look like a new process, and one ordinary fault would abort every save.

@@ -104,7 +104,15 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Reading& query) { return plans.picks.note(query), Answer{}; }
-  Answer operator()(const query::NextId& query) { return {.next_id = next_id(ledger, versions, query)}; }
+
+  Answer operator()(const query::NextId& query) {
+    // To abort is an order, which the late copy of a call must not give. A restart's turn outdates it too.
+    const bool in_turn = state.orders.use(serial::encode(std::pair(query.run, query.job)), turn);
+    const NextChoice next = next_id(ledger, versions, query);
+    if (!next.passed.empty() && !in_turn) return state.orders.send_back();
+    for (const auto& [txn, reason] : next.passed) versions.abort(txn, Errc::aborted, reason);
+    return {.next_id = next.id};
+  }
 
   Answer operator()(const query::Abort& query) {
     const Record record = known(query.txn);

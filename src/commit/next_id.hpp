@@ -7,8 +7,13 @@
 
 namespace cairn::commit {
 
-/// Aborts the open versions whose steps this rank has skipped. Throws Aborted if another rank has skipped
-/// this one's, and Refused if the job does not own the run, or the IDs are used up.
-VersionId next_id(const Ledger& ledger, OpenVersions& versions, const query::NextId& query);
+struct NextChoice {
+  VersionId id = 0;
+  /// Open versions that this rank has passed, so that they can never be whole, and the reason to abort each.
+  std::map<TxnId, std::string> passed;
+};
+
+/// Throws Aborted if another rank has skipped this one's step, and Refused if the IDs are used up.
+NextChoice next_id(const Ledger& ledger, const OpenVersions& versions, const query::NextId& query);
 
 }  // namespace cairn::commit

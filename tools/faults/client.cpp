@@ -108,6 +108,8 @@ class Client {
 
     if (op == "begin") {
       open_.insert_or_assign(id, run.begin(version, participant(request), write_options(request)));
+    } else if (op == "begin-next") {  // Later requests know it as `version`, whatever its ID.
+      open_.insert_or_assign(id, run.begin_next(participant(request), write_options(request)));
     } else if (op == "intrude") {
       run.begin_next({0, 1, "intruder", 0, true}, {.step = request.at("step").get<std::int64_t>()});
     } else if (op == "finish") {

@@ -69,14 +69,15 @@ class Job : public Rig {
     return call(query::Restoring{"run", me, true}).status.ok();
   }
 
-  /// Hands in a rank's part of step 10.
-  PartyId save(std::uint32_t rank) {
+  /// Hands in a rank's part of a step.
+  PartyId save(std::uint32_t rank, std::int64_t step = 10) {
     Process& me = ranks[rank];
     const auto size = static_cast<std::uint32_t>(ranks.size());
-    me.begun = ask(query::NextId{"run", "job", me.attempt, size, 10, me.begun, rank, true, me.pick}).next_id;
+    me.begun =
+        call(query::NextId{"run", "job", me.attempt, size, step, me.begun, rank, true, me.pick}).next_id;
     Report part = finished(writer_of(++last_id_, me.begun, rank, size));
     part.writing->attempt = me.attempt;
-    part.writing->options.step = 10;
+    part.writing->options.step = step;
     part.pick = me.pick;
     report(rank, part);
     settle();
@@ -185,6 +186,21 @@ TEST_F(TwoRanks, LateCopiesOfTheirCallsMakeNoPick) {
   for (const Ask& copy : copies) deliver(copy);
   mark(3, true);
   restart_both(2);
+}
+
+TEST_F(TwoRanks, LateCopiesOfALaterStepAbortNothingAfterTheyHaveGoneBack) {
+  restart_both(2);
+  const PartyId skipped = save(1, 20);
+  save(0, 30);
+  ASSERT_THAT(verdicts.at(skipped).ending.message, HasSubstr("rank 0 skipped step 20"));
+  ASSERT_EQ(verdicts.at(save(1, 30)).state, State::committed);
+  const std::vector<Ask> late = copies;
+  mark(4, true);
+  restart_both(2);
+  const PartyId first = save(1);
+  for (const Ask& copy : late) deliver(copy);
+  save(0);
+  EXPECT_EQ(verdicts.at(first).state, State::committed) << verdicts.at(first).ending.message;
 }
 
 TEST_F(TwoRanks, ALateReaderGetsTheVersionThatTheFirstIsStillReading) {
@@ -313,6 +329,20 @@ TEST_F(TwoRanks, ACommandThatHasNotGoneBackDoesNotJoinOneThatHas) {
   change_coordinator();
   save(1);
   EXPECT_THAT(verdicts.at(save(0)).ending.message, HasSubstr("restored less often"));
+}
+
+TEST_F(TwoRanks, LateCopiesOfARestoreDoNotCountAsGoingBack) {
+  ASSERT_TRUE(restore(0));
+  const std::vector<Ask> late = copies;
+  ASSERT_TRUE(restore(1));
+  for (const Ask& copy : late) deliver(copy);
+  save_both();
+  ASSERT_TRUE(restore(1));
+  for (const Ask& copy : late) {
+    if (std::holds_alternative<query::Restoring>(copy.query)) deliver(copy);
+  }
+  save(1, 20);
+  EXPECT_THAT(verdicts.at(save(0, 20)).ending.message, HasSubstr("restored less often"));
 }
 
 TEST_F(TwoRanks, ARestoreByIdEndsTheVersionOfAnEarlierTry) {
