@@ -17,7 +17,8 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
                        std::function<void(commit::TaskResult, const std::stop_token&)> done) {
   const std::lock_guard lock(mutex_);
   const Signals signals = running_[id] = Signals();
-  tasks_.run([this, id, signals, task = std::move(task), done = std::move(done)] {
+  Pool& pool = pool_for(task);
+  pool.run([this, id, signals, task = std::move(task), done = std::move(done)] {
     const std::stop_source& source = signals.work;
     auto result = attempt([&] { return run(task, signals); });
     const Status status = result.ok() ? result.value().status : result.failure();
@@ -32,6 +33,12 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     if (const auto own = running_.find(id); own != running_.end() && own->second == signals)
       running_.erase(own);
   });
+}
+
+Pool& TaskRunner::pool_for(const commit::Task& task) {
+  if (std::holds_alternative<commit::BuildTask>(task)) return builds_;
+  if (std::holds_alternative<commit::RepairTask>(task)) return mendings_;
+  return std::holds_alternative<commit::PublishTask>(task) ? publications_ : others_;
 }
 
 commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& signals) {
@@ -91,7 +98,7 @@ void TaskRunner::cancel_all() {
 
 void TaskRunner::stop() {
   cancel_all();
-  tasks_.stop();
+  for (Pool* pool : {&builds_, &mendings_, &publications_, &others_}) pool->stop();
 }
 
 }  // namespace cairn::node

@@ -32,6 +32,7 @@ class TaskRunner {
     bool operator==(const Signals&) const = default;
   };
 
+  Pool& pool_for(const commit::Task& task);
   commit::TaskResult run(const commit::Task& task, const Signals& signals);
 
   Resources& node_;
@@ -45,7 +46,11 @@ class TaskRunner {
   Repairs repairs_{node_.memory.background / 4};
   Background sweeps_{MiB, 8};
   PackChecker checker_{node_, drains_.large};
-  Pool tasks_{256};
+  // Near the host's limits a pool has one thread, and these three must not wait for a drain to end.
+  Pool builds_{256};
+  Pool mendings_{256};
+  Pool publications_{256};
+  Pool others_{256};
 };
 
 }  // namespace cairn::node

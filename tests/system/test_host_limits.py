@@ -2,13 +2,15 @@
 
 import os
 import re
+import resource
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from faults.cluster import BIN, Cluster
-from support import KiB, MiB, Start, check, content, put, put_cold
+from support import KiB, MiB, Start, check, content, put, put_cold, start_rank
 
 unsanitized = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
                                  reason="a sanitizer maps terabytes")
@@ -44,6 +46,26 @@ def test_nodes_work_with_the_threads_that_they_have(start: Start) -> None:
 def test_nodes_work_in_the_address_space_that_they_have(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-latency", "20ms")
     stage_under(cluster, ["prlimit", f"--as={3200 * MiB}"])
+
+
+@unsanitized
+def test_nodes_with_no_thread_to_spare_commit_beside_a_long_drain(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "100kB/s")
+    cluster.kill(*range(4))
+    for node in range(4):
+        cluster.start_node(node, "prlimit", f"--as={3200 * MiB}")
+    cluster.wait_serving()
+    for process in cluster.started.values():
+        mapped = int(Path(f"/proc/{process.pid}/statm").read_text().split()[0]) * resource.getpagesize()
+        resource.prlimit(process.pid, resource.RLIMIT_AS, (mapped + 110 * MiB,) * 2)
+    for version in range(1, 6):
+        ranks = [start_rank(cluster, "r", version, rank, 2, "--timeout", "25s", size=20 * MiB)
+                 for rank in range(2)]
+        for command in ranks:
+            command.finish()
+        if version == 1:
+            time.sleep(6)  # The extra threads from the start end when they have rested.
+    check(cluster, "r", 5, 20 * MiB, "rank-1")
 
 
 @pytest.mark.parametrize("wrapper, limit", [
