@@ -133,8 +133,10 @@ void OwnArchive::confirm_url(const archive::Patience& patience) {
 
 void OwnArchive::confirm_latest(const archive::Patience& patience) {
   const std::string& url = node_.config.archive.url;
-  std::set<std::pair<std::uint64_t, std::uint32_t>> compared;
   auto ends = node_.links().ask_all(GetLogEnd{}, {30s, 2s});
+  // Its own end is covered, also where the head and the log differ on that entry.
+  const archive::NumberedEntry own = archive::last_entry(*node_.archive, patience);
+  std::set compared{std::pair(own.position, checksum_of(own.entry))};
   for (NodeId node = 0; node < ends.size(); ++node) {
     if (!ends[node].ok()) continue;
     const LogEnd& end = ends[node].value();
