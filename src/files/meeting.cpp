@@ -56,19 +56,22 @@ void Round::begin(Folder& staging, VersionId version) {
 
 bool sign_in(Folder& folder, std::uint32_t rank) { return folder.make_folder(fmt::format("came/{}", rank)); }
 
+bool has_signed_in(Folder folder, std::string_view path, std::uint32_t rank) {
+  return folder.status(fmt::format("{}/came/{}", path, rank)).has_value();
+}
+
 std::optional<Round> find_finished(Meeting& meeting, std::string_view own) {
   const std::string prefix = meeting.record_name("");
   for (const std::string& name : fresh_names(meeting.target, "")) {
     auto round = name.starts_with(prefix) ? Round::read(meeting.target, name) : std::nullopt;
     if (!round) continue;
-    auto came =
-        attempt([&] { return Folder(meeting.target).status(fmt::format("{}/came/{}", name, meeting.rank)); });
+    auto came = attempt([&] { return has_signed_in(meeting.target, name, meeting.rank); });
     if (round->name == own || (came.ok() && !came.value())) return round;
   }
   return std::nullopt;
 }
 
-bool was_late(Meeting& meeting, const Round& round) {
+bool is_late(Meeting& meeting, const Round& round) {
   const std::string name = meeting.record_name(round.name);
   Folder record = meeting.target.below(name);
   const Millis age = age_of(record, "left");
@@ -84,6 +87,12 @@ bool was_late(Meeting& meeting, const Round& round) {
          "restore it again, raise --attempt for all ranks",
          meeting.target.show(""), format_duration(std::chrono::floor<std::chrono::seconds>(age)));
   }
+  return true;
+}
+
+bool was_late(Meeting& meeting, const Round& round) {
+  if (!is_late(meeting, round)) return false;
+  Folder record = meeting.target.below(meeting.record_name(round.name));
   sign_in(record, meeting.rank);
   return true;
 }

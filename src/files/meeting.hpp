@@ -37,12 +37,15 @@ struct Round {
 
 /// Notes that the rank has come to a staging folder or a record. Returns false if it had before.
 bool sign_in(Folder& folder, std::uint32_t rank);
+bool has_signed_in(Folder folder, std::string_view path, std::uint32_t rank);
 
 /// A finished round of this meeting to which the rank has not come, or else the one called `own`.
 std::optional<Round> find_finished(Meeting& meeting, std::string_view own = "");
 
 /// Whether a rank that has found that round was only late for it. It is not if the token is used again, and
 /// the others begin a new round. Throws Refused if the target can no longer be taken for that round's.
+bool is_late(Meeting& meeting, const Round& round);
+/// The same, and a late rank signs in.
 bool was_late(Meeting& meeting, const Round& round);
 
 /// Removes the staging folder, unless it is not empty. Returns whether it is gone.

@@ -131,7 +131,7 @@ void check_target(Folder& target, const std::string& folder, const Wanted& wante
 
 }  // namespace
 
-void check_restore(const Version& version, const std::string& folder, const Member& me,
+void check_restore(const Run& run, const Version& version, const std::string& folder, const Member& me,
                    const RestoreOptions& options) {
   SavedTree tree = load_files(version, options);
   const Wanted wanted = select(tree, me);
@@ -140,6 +140,8 @@ void check_restore(const Version& version, const std::string& folder, const Memb
   Folder target(folder);
   check_may_write(target);
   check_target(target, folder, wanted, options, version.id());
+  if (me.per == Per::job && me.participant.ranks > 1)
+    check_may_join(meeting_of(run, version, target, me, options), version.id());
 }
 
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,

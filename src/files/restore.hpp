@@ -19,8 +19,8 @@ struct RestoreOptions {
   bool first_decides = false;
 };
 
-/// Throws what `restore` would before it writes anything, as far as that shows now. It changes nothing.
-void check_restore(const Version& version, const std::string& folder, const Member& me,
+/// Throws what `restore` would before it writes anything, as far as that shows now. It changes no file.
+void check_restore(const Run& run, const Version& version, const std::string& folder, const Member& me,
                    const RestoreOptions& options);
 
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless

@@ -42,7 +42,37 @@ void rename_in(Folder& folder, const std::string& from, const std::string& to) {
        work);
 }
 
+/// Leaves a failure for all ranks if the round is an earlier restore's, and has another version.
+void end_if_outdated(Folder& staging, const Round& round, VersionId wanted, bool came_before,
+                     Millis deadline) {
+  if (round.version == wanted || (!came_before && age_of(staging, "pulse") <= deadline)) return;
+  leave_failure(
+      staging,
+      failure(Errc::refused, "an earlier restore under this token had begun with version {}", round.version));
+}
+
+void check_not_failed(const Folder& staging) {
+  if (const Status failed = read_failure(staging); !failed.ok())
+    fail(Errc::aborted, "this attempt of the job has failed ({}); raise --attempt to try again",
+         failed.message);
+}
+
 }  // namespace
+
+void check_may_join(Meeting meeting, VersionId wanted) {
+  const auto checked = attempt([&] {
+    if (const auto finished = find_finished(meeting); finished && is_late(meeting, *finished)) return;
+    const std::string name = meeting.staging_name();
+    const auto round = Round::read(meeting.target, name);
+    if (!round) return;
+    Folder staging = meeting.target.below(name);
+    end_if_outdated(staging, *round, wanted, has_signed_in(meeting.target, name, meeting.rank),
+                    meeting.deadline);
+    check_not_failed(staging);
+  });
+  // The other ranks may finish just as this one looks.
+  if (!checked.ok() && checked.code() != Errc::io) raise(checked.failure());
+}
 
 Staging::Staging(Meeting meeting, std::uint32_t shares, VersionId wanted,
                  const std::function<void()>& prepare)
@@ -84,12 +114,8 @@ bool Staging::join(VersionId wanted) {
   if (!round) return false;
   const bool again = round_.name == round->name;
   round_ = *round;
-  const bool stale = age_of(*own_, "pulse") > meeting_.deadline;
-  if (((!sign_in(*own_, meeting_.rank) && !again) || stale) && round_.version != wanted) {
-    leave_failure(*own_,
-                  failure(Errc::refused, "an earlier restore under this token had begun with version {}",
-                          round_.version));
-  }
+  end_if_outdated(*own_, round_, wanted, !sign_in(*own_, meeting_.rank) && !again, meeting_.deadline);
+  touch(*own_, "pulse");
   return true;
 }
 
@@ -195,9 +221,7 @@ void Staging::wait(const Duties& duties) {
 
 void Staging::take_part(const Duties& duties) {
   if (!own_) return leave(meeting_, round_);
-  if (const Status failed = read_failure(*own_); !failed.ok())
-    fail(Errc::aborted, "this attempt of the job has failed ({}); raise --attempt to try again",
-         failed.message);
+  check_not_failed(*own_);
   try {
     do_share(meeting_.rank % shares_, duties);
     wait(duties);

@@ -61,6 +61,9 @@ class Staging {
   std::uint64_t inode_ = 0;
 };
 
+/// For one of several ranks with shares. Throws what would keep it from taking part, but does not join.
+void check_may_join(Meeting meeting, VersionId wanted);
+
 /// For a rank with no share. Returns once the others have restored the target, which may not exist at first.
 /// Throws as take_part does.
 void await_restore(const std::function<std::optional<Meeting>()>& find_target, Millis deadline);

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import INVALID, REFUSED, UNAVAILABLE, MiB
+from support import ABORTED, INVALID, REFUSED, UNAVAILABLE, MiB
 from test_changing_files import preloading
 from trees import cairn, describe, markers, on_hosts, spawn, write
 
@@ -76,6 +76,39 @@ def test_a_late_rank_does_not_undo_another_restore(shared: Cluster, run: str, tm
     cairn(shared, "restore", run, 2, target, "--deadline", "10m")
     assert "another restore" in rank(shared, 1, run, 1, target).finish(REFUSED).err
     assert (target / "file").read_bytes() == b"2"
+
+
+def test_a_rank_that_cannot_join_takes_no_run_over(shared: Cluster, run: str, tmp_path: Path) -> None:
+    def save(version: int) -> None:
+        cairn(shared, "save", run, version, write(tmp_path / "tree", {"a": MiB, "b": MiB}), "--job", "owner")
+
+    save(1)
+    stopped_at_work(shared, tmp_path / "begun", run, "newest").kill()
+    save(2)
+    for number in (0, 1):
+        again = rank(shared, number, run, "newest", tmp_path / "begun", "--take-over")
+        assert "had begun with version 1" in again.finish(ABORTED).err
+    save(3)
+
+    target = tmp_path / "finished"
+    rank(shared, 0, run, 1, target).finish()
+    os.utime(next(target.glob(".cairn-restored-*/left")), (0, time.time() - 3600))
+    assert "past the deadline" in rank(shared, 1, run, 1, target, "--take-over").finish(REFUSED).err
+    save(4)
+
+
+@pytest.mark.parametrize("ranks", [(0,), (0, 1)], ids=["in turn", "together"])
+def test_ranks_take_a_run_over_however_they_arrive(shared: Cluster, run: str, tmp_path: Path,
+                                                   ranks: tuple[int, ...]) -> None:
+    tree = write(tmp_path / "tree", {"a": MiB, "b": MiB})
+    cairn(shared, "save", run, 1, tree, "--job", "owner")
+    target = tmp_path / "target"
+    for each in [rank(shared, number, run, "restart", target, "--take-over") for number in ranks]:
+        each.finish()
+    if len(ranks) == 1:
+        rank(shared, 1, run, "restart", target, "--take-over").finish()
+    assert describe(target) == describe(tree)
+    assert "for good" in spawn(shared, "save", run, 2, tree, "--job", "owner").finish(REFUSED).err
 
 
 @pytest.mark.parametrize("other", ["version", "run"])

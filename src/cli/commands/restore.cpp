@@ -18,7 +18,7 @@ void check_before_take_over(const Arguments& arguments, const Run& run, const fi
   const auto id = word == "restart" ? run.newest_fit() : existing_version(run, word, "VERSION");
   if (!id) return;
   if (word == "restart") note_chosen(run, *id);
-  files::check_restore(word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
+  files::check_restore(run, word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
                        *arguments.text("DIR"), me, options);
 }
 
