@@ -232,8 +232,9 @@ void Ledger::drop(const JobPick& pick) {
 
 void Ledger::index(const RankCalls& calls) {
   Tally& tally = runs_[calls.run].tallies[calls.key];
-  tally.all_done += calls.done;
-  tally.all_done -= std::exchange(tally.ranks[calls.rank], calls).done;
+  const auto ended = [](const RankCalls& own) { return own.call == 0 ? own.processes : 0; };
+  tally.all_ended += ended(calls);
+  tally.all_ended -= ended(std::exchange(tally.ranks[calls.rank], calls));
   tally.most_processes = std::max(tally.most_processes, calls.processes);
   tally.most_done = std::max(tally.most_done, calls.done);
   tally.changed = std::max(tally.changed, calls.changed);

@@ -18,12 +18,12 @@ class Ledger {
  public:
   struct Tally {
     std::map<std::uint32_t, RankCalls> ranks;
-    // The highest of each among those, and the sum of their `done`.
+    // The highest of each among those.
     std::uint32_t most_processes = 0;
     std::uint32_t most_done = 0;
     Millis changed{0};
     std::uint64_t changed_after = 0;
-    std::uint64_t all_done = 0;
+    std::uint64_t all_ended = 0;  ///< The sum of `processes` of those whose last restore has succeeded.
   };
 
   struct Run {

@@ -115,9 +115,9 @@ void count_restore(CoordinatorState& state, OpenVersions& versions, const query:
   ++(query.done ? own.done : own.processes);
   if (own.done > before.most_done) end_earlier_tries(state.ledger, versions, query);
   save(state, query.run, key, std::move(own));
-  // Ranks that have all restored equally often are as if none had.
+  // Ranks that have all tried equally often, and succeeded the last time, are as if none had.
   const Ledger::Tally& after = tally_of(state.ledger, query.run, key);
-  if (after.all_done == std::uint64_t{after.most_processes} * asker.ranks) state.ledger.drop(query.run, key);
+  if (after.all_ended == std::uint64_t{after.most_processes} * asker.ranks) state.ledger.drop(query.run, key);
 }
 
 bool restores_late(const Ledger& ledger, const std::string& run, const query::Asker& asker) {

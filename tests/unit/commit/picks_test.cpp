@@ -374,6 +374,16 @@ TEST_F(TwoRanks, OneOrBothMayRepeatARestoreThatFailedInOne) {
   }
 }
 
+TEST(Restores, ThatFailedAndWereRepeatedByAllDoNotCountAsGoingBack) {
+  for (const unsigned failing : {0b01, 0b10, 0b11}) {
+    Job job(2);
+    for (const std::uint32_t rank : {0, 1}) job.restore(rank, (failing >> rank & 1) != 0);
+    for (const std::uint32_t rank : {0, 1, 1}) ASSERT_TRUE(job.restore(rank));
+    job.save(1);
+    EXPECT_THAT(job.verdicts.at(job.save(0)).ending.message, HasSubstr("restored less often")) << failing;
+  }
+}
+
 TEST_F(TwoRanks, NoVersionIsNoAnswerOnceThereIsAnUnfitOne) {
   call(query::Peek{"new", asker(0)});
   Report writer = finished(writer_of(100, 1));
