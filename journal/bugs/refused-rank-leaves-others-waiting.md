@@ -8,8 +8,8 @@ Found by reading: `refused-rank-leaves-others-waiting`.
 
 **Fix.** The coordinator remembers it for the version's deadline, and refuses each other rank once. It forgets it as soon as a refused rank tries again.
 
-**Test.** `Ownership.ARankIsRefusedABase*` in tests/unit/commit/ownership_test.cpp.
+**Test.** `LateBase.IsRefusedToAnotherRank*` in tests/unit/commit/ownership_test.cpp.
 
-**Cost.** A rank that comes between another's refusal and its next try must try again too. A failover forgets the refusal, and the deadline then ends the version.
+**Cost.** A rank that comes between another's refusal and its next try [waits 10 s](stale-refusal-of-a-base.md) for that, and must otherwise try again too. A failover forgets the refusal, and the deadline then ends the version.
 
 **Rejected.** Recording an aborted attempt, as for an unfit base: ranks that wait for the base and try again would need a higher attempt.

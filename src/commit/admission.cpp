@@ -12,6 +12,19 @@
 namespace cairn::commit {
 namespace {
 
+/// How long a rank waits for another, which was refused, to try again.
+constexpr Millis retry_grace = 10s;
+
+/// A name for the version that the writer would begin.
+std::string team_of(const Report& report) {
+  const Writing& writing = *report.writing;
+  const WriteOptions& options = writing.options;
+  return serial::encode(
+      std::pair(std::pair(report.run, report.job),
+                fmt::format("{} {} {} {} {}", writing.version, writing.attempt, writing.ranks,
+                            options.base.value_or(0), options.step.value_or(0))));
+}
+
 /// Refuses a version for a reason that may pass.
 Status check_can_open(const Ledger& ledger, const OpenVersions& versions, const std::string& run,
                       std::optional<VersionId> base) {
@@ -115,6 +128,7 @@ void Admission::consider(Party& party) {
   if (earlier != nullptr && earlier->state == State::open && !fenced)
     return continue_version(party, *earlier);
 
+  if (awaits_team(party)) return void(waiting_.insert(report.party));
   // These checks come before the claim, so that a refused begin fences no one.
   if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
   const Status unfit = check_base_is_fit(state_.ledger, report.run, writing.options.base);
@@ -177,15 +191,22 @@ Status Admission::check_new_version(const Report& report) {
   return run.fenced.contains(report.job) ? Status{} : check_history(state_.ledger, report);
 }
 
+bool Admission::awaits_team(const Party& party) const {
+  const Report& report = party.report;
+  const WriteOptions& options = report.writing->options;
+  if (turned_away_.empty() || state_.now - party.arrived >= std::min(retry_grace, options.deadline / 2))
+    return false;
+  const auto known = turned_away_.find(team_of(report));
+  return known != turned_away_.end() && !known->second.ranks.contains(report.writing->rank) &&
+         check_can_open(state_.ledger, versions_, report.run, options.base).ok();
+}
+
 Status Admission::check_with_team(const Report& report) {
   const Writing& writing = *report.writing;
   const WriteOptions& options = writing.options;
   Status refusal = check_can_open(state_.ledger, versions_, report.run, options.base);
   if (writing.ranks == 1 || (refusal.ok() && turned_away_.empty())) return refusal;
-  const std::string team =
-      serial::encode(std::pair(std::pair(report.run, report.job),
-                               fmt::format("{} {} {} {} {}", writing.version, writing.attempt, writing.ranks,
-                                           options.base.value_or(0), options.step.value_or(0))));
+  const std::string team = team_of(report);
   auto known = turned_away_.find(team);
   if (known != turned_away_.end() && known->second.ranks.contains(writing.rank)) {
     // The job is trying again.
@@ -197,10 +218,11 @@ Status Admission::check_with_team(const Report& report) {
     return refusal.ok() ? known->second.why : refusal;
   }
   if (!refusal.ok() && turned_away_.size() < limits::open_versions) {
-    turned_away_[team] = {failure(refusal.code, "rank {} was refused, so all ranks must begin again: {}",
-                                  writing.rank, refusal.message),
-                          {writing.rank},
-                          state_.now + std::min<Millis>(options.deadline, 1h)};
+    turned_away_[team] = {
+        failure(Errc::refused, "rank {} was refused, so all ranks must begin again. At that time, {}",
+                writing.rank, refusal.message),
+        {writing.rank},
+        state_.now + std::min<Millis>(options.deadline, 1h)};
   }
   return refusal;
 }

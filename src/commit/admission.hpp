@@ -20,6 +20,8 @@ class Admission {
   /// A refusal whose reason has passed goes to the job's later ranks too, which would wait for the first in
   /// vain.
   Status check_with_team(const Report& report);
+  /// Whether such a rank may still turn out to be the first of the job's next try.
+  bool awaits_team(const Party& party) const;
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);
   /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.

@@ -160,20 +160,44 @@ TEST_F(Ownership, AClaimForASaveThatWillBeRefusedFencesNobody) {
   }
 }
 
-TEST_F(Ownership, ARankIsRefusedABaseThatCommittedAfterAnotherWasRefusedIt) {
-  const auto begin = [this](PartyId party, std::uint32_t rank) {
+/// Rank 0 was refused a base, which has committed since.
+class LateBase : public testing::Test, public Rig {
+ protected:
+  LateBase() {
+    begin(3, 0);
+    EXPECT_EQ(verdicts.at(3).ending.code, Errc::not_found);
+    report(0, finished(writer_of(4, 1)));
+    settle();
+  }
+
+  void begin(PartyId party, std::uint32_t rank, Millis patience = 100ms) {
     Report writer = writer_of(party, 2, rank, 2);
     writer.writing->options.base = 1;
-    report(0, writer);
-    settle();
-    return verdicts.at(party);
-  };
-  EXPECT_EQ(begin(3, 0).ending.code, Errc::not_found);
-  report(0, finished(writer_of(4, 1)));
-  settle();
-  EXPECT_THAT(begin(5, 1).ending.message, HasSubstr("rank 0 was refused"));
-  EXPECT_EQ(begin(6, 1).state, State::open);
-  EXPECT_EQ(begin(7, 0).state, State::open);
+    for (; patience > 0ms && !verdicts.contains(party); patience -= 100ms) {
+      report(0, writer);
+      pass(100ms);
+    }
+  }
+};
+
+TEST_F(LateBase, IsRefusedToAnotherRankIfTheFirstStaysAway) {
+  begin(5, 1, 11s);
+  EXPECT_EQ(verdicts.at(5).ending.code, Errc::refused);
+  EXPECT_THAT(verdicts.at(5).ending.message, HasSubstr("rank 0 was refused"));
+  begin(6, 1);
+  EXPECT_EQ(verdicts.at(6).state, State::open);
+  begin(7, 0);
+  EXPECT_EQ(verdicts.at(7).state, State::open);
+}
+
+TEST_F(LateBase, ServesANextTryInWhichAnotherRankComesFirst) {
+  begin(5, 1, 5s);
+  begin(6, 0);
+  pass(100ms);
+  for (const PartyId party : {5, 6}) {
+    EXPECT_TRUE(verdicts.at(party).ending.ok()) << verdicts.at(party).ending.message;
+    EXPECT_EQ(verdicts.at(party).state, State::open);
+  }
 }
 
 TEST_F(Ownership, ARevocationAbortsAlsoAVersionThatItsHolderHasFinished) {
