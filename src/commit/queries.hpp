@@ -120,7 +120,7 @@ struct Mark {
 struct Lose {
   TxnId txn = TxnId::none;
   std::string reason;
-  std::set<TxnId> spared;  ///< Heirs that need nothing of it. They inherit from its base instead.
+  std::set<TxnId> spared;  ///< Heirs that can still be read. They inherit from its base instead.
 };
 /// Has the archive checked for all that a persisted version needs. It is repeated until `checked` is
 /// answered.
