@@ -12,7 +12,7 @@ class Clearance {
   /// For how long from now nodes may evict the transaction, unless they are to keep it.
   Millis time_for(TxnId txn);
   /// For those whose time was zero or about to be. Call it only once the catalog has been compared with the
-  /// log.
+  /// log, or found to be ahead of it.
   void start_looks();
   /// Any loss goes into its version's record.
   void collect();

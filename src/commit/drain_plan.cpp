@@ -26,10 +26,10 @@ void DrainPlan::advance(bool repairing) {
     begun_.emplace();
     for (const auto& [order, txn] : state_.ledger.unpersisted()) begun_->insert(txn);
   }
+  clearance_.collect();
   if (checked_) {
     drain_data(repairing);
     log_repair_.advance();
-    clearance_.collect();
     pack_audit_.advance();
     check_borrowed();
   }
@@ -58,8 +58,13 @@ std::map<TxnId, Millis> DrainPlan::clear(const query::MayEvict& query) {
       cleared[txn] = time;
     }
   }
-  if (checked_) clearance_.start_looks();
+  if (checked_ || behind_) clearance_.start_looks();
   return cleared;
+}
+
+bool DrainPlan::take_older_archive() {
+  if (behind_) log_repair_.take_older_log();
+  return takes_older_ = behind_;
 }
 
 void DrainPlan::drain_data(bool repairing) {

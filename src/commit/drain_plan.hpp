@@ -30,7 +30,7 @@ class DrainPlan {
   std::map<TxnId, Millis> clear(const query::MayEvict& query);
   PackAudit& pack_audit() { return pack_audit_; }
   /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
-  bool take_older_archive() { return takes_older_ = behind_; }
+  bool take_older_archive();
   void describe(Health& health) const;
 
  private:

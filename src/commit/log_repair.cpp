@@ -24,19 +24,34 @@ std::set<CredentialId> revoked_in(const Ledger& ledger) {
   return ids;
 }
 
+std::optional<std::uint64_t> known_gap(const ClusterRecord& cluster) {
+  if (!cluster.log_lacks_records) return std::nullopt;
+  return std::max<std::uint64_t>(cluster.log_start, 1);
+}
+
 }  // namespace
 
+void LogRepair::take_older_log() {
+  ClusterRecord cluster = state_.ledger.cluster();
+  cluster.log_lacks_records = true;
+  state_.ledger.save(cluster);
+  review_.restart();
+  gap_.reset();
+  copy_under_way_ = false;
+}
+
 void LogRepair::advance() {
+  review_.advance();
   if (audit_ && audit_->result()) collect(*std::exchange(audit_, nullptr)->result());
   renew_ |= state_.now - appended_at_ >= longest_idle;
   const ClusterRecord& cluster = state_.ledger.cluster();
-  if (cluster.log_lacks_records && !gap_)
-    gap_ = Gap{.position = std::max<std::uint64_t>(cluster.log_start, 1), .copy_start = cluster.log_position};
+  if (const auto position = known_gap(cluster); position && !gap_)
+    gap_ = Gap{.position = *position, .copy_start = cluster.log_position};
   if (state_.now >= count_at_) {
     count_at_ = state_.now + count_period;
     revocations_ = revoked_in(state_.ledger).size();
   }
-  if (audit_ || wants_entry() || state_.now < audit_at_) return;
+  if (audit_ || gap_ || wants_entry() || state_.now < audit_at_) return;
   audit_ =
       state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
 }
@@ -60,8 +75,8 @@ void LogRepair::fill(LogPayload& payload) {
     payload.doubted_gap = cluster.gap_in_doubt ? cluster.founded_over_gap : "";
   if (gap_ || has_revocations()) payload.revoked = revoked_in(state_.ledger);
   revocations_sent_ = payload.revoked.size();
-  copy_under_way_ = gap_.has_value();
-  if (gap_) copy_records(payload);
+  copy_under_way_ = copies();
+  if (copy_under_way_) copy_records(payload);
 }
 
 // A record that changes after its turn is published in the ordinary way.
@@ -99,7 +114,7 @@ void LogRepair::appended() {
 
 void LogRepair::describe(Health& health) const {
   const ClusterRecord& cluster = state_.ledger.cluster();
-  health.log = {cluster.log_start, cluster.log_position, gap_ ? std::optional(gap_->position) : std::nullopt,
+  health.log = {cluster.log_start, cluster.log_position, gap_ ? gap_->position : known_gap(cluster),
                 cluster.founded_over_gap};
   if (cluster.log_mended && state_.since(*cluster.log_mended) < mention_mending_for) {
     health.problems.emplace_back(

@@ -2,18 +2,21 @@
 // appended again, so that nothing before that copy is needed. It also sees that the log has every revocation.
 #pragma once
 
+#include "commit/archive_review.hpp"
 #include "commit/state.hpp"
 
 namespace cairn::commit {
 
 class LogRepair {
  public:
-  explicit LogRepair(CoordinatorState& state) : state_(state) {}
+  explicit LogRepair(CoordinatorState& state) : state_(state), review_(state) {}
 
   /// Starts and collects audits. Call it only once the catalog has been compared with the log.
   void advance();
+  /// The log that the cluster goes on in is an older copy.
+  void take_older_log();
   /// Whether an entry should be appended even if no version has changed.
-  bool wants_entry() const { return renew_ || gap_ || has_revocations(); }
+  bool wants_entry() const { return renew_ || copies() || has_revocations(); }
   bool has_gap() const { return gap_.has_value(); }
   /// Adds what the next entry must repeat of earlier ones.
   void fill(LogPayload& payload);
@@ -22,6 +25,8 @@ class LogRepair {
   void describe(Health& health) const;
 
  private:
+  // The copy says which versions are persisted, and ends the gap that keeps the cluster unhealthy.
+  bool copies() const { return gap_ && !review_.pending(); }
   bool has_revocations() const { return revocations_ > state_.ledger.cluster().revocations_logged; }
   void collect(const TaskResult& audit);
   void copy_records(LogPayload& payload);
@@ -34,6 +39,7 @@ class LogRepair {
   };
 
   CoordinatorState& state_;
+  ArchiveReview review_;
   TaskBoard::Handle audit_;
   Millis audit_at_{0};
   std::string exposure_;

@@ -96,7 +96,11 @@ class PackChecker::Work {
     ++requests_;
     Buffer archived;
     if (succeeds([&] { archived = client::download(*checker_.archive_, page, patience_); })) return archived;
-    return reader_.read(page, background_read);
+    auto staged = attempt([&] { return reader_.read(page, background_read); });
+    // A node that is away may have the page, but that matters only to a mend, or before the page is drained.
+    if (staged.code() == Errc::unavailable && !task_.mends && task_.scope != Scope::borrowed)
+      fail(Errc::not_found, "the archive lacks a page of {}", object_name(page.segment.id.pack));
+    return staged.value();
   }
 
   // Each pack comes with those of its segments that the version needs.

@@ -1,0 +1,72 @@
+"""What becomes of the versions that a backup lacks, when the cluster goes on in it. See docs/backup.md."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import KiB, MiB, Start, check, content, put, put_cold, wait_state
+
+NODES = (0, 1, 2, 3)
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Path:
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def cluster(start: Start, archive: Path) -> Cluster:
+    """It is backed up, with more versions than the samples get through in a minute."""
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    cluster.spawn("records", cluster.dir, "--versions", 200, program="scale_bench").finish()
+    cluster.run("persist", "records", 200)
+    with cluster.paused(*NODES):
+        shutil.copytree(archive, archive.with_name("backup"))
+    return cluster
+
+
+def restore(cluster: Cluster, archive: Path) -> None:
+    cluster.down()
+    shutil.rmtree(archive)
+    archive.with_name("backup").rename(archive)
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+
+
+@pytest.mark.parametrize("upset", ["none", "restart", "node down"])
+def test_each_is_looked_for_before_the_gap_is_mended(cluster: Cluster, archive: Path, upset: str) -> None:
+    buffered = range(2, 12)
+    put_cold(cluster, "r", 1, KiB)
+    for version in buffered:
+        put(cluster, "r", version, KiB)
+    cluster.run("persist", "r", "newest")
+    restore(cluster, archive)
+    if upset == "node down":
+        cluster.kill((cluster.coordinator() + 1) % len(NODES))
+    cluster.run("recover", "--older-archive")
+    if upset == "restart":
+        cluster.kill(*NODES)
+        cluster.up(code=None)
+    cluster.wait_status("the log to be mended", lambda now: "has been mended" in str(now["problems"]))
+
+    def is_in_archive(version: int) -> bool:
+        got = cluster.run("get", "r", version, "data", "--archive", archive, code=None)
+        return got.out == content("r", version, KiB)
+
+    persisted = [entry["version"] for entry in cluster.json("ls", "r") if entry["state"] == "persisted"]
+    assert [version for version in persisted if not is_in_archive(version)] == []
+    wait_for("all that the buffer has to be drained again", lambda: all(map(is_in_archive, buffered)))
+    if upset != "node down":
+        wait_state(cluster, "r", 1, "lost")
+
+
+def test_none_is_evicted_while_the_operator_decides(cluster: Cluster, archive: Path) -> None:
+    put(cluster, "r", 1, 16 * MiB)
+    cluster.run("persist", "r", 1)
+    restore(cluster, archive)
+    cluster.run("recover", "--without-archive")
+    put(cluster, "other", 1, 54 * MiB, "--timeout", "8s", code=None)
+    cluster.run("recover", "--older-archive")
+    check(cluster, "r", 1, 16 * MiB)
