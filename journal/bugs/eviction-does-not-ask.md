@@ -16,6 +16,9 @@ A loss goes into the record, so the version is kept and drained again. A look ho
 **What no look can cover.** Packs that vanish after the look, or unseen during an outage, are lost like those that vanish after the eviction. Of a version of over 1,000 packs the look takes about 1,000:
 all 1.2 million of the lab's would hold writers for 39 s.
 
+**Still open.** `outage-hides-a-purge` shows that loss. While the archive is silent, a node cannot tell a purged version from a whole one, so it must either evict or stop commits.
+A tester (a model) also found two costs of the wait, which have not been fixed: it counts against a rank's deadline (`eviction-wait-passes-the-deadline`), and looks at a slow archive come in series (`slow-archive-stalls-eviction`).
+
 **Test.** `test_eviction_for_room_looks_before_it_drops_the_last_copy`, `test_a_small_version_is_looked_for_before_it_is_evicted` and `test_an_outage_holds_up_eviction_for_room_only_once` in tests/system/test_lost_packs.py.
 
 **Cost.** The first write into a full buffer waits for one look, or 3 s at most, so a deadline below that can pass in an outage. A `HEAD` for each pack of an evicted version, up to about 1,000 for each look.
