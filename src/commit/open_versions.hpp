@@ -30,6 +30,7 @@ struct OpenVersion {
   std::optional<Millis>
       pressed;  ///< When it last began to take room, or had more to send than the store took.
   bool blocked = false;
+  bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
   bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
   bool answered = false;         ///< In this step, a rank was admitted or granted room.

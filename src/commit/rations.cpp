@@ -29,6 +29,12 @@ Rations::Rations(std::span<OpenVersion* const> line, const Room& room, Millis no
     if (takes_room(*version, now) && (leader_ == nullptr || version->room() > leader_->room()))
       leader_ = version;
   }
+  for (OpenVersion* version : line) {
+    if (leader_ == nullptr || version->record.job != leader_->record.job) continue;
+    version->in_turn |= leader_->blocked && version->pressed && !version->finished() &&
+                        !takes_room(*version, now) && !version->ranks.any_queued();
+    job_leads_ |= version->in_turn;
+  }
   for (const OpenVersion* version : line) {
     if (!leads(*version) && !version->finished()) take(others_, version->room());
   }

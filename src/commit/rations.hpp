@@ -24,13 +24,15 @@ class Rations {
 
  private:
   bool leads(const OpenVersion& version) const {
-    return leader_ == nullptr || version.record.run == leader_->record.run;
+    return leader_ == nullptr || version.record.run == leader_->record.run ||
+           (job_leads_ && version.record.job == leader_->record.job);
   }
 
   const OpenVersion* leader_ = nullptr;  ///< The largest of those that press for room.
   std::uint64_t free_;                   ///< For the leading run, which waits behind no other.
   std::uint64_t in_turn_;                ///< For the rest: none once a version ahead of them lacks room.
   std::uint64_t others_;                 ///< What is left of their half.
+  bool job_leads_ = false;  ///< Its program writes several runs in turn, so one cannot finish before another.
 };
 
 }  // namespace cairn::commit

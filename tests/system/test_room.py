@@ -121,11 +121,10 @@ def test_a_node_retires_from_a_full_buffer_whose_drain_works(start: Start) -> No
     check(cluster, "r", 2, 19 * MiB)
 
 
-@pytest.mark.parametrize("token", [None, "ensemble"])
-def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start, token: str | None) -> None:
+def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
     blocks = {f"r{job}": block(cluster, "data", content(f"r{job}", 1, 12 * MiB)) for job in range(16)}
-    for saving in [cluster.spawn("put", run, 1, data, "--job", token or run) for run, data in blocks.items()]:
+    for saving in [cluster.spawn("put", run, 1, data, "--job", run) for run, data in blocks.items()]:
         saving.finish()
     for run in blocks:
         check(cluster, run, 1, 12 * MiB)

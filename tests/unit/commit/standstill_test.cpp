@@ -97,10 +97,14 @@ TEST_F(Standstill, VersionsThatPassOneAtFullNodesDoNotKeepItWaiting) {
   EXPECT_EQ(ending(1).code, Errc::buffer_full);
 }
 
-TEST_F(Standstill, JobsThatFitOnlyInTurnCostNoneAnother) {
+class Ensemble : public Standstill, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithOneToken, Ensemble, testing::Bool());
+
+TEST_P(Ensemble, RunsThatFitOnlyInTurnCostNoneAnother) {
   constexpr std::uint64_t segment = 64 * MiB;
   constexpr std::uint64_t size = 24 * segment;
-  for (PartyId job = 1; job <= 8; ++job) begin(job, fmt::format("run-{}", job), fmt::format("job-{}", job));
+  for (PartyId job = 1; job <= 8; ++job)
+    begin(job, fmt::format("run-{}", job), fmt::format("job-{}", GetParam() ? 0 : job));
   const auto whole = [](const auto& writer) { return writer.second.writing->spent == size; };
   for (int round = 0; round < 100 && std::ranges::none_of(writers, whole); ++round) {
     for (auto& [job, writer] : writers) {
@@ -112,6 +116,20 @@ TEST_F(Standstill, JobsThatFitOnlyInTurnCostNoneAnother) {
     live(100ms);
   }
   EXPECT_TRUE(std::ranges::any_of(writers, whole));
+}
+
+TEST_F(Standstill, AProgramThatWritesRunsInTurnWaitsOnlyOnce) {
+  for (PartyId run = 1; run <= 3; ++run) begin(run, fmt::format("run-{}", run), "job");
+  Millis waited{0};
+  for (PartyId put = 0; put < 36; ++put) {
+    const PartyId run = put % 3 + 1;
+    Writing& writing = *writers.at(run).writing;
+    writing.wanted += 100 * MiB;
+    live(100ms, {1, 2, 3});
+    for (; verdicts.at(run).allowed < writing.wanted && waited < 20s; waited += 100ms) live(100ms, {1, 2, 3});
+    writing.spent = writing.wanted;
+  }
+  EXPECT_LT(waited, 4s);
 }
 
 TEST_F(Standstill, AVersionThatTakesNoMoreRoomHasNoneKeptForIt) {
