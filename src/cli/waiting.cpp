@@ -45,7 +45,7 @@ TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message, Instant b
   timer_ = std::jthread([limit = *limit, left, message = std::move(message)](const std::stop_token& stop) {
     if (!sleep_for(left + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
     tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
-    _exit(exit_code(Errc::unavailable));
+    std::_Exit(exit_code(Errc::unavailable));
   });
 }
 

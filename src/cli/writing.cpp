@@ -76,7 +76,7 @@ std::jthread watch_for_abort(const client::Writer& writer) {
     if (!sleep_for(3s, stop)) return;
     const Status outcome = writer.outcome();
     tell(outcome.message + "\nThis rank was still waiting for its input");
-    _exit(exit_code(outcome.code));
+    std::_Exit(exit_code(outcome.code));  // The thread that would join the others is stuck.
   });
 }
 
