@@ -23,14 +23,19 @@ for speed, so this does not show what the fixes cost by themselves.
 
 ## Availability
 
-- After all nodes restart, restarts and new versions wait for the archive, or for `cairn recover --without-archive`.
+- After three or more of the catalog's members restart together, restarts and new versions wait for the archive, or for `cairn recover --without-archive`.
 - `recover` takes at least 10 s, needs every silent node named, and gives up nothing that a failed disk may hold without `--disks-gone`.
 - Nothing is pruned while the archive is down, and nothing is persisted or deleted while it is behind the catalog.
 - A node refuses a folder or disk of another node or cluster.
 - On nodes of unequal sizes, less of the buffer counts as room, and much smaller nodes sit idle.
-- Each order, and a job's first claim, takes one more round trip. A restart takes two writes to the catalog.
+- Each order, and a job's first claim, takes one more round trip. A restart takes two writes to the catalog, and one more for each rank.
+- Eviction for room first looks in the archive, for up to 3 s at a time.
+- Where several runs' open versions take over half of the buffer, some wait though all would fit.
+- A new cluster first serves only when all its founding members have started. A node whose only disk is not mounted waits for it.
+- `credential revoke` takes 30 s while a node is down.
+- A node refuses to start with fewer than about 80 threads, or with too little address space.
 
 ## Formats and protocol
 
-The wire has changed, and so have the formats of the buffer folder and of the archive's log. Records have new last fields. The catalog has keys for
+The wire has changed, and so have the formats of the buffer folder and of the archive's log. Records have new last fields, and indexes new types for wide numbers. The catalog has keys for
 restarts, and the archive `copies/` and `reserve`. Data of every earlier release opens unchanged, and there is no way back.
