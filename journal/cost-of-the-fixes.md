@@ -21,6 +21,8 @@ cairn bench --ranks 32 --bytes 1GiB --versions 5 --data field --no-readers --jso
 Only the restart from the archive differs by more than the runs do: it is 5% slower. The cause was not looked for. 0.4.0 also has changes that were made
 for speed, so this does not show what the fixes cost by themselves.
 
+The same at e029b52, for the stall only. Each run's median was 1.29, 0.65, 0.56 and 0.85 s for 0.3.0, whose first run was short of cores, and 0.83, 0.75, 0.78 and 0.77 s for 0.4.0.
+
 ## Availability
 
 - After three or more of the catalog's members restart together, restarts and new versions wait for the archive, or for `cairn recover --without-archive`.

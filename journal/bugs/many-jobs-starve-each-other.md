@@ -14,3 +14,4 @@
 - **Test:** `test_jobs_that_fit_the_buffer_only_in_turn_all_save`, and six in tests/unit/commit/standstill_test.cpp.
 - **Cost:** Where open versions of several runs take over half of the buffer, some wait though all would have fitted. A version that asked not to wait is not held back.
   A real deadlock is broken up to 10 s later. Versions of over half of the buffer, and those that their programs write slowly, can still abort each other.
+- **Open:** A member of an ensemble that pauses passes for a program that writes in turn, so that job is no longer rationed. A tester (a model) showed it as `pausing-member-aborts-the-ensemble`.
