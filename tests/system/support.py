@@ -2,11 +2,13 @@
 
 import contextlib
 import json
+import os
 import random
+import stat
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -117,6 +119,32 @@ def archive_bytes_read(cluster: Cluster) -> int:
 
 def shard_files(cluster: Cluster, node: int) -> list[Path]:
     return list(cluster.node_dir(node).rglob("*.shards"))
+
+
+def file_stats(files: Iterable[Path]) -> dict[Path, os.stat_result]:
+    """Leaves out folders, and files that a running node has removed since they were listed."""
+    found = {}
+    for file in files:
+        with contextlib.suppress(FileNotFoundError):
+            if stat.S_ISREG((about := file.lstat()).st_mode):
+                found[file] = about
+    return found
+
+
+def file_sizes(files: Iterable[Path]) -> dict[Path, int]:
+    return {file: about.st_size for file, about in file_stats(files).items()}
+
+
+def largest(files: Iterable[Path]) -> Path:
+    return max(file_sizes(files).items(), key=lambda item: item[1])[0]
+
+
+def copy_in_use(source: Path, target: Path) -> Path:
+    """Copies a folder of an archive, in which even an idle cluster's temporary files come and go."""
+    some_vanished = 24
+    code = subprocess.run(["rsync", "--archive", "--mkpath", f"{source}/", target], check=False).returncode
+    assert code in (0, some_vanished)
+    return target
 
 
 @contextlib.contextmanager

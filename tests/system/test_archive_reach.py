@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, MiB, Start, check, put, put_cold
+from support import KiB, MiB, Start, check, file_sizes, put, put_cold
 from trees import AS_A_USER
 
 VERSIONS = range(1, 17)
@@ -61,7 +61,7 @@ def test_a_prune_frees_room_in_a_full_archive(start: Start) -> None:
     for version in (1, 2, 3):
         put_cold(cluster, "r", version, 2 * MiB)
     wait_for("the reserve", (bucket / "reserve").exists)
-    used = sum(file.stat().st_size for file in bucket.rglob("*") if file.is_file())
+    used = sum(file_sizes(bucket.rglob("*")).values())
     cluster.set_archive(f"quota_bytes={used}")
     put(cluster, "r", 4, MiB)
     cluster.wait_status("the drain to fail", lambda now: "QuotaExceeded" in str(now["problems"]))

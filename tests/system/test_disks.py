@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from support import (FULL, LARGE, UNAVAILABLE, KiB, MiB, Start, begin_and_put, check, damage, drain_held,
-                     fill, job_of, members, newest, put, put_cold, shard_files, start_put, used_bytes,
-                     wait_state)
+                     file_sizes, fill, job_of, largest, members, newest, put, put_cold, shard_files,
+                     start_put, used_bytes, wait_state)
 
 
 def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
@@ -117,11 +117,11 @@ def test_the_scrub_finds_damage_that_nobody_reads(cluster: Cluster) -> None:
     with drain_held(cluster):
         put(cluster, "r", 1, 8 * MiB)
         cluster.wait_healthy()
-        damaged = {file: file.stat().st_size for file in shard_files(cluster, 3)}
+        damaged = file_sizes(shard_files(cluster, 3))
         for file in damaged:
             damage(file)
         wait_for("the node's quarter of the version to be written again", lambda: 2 * MiB <= sum(
-            file.stat().st_size - damaged.get(file, 0) for file in shard_files(cluster, 3)))
+            size - damaged.get(file, 0) for file, size in file_sizes(shard_files(cluster, 3)).items()))
         cluster.wait_healthy()
         assert cluster.json("verify", "r", 1)["bad_shards"] == 0
 
@@ -141,7 +141,7 @@ def test_torn_files_are_ignored_and_rebuilt(cluster: Cluster) -> None:
 
 def test_damage_in_the_archive_is_an_error_never_wrong_bytes(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, 4 * MiB)
-    damage(max((cluster.dir / "archive").rglob("*"), key=lambda file: file.stat().st_size))
+    damage(largest((cluster.dir / "archive").rglob("data/*/*")))
     assert cluster.run("get", "r", 1, "data", code=1).out == b""
     cluster.run("verify", "r", 1, code=1)
 

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
-from support import KiB, NOT_FOUND, REFUSED, Start, block, check, content, info, keep_unpersisted, newest, put
+from support import (KiB, NOT_FOUND, REFUSED, Start, block, check, content, copy_in_use, info,
+                     keep_unpersisted, newest, put)
 
 NODES = range(4)
 
@@ -108,14 +109,14 @@ def test_a_mark_whose_entry_a_trial_has_replaced_is_logged_again(cluster: Cluste
     trial.wipe(*NODES)
     shutil.rmtree(tmp_path / "copy")
     with cluster.paused(*NODES):
-        shutil.copytree(archive, tmp_path / "copy")
+        copy_in_use(archive, tmp_path / "copy")
     cluster.run("mark", "r", 2, "unfit")
     wait_for("the mark in the log", lambda: fit_in_archive() == "1\n")
     wait_for("the notes to go", lambda: not list(cluster.dir.glob("node-*/committed/*")))
     recover(trial)
     trial.down()
     cluster.down()
-    shutil.copytree(tmp_path / "copy", archive, dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "copy", archive, ignore=shutil.ignore_patterns(".Upload*"), dirs_exist_ok=True)
     cluster.up(code=None)
     cluster.run("recover", "--yes")
     wait_for("the mark in the log again", lambda: fit_in_archive() == "1\n", 60)
@@ -156,9 +157,9 @@ def test_a_job_that_another_has_followed_stays_fenced(cluster: Cluster, archive:
 def test_a_backup_in_the_order_of_names_has_no_gap(cluster: Cluster, archive: Path, tmp_path: Path) -> None:
     persist(cluster, archive, "idle", 1)
     for version, part in enumerate(sorted(path for path in archive.iterdir() if path.is_dir()), 1):
-        shutil.copytree(part, tmp_path / "backup" / part.name)
+        copy_in_use(part, tmp_path / "backup" / part.name)
         persist(cluster, archive, "busy", version)
-    shutil.copytree(archive / "data", tmp_path / "backup/data", dirs_exist_ok=True)
+    copy_in_use(archive / "data", tmp_path / "backup/data")
     assert cluster.run("newest", "idle", "--archive", tmp_path / "backup").text == "1\n"
 
 

@@ -11,7 +11,8 @@ import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from faults.sample import SAMPLES
 from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content,
-                     damage, drain_held, info, job_of, put, put_cold, shard_files, succeed, wait_state)
+                     damage, drain_held, file_sizes, info, job_of, largest, put, put_cold, shard_files,
+                     succeed, wait_state)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -255,7 +256,7 @@ def test_what_is_drained_again_is_repaired_meanwhile(cluster: Cluster, first_los
 
     def await_repair(node: int) -> None:
         cluster.wait_status("the repair", lambda now: now["versions_awaiting_repair"] == 0 and sum(
-            file.stat().st_size for file in shard_files(cluster, node)) > MiB // 2)
+            file_sizes(shard_files(cluster, node)).values()) > MiB // 2)
 
     put_persisted(cluster, 1)
     if first_loss == "before the purge":
@@ -388,7 +389,7 @@ def test_a_rule_spares_a_lost_version_until_a_later_one_is_persisted(cluster: Cl
 def test_no_version_is_called_lost_while_a_node_is_away(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     cluster.run("stage", "r", 1)
-    copy = max(cluster.dir.rglob("*.staged"), key=lambda file: file.stat().st_size)
+    copy = largest(cluster.dir.glob("node-*/shards/*.staged"))
     with cluster.paused(next(node for node in NODES if cluster.node_dir(node) in copy.parents)):
         delete(packs(cluster, "0-*"))
         cluster.wait_status("a try to drain it again", lambda now: any(

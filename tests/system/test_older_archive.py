@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, MiB, Start, check, content, put, put_cold, wait_state
+from support import KiB, MiB, Start, check, content, copy_in_use, put, put_cold, wait_state
 
 NODES = (0, 1, 2, 3)
 
@@ -22,7 +22,7 @@ def cluster(start: Start, archive: Path) -> Cluster:
     cluster.spawn("records", cluster.dir, "--versions", 200, program="scale_bench").finish()
     cluster.run("persist", "records", 200)
     with cluster.paused(*NODES):
-        shutil.copytree(archive, archive.with_name("backup"))
+        copy_in_use(archive, archive.with_name("backup"))
     return cluster
 
 

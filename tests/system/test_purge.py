@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from faults.sample import SAMPLES
-from support import NOT_FOUND, KiB, Start, block, check, content, info, newest, put, put_cold
+from support import NOT_FOUND, KiB, Start, block, check, content, file_stats, info, newest, put, put_cold
 
 SIZE = 100 * KiB
 FLAGS = ("--nodes", 4, "--capacity", "512MiB")
@@ -25,7 +25,7 @@ def cluster(start: Start, archive: Path) -> Cluster:
 
 
 def ages(archive: Path) -> Ages:
-    return {file: file.stat().st_mtime_ns for file in archive.rglob("*") if file.is_file()}
+    return {file: about.st_mtime_ns for file, about in file_stats(archive.rglob("*")).items()}
 
 
 def purge(old: Ages) -> None:

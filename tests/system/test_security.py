@@ -115,8 +115,9 @@ def test_a_directory_archive_is_private_until_it_is_shared(start: Start, tmp_pat
     put(cluster, "r", 1, KiB)
     cluster.run("persist", "r", 1)
     assert modes() == {0}
-    assert {path.stat().st_mode & 0o077 for path in archive.iterdir()} == {0}
-    for path in [*archive.iterdir(), *archive.glob("data/**/*")]:
+    lasting = [path for path in archive.iterdir() if not path.name.startswith(".Upload-")]
+    assert {path.stat().st_mode & 0o077 for path in lasting} == {0}
+    for path in [*lasting, *archive.glob("data/**/*")]:
         path.chmod(path.stat().st_mode | 0o050)
     put(cluster, "r", 2, KiB)
     cluster.run("persist", "r", 2)

@@ -1,12 +1,11 @@
 """What `stage` brings into the buffer is there, is found by readers, and is checked by `verify`."""
 
 import re
-import shutil
 from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import FULL, MiB, Start, block, check, content, damage, info, put, put_cold
+from support import FULL, MiB, Start, block, check, content, copy_in_use, damage, info, largest, put, put_cold
 
 SIZE = 12 * MiB
 MANY_SEGMENTS = [f"key-{number}" for number in range(24)]
@@ -81,7 +80,7 @@ def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, arch
 
 def test_a_restored_backup_gets_a_version_that_was_only_staged(cluster: Cluster, archive: Path) -> None:
     put_cold(cluster, "r", 1, MiB)
-    backup = Path(shutil.copytree(archive, archive.with_name("backup")))
+    backup = copy_in_use(archive, archive.with_name("backup"))
     put_cold(cluster, "r", 2, SIZE)
     cluster.run("stage", "r", 2)
     cluster.down()
@@ -116,7 +115,7 @@ def test_verify_reads_staged_copies(cluster: Cluster) -> None:
     cluster.up()
     put_cold(cluster, "r", 1, SIZE)
     cluster.run("stage", "r", 1)
-    damage(max(cluster.dir.rglob("*.staged"), key=lambda file: file.stat().st_size))
+    damage(largest(cluster.dir.glob("node-*/shards/*.staged")))
     cluster.run("verify", "r", 1, code=1)
     cluster.run("stage", "r", 1)
     cluster.run("verify", "r", 1)

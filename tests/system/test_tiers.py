@@ -2,9 +2,9 @@
 
 from faults.cluster import Cluster, wait_for
 from support import (ABORTED, FULL, LARGE, NOT_FOUND, TWO_VERSIONS, UNAVAILABLE, KiB, MiB, Start,
-                     archive_bytes_read, begin_and_put, block, check, commit, content, digests, fail, fill,
-                     info, job_of, members, put, put_cold, shard_files, start_put, start_rank, succeed,
-                     used_bytes, wait_state)
+                     archive_bytes_read, begin_and_put, block, check, commit, content, digests, fail,
+                     file_sizes, fill, info, job_of, members, put, put_cold, shard_files, start_put,
+                     start_rank, succeed, used_bytes, wait_state)
 
 
 def test_a_version_is_persisted_after_its_job_has_gone(cluster: Cluster) -> None:
@@ -79,7 +79,7 @@ def test_a_version_is_buffered_while_parity_and_staged_copies_cover_it(cluster: 
 
 def test_the_archive_holds_no_parity(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, LARGE)
-    stored = sum(file.stat().st_size for file in (cluster.dir / "archive").rglob("*") if file.is_file())
+    stored = sum(file_sizes((cluster.dir / "archive").rglob("*")).values())
     assert LARGE <= info(cluster, "r", 1)["stored_bytes"] <= stored < 1.05 * LARGE
 
 

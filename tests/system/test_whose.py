@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, newest, put,
-                     shard_files, start_rank)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held, keep_unpersisted,
+                     newest, put, shard_files, start_rank)
 
 SMALL = ("--capacity", "256MiB")
 HEADING = "\n[[node]]\n"
@@ -297,7 +297,7 @@ def test_nodes_start_with_an_archive_from_before_their_recovery(start: Start, tm
     put(cluster, "r", 1, 1000)
     cluster.run("persist", "r", 1)
     cluster.wipe(*range(4))
-    shutil.copytree(archive, tmp_path / "backup")
+    copy_in_use(archive, tmp_path / "backup")
     cluster.up()
     cluster.run("recover", "--yes")
     cluster.wait_healthy()
@@ -352,7 +352,7 @@ def test_going_back_to_before_a_recovery_frees_the_disks(start: Start, tmp_path:
         cluster.run("recover", "--yes")
 
     cluster.kill(*range(4))
-    shutil.copytree(archive, tmp_path / "backup")
+    copy_in_use(archive, tmp_path / "backup")
     recover_on_empty_folders()
     put(cluster, "r", 1, 4 * MiB)
     cluster.run("persist", "r", 1)

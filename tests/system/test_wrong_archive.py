@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import REFUSED, UNAVAILABLE, KiB, Start, content, put, stopped
+from support import REFUSED, UNAVAILABLE, KiB, Start, content, copy_in_use, put, stopped
 
 FLAGS = ("--nodes", 4, "--capacity", "256MiB")
 SIZE = 100 * KiB
@@ -31,7 +31,7 @@ def test_a_new_node_with_the_wrong_url_drains_nothing(start: Start, tmp_path: Pa
     cluster = start(*FLAGS, "--archive", right)
     if other_is == "a copy":
         shutil.rmtree(wrong)
-        shutil.copytree(right, wrong)
+        copy_in_use(right, wrong)
     node = (cluster.coordinator() + 1) % 4
     config = cluster.dir / "wrong.toml"
     config.write_text((cluster.dir / "cluster.toml").read_text().replace(str(right), str(wrong)))
@@ -137,7 +137,7 @@ def test_recover_does_not_go_on_from_an_old_copy(start: Start, tmp_path: Path,
     put(cluster, "r", 1, SIZE)
     cluster.run("persist", "r", 1)
     with cluster.paused(*range(4)):
-        shutil.copytree(right, copy, symlinks=True)
+        copy_in_use(right, copy)
     put(cluster, "r", 2, SIZE)
     cluster.run("persist", "r", 2)
     cluster.kill(*range(4))

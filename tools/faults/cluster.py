@@ -22,13 +22,19 @@ CRASH = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|runtime error:|broken i
 
 
 def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S) -> T:
-    """Returns the first true value of `condition`."""
+    """Returns the first true value of `condition`. A look that finds a file gone is made again, since
+    `Path.glob` and `stat` fail if a node removes what they have just listed."""
     end = time.monotonic() + limit_s
-    while not (value := condition()):
+    while True:
+        gone = None
+        try:
+            if value := condition():
+                return value
+        except FileNotFoundError as error:
+            gone = error
         if time.monotonic() > end:
-            raise TimeoutError(f"waited {limit_s:.0f} s for {what}")
+            raise TimeoutError(f"waited {limit_s:.0f} s for {what}") from gone
         time.sleep(0.1)
-    return value
 
 
 def group_alive(group: int) -> bool:

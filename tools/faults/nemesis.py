@@ -142,8 +142,9 @@ class Nemesis:
         purge = self.recorder.sent("purge", {"before": limit})
         for folder in ("log", "incarnations"):
             for file in (self.cluster.bucket / folder).rglob("*"):
-                if file.is_file() and file.stat().st_mtime < limit:
-                    file.unlink()
+                with contextlib.suppress(FileNotFoundError):
+                    if file.is_file() and file.stat().st_mtime < limit:
+                        file.unlink()
         wait_for("the log's mend", lambda: self.cluster.run("verify", run, version, code=None).code == 0)
         self.recorder.got(*purge, {})
 

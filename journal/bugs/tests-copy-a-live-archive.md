@@ -1,0 +1,16 @@
+# Tests that copied or measured a running cluster's archive failed now and then
+
+**Found by** CI, in `test_a_new_node_with_the_wrong_url_drains_nothing[a copy]`.
+
+**How it showed.** `shutil.copytree` raised "No such file or directory" for `.Upload-…` in the archive's top.
+
+**Cause.** The fault was in the tests. Just after `cairn up` has returned, the coordinator writes the archive's `reserve`, under a temporary
+name that it then renames. The test had listed that name, and found it gone. A dozen other places copied a folder in use, or
+called `stat` on what they had listed. `Path.glob` has the same race within, if a sweep removes a folder.
+
+**Fix.** `copy_in_use` copies as the manual does, with rsync, and accepts only its code for files that vanished. `file_stats` leaves such files out,
+and `wait_for` looks again. No assertion, limit, workload or seed changed.
+
+**Test.** A new cluster's archive was copied over and over for its first 3 s. `copytree` failed in 8 of 8 starts, and `copy_in_use` in none.
+
+**Cost.** None.
