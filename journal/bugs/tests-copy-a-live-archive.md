@@ -14,3 +14,6 @@ and `wait_for` looks again. No assertion, limit, workload or seed changed.
 **Test.** A new cluster's archive was copied over and over for its first 3 s. `copytree` failed in 8 of 8 starts, and `copy_in_use` in none.
 
 **Cost.** None.
+
+**A second cause of rare failures,** found by reading. A test's end killed the group in each `.pid` file, also of a node that had ended long before.
+With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares a process that is younger than the file (`test_local.py`).

@@ -1,5 +1,7 @@
 """`cairn up` and `cairn down` on processes that they cannot inspect, or have no record of."""
 
+import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -36,3 +38,12 @@ def test_up_spares_another_clusters_client_file(shared: Cluster, tmp_path: Path)
     finally:
         other.close()
     assert (tmp_path / "client.toml").read_text() == text
+
+
+def test_the_tests_kill_no_stranger_that_has_a_dead_nodes_id(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as stranger:
+        cluster.pid_file(0).write_text(f"{stranger.pid}\n")
+        os.utime(cluster.pid_file(0), (0, 0))
+        cluster.close()
+    assert stranger.returncode == 0

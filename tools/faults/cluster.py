@@ -49,6 +49,16 @@ def group_alive(group: int) -> bool:
     return False
 
 
+def is_reused(pid_file: Path) -> bool:
+    """Whether its ID now belongs to a process that began after the file was written."""
+    try:
+        fields = Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")
+    return time.time() - age > pid_file.stat().st_mtime + 2
+
+
 def copy_tree(source: Path, target: Path) -> None:
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
 
@@ -174,7 +184,7 @@ class Cluster:
 
     def kill(self, *nodes: int | str) -> None:
         """Kills them all at once, and waits until they are gone."""
-        groups = [self.group(node) for node in nodes]
+        groups = [self.group(node) for node in nodes if not is_reused(self.pid_file(node))]
         for group in groups:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(group, signal.SIGKILL)
