@@ -107,7 +107,7 @@ refusal with its cause, or is the caller's part. "Open" means that it is in the 
 | W3 | Timeouts, Glacier, a directory that hangs | Yes | Fixed for a reader of the archive alone. A node still cannot end such a call, which costs time |
 | W4 | A purge takes persisted versions | Yes | Fixed where the buffer has them: [lost packs](lost-packs.md). Open: `room-drops-copy-of-unnoticed-loss` |
 | W5 | Persisted versions are not repaired; only `verify` finds wrong bytes in a pack | Yes | Limit, since the archive is trusted. Open for a version that drains again |
-| W6 | A gap in the log with no cluster | Yes | Versions are found by copies of their records. Open for a mark in the last entry: `lost-last-entry-hides-a-mark` |
+| W6 | A gap in the log with no cluster | Yes | Versions are found by copies of their records. So is [a mark in the last entry](bugs/lost-last-entry-hides-a-mark.md) |
 | W7 | What S3 and a directory must provide | Yes | Limit. A server that lacks it is refused |
 | W8 | A commit with one parity shard missing | Yes | Limit. It survives one more failure |
 | W9 | Racks count only where status says so | Yes | Limit |
@@ -134,7 +134,7 @@ refusal with its cause, or is the caller's part. "Open" means that it is in the 
 | W30 | What was never run; live nodes count as down on capped links | The first | The second did not show in four runs of `bench/repair.sh` on 8 nodes. Its cause was never measured, and it was not tried on separate machines again |
 | W31 | Records stay; lists of over 400,000 versions | Yes | The lists are open. The rest is a limit |
 
-Why W6, W11 and W18 stay open is told in [bugs/](bugs), under the names of their scripts.
+Why W11 and W18 stay open is told in [bugs/](bugs), under the names of their scripts.
 
 ## Tests that excused too much
 

@@ -1,6 +1,11 @@
-# A lost last entry hides a mark
+# A lost last entry hid a mark
 
 - **Found by** reading the manual's caveats: [W6](../caveats.md).
-- **How it shows.** With the entry and its head deleted, a restart from the archive alone gets the unfit version.
-- **Why it is open.** The log is then that of a cluster that never made the mark. A third copy would only raise the number of files that must be lost together. Refusing every log without a head was weighed and not built: the loss of the head alone leaves the same files, so one fault would cost the restart point. It would also miss the case in which the head's earlier name is left. Still to try: rewrite `copies/TXN` at a mark, and read those copies when no head vouches for the log's end.
-- **Test.** `tests/known_bugs/scripts/lost-last-entry-hides-a-mark`, which is expected to fail.
+- **How it showed.** With the entry and its head deleted, a restart from the archive alone got the unfit version.
+- **Cause.** A mark changed nothing else in the archive, so what was left was the log of a cluster that never made it.
+- **Fix.** A mark rewrites the version's `copies/TXN`. If the last writer's head is lost, a reader or a founding fetches the copies of all versions, and a revision that the log lacks is a gap at its end.
+  When the head moves to a new name, the earlier name is overwritten too, so that it cannot pass for the latest.
+- **Test.** `test_a_mark_outlives_the_last_entry_and_its_head`.
+- **Cost.** Two requests for each mark, one for every eighth entry, and two for a reader's first question. With no head, as in the archives of 0.1.0 and 0.2.0, a reader makes one more for each version.
+- **Weighed and not built.** Refusing every log without a head: the loss of the head alone would cost the restart point.
+- **What it takes now.** The loss of three objects in three folders: the entry, the head and that version's copy.

@@ -77,8 +77,18 @@ std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& lis
 }
 
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience) {
-  renew(archive, latest.entry.incarnation, latest.position, head_suffix,
-        encode_log_entry(latest.position, latest.entry), patience);
+  const Incarnation incarnation = latest.entry.incarnation;
+  const std::string bytes = encode_log_entry(latest.position, latest.entry);
+  renew(archive, incarnation, latest.position, head_suffix, bytes, patience);
+  // The name that stays behind must not pass for the latest if the new one is lost.
+  if (latest.position > 0 && latest.position % entries_per_name == 0)
+    archive.put(head_name(incarnation, latest.position - 1), {Buffer::copy_of(bytes_of(bytes))}, patience);
+}
+
+bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience) {
+  Incarnations listed = list_incarnations(archive, patience);
+  const auto head = read_head(archive, listed, incarnation, 0, patience);
+  return !head || head->position == listed.heads[incarnation] + entries_per_name;
 }
 
 void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,

@@ -29,6 +29,8 @@ std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& lis
                                        std::uint64_t end, const Patience& patience);
 /// A late write may put the head back, so it shows only that the log has come at least this far.
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience);
+/// Whether the latest head that it wrote is gone or damaged. Its last entries may then be gone too.
+bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience);
 /// Leaves an object as young as the entry at that position, which shows the number as taken.
 void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,
                        const Patience& patience);

@@ -33,10 +33,11 @@ void Remains::allow_for(const Survivors& survivors) {
   if (gap && gap->next <= survivors.log_position) gap.reset();
 }
 
-std::set<TxnId> Remains::settled() const {
-  std::set<TxnId> txns;
+Settled Remains::settled() const {
+  Settled txns{.last_writers = last_writers};
   for (std::size_t place = 0; place < archived.size(); ++place) {
-    if (!gap || place >= gap->records_before || !archived[place].readable()) txns.insert(archived[place].txn);
+    if (!archived[place].readable()) txns.ended.insert(archived[place].txn);
+    if (!gap || place >= gap->records_before) txns.as_logged.insert(archived[place].txn);
   }
   return txns;
 }
@@ -45,10 +46,13 @@ void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
   for (const Record& record : found.records) {
     if (gap && record.state == State::pruned) gap->pruned.insert(record.txn);
   }
-  std::set<TxnId> known;
-  for (const Record& record : archived) known.insert(record.txn);
+  std::map<TxnId, std::uint32_t> known;
+  const auto note = [&](const Record& record) {
+    known[record.txn] = std::max(known[record.txn], record.revision);
+  };
+  std::ranges::for_each(archived, note);
   for (const Record& record : survivors.versions) {
-    if (record.published > 0) known.insert(record.txn);
+    if (record.published > 0) note(record);
   }
   // A mended log lacks the versions whose IDs a later catalog has written again.
   std::map<std::pair<std::string_view, VersionId>, Incarnation> written;
@@ -58,7 +62,7 @@ void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
   }
   std::erase_if(found.records, [&](const Record& record) {
     const auto rival = written.find({record.run, record.version});
-    return known.contains(record.txn) ||
+    return (known.contains(record.txn) && known.at(record.txn) >= record.revision) ||
            (rival != written.end() && rival->second > incarnation_of(record.txn));
   });
   std::erase_if(found.nameless, [&](TxnId txn) { return known.contains(txn); });
@@ -82,6 +86,8 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   }
   superseded |= incarnation >= own;
   last_incarnation = incarnation;
+  if (!parsed.records.empty() || !parsed.copies.empty()) last_writers.clear();
+  last_writers.insert(incarnation);
   if (parsed.doubted_gap)
     std::tie(doubted_gap, doubt_known_to) = std::pair(*parsed.doubted_gap, log_position);
   revoked.merge(parsed.revoked);

@@ -11,6 +11,13 @@ struct Unlogged {
   std::vector<TxnId> nameless;  ///< These have none.
 };
 
+/// The versions of which the copy of a record could tell nothing new.
+struct Settled {
+  std::set<TxnId> ended;
+  std::set<TxnId> as_logged;           ///< Unless the log has lost its end.
+  std::set<Incarnation> last_writers;  ///< It has not, if each of these has its head.
+};
+
 struct Remains {
   std::vector<Record> archived;  ///< From the archive's log, in its order.
   std::vector<Testimony> testimonies;
@@ -40,16 +47,16 @@ struct Remains {
   std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
   std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
   std::set<CredentialId> revoked;
+  std::set<Incarnation> last_writers;  ///< Of the last entry with records, and of those after it.
 
-  /// The versions of which the copy of a record could tell nothing new.
-  std::set<TxnId> settled() const;
+  Settled settled() const;
 
   /// The entries before this position, and after those taken in, are gone.
   void skip(std::uint64_t next);
   /// Call it at the log's end. The survivors make up for a gap that their catalog had passed.
   void allow_for(const Survivors& survivors);
-  /// Call it after that, with what was found before the log's end was read. A record that no gap accounts for
-  /// shows that the log has lost its end.
+  /// Call it after that, with what was found before the log's end was read. A record or a revision that no
+  /// gap accounts for shows that the log has lost its end.
   void take_unlogged(Unlogged found, const Survivors& survivors = {});
   /// Takes in the log's next entry. `founding` and `own` are the new catalog's, if there is one. Throws
   /// Corrupt, or Refused for a newer format, and then changes nothing.

@@ -66,6 +66,24 @@ def test_the_lost_end_of_the_log_is_a_gap(cluster: Cluster, archive: Path) -> No
     cluster.run("get", "r", "restart", "data", code=REFUSED)
 
 
+@pytest.mark.parametrize("versions", [2, 9])  # With nine, the head has an earlier name too.
+def test_a_mark_outlives_the_last_entry_and_its_head(cluster: Cluster, archive: Path, versions: int) -> None:
+    added = [persist(cluster, archive, "r", version, "--job", "job") for version in range(1, versions + 1)]
+    (copy,) = added[-1]["copies"]
+    unmarked, entries = copy.read_bytes(), set(archive.glob("log/0*"))
+    cluster.run("mark", "r", versions, "unfit")
+    wait_for("the mark in the copy", lambda: copy.read_bytes() != unmarked)
+    lose(cluster, max(archive.glob("incarnations/*.head"), key=lambda head: head.stem))
+    # The loss of the head alone costs nothing.
+    assert cluster.run("newest", "r", "--fit", "--archive", archive).text == f"{versions - 1}\n"
+
+    for entry in set(archive.glob("log/0*")) - entries:
+        entry.unlink()
+    assert "gap" in cluster.run("get", "r", "restart", "data", "--archive", archive, code=1).err
+    assert "gap" in recover(cluster)
+    assert info(cluster, "r", versions)["unfit"]
+
+
 def test_what_a_gap_may_hide_is_never_absent(cluster: Cluster, archive: Path) -> None:
     persist(cluster, archive, "r", 1)
     hidden = [persist(cluster, archive, "r", 2), persist(cluster, archive, "hidden", 1)]

@@ -63,7 +63,7 @@ void BareArchive::look_beyond_log(const archive::Patience& patience) {
   const auto gap_end = [this] { return remains_.gap ? remains_.gap->next : 0; };
   std::unique_lock lock(mutex_);
   if (looked_for_ && *looked_for_ >= gap_end()) return;
-  const std::set<TxnId> settled = remains_.settled();
+  const commit::Settled settled = remains_.settled();
   lock.unlock();
   commit::Unlogged found = find_unlogged(*archive_, settled, patience);
   // A cluster may have persisted them meanwhile.

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "archive/incarnations.hpp"
 #include "archive/log_format.hpp"
 #include "base/crew.hpp"
 #include "client/read/archived_frames.hpp"
@@ -47,7 +48,7 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
                          const commit::LogPayload& payload, const archive::Patience& patience) {
   std::vector<commit::Record> fresh;
   std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
-    return payload.persists(record) || record.state == State::pruned;
+    return record.state == State::persisted || record.state == State::pruned;
   });
   std::mutex mutex;
   Status unwritten;
@@ -57,8 +58,8 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
                                  commit::encode_stored(commit::LogPayload{payload.founding, {fresh[item]}})};
     const Buffer bytes = Buffer::copy_of(bytes_of(archive::encode_log_entry(number_of(txn), copy)));
     const std::string name = record_copy_name(txn);
-    if (fresh[item].state != State::pruned) return archive.put(name, {bytes}, patience);
-    // A prune must go on in an archive that is full, so it takes no more room there.
+    if (payload.persists(fresh[item])) return archive.put(name, {bytes}, patience);
+    // Marks and prunes must go on in an archive that is full, so they take no more room there.
     if (!archive.size_of(name, patience)) return;
     if (const auto rewritten = attempt([&] { archive.put(name, {bytes}, patience); }); !rewritten.ok()) {
       const std::lock_guard lock(mutex);
@@ -68,10 +69,15 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
   if (!unwritten.ok() && !is_full(archive, patience)) raise(unwritten);
 }
 
-commit::Unlogged find_unlogged(archive::Archive& archive, const std::set<TxnId>& settled,
+commit::Unlogged find_unlogged(archive::Archive& archive, const commit::Settled& settled,
                                const archive::Patience& patience) {
   std::vector<TxnId> txns = list_pack_folders(archive, patience);
-  std::erase_if(txns, [&](TxnId txn) { return settled.contains(txn); });
+  const bool end_in_doubt = std::ranges::any_of(settled.last_writers, [&](Incarnation writer) {
+    return archive::head_is_lost(archive, writer, patience);
+  });
+  std::erase_if(txns, [&](TxnId txn) {
+    return settled.ended.contains(txn) || (!end_in_doubt && settled.as_logged.contains(txn));
+  });
   std::vector<std::optional<commit::Record>> copies(txns.size());
   side_by_side(txns.size(),
                [&](std::size_t item) { copies[item] = read_copy(archive, txns[item], patience); });

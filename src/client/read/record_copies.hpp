@@ -1,6 +1,6 @@
 // Beside its entry in the log, each persisted version has a copy of its record in an object of its own. So
-// the loss of an entry costs no version whose packs are whole. A prune rewrites the copy, so it outlasts its
-// entry too.
+// the loss of an entry costs no version whose packs are whole. A mark or a prune rewrites the copy, so it
+// outlasts its entry too.
 #pragma once
 
 #include "archive/archive.hpp"
@@ -14,8 +14,8 @@ std::string record_copy_name(TxnId txn);
 void write_record_copies(archive::Archive& archive, Incarnation incarnation,
                          const commit::LogPayload& payload, const archive::Patience& patience);
 
-/// Looks at the folders of packs that belong to none of these transactions.
-commit::Unlogged find_unlogged(archive::Archive& archive, const std::set<TxnId>& settled,
+/// Looks at the folders of packs of the versions that are not settled.
+commit::Unlogged find_unlogged(archive::Archive& archive, const commit::Settled& settled,
                                const archive::Patience& patience);
 
 }  // namespace cairn::client

@@ -126,7 +126,7 @@ TEST_F(Surviving, ACopyOfARecordShowsAPruneThatAGapHides) {
   const Record pruned = version(1, State::pruned, 2);
   remains.archived = {version(1, State::persisted), version(2, State::persisted)};
   remains.skip(9);
-  EXPECT_FALSE(remains.settled().contains(pruned.txn));
+  EXPECT_FALSE(remains.settled().as_logged.contains(pruned.txn));
   remains.take_unlogged({{pruned}});
   const Ledger fresh = recover();
   EXPECT_EQ(fresh.at(pruned.txn).state, State::pruned);
