@@ -72,7 +72,7 @@ The cost to writers was not timed.
 
 What is left, where repair waits for the drain:
 
-- A node that has lost a disk, or a smaller successor, may have no room for its own shards. Status says how much it lacks.
+- A node that has lost a disk, or a smaller successor, may have no room for its own shards, and [no other node may be free to take them](bugs/repair-finds-no-room.md). Status says how much it lacks.
 - A full node that dies under waiting writers is left out by them, and can then be owed more than it held.
 - Shards of open versions on a wiped node count only from their commit. So do those on a node that the coordinator never heard.
 

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t remembered_holders = 4;
 
 bool lists(const Slot& slot, NodeId node) { return std::ranges::count(slot, node) > 0; }
+bool holds(NodeId node, const Slot& slot) { return !slot.empty() && slot.front() == node; }
 
 // Spaces out the nodes of each domain, so that any run of neighbours has as many domains as it can.
 std::vector<NodeId> interleave(std::vector<NodeId> nodes, const Domains& domains) {
@@ -33,7 +34,12 @@ class Regrouping {
       : map_(map), moved_(moved), groups_(map.groups), load_(map.members.size()) {
     for (Group& group : groups_) {
       for (Slot& slot : group) {
-        std::erase_if(slot, [&](NodeId node) { return map.members[node].retired(); });
+        // A former holder does not move up if it has another slot by now.
+        const bool vacant = !slot.empty() && map.members[slot.front()].retired();
+        std::erase_if(slot, [&](NodeId node) {
+          const auto has_other = [&](const Slot& other) { return &other != &slot && holds(node, other); };
+          return map.members[node].retired() || (vacant && std::ranges::any_of(group, has_other));
+        });
         if (!slot.empty()) ++load_[slot.front()];
       }
     }
@@ -69,6 +75,22 @@ class Regrouping {
     }
   }
 
+  void make_room(Group& group, Slot& slot, const std::set<NodeId>& unused) {
+    const auto fit = [&](NodeId node) { return !map_.avoided(node) && may_take(group, slot, node); };
+    if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) return give(slot, *node);
+    // With no spare, it trades slots with an unused node. Both stay listed, for shards that are under way.
+    for (Slot& other : group) {
+      if (other.size() != 1 || !unused.contains(other.front())) continue;
+      const NodeId node = other.front();
+      other.clear();
+      const bool fits = fit(node);
+      other = {node};
+      if (!fits) continue;
+      give(other, slot.front());
+      return give(slot, node);
+    }
+  }
+
   // No unpersisted segment uses a slot that is empty or new, so any domain may have it.
   void widen(std::size_t number) {
     Group& group = groups_[number];
@@ -101,7 +123,8 @@ class Regrouping {
 
   // Moves one slot at most, so that an open version's receipts still count for enough shards.
   void balance(Group& group) {
-    const auto idlest = best([](NodeId) { return true; }, [&](NodeId node) { return load_[node]; });
+    const auto idlest =
+        best([&](NodeId node) { return !map_.avoided(node); }, [&](NodeId node) { return load_[node]; });
     std::vector<Slot*> slots;
     for (Slot& slot : group) {
       if (idlest && !slot.empty() && eases(slot, *idlest)) slots.push_back(&slot);
@@ -114,9 +137,15 @@ class Regrouping {
     }
   }
 
-  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead) {
+  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead, const Spaces& spaces) {
     relieve(long_dead, true);
     relieve(long_dead, false);
+    for (const NodeId node : spaces.cramped) {
+      for (Group& group : groups_) {
+        const auto slot = std::ranges::find_if(group, std::bind_front(holds, node));
+        if (slot != group.end()) make_room(group, *slot, spaces.unused);
+      }
+    }
     for (Group& group : groups_) give_back(group);
     for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
     if (std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) add_group();
@@ -141,7 +170,9 @@ class Regrouping {
     return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
   }
   bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
-  bool eases(const Slot& slot, NodeId node) const { return load_[slot.front()] > load_[node] + 1; }
+  bool eases(const Slot& slot, NodeId node) const {
+    return !map_.avoided(node) && load_[slot.front()] > load_[node] + 1;
+  }
 
   // Looks at the first `holders` of each other slot. Past ones count too, since they may still have shards.
   bool may_take(const Group& group, const Slot& slot, NodeId node,
@@ -206,8 +237,9 @@ std::vector<Group> first_groups(const Membership& members) {
   return groups;
 }
 
-std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved) {
-  return Regrouping(map, moved).run(long_dead);
+std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
+                           const Spaces& spaces) {
+  return Regrouping(map, moved).run(long_dead, spaces);
 }
 
 }  // namespace cairn::commit

@@ -314,6 +314,7 @@ struct NodeFacts {
   std::uint64_t open_damage() const { return damage - committed_damage; }
   /// What it will have pinned when repair is done.
   std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }
+  bool lacks_room() const { return owed_bytes > 0 && due_bytes() > capacity_bytes; }
 };
 
 /// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new

@@ -153,6 +153,12 @@ bool RepairPlan::under_way() const {
   });
 }
 
+bool RepairPlan::fell_short() const {
+  return std::ranges::any_of(due_ | std::views::values, [](const Due& due) {
+    return due.surveyed && due.surveyed != limits::parity_shards;
+  });
+}
+
 std::vector<Exposure> RepairPlan::exposed() const {
   std::vector<Exposure> all;
   for (const auto& [txn, due] : due_) {
@@ -168,7 +174,7 @@ void RepairPlan::describe(Health& health) const {
   health.crowded = !crowded_.empty();
   for (const NodeId node : state_.roster.taking_nodes()) {
     const NodeFacts& facts = state_.roster.facts(node);
-    if (due_.empty() || facts.owed_bytes == 0 || facts.due_bytes() <= facts.capacity_bytes) continue;
+    if (due_.empty() || !facts.lacks_room()) continue;
     health.problems.push_back(fmt::format(
         "node {} lacks room for {} of its shards, so their repair waits for the drain or for more room there",
         node, format_size(facts.due_bytes() - facts.capacity_bytes)));

@@ -26,6 +26,8 @@ class RepairPlan {
   void advance(const OpenVersions& versions);
   /// Whether a version is being repaired for the first time since it became due, and has met no trouble.
   bool under_way() const;
+  /// Whether a repair has left a version short of shards, and nothing has happened since.
+  bool fell_short() const;
   void describe(Health& health) const;
   std::vector<Exposure> exposed() const;
 

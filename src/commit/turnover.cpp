@@ -5,7 +5,6 @@
 #include "base/units.hpp"
 #include "catalog/head.hpp"
 #include "commit/archive_loss.hpp"
-#include "commit/groups.hpp"
 #include "commit/room.hpp"
 #include "commit/timing.hpp"
 #include "commit/waiting.hpp"
@@ -200,13 +199,29 @@ void Turnover::retire_those_done() {
   }
 }
 
+Spaces Turnover::survey_spaces() const {
+  const Roster& roster = state_.roster;
+  Spaces spaces;
+  for (const NodeId node : roster.taking_nodes()) {
+    if (roster.map().avoided(node) && roster.facts(node).lacks_room()) spaces.cramped.insert(node);
+  }
+  // A node only guesses what it is owed until it has read the tables, so repair must have tried.
+  if (spaces.cramped.empty() || !repair_.fell_short()) return {};
+  for (const NodeId node : roster.writable_nodes()) {
+    if (roster.facts(node).due_bytes() == 0) spaces.unused.insert(node);
+  }
+  return spaces;
+}
+
 void Turnover::regroup_nodes() {
   const Roster& roster = state_.roster;
   const auto long_dead = std::bind_front(&Turnover::long_dead, this);
   const bool moved = awaited_.empty() && repair_.idle();
-  const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved);
+  const Spaces spaces = survey_spaces();
+  const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,
+                        roster.writable_nodes(), spaces);
   if (seen == at_rest_) return;
-  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved);
+  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved, spaces);
   if (groups == state_.ledger.groups()) {
     at_rest_ = seen;
     return;

@@ -2,6 +2,7 @@
 // it, every unpersisted version is whole without it, and the catalog has settled on other members.
 #pragma once
 
+#include "commit/groups.hpp"
 #include "commit/open_versions.hpp"
 #include "commit/repair_plan.hpp"
 
@@ -25,6 +26,7 @@ class Turnover {
   void note_places();
   void begin_replacements();
   void retire_those_done();
+  Spaces survey_spaces() const;
   void regroup_nodes();
   /// Has those who took over slots keep room for the open versions' shards that the former holders have.
   void tell_bequests();
@@ -44,9 +46,9 @@ class Turnover {
   std::set<NodeId> told_none_;               ///< The nodes that last heard of no bequest.
   std::uint64_t told_at_upheaval_ = 0;
   Millis next_round_{0};
-  /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, and whether all had
-  /// moved.
-  std::tuple<std::uint64_t, std::size_t, bool> at_rest_;
+  /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, whether all had
+  /// moved, the writable nodes, and their room.
+  std::tuple<std::uint64_t, std::size_t, bool, std::vector<NodeId>, Spaces> at_rest_;
 };
 
 }  // namespace cairn::commit

@@ -107,6 +107,30 @@ def test_status_names_a_node_that_has_no_room_for_its_shards(start: Start) -> No
         cluster.wait_healthy()
 
 
+@pytest.mark.parametrize("nodes, added", [(5, 1), (18, 0)])
+def test_others_take_the_shards_of_a_node_that_returns_too_small(start: Start, nodes: int,
+                                                                 added: int) -> None:
+    cluster = start("--nodes", nodes, "--capacity", "2GiB")
+    small = nodes - 1
+    with drain_held(cluster):
+        for version in range(1, 7):
+            put(cluster, "r", version, 8 * MiB)
+        cluster.up("--nodes", nodes + added)
+        cluster.wait_healthy()
+        cluster.wipe(small)
+        cluster.wait_status("the loss", lambda status: not status["nodes"][small]["serving"])
+        config = cluster.dir / "cluster.toml"
+        head, *entries = config.read_text().split("[[node]]")
+        entries[small] = re.sub(r"(?m)^capacity = .*", 'capacity = "1MiB"', entries[small])
+        config.write_text("[[node]]".join([head, *entries]))
+        cluster.start_node(small)
+        cluster.wait_status("its return", lambda status: status["nodes"][small]["serving"])
+        cluster.wait_healthy()
+        cluster.wipe(small, 0)
+        for version in range(1, 7):
+            check(cluster, "r", version, 8 * MiB)
+
+
 def test_a_node_retires_from_a_full_buffer_whose_drain_works(start: Start) -> None:
     cluster = start("--nodes", 5, "--capacity", "40MiB")
     put(cluster, "r", 1, MiB)

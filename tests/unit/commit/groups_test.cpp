@@ -114,6 +114,39 @@ TEST(Groups, ADeadNodeGetsItsOwnSlotsBack) {
     EXPECT_EQ(cluster.holders(group, 0xffff), Cluster(members).holders(group, 0xffff));
 }
 
+TEST(Groups, ANodeThatLacksRoomGivesUpItsSlotsWhileItIsAvoided) {
+  const Membership members(20);
+  Cluster cluster(members);
+  cluster.map.nodes[3].avoided = true;
+  cluster.map.set_groups(regroup(cluster.map, [](NodeId) { return false; }, false, {.cramped = {3}}));
+  cluster.change(members);
+  EXPECT_EQ(cluster.loads()[3], 0);
+  cluster.map.nodes[3].avoided = false;
+  cluster.change(members);
+  EXPECT_GE(cluster.loads()[3], 15);
+}
+
+TEST(Groups, ANodeThatLacksRoomTradesOnlyWithAnUnusedOneThatKeepsShardsApart) {
+  Cluster cluster(racks({2, 1, 1, 1}));
+  const auto after = [&](const Spaces& spaces) {
+    return regroup(cluster.map, [](NodeId) { return false; }, false, spaces).front();
+  };
+  cluster.map.set_groups({{{0}, {1}, {2}, {3}, {4}}});
+  cluster.map.nodes[2].avoided = true;
+  EXPECT_EQ(after({.cramped = {2}}), cluster.map.groups[0]);
+  EXPECT_EQ(after({.cramped = {2}, .unused = {1}}), cluster.map.groups[0]);
+  EXPECT_EQ(after({.cramped = {2}, .unused = {1, 4}}), (Group{{0}, {1}, {4, 2}, {3}, {2, 4}}));
+}
+
+TEST(Groups, ARetirementLeavesNoNodeWithTwoSlots) {
+  Membership members(5);
+  Cluster cluster(members);
+  cluster.map.set_groups({{{0}, {1}, {4, 2}, {3}, {2, 4}}});
+  members[2].tenure = Tenure::retired;
+  cluster.change(members);
+  EXPECT_EQ(cluster.map.groups[0], (Group{{0}, {1}, {4}, {3}, {}}));
+}
+
 TEST(Groups, AStandInNeverJoinsAnotherShardInItsRack) {
   const Membership members = racks({4, 4, 4, 4, 4, 4});
   const Cluster before(members);
