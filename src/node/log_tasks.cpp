@@ -206,7 +206,7 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   if (!gap) keep_reserve(archive, patience);
   // A full archive has no room for them.
-  if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation); });
+  if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation, task.end); });
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
   return {.gap = gap,
           .lacks_head = listed > task.incarnation ||

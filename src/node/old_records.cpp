@@ -25,7 +25,20 @@ void OldRecords::take(const archive::LogEntry& entry) {
   }
 }
 
-void OldRecords::write_copies(Incarnation incarnation) {
+std::uint64_t OldRecords::catch_up(Incarnation incarnation, std::uint64_t position) {
+  const auto visit = [&](const archive::LogEntry& entry) {
+    take(entry);
+    commit::LogPayload payload = commit::parse_log_payload(entry.payload);
+    std::erase_if(payload.records,
+                  [this](const commit::Record& record) { return !lacking_.contains(record.txn); });
+    if (!payload.records.empty()) client::write_record_copies(archive_, incarnation, payload, patience_);
+  };
+  return archive::scan_log(archive_, position, patience_, visit, [](std::uint64_t) {});
+}
+
+// A mark or a prune enters the log, and then rewrites the copy if there is one. This writes the copy, and
+// then reads the log. So one of the two sees the other.
+void OldRecords::write_copies(Incarnation incarnation, std::uint64_t end) {
   constexpr std::size_t batch = 256;
   for (auto next = lacking_.begin(); next != lacking_.end();) {
     commit::LogPayload payload{founding_};
@@ -34,7 +47,10 @@ void OldRecords::write_copies(Incarnation incarnation) {
       payload.records.push_back(next->second);
       payload.marked_early.push_back(next->first);
     }
-    if (!payload.records.empty()) client::write_record_copies(archive_, incarnation, payload, patience_);
+    if (payload.records.empty()) continue;
+    auto written = attempt([&] { client::write_record_copies(archive_, incarnation, payload, patience_); });
+    end = catch_up(incarnation, end);
+    written.value();
   }
 }
 

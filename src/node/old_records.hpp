@@ -13,10 +13,13 @@ class OldRecords {
 
   /// Takes in the log's next entry. These throw as the archive does.
   void take(const archive::LogEntry& entry);
-  /// Call it once the whole log is taken in.
-  void write_copies(Incarnation incarnation);
+  /// Call it once the whole log is taken in. `end` is no later than the position after its last entry.
+  void write_copies(Incarnation incarnation, std::uint64_t end);
 
  private:
+  /// Takes in the entries from `position` on, and rewrites copies by them. Returns the next position.
+  std::uint64_t catch_up(Incarnation incarnation, std::uint64_t position);
+
   archive::Archive& archive_;
   const archive::Patience patience_;
   std::optional<std::set<std::string>> copies_;  ///< Listed at the first entry of such a release's cluster.

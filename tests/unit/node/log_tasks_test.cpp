@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "archive/incarnations.hpp"
+#include "archive/log_format.hpp"
 #include "archive/names.hpp"
+#include "client/read/record_copies.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::node {
@@ -16,6 +18,7 @@ using archive::Patience;
 class MemoryArchive final : public archive::Archive {
  public:
   void put_stream(const std::string& name, const archive::Content& content, const Patience&) override {
+    if (name == paused_put && !has_paused_.exchange(true)) before_put();
     const std::lock_guard lock(mutex_);
     ++puts[name];
     objects_[name].assign(text_of(content.open()()));
@@ -52,8 +55,11 @@ class MemoryArchive final : public archive::Archive {
 
   std::map<std::string, int> puts;
   std::function<void()> before_create;  ///< Is called once.
+  std::string paused_put;
+  std::function<void()> before_put;  ///< Is called before the first put of that name.
 
  private:
+  std::atomic<bool> has_paused_ = false;
   std::mutex mutex_;
   std::map<std::string, std::string> objects_;
 };
@@ -92,6 +98,19 @@ TEST_F(Publishing, ASupersededClusterLeavesAPurgedPositionAlone) {
   for (const Incarnation incarnation : {1, 2}) store.remove(archive::head_name(incarnation, 3), {});
   EXPECT_TRUE(append(1, 2).superseded);
   EXPECT_FALSE(store.get(log_name(2), {}));
+}
+
+TEST_F(Publishing, APruneOutlastsTheLateCopyOfAnOldRecord) {
+  commit::LogPayload payload = payload_of(1);
+  commit::Record& record = payload.records.emplace_back(commit::sample_record());
+  archive::append_log(store, 2, {1, commit::encode_stored(payload)}, {});
+  record.state = State::pruned;
+  ++record.revision;
+  store.paused_put = client::record_copy_name(record.txn);
+  store.before_put = [&] { publish(store, {1, 3, payload}, [](const archive::Patience&) {}, {}); };
+  audit(store, {1, 0, 3}, {});
+  const auto copy = archive::decode_log_entry(number_of(record.txn), store.get(store.paused_put, {}).value());
+  EXPECT_EQ(commit::parse_log_payload(copy.payload).records.at(0).state, State::pruned);
 }
 
 TEST_F(Publishing, AnAppendThatWasPausedUntilAfterAPurgeIsNotAcknowledged) {
