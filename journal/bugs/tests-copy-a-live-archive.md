@@ -17,3 +17,7 @@ and `wait_for` looks again. No assertion, limit, workload or seed changed.
 
 **A second cause of rare failures,** found by reading. A test's end killed the group in each `.pid` file, also of a node that had ended long before.
 With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares a process that is younger than the file (`test_local.py`).
+
+**Two more,** each seen once when the whole suite ran under load:
+- `test_a_version_of_an_earlier_release_comes_to_outlive_its_entry` ran `verify` before the gap was mended, when it rightly exits 1. It now waits for the mend.
+- The set-up of `slow_readers` filled 96% of the buffer just after a cold start, and so met the bug of narrow stripes, which has its own test. It now waits for all nodes first.

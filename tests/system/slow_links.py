@@ -154,6 +154,7 @@ def slow_readers(cluster: Cluster, link: Link, ranks: float, mib_each: float, mb
     config.write_text(config.read_text().replace('node_memory = "1GiB"', 'node_memory = "32MiB"'))
     for node in nodes:
         cluster.start_node(node)
+    cluster.run("wait")  # The version fits only in stripes over all four.
     data = content("run", 1, int(mib_each * MiB))
     source = block(cluster, "", data)
     cluster.run("put", "run", 1, *(f"rank-{rank}{source}" for rank in range(int(ranks))))

@@ -96,4 +96,5 @@ def test_a_version_of_an_earlier_release_comes_to_outlive_its_entry(stored: Clus
     stored.up(code=None)
     stored.run("recover", "--yes")
     assert [entry["version"] for entry in stored.json("ls", "blocks")] == [1, 3]
+    stored.wait_status("the mended log", lambda status: "has been mended" in str(status["problems"]))
     stored.run("verify", "blocks", 3)
