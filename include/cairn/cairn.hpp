@@ -76,18 +76,16 @@ class CAIRN_API Version {
   /// if its numbers are of another type than the block's.
   template <class T, class = std::enable_if_t<std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>>>
   void get(std::string_view key, std::uint64_t offset, T& cell) const {
+    constexpr bool surely_a_view = detail::has<detail::Elements, T> && detail::holds_addresses<T>();
     if constexpr (detail::has<detail::Elements, T>) {
-      if (detail::is_view(cell)) {
+      if (surely_a_view || detail::is_view(cell)) {
         if constexpr (!std::is_const_v<std::remove_reference_t<detail::Elements<T>>>) {
           if (detail::is_dense(cell)) return get(key, offset, cell.data(), cell.size() * sizeof *cell.data());
         }
         throw Invalid("the view for " + std::string(key) + " is read-only or has gaps; use get_blocks");
       }
-    } else {
-      static_assert(!detail::has<detail::Pointee, T>,
-                    "this refers to other memory; pass its pointer and size");
     }
-    get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
+    if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
   void get_many(const std::vector<ReadRequest>& requests) const;
@@ -148,8 +146,6 @@ class CAIRN_API Transaction {
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
     static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
-    static_assert(!std::is_pointer_v<T> && !detail::has<detail::Pointee, T>,
-                  "the elements refer to other memory");
     if constexpr (detail::has<detail::Elements, const T>) {
       if (values.size() > 0 && detail::is_view(*values.data()))
         throw Invalid("the elements for " + std::string(key) +

@@ -62,6 +62,15 @@ constexpr Type type_of() {
 
 namespace detail {
 
+/// Whether Expression<T> compiles.
+template <template <class> class Expression, class T, class = void>
+constexpr bool has = false;
+template <template <class> class Expression, class T>
+constexpr bool has<Expression, T, std::void_t<Expression<T>>> = true;
+
+template <class T>
+using Emptiness = decltype(std::declval<T&>().has_value());
+
 /// The numbers in T, which may also be an enum, an array or a complex number. T itself if it is none of
 /// those.
 template <class T, class = void>
@@ -73,7 +82,7 @@ struct Scalar<T, std::enable_if_t<std::is_enum_v<T>>> : Scalar<std::underlying_t
 template <class T>
 struct Scalar<T, std::enable_if_t<std::is_array_v<T>>> : Scalar<std::remove_extent_t<T>> {};
 template <class T>
-struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0>>
+struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0 && !has<Emptiness, T>>>
     : Scalar<typename T::value_type> {};
 __extension__ template <>
 struct Scalar<float _Complex> : Scalar<float> {};
@@ -105,25 +114,41 @@ constexpr std::optional<Type> type_in() {
     if (sizeof(Number) > 1)
       return type_of<Number>() == Type::bytes ? type_of_other<Number>() : type_of<Number>();
   }
+  if (has<Emptiness, Number>) return std::nullopt;
   return Type::bytes;
 }
-
-/// Whether Expression<T> compiles.
-template <template <class> class Expression, class T, class = void>
-constexpr bool has = false;
-template <template <class> class Expression, class T>
-constexpr bool has<Expression, T, std::void_t<Expression<T>>> = true;
 
 template <class T>
 using Elements = decltype(std::declval<T&>().data()[std::declval<T&>().size()]);
 template <class T>
 using Pointee = typename T::element_type;
 template <class T>
+using Referent = decltype(std::declval<typename T::type*&>() = &std::declval<T&>().get());
+template <class T>
+using Characters = typename T::traits_type;
+template <class T>
+using Value = typename T::value_type;
+template <class T>
 using MatrixStrides = decltype(std::declval<T&>().innerStride() + std::declval<T&>().outerStride());
 template <class T>
 using Contiguity = decltype(std::declval<T&>().span_is_contiguous());
 template <class T>
 using ElementAddress = decltype(&*(std::declval<T&>().begin() + 1) == std::declval<T&>().data());
+
+/// Whether the bytes of T are, at any depth, the addresses of its values. A struct is taken at its word.
+template <class T, class Plain = std::remove_cv_t<std::remove_all_extents_t<T>>>
+constexpr bool holds_addresses() {
+  if constexpr (std::is_pointer_v<Plain> || has<Pointee, Plain> || has<Referent, Plain> ||
+                has<Characters, Plain>) {
+    return true;
+  } else if constexpr (!has<Value, Plain>) {
+    return false;
+  } else if constexpr (std::is_trivially_destructible_v<Plain>) {
+    return holds_addresses<Value<Plain>>();
+  } else {
+    return true;
+  }
+}
 
 /// False for a view that says, by its strides or its iterators, that its elements are not the size() at
 /// data().
@@ -159,7 +184,9 @@ class Pointer {
  public:
   Pointer(Void* address = nullptr, std::optional<Type> type = Type::bytes) : address_(address), type_(type) {}
   template <class T, class = std::enable_if_t<std::is_convertible_v<T*, Void*>>>
-  Pointer(T* address) : Pointer(address, detail::type_in<T>()) {}
+  Pointer(T* address) : Pointer(address, detail::type_in<T>()) {
+    static_assert(!detail::holds_addresses<T>(), "this memory holds addresses; pass what they point to");
+  }
   template <class Other, class = std::enable_if_t<std::is_convertible_v<Other*, Void*>>>
   Pointer(const Pointer<Other>& other) : Pointer(other.get(), other.type()) {}
 
@@ -171,7 +198,7 @@ class Pointer {
   }
 
   /// Bytes for memory that may hold anything: void, single bytes and structs. Empty for what has no Type,
-  /// such as a vector register, which goes only with blocks of bytes.
+  /// such as a vector register or an optional, which goes only with blocks of bytes.
   std::optional<Type> type() const { return type_; }
 
  private:

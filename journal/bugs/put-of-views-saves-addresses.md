@@ -6,3 +6,7 @@
 - **Fix:** Elements whose data lie outside them are refused, as `get` tells them, and pointers do not compile.
 - **Test:** `Api.APutNeverSavesTheAddressesOfViews`.
 - **Cost:** None. A struct that holds a pointer is still the caller's word.
+
+**Nested views** were found later by a tester (a model): `nested-views-pass-as-data`. `get` into an array of spans overwrote the spans, and `put(key, &vector, size)` saved
+addresses as f64. The templates looked only one level down, and pointers were not looked at. Now `Pointer`, which every call passes through, does not compile for a type that
+holds addresses at any depth. An optional has no type, so it goes only with blocks of bytes. The tests are in `tests/installed/cpp.sh`, and `Api.AnOptionalIsNotTakenForNumbers`.

@@ -27,3 +27,28 @@ echo "== pkg-config finds it, and its exceptions can be caught"
 read -ra flags < <(pkg-config --cflags --libs cairn)
 g++ -std=c++17 catch.cpp "${flags[@]}" -o catch
 ./catch
+
+echo "== Addresses are not taken for the numbers that they lead to"
+compile() {
+  g++ -std=c++20 -fsyntax-only -x c++ - "${flags[@]}" 2>&1 <<END
+#include <array>
+#include <complex>
+#include <span>
+#include <cairn/cairn.hpp>
+using namespace std;
+void use(cairn::Transaction& tx, cairn::Version& v, $1& x) { $2; }
+END
+}
+while IFS='|' read -r type call; do
+  [[ $(compile "$type" "$call") == *"this memory holds addresses"* ]] || { echo "$type: $call compiles" && exit 1; }
+done <<'END'
+array<span<double>, 2>|v.get("k", 0, x)
+span<span<double>>|v.get("k", 0, x)
+reference_wrapper<double>|v.get("k", 0, x)
+vector<string_view>|tx.put("k", x)
+vector<array<double*, 2>>|tx.put("k", x)
+vector<optional<span<double>>>|tx.put("k", x)
+vector<vector<double>>|tx.put("k", x.data(), 8)
+vector<double>|v.get("k", 0, &x, 8)
+END
+compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'

@@ -152,10 +152,27 @@ TEST_F(Api, NumbersThatAreHeldAsBytesAreNotTakenForOthers) {
 }
 
 TEST_F(Api, APutNeverSavesTheAddressesOfViews) {
+  struct Text {  // The standard library's views do not compile: see tests/installed/cpp.sh.
+    const char* data() const { return text.data(); }
+    std::size_t size() const { return text.size(); }
+    std::string_view text;
+  };
   auto tx = run.begin(1);
-  EXPECT_THROW(tx.put("views", std::vector<std::string_view>{"one", "two"}), Invalid);
+  EXPECT_THROW(tx.put("views", std::vector<Text>{{"one"}, {"two"}}), Invalid);
   tx.put("arrays", std::vector<std::array<double, 2>>{{1, 2}});
   tx.commit();
+}
+
+TEST_F(Api, AnOptionalIsNotTakenForNumbers) {
+  std::optional<double> maybe = 3;
+  auto tx = run.begin(1);
+  tx.put("numbers", std::vector<double>{1, 0});
+  tx.put("maybe", &maybe, sizeof maybe);
+  tx.commit();
+  maybe.reset();
+  EXPECT_THROW(run.open(1).get("numbers", 0, maybe), Invalid);
+  run.open(1).get("maybe", 0, maybe);
+  EXPECT_EQ(maybe, 3);
 }
 
 TEST_F(Api, AReadOfAnArrayFillsAllItsMemoryOrFails) {
