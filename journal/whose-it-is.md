@@ -21,6 +21,6 @@ A refusal is turned into "unavailable" in one place, `Links`, so no caller has t
 ## A disk
 
 A bare mount point and a new disk look the same, and a node with a new disk must rebuild itself unasked. So the node starts, and the one step that
-cannot be undone, `recover`, is refused. The folder remembers its disks by a random ID, so that paths may change. If the `folder` itself is not mounted, nothing is left to remember.
+cannot be undone, `recover`, is refused. The folder remembers its disks by a random ID, so that paths may change. If the `folder` itself is not mounted, [the other nodes and the archive remember](bugs/three-late-folders.md).
 
 A node cannot load a disk while it runs, so it starts again within its process when a missing one appears.

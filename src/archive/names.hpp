@@ -13,6 +13,8 @@ constexpr const char* volumes_prefix = "log/volumes/";
 constexpr const char* incarnations_prefix = "incarnations/";
 /// Room that is set aside for the log's entry of a prune, should the archive be full.
 constexpr const char* reserve_name = "reserve";
+/// On which mount each node's folder lies.
+constexpr const char* mounts_name = "mounts";
 
 /// Names sort as their positions do.
 std::string log_name(std::uint64_t position);

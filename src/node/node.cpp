@@ -10,6 +10,7 @@
 #include "node/archive_check.hpp"
 #include "node/archive_watch.hpp"
 #include "node/folder_check.hpp"
+#include "node/folder_mounts.hpp"
 #include "node/gate.hpp"
 #include "node/host_limits.hpp"
 #include "node/missing_disks.hpp"
@@ -41,6 +42,7 @@ class Node {
     node_.stopping.request_stop();
     site_.reset();
     missing_disks_.stop();
+    mounts_.stop();
     stalls_.stop();
     server_.stop();
     gate_.stop();
@@ -61,6 +63,17 @@ class Node {
     shards_.stop();
   }
 
+  /// Returns the mount point that it must wait for, if that is why it has ended.
+  std::optional<std::string> serve(const std::stop_token& stop) {
+    mounts_.ask_if_new();
+    if (!mounts_.awaited()) {
+      start();
+      run(stop);
+    }
+    return mounts_.awaited();
+  }
+
+ private:
   void start() {
     open_site();
     server_.listen(
@@ -79,6 +92,7 @@ class Node {
          .name = name_in(node_.book.configured(), node_.self),
          .head_budget_bytes = node_.memory.message_heads,
          .handshake_budget_bytes = node_.memory.handshakes});
+    mounts_.start();
     catalog_.start();
     relay_.start();
     office_.start();
@@ -90,7 +104,7 @@ class Node {
   /// over.
   void run(const std::stop_token& stop) {
     Instant next_reminder = after(commit::timing::map_reminder);
-    while (sleep_for(100ms, stop) && !missing_disks_.returned()) {
+    while (sleep_for(100ms, stop) && !missing_disks_.returned() && !mounts_.awaited()) {
       const RelayHost::Contact contact = relay_.contact();
       if (!contact.in_touch) {
         registry_.compare_with(node_.links().any_node());
@@ -104,7 +118,6 @@ class Node {
     office_.step_down();
   }
 
- private:
   void receive(const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
     respond = stalls_.watch(in.type, std::move(respond));
     gate_.receive(peer, std::move(in), std::move(respond));
@@ -219,7 +232,8 @@ class Node {
   Office office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.
-  Recoveries recoveries_{node_, own_archive_, catalog_, relay_, router_};
+  FolderMounts mounts_{node_, own_archive_, relay_, router_};
+  Recoveries recoveries_{node_, own_archive_, catalog_, relay_, mounts_, router_};
   MissingDisks missing_disks_{node_, disks_, relay_, router_};
   std::string page_;
   std::optional<monitor::Site> site_;
@@ -242,9 +256,8 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
     FolderCheck folders(*usable, self);
     if (!folders.pass(stop, std::bind_front(&OwnDisks::covered, &disks))) continue;
     disks.mark();
-    Node node(*usable, self, disks);
-    node.start();
-    node.run(stop);
+    const std::optional<std::string> bare = Node(*usable, self, disks).serve(stop);
+    if (bare) await_mount(*usable, self, *bare, stop);
   }
 }
 

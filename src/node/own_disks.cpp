@@ -1,7 +1,6 @@
 #include "node/own_disks.hpp"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -9,6 +8,7 @@
 #include <ranges>
 
 #include "base/node_name.hpp"
+#include "node/mount_points.hpp"
 #include "node/registry.hpp"
 #include "node/sealed.hpp"
 
@@ -36,24 +36,6 @@ Descriptor lock_folder(const fs::path& folder) {
 bool same_folder(const fs::path& one, const fs::path& other) {
   std::error_code unknown;
   return equivalent(one, other, unknown);
-}
-
-bool lies_in(const fs::path& path, const fs::path& folder) {
-  return std::ranges::mismatch(path, folder).in2 == folder.end();
-}
-
-/// Empty if it is not known. The path need not exist.
-fs::path mount_point_of(const fs::path& path) {
-  std::error_code unknown;
-  const fs::path real = weakly_canonical(absolute(path), unknown);
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
-  fs::path deepest;
-  mntent entry{};
-  std::string line(64 * KiB, '\0');
-  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size())) != nullptr) {
-    if (lies_in(real, entry.mnt_dir) && lies_in(entry.mnt_dir, deepest)) deepest = entry.mnt_dir;
-  }
-  return deepest;
 }
 
 }  // namespace
@@ -91,7 +73,7 @@ bool OwnDisks::is_unmounted(const fs::path& disk) const {
   if (const auto mark = read_mark(disk); mark && folder_.mark->disks.contains(mark->id)) return false;
   const fs::path now = mount_point_of(disk);
   if (now.empty()) return false;
-  if (!was->empty()) return now != *was && lies_in(*was, now);
+  if (!was->empty()) return falls_through(*was, now);
   std::error_code unreadable;
   return !exists(disk / "shards", unreadable) && lies_in(mount_point_of(folder_.path), now);
 }

@@ -71,8 +71,8 @@ Millis round_trip(archive::Archive& archive, Incarnation reserved, const std::st
 }  // namespace
 
 Recoveries::Recoveries(Resources& node, OwnArchive& archive, catalog::Catalog& catalog,
-                       const RelayHost& relay, net::Router& router)
-    : node_(node), archive_(archive), catalog_(catalog), relay_(relay) {
+                       const RelayHost& relay, FolderMounts& mounts, net::Router& router)
+    : node_(node), archive_(archive), catalog_(catalog), relay_(relay), mounts_(mounts) {
   router.on_call<protocol::Recover>([this](protocol::Recover request, net::Call<protocol::Recover> call) {
     if (node_.book.at(node_.self).retired()) fail(Errc::unavailable, "node {} has retired", node_.self);
     if (request.which == protocol::Recover::Try::probe) return call.reply(protocol::Recovered{});
@@ -176,6 +176,8 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
       fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
     archive_.confirm({.stop = stop});
     archive_.confirm_latest({.stop = stop});
+    // A node that learns of a bare folder falls silent, and so misses the last roll call.
+    mounts_.recall({.stop = stop});
     next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
     if (!named.empty() && Clock::now() > names_end)
       fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "catalog/catalog.hpp"
+#include "node/folder_mounts.hpp"
 #include "node/own_archive.hpp"
 #include "node/relay_host.hpp"
 
@@ -10,7 +11,7 @@ namespace cairn::node {
 class Recoveries {
  public:
   Recoveries(Resources& node, OwnArchive& archive, catalog::Catalog& catalog, const RelayHost& relay,
-             net::Router& router);
+             FolderMounts& mounts, net::Router& router);
 
   /// Ends the recoveries that came over this connection.
   void disconnected(std::uint64_t peer);
@@ -31,6 +32,7 @@ class Recoveries {
   OwnArchive& archive_;
   catalog::Catalog& catalog_;
   const RelayHost& relay_;
+  FolderMounts& mounts_;
 
   std::mutex mutex_;
   std::map<std::uint64_t, std::stop_source> commands_;  ///< By connection.

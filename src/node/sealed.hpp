@@ -21,13 +21,17 @@ std::string seal(const auto& value) {
 
 /// Throws Corrupt for any damage, and Refused for a whole file of a newer format.
 template <class Value>
-Value read_sealed(const std::filesystem::path& file) {
-  const std::string contents = read_file(file);
+Value unseal(const std::string& contents) {
   serial::Reader in(contents);
   const auto format = static_cast<std::uint8_t>(in.take(1)[0]);
   const auto [bytes, checksum] = serial::decode<Sealed>(in.rest());
   if (checksum != seal_checksum(format, bytes)) fail(Errc::corrupt, "it fails its checksum");
   return serial::decode<Value>(commit::decode_stored<Sealed>(contents).first);
+}
+
+template <class Value>
+Value read_sealed(const std::filesystem::path& file) {
+  return unseal<Value>(read_file(file));
 }
 
 }  // namespace cairn::node

@@ -1,10 +1,13 @@
-"""A disk that is mounted after its node has started takes the place of what the node found there."""
+"""A disk that is mounted after its node has started hides nothing that the cluster has acknowledged."""
 
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
-from support import MiB, Start, check, drain_held, keep_unpersisted, put
+import pytest
+from faults.cluster import wait_for
+from support import UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, put
 
 
 def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_path: Path) -> None:
@@ -29,3 +32,102 @@ def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_
                         "mount", "--bind", device, point], check=True)
     cluster.wait_healthy()
     check(cluster, "r", 1, 4 * MiB)
+
+
+class Hosts:
+    """A cluster whose folders are on a disk, which each node has mounted or not."""
+
+    def __init__(self, start: Start, tmp_path: Path, nodes: int) -> None:
+        self.point, self.device, self.archive = (tmp_path / name for name in ("point", "device", "archive"))
+        self.cluster = cluster = start("--nodes", nodes, "--capacity", "256MiB", "--archive", self.archive)
+        self.all = range(nodes)
+        cluster.kill(*self.all)
+        self.point.mkdir()
+        self.device.mkdir()
+        for node in self.all:
+            cluster.node_dir(node).rename(self.device / f"node-{node}")
+        self.edit('folder = "', f'folder = "{self.point}/')
+        self.boot(*self.all, mounted=True)
+        cluster.wait_healthy()
+        files = [self.archive / "mounts", *(self.device / f"node-{node}/mounts" for node in self.all)]
+        folders = [f"{self.point}/node-{node}".encode() for node in self.all]
+        wait_for("the mounts to be known", lambda: all(
+            file.exists() and all(folder in file.read_bytes() for folder in folders) for file in files))
+
+    def edit(self, old: str, new: str) -> None:
+        config = self.cluster.dir / "cluster.toml"
+        config.write_text(config.read_text().replace(old, new))
+
+    def boot(self, *nodes: int, mounted: bool) -> None:
+        before = f"mount --bind {self.device} {self.point}" if mounted else "true"
+        for node in nodes:
+            self.cluster.start_node(node, "unshare", "-rm", "sh", "-c", f'{before} && exec "$@"', "sh")
+
+    def mount(self, *nodes: int) -> None:
+        for node in nodes:
+            subprocess.run(["nsenter", f"-t{self.cluster.group(node)}", "-U", "-m", "--preserve-credentials",
+                            "mount", "--bind", self.device, self.point], check=True)
+
+    def await_refusal(self, *nodes: int) -> None:
+        self.cluster.wait_status("the bare folders", lambda status: all(
+            f"{self.point}/node-{node} has been on a disk" in str(status["problems"]) for node in nodes))
+
+
+@pytest.mark.parametrize("first", ["the mounted", "the bare"])
+def test_the_other_nodes_know_a_bare_folder(start: Start, tmp_path: Path, first: str) -> None:
+    hosts, late = Hosts(start, tmp_path, 8), (5, 6, 7)
+    cluster = hosts.cluster
+    cluster.kill(*hosts.all)
+    hosts.archive.rename(tmp_path / "away")
+    if first == "the bare":
+        hosts.boot(*late, mounted=False)
+        cluster.wait_status("their start", lambda status: all(
+            status["nodes"][node]["reachable"] for node in late))
+    hosts.boot(*range(5), mounted=True)
+    if first == "the mounted":
+        cluster.wait_status("their start", lambda status: all(
+            node["reachable"] for node in status["nodes"][:5]))
+        hosts.boot(*late, mounted=False)
+    hosts.await_refusal(*late)
+    (tmp_path / "away").rename(hosts.archive)
+    put(cluster, "r", 1, 4 * MiB)
+    hosts.mount(*late)
+    cluster.wait_status("all nodes", lambda status: all(node["serving"] for node in status["nodes"]))
+    check(cluster, "r", 1, 4 * MiB)
+
+
+def test_the_archive_knows_that_all_folders_are_bare(start: Start, tmp_path: Path) -> None:
+    hosts = Hosts(start, tmp_path, 4)
+    cluster = hosts.cluster
+    hosts.archive.rename(tmp_path / "away")
+    put(cluster, "r", 1, 4 * MiB)
+    cluster.kill(*hosts.all)
+    hosts.boot(*hosts.all, mounted=False)
+    cluster.wait_status("their start", lambda status: all(node["reachable"] for node in status["nodes"]))
+    (tmp_path / "away").rename(hosts.archive)
+    hosts.await_refusal(*hosts.all)
+    assert "mount that disk" in cluster.run("recover", "--yes", "--timeout", "5s", code=UNAVAILABLE).err
+    hosts.mount(*hosts.all)
+    cluster.wait_healthy()
+    check(cluster, "r", 1, 4 * MiB)
+
+
+@pytest.mark.parametrize("way", ["a new disk", "another folder", "a copy"])
+def test_a_node_goes_on_without_its_old_disk(start: Start, tmp_path: Path, way: str) -> None:
+    hosts = Hosts(start, tmp_path, 4)
+    cluster = hosts.cluster
+    cluster.kill(2)
+    hosts.boot(2, mounted=False)
+    hosts.await_refusal(2)
+    cluster.kill(2)
+    if way == "a new disk":
+        shutil.rmtree(hosts.device / "node-2")
+    elif way == "another folder":
+        hosts.edit(f"{hosts.point}/node-2", f"{hosts.point}/other")
+    else:
+        shutil.rmtree(hosts.point / "node-2")
+        shutil.copytree(hosts.device / "node-2", hosts.point / "node-2")
+    for _ in range(2):
+        hosts.boot(2, mounted=way == "a new disk")
+        cluster.wait_healthy()
+        cluster.kill(2)
