@@ -47,7 +47,12 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
     const auto is_it = [&](const Place& place) { return same_folder(place.path, disk); };
     if (is_it(folder_) || std::ranges::any_of(disks_, is_it)) continue;
     if (is_unmounted(disk)) {
-      mounts_[disk] = unmounted_[disk] = last_mount_point(disk).value();
+      unmounted_.insert(disk);
+      if (folder_.mark->mounts.contains(disk)) {
+        mounts_[disk] = folder_.mark->mounts.at(disk);
+      } else {
+        unseen_.all.insert(disk);
+      }
       continue;
     }
     if (const fs::path point = mount_point_of(disk); !point.empty()) mounts_[disk] = point;
@@ -58,22 +63,20 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
   }
 }
 
-std::optional<std::string> OwnDisks::last_mount_point(const fs::path& disk) const {
-  if (!folder_.mark) return std::nullopt;
-  if (folder_.mark->mounts.contains(disk)) return folder_.mark->mounts.at(disk);
+bool OwnDisks::is_unseen(const fs::path& disk) const {
   std::error_code unreadable;
-  const bool upgraded = folder_.mark->id == 0 && exists(map_file(folder_.path), unreadable);
-  return upgraded ? std::optional<std::string>("") : std::nullopt;
+  return folder_.mark->id == 0 ? exists(map_file(folder_.path), unreadable)
+                               : folder_.mark->unseen.all.contains(disk);
 }
 
 // A new disk is mounted where the old one was, or the path leads elsewhere.
 bool OwnDisks::is_unmounted(const fs::path& disk) const {
-  const auto was = last_mount_point(disk);
-  if (!was) return false;
+  if (!folder_.mark || !(folder_.mark->mounts.contains(disk) || is_unseen(disk))) return false;
   if (const auto mark = read_mark(disk); mark && folder_.mark->disks.contains(mark->id)) return false;
   const fs::path now = mount_point_of(disk);
   if (now.empty()) return false;
-  if (!was->empty()) return falls_through(*was, now);
+  if (const auto was = folder_.mark->mounts.find(disk); was != folder_.mark->mounts.end())
+    return falls_through(was->second, now);
   std::error_code unreadable;
   return !exists(disk / "shards", unreadable) && lies_in(mount_point_of(folder_.path), now);
 }
@@ -91,11 +94,12 @@ std::optional<ClusterConfig> OwnDisks::usable_config() const {
 std::vector<std::string> OwnDisks::unmounted() const {
   std::vector<std::string> sentences;
   sentences.reserve(unmounted_.size());
-  for (const auto& [disk, point] : unmounted_) {
+  for (const std::string& disk : unmounted_) {
     const std::string cause =
-        point.empty()
+        unseen_.all.contains(disk)
             ? "it has no folder `shards`; mount its disk, or make that folder if the disk is new"
-            : fmt::format("nothing is mounted at {}; mount a disk there, or change the node's disks", point);
+            : fmt::format("nothing is mounted at {}; mount a disk there, or change the node's disks",
+                          mounts_.at(disk));
     sentences.push_back(fmt::format("{} is not used while {}", disk, cause));
   }
   return sentences;
@@ -160,13 +164,10 @@ void OwnDisks::mark() {
     if (disk.mark->id != 0) found_[disk.mark->id] = disk.path;
   }
   if (folder_.mark) missing_ = folder_.mark->disks;
-  // The disks of an earlier release have no IDs. Even numbers stand in for them, until they are mounted.
-  for (const auto& [disk, point] : unmounted_) {
-    if (folder_.mark->id == 0) missing_.emplace(2 * (missing_.size() + 1), disk);
+  std::erase_if(missing_, [this](const auto& disk) { return found_.contains(disk.first); });
+  for (const std::string& disk : unseen_.all) {
+    if (folder_.mark->id == 0 || folder_.mark->unseen.missing.contains(disk)) unseen_.missing.insert(disk);
   }
-  std::erase_if(missing_, [this](const auto& disk) {
-    return disk.first % 2 == 0 ? !unmounted_.contains(disk.second) : found_.contains(disk.first);
-  });
   for (const std::string& path : missing()) spdlog::warn("the disk that was at {} is missing", path);
   mark_folder();
 }
@@ -176,13 +177,14 @@ void OwnDisks::mark_folder() {
   Paths disks = found_;
   disks.insert(missing_.begin(), missing_.end());
   write_mark(folder_, {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path,
-                       disks, mounts_});
+                       disks, mounts_, unseen_});
 }
 
 std::vector<std::string> OwnDisks::missing() const {
   const std::lock_guard lock(mutex_);
-  const auto paths = std::views::values(missing_);
-  return {paths.begin(), paths.end()};
+  std::vector paths(unseen_.missing.begin(), unseen_.missing.end());
+  std::ranges::copy(std::views::values(missing_), std::back_inserter(paths));
+  return paths;
 }
 
 bool OwnDisks::missing_has_returned() const {
@@ -210,6 +212,7 @@ void OwnDisks::forget_missing() {
   {
     const std::lock_guard lock(mutex_);
     missing_.clear();
+    unseen_.missing.clear();
   }
   mark_folder();
 }

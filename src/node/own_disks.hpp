@@ -5,6 +5,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/config.hpp"
 #include "base/file.hpp"
@@ -43,13 +44,21 @@ class OwnDisks {
   using Paths = std::map<DiskId, std::string>;
   using Mounts = std::map<std::string, std::string>;  ///< The mount points of the disks' paths.
 
-  /// Stored: see base/serial.hpp before changing it.
+  /// The paths of disks that a release up to 0.3.0 was the last to use. They have no ID or known mount point.
+  struct Unseen {
+    std::set<std::string> all;
+    std::set<std::string> missing;  ///< Those that may have its shards.
+
+    bool operator==(const Unseen&) const = default;
+  };
+  /// Stored, with the above: see base/serial.hpp before changing it.
   struct Mark {
     NodeId node = 0;
-    DiskId id = 0;       ///< Random and odd. 0 is no mark.
+    DiskId id = 0;       ///< Random. 0 is no mark.
     std::string folder;  ///< The node's, when it last started.
     Paths disks;         ///< Only in that folder: those that may have its shards.
     Mounts mounts;       ///< Only there too.
+    Unseen unseen;       ///< Likewise.
 
     bool operator==(const Mark&) const = default;
   };
@@ -61,8 +70,7 @@ class OwnDisks {
 
   static std::optional<Mark> read_mark(const std::filesystem::path& folder);
   static void write_mark(Place& place, const Mark& mark);
-  /// Empty if the path is new, and "" if a release up to 0.3.0 was the last to use it.
-  std::optional<std::string> last_mount_point(const std::filesystem::path& disk) const;
+  bool is_unseen(const std::filesystem::path& disk) const;
   bool is_unmounted(const std::filesystem::path& disk) const;
   void mark_folder();
 
@@ -72,10 +80,11 @@ class OwnDisks {
   std::vector<Place> disks_;  ///< But for the folder, and those that are unmounted.
   Paths found_;
   Mounts mounts_;
-  Mounts unmounted_;
+  std::set<std::string> unmounted_;
   mutable std::mutex marking_;
   mutable std::mutex mutex_;
   Paths missing_;
+  Unseen unseen_;
 };
 
 }  // namespace cairn::node
