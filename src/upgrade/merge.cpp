@@ -48,22 +48,29 @@ void Merge::add(const Record& theirs) {
   const Record* ours = ledger_.find(theirs.txn);
   if (theirs.state == State::open || (ours != nullptr && progress(*ours) >= progress(theirs))) return;
   if (theirs.readable() && (ours == nullptr || !ours->readable())) {
-    if (const std::string why = obstacle(theirs); !why.empty()) {
-      findings_[theirs.txn] =
-          fmt::format("{} may have been acknowledged, but is lost: {}", name_of(theirs), why);
-      Record& known = given_up_[theirs.txn];
+    // An abort may have deleted its shards, so any rival that another member has comes first.
+    if ((ours != nullptr && ours->state == State::aborted) || !obstacle(theirs).empty()) {
+      Record& known = contested_[theirs.txn];
       if (progress(theirs) > progress(known)) known = theirs;
       return;
     }
-    findings_[theirs.txn] = fmt::format("{} was not committed on all of them, and is kept", name_of(theirs));
-    ledger_.end_restart(theirs.run);
+    return keep(theirs);
   }
   ledger_.save(theirs);
 }
 
+void Merge::keep(const Record& theirs) {
+  const Record* ours = ledger_.find(theirs.txn);
+  findings_[theirs.txn] = fmt::format(
+      "{} was not committed on all of them, and is kept{}", name_of(theirs),
+      ours != nullptr && ours->state == State::aborted
+          ? ". It was also aborted; if that has deleted its data, `cairn recover --yes` gives it up"
+          : "");
+  ledger_.end_restart(theirs.run);
+  ledger_.save(theirs);
+}
+
 std::string Merge::obstacle(const Record& theirs) const {
-  if (const Record* ours = ledger_.find(theirs.txn); ours != nullptr && ours->state == State::aborted)
-    return "it was also aborted, which deletes its data";
   if (ledger_.run(theirs.run).readable.contains(theirs.version)) return "its ID was written again";
   if (const Record* base = theirs.base ? ledger_.find(theirs.base->txn) : nullptr;
       theirs.base && (base == nullptr || !(base->readable() || base->state == State::pruned)))
@@ -101,13 +108,24 @@ const Record* Merge::find_in_doubt(Term last) const {
   return oldest != nullptr && oldest->state == State::open ? oldest : nullptr;
 }
 
-// The nodes' notes of these versions would otherwise halt the catalog. What is persisted, the archive keeps.
-void Merge::record_losses() {
-  for (auto& [txn, record] : given_up_) {
-    const Record* ours = ledger_.find(txn);
+void Merge::settle_contested() {
+  std::vector<Record> records;
+  std::ranges::copy(std::views::values(contested_), std::back_inserter(records));
+  std::ranges::stable_sort(records, {}, &Record::version);  // A base comes before its heirs.
+  for (Record& record : records) {
+    const Record* ours = ledger_.find(record.txn);
+    if (ours != nullptr && progress(*ours) >= progress(record)) continue;
+    const std::string why = obstacle(record);
+    if (why.empty()) {
+      keep(record);
+      continue;
+    }
+    findings_[record.txn] =
+        fmt::format("{} may have been acknowledged, but is lost: {}", name_of(record), why);
+    // The nodes' notes of it would otherwise halt the catalog. What is persisted, the archive keeps.
     if (record.state != State::committed || (ours != nullptr && ours->revision > 0)) continue;
     record.state = State::lost;
-    record.ending = {Errc::lost, findings_.at(txn)};
+    record.ending = {Errc::lost, findings_.at(record.txn)};
     ++record.revision;
     ledger_.save(record);
   }
@@ -145,7 +163,7 @@ void Merge::restore_invariants() {
 }
 
 Merge::Merged Merge::finish() && {
-  record_losses();
+  settle_contested();
   restore_invariants();
   for (catalog::Change& change : ledger_.take_changes())
     records_[change.key] = std::move(change.value).value();

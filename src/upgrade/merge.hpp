@@ -38,13 +38,14 @@ class Merge {
   void add_members(const Membership& theirs);
   /// Why the version cannot be taken as committed, or nothing.
   std::string obstacle(const commit::Record& theirs) const;
-  void record_losses();
+  void keep(const commit::Record& theirs);
+  void settle_contested();
   void restore_invariants();
 
   KeyValues records_;
   commit::Ledger ledger_;
   std::map<TxnId, std::string> findings_;
-  std::map<TxnId, commit::Record> given_up_;
+  std::map<TxnId, commit::Record> contested_;  ///< Commits that are judged once all members have been added.
 };
 
 }  // namespace cairn::upgrade

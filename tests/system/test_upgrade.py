@@ -152,6 +152,28 @@ def test_a_version_that_one_diverged_member_has_is_kept(old: Open, odd_node: str
     assert not notices(cluster)
 
 
+@pytest.mark.parametrize("shards", ["left", "deleted"])
+def test_a_commit_that_the_other_members_aborted_is_lost_only_with_its_shards(old: Open, shards: str) -> None:
+    cluster = old("0.2.0-diverged")
+    odd = int((cluster.dir / "odd-node").read_text())
+    record = b"\x03sim\x03\x06second\x00\x01"  # Up to its state.
+    for node in set(range(5)) - {odd}:
+        (database,) = cluster.node_dir(node).glob("catalog/member-*/member/snap/db")
+        database.write_bytes(database.read_bytes().replace(record + b"\x00", record + b"\x04"))
+    for file in list(cluster.dir.glob("node-*/shards/*.shards")) if shards == "deleted" else []:
+        file.unlink()
+    start_nodes(cluster, *range(5))
+    (report,) = wait_for("the report", lambda: list(cluster.dir.glob("node-*/catalog/diverged.txt")))
+    assert "is kept. It was also aborted" in report.read_text()
+    if shards == "left":
+        cluster.wait_healthy()
+        check_everything(cluster)
+    else:
+        cluster.wait_status("the advice", lambda status: "cairn recover" in str(status["problems"]))
+        assert "lost: version 3 of sim" in cluster.run("recover", "--yes").text
+        cluster.wait_healthy()
+
+
 @pytest.mark.parametrize("way_on", ["it returns", "it is given up"])
 def test_the_upgrade_waits_for_a_dead_member_that_alone_may_have_a_commit(old: Open, way_on: str) -> None:
     cluster = old("0.2.0-diverged")

@@ -174,18 +174,34 @@ TEST(Merge, NoWrongBitInOneMemberChangesWhatTheOthersAgreeOn) {
 TEST(Merge, NamesACommitThatCannotBeKept) {
   Record heir = version(2, State::committed, 2);
   heir.base = commit::Base{1, TxnId{1}};
-  const std::map<std::string, Record> rivals{{"also aborted", version(2, State::aborted, 1)},
-                                             {"written again", version(2, State::persisted, 1, 1)},
+  const std::map<std::string, Record> rivals{{"written again", version(2, State::persisted, 1, 1)},
                                              {"base is gone", version(1, State::lost, 1)}};
   for (const auto& [why, rival] : rivals) {
     const auto merged = merge(with_versions({rival}), with_versions({heir}));
     const Ledger ledger(merged.records);
     EXPECT_EQ(ledger.at(heir.txn).state, State::lost);
-    if (rival.txn != heir.txn) {
-      EXPECT_EQ(ledger.at(rival.txn), rival);
-    }
+    EXPECT_EQ(ledger.at(rival.txn), rival);
     EXPECT_THAT(merged.findings, ElementsAre(HasSubstr(why)));
   }
+}
+
+TEST(Merge, KeepsACommitThatWasAlsoAbortedWithItsHeir) {
+  Record heir = version(2, State::committed, 2);
+  heir.base = commit::Base{1, TxnId{1}};
+  const auto merged = merge(with_versions({version(1, State::aborted, 1)}),
+                            with_versions({version(1, State::committed, 1), heir}));
+  EXPECT_EQ(Ledger(merged.records).run("sim").readable.size(), 2);
+  EXPECT_THAT(merged.findings, ElementsAre(HasSubstr("also aborted"), HasSubstr("is kept")));
+}
+
+TEST(Merge, AnAbortedCommitYieldsToARivalThatIsAddedLater) {
+  const Record first = version(1, State::committed, 1), rival = version(1, State::committed, 2, 1);
+  Merge merge(with_versions({version(1, State::aborted, 1)}));
+  merge.add(first);
+  merge.add(rival);
+  const Ledger ledger(std::move(merge).finish().records);
+  EXPECT_EQ(ledger.at(first.txn).state, State::lost);
+  EXPECT_EQ(ledger.at(rival.txn), rival);
 }
 
 TEST(Merge, AbortsAndNamesAnOpenVersionThatCanNoLongerCommit) {
