@@ -20,11 +20,12 @@ std::shared_ptr<const commit::Grant> Vouchers::grant(CredentialId id) {
   const Voucher voucher = found->second;
   const auto age = Clock::now() - voucher.asked;
   const bool renew = age > fresh_for && !waiting_.contains({id, {}});
+  const bool doubted = voucher.asked < issuer_ended_;
   lock.unlock();
 
   if (!voucher.grant) commit::refuse_unknown_credential();
   voucher.grant->demand_valid(commit::wall_time());
-  if (age > protocol::voucher_life) return nullptr;
+  if (doubted || age > protocol::voucher_life) return nullptr;
   if (renew) fetch(id, {}, [](const Status&) {});
   return voucher.grant;
 }
@@ -73,7 +74,14 @@ void Vouchers::ask(const Question& question, Instant deadline) {
 }
 
 void Vouchers::take(const Question& question, commit::Answer answer, Instant asked) {
-  if (!answer.grants.empty()) note(std::move(answer.grants.front()), asked);
+  if (!answer.grants.empty()) {
+    if (const commit::Grant& grant = answer.grants.front();
+        grant.revoked && grant.access == commit::Access::administer) {
+      const std::lock_guard lock(mutex_);
+      issuer_ended_ = Clock::now();
+    }
+    note(std::move(answer.grants.front()), asked);
+  }
   const std::lock_guard lock(mutex_);
   if (answer.grants.empty()) vouchers_[question.first] = {};
   for (std::size_t i = 0; i < std::min(question.second.size(), answer.runs.size()); ++i) {

@@ -37,6 +37,9 @@ class Vouchers {
       std::make_shared<commit::Grant>(commit::Grant::unlimited(CredentialId::owner));
   std::mutex mutex_;
   std::map<CredentialId, Voucher> vouchers_;
+  /// When the coordinator last showed a revoked administrator. What it issued may have ended with it, so
+  /// older vouchers are fetched again.
+  Instant issuer_ended_;
   Lru<TxnId, std::string> runs_{65536};
   std::map<Question, std::vector<Fetched>> waiting_;
 };

@@ -159,6 +159,17 @@ def test_what_an_administrator_issued_ends_with_it(start: Start) -> None:
     cluster.run("ls", *user)
 
 
+def test_an_administrator_who_revokes_itself_does_not_wait(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    bob = issue(cluster, "bob", "--access", "administer")
+    user = issue(cluster, "user", "--access", "read", "--all-runs", *bob)
+    cluster.run("status", *user)
+    cluster.run("credential", "revoke", "bob", *bob, "--timeout", "20s")
+    # Status asks every node.
+    assert '"reachable":true' not in cluster.run("status", "--json", *user, code=None).text
+    assert "revoked" in cluster.run("ls", *user, code=REFUSED).err
+
+
 def test_revoke_succeeds_only_when_no_node_honours_the_credential(start: Start) -> None:
     cluster = start("--nodes", 5, "--capacity", "256MiB")
     issue(cluster, "ada", "--access", "read", "--all-runs")

@@ -102,13 +102,14 @@ void issue(const Arguments& arguments) {
 /// Returns once every node has heard, or has forgotten what it knew of them before.
 void spread(Cluster& cluster, const protocol::NoteRevoked& news, Instant deadline) {
   const Instant forgotten = after(protocol::voucher_life);
+  const bool own = news.grants.front().id == Credential::parse(cluster.config.secret).id;
   std::vector<NodeId> untold = present_nodes(*cluster.session.links.book().read());
   for (bool first = true; Clock::now() < forgotten; first = false) {
     const auto told = cluster.session.links.ask_all(news, {2s, 1s});
-    // A node refuses one who has revoked their own credential if it knows that.
+    // A node refuses one who has revoked their own credential if it knows that, and then doubts the rest.
     std::erase_if(untold, [&](NodeId node) {
       return told[node].ok() || told[node].code() == Errc::not_found ||
-             (told[node].code() == Errc::refused && news.grants.size() == 1);
+             (told[node].code() == Errc::refused && own);
     });
     if (untold.empty()) return;
     const std::string warning = fmt::format("node {} has not heard, and may honour it for {} more",
