@@ -20,6 +20,20 @@ fs::path renumbered(const fs::path& path, NodeId model, NodeId node) {
                                                           : path;
 }
 
+/// That which another node has beside the same port, if the host has it free. `cairn up` reserves such pairs.
+std::optional<std::uint16_t> paired_http_port(const ClusterConfig& config, const Address& address) {
+  const auto twin =
+      std::ranges::find(config.nodes, address.port, [](const NodeConfig& node) { return node.address.port; });
+  if (twin == config.nodes.end() || twin->http_port == 0) return std::nullopt;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    const Address& other = config.nodes[node].address;
+    if (!config.nodes[node].retired && other.host == address.host &&
+        (twin->http_port == other.port || twin->http_port == config.http_port_of(node)))
+      return std::nullopt;
+  }
+  return twin->http_port;
+}
+
 NodeConfig described_node(const Arguments& arguments, const ClusterConfig& config,
                           std::optional<NodeId> replaces) {
   if (replaces >= config.nodes.size())
@@ -38,7 +52,7 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
                   arguments.size("--capacity").value_or(like.capacity_bytes)};
   for (const fs::path& disk : like.disks) node.disks.push_back(renumbered(disk, model, number));
   set_folders(arguments, number, node);
-  if (like.http_port == 0) node.http_port = 0;
+  node.http_port = like.http_port == 0 ? like.http_port : paired_http_port(config, node.address);
   node.host = arguments.text("--host").value_or("");
   node.rack = arguments.text("--rack").value_or(replaces ? like.rack : "");
   if (node.rack.empty() && !like.rack.empty() && config.nodes.back().address != node.address)

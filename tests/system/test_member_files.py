@@ -20,6 +20,11 @@ def entries(cluster: Cluster) -> list[dict[str, Any]]:
     return list(tomllib.loads((cluster.dir / "cluster.toml").read_text())["node"])
 
 
+def test_a_new_node_has_the_http_port_that_goes_with_its_port(cluster: Cluster) -> None:
+    admin(cluster, "add", other_address(cluster, 2))
+    assert entries(cluster)[4].get("http_port") == entries(cluster)[2]["http_port"]
+
+
 def test_two_adds_at_once_take_turns(cluster: Cluster) -> None:
     addresses, file = [other_address(cluster, node) for node in (0, 1)], cluster.dir / "cluster.toml"
     with open(f"{file}.lock", "w") as lock:

@@ -201,7 +201,6 @@ def test_a_recovery_takes_the_nodes_of_every_file(start: Start) -> None:
     cluster.up()
     was = tomllib.loads(old.read_text())["node"][4]
     admin(cluster, "add", was["address"])
-    config.write_text(config.read_text() + f"http_port = {was['http_port']}\n")  # The default may be taken.
     cluster.up()
     cluster.wait_healthy()
     cluster.wipe(0, 1, 2, 3, 5)
