@@ -9,5 +9,4 @@
 - **Cost.** That wait is needless for a cluster that was killed in the first checkpoint after a failover, and then has a dead node.
 - **Tried first:** to look in the living members' logs for a condition on a write that they lack. There is none: a claim depended only on the term, and gave all members the same head again.
   For that reason nothing shows a mark, fence or revocation that only the dead member has.
-- **What is left (K16).** If another member had aborted the version, the old release has deleted its shards. If it gave the ID to another version, two were acknowledged and only one can hold it.
-  If the base is gone, so are the borrowed bytes. Each loss precedes the upgrade, which names it.
+- **What is left:** [K16](upgrade-gives-up-an-aborted-commit.md).
