@@ -8,3 +8,6 @@
   10 s, or the first if it is alone. A version that waits for a node's room gives way to another run after its deadline.
 - **Test:** `tests/unit/commit/standstill_test.cpp`.
 - **Cost:** The version is refused, not saved: its narrow stripes cannot be widened. The next try fits.
+- **Open:** `narrow-stripes-fill-the-nodes`. No rule of granting can save such a version. Five of six nodes, filled to eleven twelfths, hold 2.75 nodes' worth of data,
+  and their last twelfths take 0.33 more once the sixth is back. A version of 88% of the room has 3.23. Its size is not known while it is written, so to wait for the node
+  in time would hold up every version that does fit. A fix must cut an open version's segments anew.

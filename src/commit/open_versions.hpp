@@ -29,6 +29,8 @@ struct OpenVersion {
   std::optional<Millis> grew;   ///< When that last rose.
   std::optional<Millis>
       pressed;  ///< When it last began to take room, or had more to send than the store took.
+  /// Its room when full nodes last cost another version, and the order from which versions had yet to open.
+  std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
   bool blocked = false;
   bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.

@@ -145,6 +145,18 @@ Victim last_with_room(const Line& line) {
   return std::nullopt;
 }
 
+// Those that open meanwhile are given room too, so a job that tries again would be the last for ever.
+Victim next_at_full_nodes(Line line) {
+  OpenVersion& first = *line.front();
+  auto& [room, below] = first.cleared;
+  if (std::exchange(room, first.room()) != first.room()) below = UINT64_MAX;
+  std::erase_if(line,
+                [&](const OpenVersion* other) { return other != &first && other->record.order >= below; });
+  below =
+      std::ranges::max(line, {}, [](const OpenVersion* one) { return one->record.order; })->record.order + 1;
+  return last_with_room(line);
+}
+
 // Small versions get past nodes that are too full for the first in line, and free only what they took.
 bool only_small_ones_passed(const CoordinatorState& state, const Line& line) {
   const auto& unpersisted = state.ledger.unpersisted();
@@ -182,8 +194,9 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   if (!roster.any_impaired()) {
     if (first.blocked) return last_with_room(line);
     if (first.ranks.standstill() < std::min(deadline, full_nodes_grace)) return std::nullopt;
-    first.ranks.end_standstill();
-    if (Victim later = last_with_room(line)) return later;
+    // Nodes need a moment to delete the victim's shards, also for the one that is first then.
+    for (OpenVersion* version : line) version->ranks.end_standstill();
+    if (Victim later = next_at_full_nodes(line)) return later;
     return {{first.record.txn, "some nodes are full of its own shards, and nothing can drain; try again"}};
   }
   // A node may be back in a moment, with its room.
@@ -191,7 +204,9 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   if (first.blocked && room.open + first.ranks.shortfall() > whole) return last_with_room(line);
   if (first.ranks.standstill() < deadline) return std::nullopt;
   if (!first.blocked) first.ranks.end_standstill();
-  if (Victim later = needed > room.limit ? std::nullopt : last_with_room(line)) return later;
+  if (needed <= room.limit) {
+    if (Victim later = first.blocked ? last_with_room(line) : next_at_full_nodes(line)) return later;
+  }
   const auto held_up = [&](const OpenVersion* other) {
     return other->record.run != first.record.run && waits_for_room(roster, *other);
   };

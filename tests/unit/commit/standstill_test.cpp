@@ -80,6 +80,18 @@ TEST_F(Standstill, FullNodesCostTheLaterVersionFirst) {
   EXPECT_EQ(ending(2).code, Errc::buffer_full);
 }
 
+TEST_F(Standstill, AJobThatTriesAgainDoesNotKeepAVersionAtFullNodes) {
+  begin(1, "first", "a", 3 * GiB).held = true;
+  begin(2, "second", "b", MiB).held = true;
+  fill_three_nodes();
+  live(deadline + 1s);
+  EXPECT_EQ(ending(2).code, Errc::buffer_full);
+  begin(3, "third", "b", MiB).held = true;
+  live(deadline + 1s);
+  EXPECT_EQ(ending(1).code, Errc::buffer_full);
+  EXPECT_TRUE(open(3));
+}
+
 TEST_F(Standstill, FullNodesAreWaitedForWhileSomethingCanDrain) {
   commit(1, "earlier", GiB);
   begin(2, "run", "job", 2 * GiB).held = true;
