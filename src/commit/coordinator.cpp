@@ -142,6 +142,7 @@ void Coordinator::list_unpersisted() {
 }
 
 void Coordinator::step() {
+  state_.roster.choose_nodes();
   halting_.advance();
   if (!state_.halted()) drain_.collect();
   serving_ = serving_ || may_serve();

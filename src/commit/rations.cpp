@@ -23,7 +23,7 @@ void take(std::uint64_t& from, std::uint64_t bytes) { from -= std::min(from, byt
 }  // namespace
 
 Rations::Rations(std::span<OpenVersion* const> line, const Room& room, Millis now)
-    : free_(room.free()), in_turn_(free_), others_(room.limit / 2) {
+    : free_(room.free()), in_turn_(free_), others_(room.half()) {
   for (OpenVersion* version : line) {
     observe(*version, now);
     if (takes_room(*version, now) && (leader_ == nullptr || version->room() > leader_->room()))

@@ -168,7 +168,7 @@ bool only_small_ones_passed(const CoordinatorState& state, const Line& line) {
 
 // Rations let a version of up to half of the buffer finish, and its last shards may take a while.
 bool one_may_finish(const CoordinatorState& state, const Line& line) {
-  const std::uint64_t half = writable(state.roster.live_capacity()) / 2;
+  const std::uint64_t half = Room{writable(state.roster.live_capacity())}.half();
   return std::ranges::any_of(line, [&](const OpenVersion* version) {
     return !version->finished() && version->room() <= half && !waits_for_room(state.roster, *version) &&
            version->grew_within(finishing_grace, state.now);
@@ -247,8 +247,6 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
 }
 
 void share_room(CoordinatorState& state, OpenVersions& versions) {
-  // A node that has just come back changes which others count.
-  state.roster.avoid_nodes();
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
     Rations rations(line, survey_room(state, versions), state.now);

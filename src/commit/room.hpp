@@ -17,6 +17,8 @@ struct Room {
   std::uint64_t uneven = 0;       ///< Held back, because the fullest node lacks its share of it.
   std::uint64_t wanted = 0;       ///< Asked for, and not yet granted.
 
+  /// What Rations keep for the run that leads.
+  std::uint64_t half() const { return limit / 2; }
   std::uint64_t used() const { return unpersisted + open + uneven; }
   std::uint64_t free() const { return limit - std::min(limit, used()); }
 };

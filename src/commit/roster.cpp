@@ -115,6 +115,11 @@ void Roster::avoid_nodes() {
   }
 }
 
+void Roster::choose_nodes() {
+  set_stalled_node_aside();
+  avoid_nodes();
+}
+
 std::vector<NodeId> Roster::up_nodes() const {
   std::vector<NodeId> up;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -139,6 +144,7 @@ void Roster::set_members(const Membership& members) {
   nodes_.resize(members.size());
   map_.set_members(members);
   for (NodeId id = 0; id < nodes_.size(); ++id) refresh(id);
+  avoid_nodes();
   ++upheavals_;
 }
 
@@ -219,8 +225,6 @@ Ruling& Roster::ruling(NodeId node) {
 }
 
 void Roster::send(Outbox& outbox, bool serving, const std::string& halted, bool uncompared, Millis now) {
-  set_stalled_node_aside();
-  avoid_nodes();
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
   // out less often.
   const Millis fill_period = 250ms * std::max<Millis::rep>(1, std::ssize(nodes_) / 64);

@@ -92,8 +92,9 @@ class Roster {
   }
   /// Whether the node has kept up with its rulings.
   bool idle(NodeId node) const { return nodes_[node].queue.idle(); }
-  /// Chooses which nodes get no new segments, by those that are up now.
-  void avoid_nodes();
+  /// Chooses which nodes are set aside or get no new segments, by the latest reports. Begin each step with
+  /// it.
+  void choose_nodes();
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(Outbox& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);
 
@@ -115,6 +116,7 @@ class Roster {
 
   void refresh(NodeId node);
   void set_stalled_node_aside();
+  void avoid_nodes();
   bool impaired(NodeId node) const { return !map_.up(node) || nodes_[node].facts.out_of_space; }
   std::vector<SizedNode> sized(const std::vector<NodeId>& nodes) const;
 
