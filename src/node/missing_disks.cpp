@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/recover.hpp"
+#include "node/roll_call.hpp"
 
 namespace cairn::node {
 namespace {
@@ -21,7 +22,7 @@ struct ForgetDisks {
   using Reply = Done;
 };
 
-Done require_all_disks(client::Links& links, bool gone) {
+void require_all_disks(client::Links& links, bool gone) {
   if (gone) links.ask_all(ForgetDisks{}, {10s, 2s});
   auto replies = links.ask_all(GetMissingDisks{}, {10s, 2s});
   std::vector<std::string> missing;
@@ -30,7 +31,7 @@ Done require_all_disks(client::Links& links, bool gone) {
     for (const std::string& path : replies[node].value())
       missing.push_back(fmt::format("{} of node {}", path, node));
   }
-  if (missing.empty()) return {};
+  if (missing.empty()) return;
   fail(Errc::refused,
        "disks are missing that may hold versions: {}. Mount them. If they are gone for good, run `cairn "
        "recover --yes --disks-gone`",
@@ -43,7 +44,8 @@ MissingDisks::MissingDisks(Resources& node, OwnDisks& disks, const RelayHost& re
     : node_(node), disks_(disks), relay_(relay) {
   net::serve_now<GetMissingDisks>(router, [this](GetMissingDisks) { return disks_.missing(); });
   net::serve_on<client::RequireDisks>(checks_, router, [this](client::RequireDisks request) {
-    return require_all_disks(node_.links(), request.gone);
+    require_all_disks(node_.links(), request.gone);
+    return client::RequireDisks::Latest{latest_incarnation(node_.links())};
   });
   net::serve_on<ForgetDisks>(marks_, router, [this](ForgetDisks) {
     forget();

@@ -7,6 +7,7 @@
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
+#include "client/recover.hpp"
 #include "commit/founding.hpp"
 #include "commit/survivors.hpp"
 #include "node/roll_call.hpp"
@@ -168,10 +169,7 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
     if (!poll.ok() && !is_lost(0ms, stop)) return false;
     // A disk may outlive its catalog and the archive's last entries. Only a later incarnation frees its
     // shards.
-    Incarnation last = poll.value();
-    for (auto& name : node_.links().ask_all(GetClusterName{}, {10s, 2s})) {
-      if (name.ok()) last = std::max(last, name.value().incarnation);
-    }
+    const Incarnation last = std::max(poll.value(), latest_incarnation(node_.links()));
     if (!archive::has_log(*node_.archive, {.stop = stop}))
       fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
     archive_.confirm({.stop = stop});
@@ -221,15 +219,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
   lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
   const commit::Health health = node_.session.ask(query::Health{}, patience).health;
   report.kept_versions = health.readable_versions;
-  if (report.rebuilt_catalog) {
-    report.log_gap = health.log.founded_over_gap;
-    report.unknown =
-        "the new catalog has what the running nodes and the archive know. Later versions, pins, unfit "
-        "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
-        "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
-        "`cairn retain` and `cairn credential list`";
-    if (!health.log.left_behind.empty()) report.unknown += ". Not taken in: " + health.log.left_behind;
-  }
+  if (report.rebuilt_catalog) client::report_new_catalog(health, report);
 }
 
 }  // namespace cairn::node

@@ -5,6 +5,7 @@
 #include "base/interrupt.hpp"
 #include "base/threads.hpp"
 #include "client/protocol.hpp"
+#include "node/cluster_name.hpp"
 
 namespace cairn::node {
 namespace {
@@ -44,6 +45,14 @@ void call_roll(client::Links& links, const std::set<NodeId>& stopped, std::strin
        "are off for good, run `cairn recover --yes --stopped {}`",
        silent.size() == 1 ? "node" : "nodes", fmt::join(silent, ", "), silent.size() == 1 ? "is" : "are",
        absent.begin()->second.message, stake, fmt::join(names, " --stopped "));
+}
+
+Incarnation latest_incarnation(client::Links& links) {
+  Incarnation latest = 0;
+  for (auto& name : links.ask_all(GetClusterName{}, {10s, 2s})) {
+    if (name.ok()) latest = std::max(latest, name.value().incarnation);
+  }
+  return latest;
 }
 
 }  // namespace cairn::node

@@ -9,4 +9,7 @@ namespace cairn::node {
 void call_roll(client::Links& links, const std::set<NodeId>& stopped, std::string_view stake,
                const std::stop_token& stop);
 
+/// The highest that the folder of a node which answers has.
+Incarnation latest_incarnation(client::Links& links);
+
 }  // namespace cairn::node

@@ -386,3 +386,27 @@ def test_an_open_version_is_still_awaited_after_all_nodes_restart(cluster: Clust
         admin(cluster, "wait")
         assert cluster.json("verify", "r", 1)["bad_shards"] == 0
         assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts
+
+
+def test_no_node_retires_until_an_older_archive_has_been_made_whole(start: Start, tmp_path: Path) -> None:
+    archive, backup = tmp_path / "archive", tmp_path / "backup"
+    cluster = start("--nodes", 7, "--capacity", "256MiB", "--archive", archive)
+    put(cluster, "early", 1, 1000)
+    cluster.run("persist", "early", 1)
+    cluster.down()
+    shutil.copytree(archive, backup)
+    cluster.up()
+    put(cluster, "r", 1, 16 * MiB)
+    cluster.run("persist", "r", 1)
+    cluster.down()
+    shutil.rmtree(archive)
+    backup.rename(archive)
+    for node in range(7):
+        cluster.start_node(node)
+    cluster.wait_status("the older copy", lambda status: "--older-archive" in str(status["problems"]))
+    retiring = cluster.spawn("retire", 4, 5, 6, "--config", cluster.dir / "cluster.toml", "--timeout", "150s")
+    cluster.wait_status("the wait", lambda status: str(status).count("waits for the archive to show") >= 3)
+    cluster.run("recover", "--older-archive")
+    retiring.finish()
+    cluster.kill(4, 5, 6)
+    check(cluster, "r", 1, 16 * MiB)

@@ -230,3 +230,18 @@ def test_a_disk_from_before_the_recovery_brings_nothing_back(cluster: Cluster) -
     cluster.wait_healthy()
     assert newest(cluster, "r") == 1
     check(cluster, "r", 1, 9 * MiB + 1)
+
+
+def test_recover_reports_a_new_catalog_though_its_node_dies(start: Start) -> None:
+    cluster = start("--nodes", 6, "--capacity", "256MiB", "--archive-latency", "100ms")
+    put(cluster, "r", 1, 1000)
+    cluster.run("persist", "r", 1)
+    cluster.wipe(*range(6))
+    cluster.up(code=None)
+    recovery = cluster.spawn("recover", "--yes", "--timeout", "150s")
+    logs = list(cluster.dir.glob("logs/node-*.log"))
+    wait_for("the election", lambda: any(f'"term":{2 << 32 | 1}' in log.read_text() for log in logs))
+    cluster.kill(0)
+    cluster.start_node(0)
+    done = recovery.finish()
+    assert "Rebuilt the catalog" in done.text and "cairn retain" in done.err

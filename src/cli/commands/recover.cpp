@@ -65,7 +65,8 @@ void recover(const Arguments& arguments) {
                        {"log_gap", report.log_gap},
                        {"unknown", report.unknown}});
   }
-  if (!report.rebuilt_catalog && report.lost.empty()) return print_line("Nothing to recover.");
+  if (!report.rebuilt_catalog && report.lost.empty() && report.unknown.empty())
+    return print_line("Nothing to recover.");
   for (const auto& [run, version] : report.lost)
     print_line("lost: version {} of {}", version, printable(run));
   print_line("{}Versions kept: {}. Versions lost: {}{}.",
