@@ -109,10 +109,9 @@ const Record* Merge::find_in_doubt(Term last) const {
 }
 
 void Merge::settle_contested() {
-  std::vector<Record> records;
-  std::ranges::copy(std::views::values(contested_), std::back_inserter(records));
-  std::ranges::stable_sort(records, {}, &Record::version);  // A base comes before its heirs.
-  for (Record& record : records) {
+  std::multimap<VersionId, Record> records;  // A base comes before its heirs.
+  for (const auto& [txn, record] : contested_) records.emplace(record.version, record);
+  for (auto& [version, record] : records) {
     const Record* ours = ledger_.find(record.txn);
     if (ours != nullptr && progress(*ours) >= progress(record)) continue;
     const std::string why = obstacle(record);
