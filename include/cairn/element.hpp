@@ -138,15 +138,14 @@ using ElementAddress = decltype(&*(std::declval<T&>().begin() + 1) == std::declv
 /// Whether the bytes of T are, at any depth, the addresses of its values. A struct is taken at its word.
 template <class T, class Plain = std::remove_cv_t<std::remove_all_extents_t<T>>>
 constexpr bool holds_addresses() {
-  if constexpr (std::is_pointer_v<Plain> || has<Pointee, Plain> || has<Referent, Plain> ||
-                has<Characters, Plain>) {
-    return true;
-  } else if constexpr (!has<Value, Plain>) {
-    return false;
+  constexpr bool refers =
+      std::is_pointer_v<Plain> || has<Pointee, Plain> || has<Referent, Plain> || has<Characters, Plain>;
+  if constexpr (refers || !has<Value, Plain>) {
+    return refers;
   } else if constexpr (std::is_trivially_destructible_v<Plain>) {
     return holds_addresses<Value<Plain>>();
   } else {
-    return true;
+    return true;  // It owns its values.
   }
 }
 
