@@ -9,6 +9,6 @@ Ranks used to take the staging folder's absence for success. It is also absent b
 | The coordinator remembers | A restore from an archive alone has none |
 | **The staging folder is renamed to a record** | Chosen. One rename ends "incomplete" and proves success. The last rank to see it removes it |
 
-A rank that has signed a record before is in a new round, so a token can be used again. One case cannot be told from a late rank: a launch dies before rank R
+A rank that has seen a record before is in a new round, so a token can be used again. One case cannot be told from a late rank: a launch dies before rank R
 has come, the next has the same token, and R is now first. So R gives the others 2 s to begin a new round, and trusts a record only within the deadline.
 What remains needs a reused token, a relaunch within that deadline, and R over 2 s ahead of every other rank.

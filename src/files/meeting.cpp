@@ -60,13 +60,13 @@ bool has_signed_in(Folder folder, std::string_view path, std::uint32_t rank) {
   return folder.status(fmt::format("{}/came/{}", path, rank)).has_value();
 }
 
-std::optional<Round> find_finished(Meeting& meeting, std::string_view own) {
+std::optional<Round> find_finished(Meeting& meeting) {
   const std::string prefix = meeting.record_name("");
   for (const std::string& name : fresh_names(meeting.target, "")) {
     auto round = name.starts_with(prefix) ? Round::read(meeting.target, name) : std::nullopt;
     if (!round) continue;
-    auto came = attempt([&] { return has_signed_in(meeting.target, name, meeting.rank); });
-    if (round->name == own || (came.ok() && !came.value())) return round;
+    auto left = attempt([&] { return meeting.target.status(fmt::format("{}/left/{}", name, meeting.rank)); });
+    if (left.ok() && !left.value()) return round;
   }
   return std::nullopt;
 }

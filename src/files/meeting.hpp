@@ -39,8 +39,8 @@ struct Round {
 bool sign_in(Folder& folder, std::uint32_t rank);
 bool has_signed_in(Folder folder, std::string_view path, std::uint32_t rank);
 
-/// A finished round of this meeting to which the rank has not come, or else the one called `own`.
-std::optional<Round> find_finished(Meeting& meeting, std::string_view own = "");
+/// A finished round of this meeting whose end the rank has not seen.
+std::optional<Round> find_finished(Meeting& meeting);
 
 /// Whether a rank that has found that round was only late for it. It is not if the token is used again, and
 /// the others begin a new round. Throws Refused if the target can no longer be taken for that round's.

@@ -91,7 +91,7 @@ Staging::Staging(Meeting meeting, std::uint32_t shares, VersionId wanted,
 bool Staging::arrive(VersionId wanted, const std::function<void()>& prepare) {
   own_.reset();
   // The only rank with a share is never late.
-  if (const auto finished = shares_ > 1 ? find_finished(meeting_, round_.name) : std::nullopt;
+  if (const auto finished = shares_ > 1 ? find_finished(meeting_) : std::nullopt;
       finished && was_late(meeting_, *finished)) {
     round_ = *finished;
     return true;
@@ -107,7 +107,7 @@ bool Staging::join(VersionId wanted) {
   inode_ = own_->status("").value().st_ino;
   if (!Round::read(*own_, "")) {
     // The name is free again once a round has ended. Another rank that has begun a new one keeps the folder.
-    if (shares_ > 1 && find_finished(meeting_, round_.name) && withdraw_staging(meeting_)) return false;
+    if (shares_ > 1 && find_finished(meeting_) && withdraw_staging(meeting_)) return false;
     Round::begin(*own_, wanted);
   }
   const auto round = Round::read(*own_, "");

@@ -54,6 +54,16 @@ def test_a_late_rank_writes_nothing(shared: Cluster, run: str, tmp_path: Path, m
     assert os.listdir(target) == ["parts"] and target.stat().st_mode & 0o777 == mode
 
 
+def test_a_rank_killed_before_the_end_is_only_late(shared: Cluster, run: str, tmp_path: Path) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"0": b"1", "1": b"1"}))
+    target, patient = tmp_path / "target", ("--deadline", "10m")
+    stopped_at_work(shared, target, run, 1).kill()
+    rank(shared, 1, run, 1, target, *patient).finish()
+    write(target, {"1": b"2"})
+    rank(shared, 0, run, 1, target, *patient).finish()
+    assert {file.name: file.read_bytes() for file in target.iterdir()} == {"0": b"1", "1": b"2"}
+
+
 def test_a_token_that_is_used_again_restores_again(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"file": b"1"})
     cairn(shared, "save", run, 1, tree)
