@@ -31,7 +31,7 @@ The same at e029b52, for the stall only. Each run's median was 1.29, 0.65, 0.56 
 - A node refuses a folder or disk of another node or cluster.
 - On nodes of unequal sizes, less of the buffer counts as room, and much smaller nodes sit idle.
 - Each order, and a job's first claim, takes one more round trip. A restart takes two writes to the catalog, and one more for each rank.
-- Eviction for room first looks in the archive, for up to 3 s at a time.
+- Eviction for room first looks for every pack in the archive. An outage costs it 3 s, once.
 - Where several runs' open versions take over half of the buffer, some wait though all would fit.
 - A new cluster first serves only when all its founding members have started. A node whose only disk is not mounted waits for it.
 - `credential revoke` takes 30 s while a node is down.

@@ -6,21 +6,17 @@
 
 **Cause.** Nodes evicted persisted versions by themselves, and the archive was sampled only every 10 s or more.
 
-**First fix.** Restart points were sampled ahead as the buffer filled (`sample_next_evicted`). That is a race, and left out all other versions. It stays for archives that are slower than a node waits.
+**First fix.** Restart points were sampled ahead as the buffer filled (`sample_next_evicted`). That is a race, and left out all other versions. It stays, since it may notice a loss before an outage.
 
 **Fix.** A store asks before each eviction (`eviction_guard`). The coordinator has one node look for the version's packs, or for a pruned base's heirs, and clears it for all (`clearance`).
 A loss goes into the record, so the version is kept and drained again. A look holds for ten times as long as it took, from 0.25 to 30 s, and is renewed ahead while writes go on.
 
-**In an outage** a node waits 3 s once, and then evicts unasked until it gets an answer again. To wait for good would let one fault stop all commits as soon as the buffer was full, which it always is.
+**What no look can cover.** Packs that vanish after the look, or unseen during an outage, are lost like those that vanish after the eviction.
 
-**What no look can cover.** Packs that vanish after the look, or unseen during an outage, are lost like those that vanish after the eviction. Of a version of over 1,000 packs the look takes about 1,000:
-all 1.2 million of the lab's would hold writers for 39 s.
-
-**Still open.** `outage-hides-a-purge` shows that loss. While the archive is silent, a node cannot tell a purged version from a whole one, so it must either evict or stop commits.
-A tester (a model) also found two costs of the wait, which have not been fixed: it counts against a rank's deadline (`eviction-wait-passes-the-deadline`), and looks at a slow archive come in series (`slow-archive-stalls-eviction`).
+**This fix had bugs of its own:** it [gave up on its look](eviction-gives-up-on-its-look.md), [charged the wait to writers](eviction-wait-is-not-the-stores.md), and [hung a node's stop](node-with-full-buffer-never-stops.md).
 
 **Test.** `test_eviction_for_room_looks_before_it_drops_the_last_copy`, `test_a_small_version_is_looked_for_before_it_is_evicted` and `test_an_outage_holds_up_eviction_for_room_only_once` in tests/system/test_lost_packs.py.
 
-**Cost.** The first write into a full buffer waits for one look, or 3 s at most, so a deadline below that can pass in an outage. A `HEAD` for each pack of an evicted version, up to about 1,000 for each look.
+**Cost.** The first write into a full buffer waits for one look.
 
 **Rejected.** Each node looking for the packs of the file that it evicts: 16 requests for each pack, and only the coordinator knows who borrows from a pruned version.

@@ -22,6 +22,8 @@ namespace cairn::archive {
 
 /// So many bytes of an upload may lie in the sockets' buffers, where their progress cannot be seen.
 constexpr std::uint64_t unseen_bytes = 256 * KiB;
+/// So many bytes of an answer may be only an error's text, which is no progress.
+constexpr std::uint64_t longest_error_bytes = 4 * KiB;
 
 /// Bounds one operation, its retries included.
 struct Patience {

@@ -12,6 +12,7 @@ struct Stored {
   /// Zero if the node took nothing, as it is full until the drain has caught up. That is no failure of the
   /// node, so the writer waits for it.
   BootId boot = 0;
+  Millis room_wait{0};  ///< For how long meanwhile the node waited to be allowed to evict.
 };
 
 /// The body is a shard's header and bytes. The reply comes when they are durable.

@@ -21,12 +21,12 @@ void DrainPlan::collect() {
 }
 
 void DrainPlan::advance(bool repairing) {
+  clearance_.collect((checked_ || behind_) && !state_.halted());
   if (state_.halted()) return draining_.clear();
   if (!begun_) {
     begun_.emplace();
     for (const auto& [order, txn] : state_.ledger.unpersisted()) begun_->insert(txn);
   }
-  clearance_.collect();
   if (checked_) {
     drain_data(repairing);
     log_repair_.advance();
@@ -39,6 +39,7 @@ void DrainPlan::advance(bool repairing) {
 
 void DrainPlan::hear(NodeId node, const NodeFacts& facts, bool new_session) {
   meter_.hear(node, facts, new_session);
+  clearance_.hear(facts.evicting.answered);
   if (new_session) pack_audit_.tell_kept(node);
 }
 
@@ -58,7 +59,7 @@ std::map<TxnId, Millis> DrainPlan::clear(const query::MayEvict& query) {
       cleared[txn] = time;
     }
   }
-  if (checked_ || behind_) clearance_.start_looks();
+  clearance_.start_looks();
   return cleared;
 }
 

@@ -211,8 +211,9 @@ struct CheckTask {
   enum class Scope : std::uint8_t {
     whole,
     borrowed,
-    sample,      ///< Also the suspects, and one pack of each version that it borrows from.
-    own_sample,  ///< Nothing that it borrows.
+    sample,    ///< Also the suspects, and one pack of each version that it borrows from.
+    look,      ///< Before an eviction. One node takes all stretches.
+    own_look,  ///< The same, but nothing that it borrows.
   };
 
   Portion portion;
@@ -220,6 +221,8 @@ struct CheckTask {
   bool mends = false;                 ///< It uploads those that are lacking, if the buffer has them.
   bool reads = false;                 ///< It checks their checksums, and not only their sizes.
   std::set<format::PackId> suspects;  ///< These are read in any case.
+
+  bool is_look() const { return scope == Scope::look || scope == Scope::own_look; }
 };
 
 struct PackFindings {
@@ -292,6 +295,13 @@ struct Noted {
   std::string name;
 };
 
+/// A node's part in the clearing of evictions. See clearance.hpp.
+struct Evicting {
+  std::set<TxnId> next;      ///< While it evicts for room.
+  bool waits = false;        ///< A put waits for a clearance.
+  std::set<TxnId> answered;  ///< Its looks that the archive has answered since the last facts.
+};
+
 struct NodeFacts {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t pinned_bytes = 0;
@@ -309,6 +319,7 @@ struct NodeFacts {
   std::vector<Noted> noted;            ///< In the first batch of a session; see notes_to_check.
   std::uint64_t committed_damage = 0;  ///< The part of `damage` that it knows to be of committed versions.
   bool disk_stalled = false;           ///< A call to one of its disks hangs.
+  Evicting evicting;
 
   /// Changes when shards are found bad that may be an open version's.
   std::uint64_t open_damage() const { return damage - committed_damage; }

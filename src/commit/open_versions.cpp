@@ -193,8 +193,17 @@ void OpenVersions::revoked(CredentialId id) {
 void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
   std::vector<std::pair<TxnId, std::string>> overdue;
   const Millis since = std::exchange(passed_, state_.now);
+  // While nodes wait to evict, they hold back every job that has shards in line.
+  const bool nodes_wait =
+      !versions_.empty() && std::ranges::any_of(state_.roster.up_nodes(), [this](NodeId node) {
+        return state_.roster.facts(node).evicting.waits;
+      });
+  std::set<std::string_view> held_jobs;
+  for (const auto& [txn, version] : versions_) {
+    if (nodes_wait && version.ranks.any_queued()) held_jobs.insert(version.record.job);
+  }
   for (auto& [txn, version] : versions_) {
-    if (state_.roster.last_stored() >= since) version.ranks.note_movement();
+    if (nodes_wait || state_.roster.last_stored() >= since) version.ranks.note_movement();
     const Millis deadline = version.options.deadline;
     if (Millis& waited = version.record.times.room_wait; version.blocked) {
       if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
@@ -213,7 +222,7 @@ void OpenVersions::pass(Millis elapsed, const Outbox& outbox) {
       // The tasks that would mend it wait behind every write.
       if (!version.trouble.ok() && !outbox.writing()) version.stuck += elapsed;
       if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);
-    } else if (version.held_until <= outbox.done()) {
+    } else if (version.held_until <= outbox.done() && !held_jobs.contains(version.record.job)) {
       version.ranks.pass(elapsed);
       if (const std::string ranks = version.ranks.overdue(deadline); !ranks.empty()) {
         overdue.emplace_back(txn, missed_deadline(deadline, ranks));

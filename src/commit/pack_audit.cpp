@@ -224,7 +224,7 @@ void PackAudit::review_losses() {
   }
 }
 
-// Nodes evict the oldest first, and do not wait for a slow look. So the restart points that will go next are
+// Nodes evict the oldest first, and cannot look in an outage. So the restart points that will go next are
 // looked for ahead, as fast as the buffer fills.
 void PackAudit::sample_next_evicted() {
   const Ledger& ledger = state_.ledger;
@@ -323,7 +323,6 @@ void PackAudit::conclude(const Record& record, const Check& check) {
   }
   switch (check.scope) {
     case Scope::sample:
-    case Scope::own_sample:
       sample_requests_ += findings.requests;
       // Someone may have put the packs back.
       if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);
@@ -331,7 +330,7 @@ void PackAudit::conclude(const Record& record, const Check& check) {
     case Scope::borrowed:
       borrowed_checked_.insert(record.txn);
       break;
-    case Scope::whole:
+    default:
       answer(record.txn, {});
   }
   record_findings(state_, record.txn, findings, check.mends);

@@ -60,6 +60,11 @@ std::uint64_t segments_of(const Record& record) {
   return std::max(record.totals.segments, record.totals.stored_bytes / limits::segment_bytes);
 }
 
+std::uint32_t stretches_in(const Record& record) {
+  const std::uint64_t segments = std::max(segments_of(record), record.totals.bytes / limits::segment_bytes);
+  return static_cast<std::uint32_t>(1 + segments / format::small_table_segments);
+}
+
 Spread::Spread(const format::FrameRef& root, std::uint64_t segments, std::size_t nodes, MakeTask make)
     : root_(root), make_(std::move(make)), in_stretches_(segments > format::small_table_segments) {
   nodes = std::max<std::size_t>(nodes, 1);

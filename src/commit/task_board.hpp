@@ -108,6 +108,8 @@ class Spread {
 
 /// In its own table. For a version of release 0.3.0 or earlier, there may be more.
 std::uint64_t segments_of(const Record& record);
+/// For one node that goes through all that the version has and borrows, a stretch at a time.
+std::uint32_t stretches_in(const Record& record);
 
 template <class Kind>
 Task make_task(const Portion& portion) {

@@ -16,7 +16,7 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
   format::visit_segments(client::open_index(reader, portion.root, nullptr), note, portion.stretch);
 }
 
-void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop) {
+void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop, Owner owner) {
   std::mutex mutex;
   std::condition_variable ended;
   std::size_t left = jobs.size();
@@ -35,8 +35,8 @@ void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& st
     if (--left == 0) ended.notify_one();
   };
   for (const Job& job : jobs) {
-    memory_.acquire(job.memory_bytes, [this, &run, &job](const Budget::Share& share) {
-      pool_.run([&run, &job, share] { run(job); });
+    memory_.acquire(job.memory_bytes, [this, owner, &run, &job](const Budget::Share& share) {
+      pool_.run([&run, &job, share] { run(job); }, owner);
     });
   }
   std::unique_lock lock(mutex);

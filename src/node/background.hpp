@@ -14,7 +14,7 @@ constexpr Millis background_patience = 2s;
 void visit_portion(const commit::Portion& portion, client::SegmentReader& reader,
                    const std::function<void(const format::SegmentRef&)>& visit);
 
-/// Runs jobs in the order given, across all callers, within a memory budget.
+/// Runs jobs in the order given, within a memory budget. Different owners take turns.
 class Background {
  public:
   struct Job {
@@ -25,7 +25,7 @@ class Background {
   Background(std::size_t memory_bytes, unsigned threads) : memory_(memory_bytes), pool_(threads) {}
 
   /// Returns when none is running. After a job throws, the rest are skipped and its failure is thrown.
-  void run_all(const std::vector<Job>& jobs, const std::stop_token& stop);
+  void run_all(const std::vector<Job>& jobs, const std::stop_token& stop, Owner owner = Owner::none);
 
  private:
   Budget memory_;

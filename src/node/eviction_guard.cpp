@@ -5,12 +5,19 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis longest_wait = 3s;
-// While writes go on, what they will evict next is kept cleared.
-constexpr Millis next_for = 500ms;
+constexpr Millis longest_silence = 3s;
+constexpr Millis ask_patience = 20s;
+constexpr Millis eviction_lasts = 500ms;
 constexpr std::size_t most_surplus_asked = 16;
 constexpr Millis shortest_rest = 5ms;
 constexpr Millis longest_rest = 100ms;
+
+// A slow look holds for long. The node asks about all that it could evict in that time, so that the looks run
+// side by side and its writers wait for them once.
+constexpr Millis time_per_version = 16ms;
+constexpr std::uint64_t bytes_per_ms = MiB;
+constexpr std::size_t least_ahead = 16;
+constexpr std::size_t most_ahead = 256;
 
 }  // namespace
 
@@ -23,7 +30,8 @@ EvictionGuard::EvictionGuard(Resources& node, std::function<void(TxnId)> drop)
 
 void EvictionGuard::stop() {
   thread_ = {};
-  node_.store.guard_evictions([](const auto&) { return false; });
+  node_.store.guard_evictions([](TxnId) { return store::Eviction::unanswered; });
+  node_.store.resume_puts();
 }
 
 void EvictionGuard::set_surplus(std::set<TxnId> txns) {
@@ -32,60 +40,79 @@ void EvictionGuard::set_surplus(std::set<TxnId> txns) {
   wanted_.notify_one();
 }
 
-// A wait that has run out passes to the next victim, so an outage costs that time only once.
-bool EvictionGuard::may_evict(const std::vector<TxnId>& next) {
+Millis EvictionGuard::waited() const {
   const std::lock_guard lock(mutex_);
-  const Instant now = Clock::now();
-  for (const TxnId txn : next) next_[txn] = now;
-  wanted_.notify_one();
-  if (const auto until = cleared_.find(next.front()); until != cleared_.end() && now < until->second)
-    return true;
-  awaited_.try_emplace(next.front(), now);
-  const Instant since = std::ranges::min(awaited_ | std::views::values);
-  if (now - since < longest_wait) return false;
-  awaited_ = {{next.front(), since}};
-  return true;
+  return std::chrono::floor<Millis>(awaited_.empty() ? waited_ : waited_ + (Clock::now() - awaited_since_));
 }
 
-std::vector<TxnId> EvictionGuard::await_work(const std::stop_token& stop) {
+commit::Evicting EvictionGuard::evicting() {
+  const std::lock_guard lock(mutex_);
+  commit::Evicting evicting{awaited_, !awaited_.empty(), node_.answered_looks.take()};
+  if (evicts()) evicting.next.insert(next_.begin(), next_.end());
+  return evicting;
+}
+
+store::Eviction EvictionGuard::may_evict(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = Clock::now();
+  evicts_until_ = now + eviction_lasts;
+  wanted_.notify_one();
+  if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second)
+    return store::Eviction::cleared;
+  if (awaited_.empty()) awaited_since_ = now;
+  unasked_ |= awaited_.insert(txn).second;
+  const bool silent = now - std::max(awaited_since_, answered_at_) > longest_silence;
+  return silent || node_.stop().stop_requested() ? store::Eviction::unanswered : store::Eviction::waits;
+}
+
+std::vector<TxnId> EvictionGuard::await_question(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
-  std::erase_if(next_, [](const auto& named) { return Clock::now() - named.second > next_for; });
-  wanted_.wait(lock, stop, [this] { return !next_.empty() || !awaited_.empty() || !surplus_.empty(); });
+  wanted_.wait(lock, stop, [this] { return evicts() || !surplus_.empty(); });
   std::set<TxnId> txns;
-  const auto out = std::inserter(txns, txns.end());
-  std::ranges::copy(next_ | std::views::keys, out);
-  std::ranges::copy(awaited_ | std::views::keys, out);
-  std::ranges::copy(surplus_ | std::views::take(most_surplus_asked), out);
+  if (evicts()) {
+    const std::uint64_t bytes = foresight_.count() * bytes_per_ms;
+    const auto most = std::clamp<std::size_t>(foresight_ / time_per_version, least_ahead, most_ahead);
+    lock.unlock();
+    txns = node_.store.next_evicted(bytes, most);
+    lock.lock();
+  }
+  next_ = txns;
+  unasked_ = false;
+  txns.insert(awaited_.begin(), awaited_.end());
+  std::ranges::copy(surplus_ | std::views::take(most_surplus_asked), std::inserter(txns, txns.end()));
+  std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
   return {txns.begin(), txns.end()};
 }
 
 bool EvictionGuard::ask(const std::vector<TxnId>& txns, const std::stop_token& stop) {
   auto answer =
-      attempt([&] { return node_.session.ask(commit::query::MayEvict{txns}, {longest_rest, stop}); });
+      attempt([&] { return node_.session.ask(commit::query::MayEvict{txns}, {ask_patience, stop}); });
   if (!answer.ok()) return false;
+  const std::map<TxnId, Millis>& cleared = answer.value().cleared;
   std::unique_lock lock(mutex_);
+  answered_at_ = Clock::now();
+  if (!awaited_.empty()) waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
+  if (!cleared.empty()) foresight_ = std::ranges::max(cleared | std::views::values);
   std::vector<TxnId> dropped;
-  for (const auto& [txn, time] : answer.value().cleared) {
+  for (const auto& [txn, time] : cleared) {
     awaited_.erase(txn);
-    cleared_[txn] = Clock::now() + time;
+    cleared_[txn] = answered_at_ + time;
     if (surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
   }
   lock.unlock();
   for (const TxnId txn : dropped) drop_(txn);
-  return answer.value().cleared.size() == txns.size();
+  return cleared.size() == txns.size();
 }
 
 void EvictionGuard::work(const std::stop_token& stop) {
   for (Millis rest = shortest_rest;;) {
-    const std::vector<TxnId> txns = await_work(stop);
+    const std::vector<TxnId> txns = await_question(stop);
     if (stop.stop_requested()) return;
     const bool all = ask(txns, stop);
     node_.store.resume_puts();
-    rest = all ? shortest_rest : std::min(rest + rest / 4, longest_rest);
-    // A new wait ends the rest.
     std::unique_lock lock(mutex_);
-    wanted_.wait_for(lock, stop, all ? longest_rest : rest, [&] { return all && !awaited_.empty(); });
+    const bool fresh = wanted_.wait_for(lock, stop, all ? longest_rest : rest, [this] { return unasked_; });
+    rest = all || fresh ? shortest_rest : std::min(rest + rest / 4, longest_rest);
   }
 }
 

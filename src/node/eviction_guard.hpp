@@ -1,10 +1,10 @@
-// Holds back the eviction of a version until the coordinator has had its packs looked for in the archive.
-// If no word comes, eviction for room goes on without it, so that commits do in an outage.
+// Holds back the eviction of a version until the coordinator has cleared it. See commit/clearance.hpp.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "commit/messages.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -18,25 +18,39 @@ class EvictionGuard {
 
   /// Has these dropped, each once it is cleared. They take the place of those given before.
   void set_surplus(std::set<TxnId> txns);
+  /// For how long it has held puts back since the node started.
+  Millis waited() const;
+  /// For the next facts.
+  commit::Evicting evicting();
+  /// Puts that need an eviction fail from then on.
   void stop();
 
  private:
   /// See ShardStore::guard_evictions.
-  bool may_evict(const std::vector<TxnId>& next);
-  /// What to ask about. Waits until there is something.
-  std::vector<TxnId> await_work(const std::stop_token& stop);
+  store::Eviction may_evict(TxnId txn);
+  /// Call it with the lock.
+  bool evicts() const { return !awaited_.empty() || Clock::now() < evicts_until_; }
+  /// Waits until there is something to ask.
+  std::vector<TxnId> await_question(const std::stop_token& stop);
   /// Returns whether all were cleared.
   bool ask(const std::vector<TxnId>& txns, const std::stop_token& stop);
   void work(const std::stop_token& stop);
 
   Resources& node_;
   const std::function<void(TxnId)> drop_;
-  std::mutex mutex_;  ///< Taken under a store's lock, so no store is called under it.
+  mutable std::mutex mutex_;  ///< Taken under a store's lock, so no store is called under it.
   std::condition_variable_any wanted_;
-  std::map<TxnId, Instant> next_;     ///< When a store last named each.
   std::map<TxnId, Instant> cleared_;  ///< Until when.
-  std::map<TxnId, Instant> awaited_;  ///< Since when a put has waited for each.
   std::set<TxnId> surplus_;
+  Instant evicts_until_;  ///< Till then, what will be evicted next is kept cleared.
+  std::set<TxnId> next_;
+  Millis foresight_{0};  ///< The longest clearance in the last answer that had any.
+
+  std::set<TxnId> awaited_;  ///< Puts wait for these.
+  bool unasked_ = false;     ///< One of them is new.
+  Instant awaited_since_;
+  Instant answered_at_;
+  Instant::duration waited_{0};  ///< Before awaited_since_.
   std::jthread thread_;
 };
 

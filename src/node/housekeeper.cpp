@@ -155,21 +155,23 @@ commit::NodeFacts Housekeeper::facts() {
     const auto note = testimonies_.find(txn);
     return note != testimonies_.end() && note->second.record.state == State::committed;
   });
-  return {usage.capacity_bytes,
-          usage.pinned_bytes,
-          usage.damage - damage_.persisted,
-          !usage.disk_failure.empty(),
-          {unsettled.begin(), unsettled.end()},
-          record_of(node_.own()).host,
-          node_.own().rack,
-          std::move(catalog.seats),
-          node_.archive->counters.bytes_sent,
-          node_.archive->counters.bytes_written,
-          owed,
-          std::move(open),
-          usage.out_of_space,
-          commit::notes_to_check(testimonies_),
-          damage_.committed};
+  commit::NodeFacts facts{usage.capacity_bytes,
+                          usage.pinned_bytes,
+                          usage.damage - damage_.persisted,
+                          !usage.disk_failure.empty(),
+                          {unsettled.begin(), unsettled.end()},
+                          record_of(node_.own()).host,
+                          node_.own().rack,
+                          std::move(catalog.seats),
+                          node_.archive->counters.bytes_sent,
+                          node_.archive->counters.bytes_written,
+                          owed,
+                          std::move(open),
+                          usage.out_of_space,
+                          commit::notes_to_check(testimonies_),
+                          damage_.committed};
+  facts.evicting = guard_.evicting();
+  return facts;
 }
 
 }  // namespace cairn::node

@@ -25,6 +25,7 @@ class Housekeeper {
   void expect(const std::vector<TxnId>& doubted, std::optional<std::uint64_t> bequeathed_bytes);
   commit::NodeFacts facts();
   const Arrears& arrears() const { return arrears_; }
+  const EvictionGuard& guard() const { return guard_; }
   /// Whether the cluster has a version that is yet to drain.
   bool knows_unpersisted() const {
     const std::lock_guard lock(mutex_);

@@ -45,14 +45,17 @@ class PackChecker::Work {
       : checker_(checker),
         background_(background),
         task_(std::move(task)),
-        patience_{archive_patience, stop} {}
+        patience_{archive_patience, stop, [this](std::uint64_t bytes) {
+                    if (bytes > archive::longest_error_bytes) note_answer();
+                  }} {}
 
   commit::PackFindings run() {
+    if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
     Packs needed;
     if (task_.scope == Scope::borrowed) {
       needed = list_needed();
-    } else if (!succeeds([&] { needed = list_needed(task_.scope != Scope::own_sample); })) {
-      return {{task_.portion.root.segment.id.pack}, false, true, requests_};
+    } else if (!succeeds([&] { needed = list_needed(); })) {
+      return index_is_lost();
     }
     std::map<TxnId, Packs> lacking = find_lacking(needed);
     for (auto& [owner, packs] : lacking) {
@@ -64,29 +67,44 @@ class PackChecker::Work {
     return findings_;
   }
 
-  /// Goes through all of a table of about that many segments, a stretch at a time.
-  bool finds_all(std::uint64_t segments, bool borrowed) {
+  /// Goes through the whole table, in as many stretches as the task's portion is one of.
+  commit::PackFindings look_for_all(bool borrowed) {
+    std::set<TxnId> owners;
     format::Stretch& stretch = task_.portion.stretch;
-    stretch.count = static_cast<std::uint32_t>(1 + segments / format::small_table_segments);
-    for (; stretch.number < stretch.count; ++stretch.number) {
+    for (; stretch.number < stretch.count && (borrowed || owners.empty()); ++stretch.number) {
       Packs needed;
-      if (!succeeds([&] { needed = list_needed(borrowed); })) return false;
+      if (!succeeds([&] { needed = list_needed(borrowed); })) return index_is_lost();
+      std::erase_if(needed, [&](const auto& pack) { return owners.contains(pack.first.txn); });
       drop_listed(needed);
-      if (!find_lacking(needed).empty()) return false;
+      for (const auto& [owner, packs] : find_lacking(needed)) {
+        owners.insert(owner);
+        findings_.lacking.push_back(packs.begin()->first);
+      }
     }
-    return true;
+    return findings_;
   }
 
  private:
   Resources& node() { return checker_.node_; }
+  TxnId txn() const { return task_.portion.root.segment.id.pack.txn; }
+  commit::PackFindings index_is_lost() const {
+    return {{task_.portion.root.segment.id.pack}, false, true, requests_};
+  }
+  void note_answer() {
+    answered_ = true;
+    if (task_.is_look()) node().answered_looks.note(txn());
+  }
   void run_all(const std::vector<Background::Job>& jobs) {
     requests_ += jobs.size();
-    background_.run_all(jobs, patience_.stop);
+    // A wait behind a large look would pass for the archive's silence, so looks take turns.
+    background_.run_all(jobs, patience_.stop, task_.is_look() ? Owner{number_of(txn())} : Owner::none);
   }
 
   // A read through the owner would stage the page, and so bring parts of evicted versions back.
   Buffer read_page(const format::FrameRef& page) {
     check_stop(patience_.stop);
+    // One listing may have answered for all the stretches that are left.
+    if (answered_) note_answer();
     auto buffered = attempt([&] {
       Buffer bytes = client::ShardFetch(node().links(), page, {Priority::background}).finish().value();
       format::check_frames(bytes, page.segment.id, page.offset);
@@ -95,7 +113,10 @@ class PackChecker::Work {
     if (buffered.ok()) return buffered.value();
     ++requests_;
     Buffer archived;
-    if (succeeds([&] { archived = client::download(*checker_.archive_, page, patience_); })) return archived;
+    if (succeeds([&] { archived = client::download(*checker_.archive_, page, patience_); })) {
+      note_answer();
+      return archived;
+    }
     auto staged = attempt([&] { return reader_.read(page, background_read); });
     // A node that is away may have the page, but that matters only to a mend, or before the page is drained.
     if (staged.code() == Errc::unavailable && !task_.mends && task_.scope != Scope::borrowed)
@@ -127,6 +148,7 @@ class PackChecker::Work {
 
   bool is_archived(const format::PackId& id, const Pack& segments) {
     const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
+    note_answer();
     if (!fits(segments, size)) return false;
     // An earlier mend may have left it, stored unchecked.
     const bool doubted = task_.mends && !checker_.archive_->surely_holds(object_name(id), size, patience_);
@@ -241,6 +263,7 @@ class PackChecker::Work {
   const archive::Patience patience_;
   client::SegmentReader reader_{checker_.node_.session, {background_patience, patience_.stop}};
   std::uint64_t requests_ = 0;
+  std::atomic<bool> answered_ = false;  ///< By the archive.
   std::mutex mutex_;
   commit::PackFindings findings_;
   std::set<std::string> listed_folders_;
@@ -248,7 +271,7 @@ class PackChecker::Work {
 };
 
 commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
-  return Work(*this, requests_, task, stop).run();
+  return Work(*this, task.is_look() ? own_requests_ : requests_, task, stop).run();
 }
 
 std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& records,
@@ -258,9 +281,8 @@ std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& 
   jobs.reserve(records.size());
   for (const commit::Record& record : records) {
     const auto look = [&] {
-      const std::uint64_t segments =
-          std::max(commit::segments_of(record), record.totals.bytes / limits::segment_bytes);
-      const bool found = Work(*this, own_requests_, {{record.root}}, stop).finds_all(segments, !record.loss);
+      const commit::CheckTask task{{.root = record.root, .stretch = {0, commit::stretches_in(record)}}};
+      const bool found = Work(*this, own_requests_, task, stop).look_for_all(!record.loss).lacking.empty();
       const std::lock_guard lock(mutex_);
       if (!found) unwhole.push_back(record.txn);
     };

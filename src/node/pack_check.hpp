@@ -30,7 +30,7 @@ class PackChecker {
   const std::unique_ptr<archive::Archive> archive_;
   /// As many requests as the drain makes at once. A segment that is read counts against the memory.
   Background requests_{node_.memory.pack_checks, 48};
-  /// For find_unwhole, which must not wait behind a check that reads or mends.
+  /// For find_unwhole and looks, which must not wait behind a check that reads or mends.
   Background own_requests_{MiB, 48};
   Background versions_{MiB, 16};
   std::mutex mutex_;

@@ -7,6 +7,7 @@
 #include "client/read/archived_frames.hpp"
 #include "client/session.hpp"
 #include "client/write/memory_pool.hpp"
+#include "node/answered_looks.hpp"
 #include "store/disk_set.hpp"
 
 namespace cairn::node {
@@ -52,6 +53,7 @@ struct Resources {
   std::stop_source stopping;
   std::atomic<bool> misses_disk = false;          ///< A shard that it lacks may only be out of reach.
   AddressBook book{membership_of(config.nodes)};  ///< For the catalog. It learns only what is on this disk.
+  AnsweredLooks answered_looks;
 
   const std::unique_ptr<archive::Archive> archive;
   store::DiskSet store;

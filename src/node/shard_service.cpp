@@ -34,11 +34,13 @@ ShardService::ShardService(Resources& node, const Housekeeper& housekeeper, net:
     if (must_wait()) return call.reply(Stored{});
     ++under_way_;
     node_.store.put(std::move(call.body), priority,
-                    [this, must_wait, reply = std::move(call.reply)](const Result<Done>& put) {
+                    [this, must_wait, before = housekeeper_.guard().waited(),
+                     reply = std::move(call.reply)](const Result<Done>& put) {
                       if (put.code() == Errc::buffer_full && must_wait()) {
                         reply(Stored{});
                       } else {
-                        put.ok() ? reply(Stored{node_.boot}) : reply(put.failure());
+                        put.ok() ? reply(Stored{node_.boot, housekeeper_.guard().waited() - before})
+                                 : reply(put.failure());
                       }
                       --under_way_;
                     });

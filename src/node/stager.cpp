@@ -16,8 +16,6 @@ constexpr Millis utmost_patience = 10min;
 constexpr Millis doubt_after = 2s;
 // With a longer queue, the readers' own requests fill the window.
 constexpr std::size_t most_queued = 4096;
-// An error's text is no progress.
-constexpr std::uint64_t longest_error_bytes = 4 * KiB;
 
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
 
@@ -192,7 +190,7 @@ bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
 archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
   return {std::min(patience, longest_patience_.load()), watch_.until_fault(),
           [this, progress](std::uint64_t bytes) {
-            if (bytes <= longest_error_bytes) return;
+            if (bytes <= archive::longest_error_bytes) return;
             impatience_.heard();
             if (progress) progress(bytes);
           }};

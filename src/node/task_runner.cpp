@@ -11,6 +11,11 @@ namespace {
 
 constexpr Millis log_patience = 10s;
 
+bool is_look(const commit::Task& task) {
+  const auto* check = std::get_if<commit::CheckTask>(&task);
+  return check != nullptr && check->is_look();
+}
+
 }  // namespace
 
 void TaskRunner::start(commit::TaskId id, commit::Task task,
@@ -38,7 +43,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
 Pool& TaskRunner::pool_for(const commit::Task& task) {
   if (std::holds_alternative<commit::BuildTask>(task)) return builds_;
   if (std::holds_alternative<commit::RepairTask>(task)) return mendings_;
-  return std::holds_alternative<commit::PublishTask>(task) ? publications_ : others_;
+  return std::holds_alternative<commit::PublishTask>(task) || is_look(task) ? publications_ : others_;
 }
 
 commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& signals) {
@@ -64,8 +69,9 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   if (const auto* log = std::get_if<commit::AuditTask>(&task))
     return is_ours ? audit(checker_.archive(), *log, stop) : commit::TaskResult{.lacks_head = true};
   if (!is_ours) {
-    fail(Errc::unavailable, "the archive of node {}, {}, has no entry of this cluster; check its url",
-         node_.self, node_.config.archive.url);
+    fail(is_look(task) ? Errc::not_found : Errc::unavailable,
+         "the archive of node {}, {}, has no entry of this cluster; check its url", node_.self,
+         node_.config.archive.url);
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
     demand_log_end(*node_.archive, pruned->log_end, {log_patience, stop});

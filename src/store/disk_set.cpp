@@ -337,6 +337,12 @@ void DiskSet::resume_puts() {
   for (const auto& disk : disks_) disk->resume_puts();
 }
 
+std::set<TxnId> DiskSet::next_evicted(std::uint64_t bytes, std::size_t most) const {
+  std::set<TxnId> txns;
+  for (const auto& disk : disks_) txns.merge(disk->next_evicted(bytes, most));
+  return txns;
+}
+
 void DiskSet::drop(TxnId txn) {
   for (const auto& disk : disks_) disk->drop(txn);
 }

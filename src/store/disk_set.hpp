@@ -41,6 +41,7 @@ class DiskSet {
   void keep(const std::set<TxnId>& txns);
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();
+  std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
   void drop(TxnId txn);
 
   /// Why each failed disk has failed.

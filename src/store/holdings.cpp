@@ -232,12 +232,11 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   return last_resort;
 }
 
-std::vector<TxnId> Holdings::next_evicted(const File& victim, std::uint64_t bytes) const {
-  constexpr std::size_t most = 16;
-  std::vector<TxnId> next{victim.name.txn};
+std::set<TxnId> Holdings::next_evicted(std::uint64_t bytes, std::size_t most) const {
+  std::set<TxnId> next;
   const auto add = [&](TxnId txn, std::uint64_t charge) {
     if (charge == 0 || kept_.contains(txn)) return true;
-    if (std::ranges::count(next, txn) == 0) next.push_back(txn);
+    next.insert(txn);
     bytes -= std::min(bytes, charge);
     return bytes > 0 && next.size() < most;
   };

@@ -97,8 +97,8 @@ class Holdings {
   std::uint64_t immovable_bytes(const format::ShardId& incoming) const;
   /// The file to evict next for this shard, if there is one.
   File* victim(const format::ShardId& incoming) const;
-  /// The victim's transaction, and then a few that are likely to follow within that many bytes.
-  std::vector<TxnId> next_evicted(const File& victim, std::uint64_t bytes) const;
+  /// At most that many transactions that are likely to be evicted next, within that many bytes.
+  std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
 
   /// By serial.
   const std::map<std::uint64_t, std::shared_ptr<File>>& files() const { return files_; }

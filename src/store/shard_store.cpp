@@ -141,6 +141,11 @@ void ShardStore::resume_puts() {
   impl_->writer.pump();
 }
 
+std::set<TxnId> ShardStore::next_evicted(std::uint64_t bytes, std::size_t most) const {
+  const Guard guard(impl_->state);
+  return impl_->state.holdings.next_evicted(impl_->state.capacity_bytes() / 16 + bytes, most);
+}
+
 void ShardStore::on_wholly_evicted(std::function<void(TxnId)> tell) {
   const Guard guard(impl_->state);
   impl_->state.wholly_evicted = std::move(tell);

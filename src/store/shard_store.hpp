@@ -51,8 +51,13 @@ struct Room {
   std::uint64_t capacity_bytes = 0;  ///< As in Usage.
 };
 
-/// Gets the transaction that is to lose a file, and then those that may follow. Says whether the first may.
-using EvictionCheck = std::function<bool(const std::vector<TxnId>&)>;
+enum class Eviction : std::uint8_t {
+  cleared,
+  waits,       ///< A put that needs it waits for resume_puts.
+  unanswered,  ///< Nobody can be asked, so a put that needs it fails with Unavailable.
+};
+/// Gets the transaction that is to lose a file.
+using EvictionCheck = std::function<Eviction(TxnId)>;
 
 /// Safe on many threads. No method but the constructor, drop and the destructor waits for the disk.
 /// Callbacks run on the store's threads or the caller's, with no lock held, and must not block.
@@ -106,10 +111,12 @@ class ShardStore {
   /// Until the next call, even past a restart, nothing of these is evicted, whatever was allowed, and no
   /// staged copy either.
   void keep(std::set<TxnId> txns);
-  /// Sets what is asked before each eviction for room. It runs under the store's lock. A put that it holds
-  /// back waits for resume_puts.
+  /// Sets what is asked before each eviction for room. It runs under the store's lock.
   void guard_evictions(EvictionCheck may_evict);
   void resume_puts();
+  /// At most that many that are likely to be evicted next, within a sixteenth of the capacity and those
+  /// bytes.
+  std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
   /// Sets the callback for when eviction has taken a transaction's last shards from this store.
   void on_wholly_evicted(std::function<void(TxnId)> tell);
 

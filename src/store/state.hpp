@@ -43,8 +43,8 @@ struct State {
   std::function<void()> wake_writer;
   /// See ShardStore::on_wholly_evicted. It may be null.
   std::function<void(TxnId)> wholly_evicted;
-  /// See ShardStore::guard_evictions. It may be null.
-  EvictionCheck may_evict;
+  /// See ShardStore::guard_evictions.
+  EvictionCheck may_evict = [](TxnId) { return Eviction::cleared; };
   /// Run, and destroyed, when the Guard has let go of the lock.
   std::vector<std::function<void()>> deferred;
   std::vector<WorkPool*> to_wake;  ///< See post.

@@ -121,8 +121,8 @@ File* Writer::file_to_recycle(const Put& put) const {
   }
   File* victim = holdings.victim(put.header.id);
   const std::uint64_t least = std::max(file_bytes / 2, growth(nullptr, put.bytes(), 1));
-  return victim != nullptr && !victim->busy && victim->charge >= least && may_evict(*victim) ? victim
-                                                                                             : nullptr;
+  if (victim == nullptr || victim->busy || victim->charge < least) return nullptr;
+  return state_.may_evict(victim->name.txn) == Eviction::cleared ? victim : nullptr;
 }
 
 /// An open file that can take the put now, or null for a new one. Closes those that are too full.
@@ -147,13 +147,9 @@ bool Writer::fits(const File* file, std::uint64_t bytes) const {
   return state_.holdings.used_bytes() + bytes - std::min(bytes, slack_of(file)) <= state_.capacity_bytes();
 }
 
-bool Writer::may_evict(const File& victim) const {
-  return !state_.may_evict ||
-         state_.may_evict(state_.holdings.next_evicted(victim, state_.capacity_bytes() / 16));
-}
-
-/// Evicts one file. False if the deletions under way will make the room, or the victim cannot go yet.
-bool Writer::evict_for(const Put& put, std::uint64_t bytes) {
+/// Evicts one file, or fails the put. False if the deletions under way will make the room, or the victim
+/// cannot go yet.
+bool Writer::evict_for(Put& put, std::uint64_t bytes) {
   const Holdings& holdings = state_.holdings;
   if (holdings.used_bytes() - holdings.leaving_bytes() + bytes <= state_.capacity_bytes()) return false;
   File* victim = holdings.victim(put.header.id);
@@ -164,7 +160,12 @@ bool Writer::evict_for(const Put& put, std::uint64_t bytes) {
     }
     return false;
   }
-  if (!may_evict(*victim)) return false;
+  const Eviction eviction = state_.may_evict(victim->name.txn);
+  if (eviction == Eviction::waits) return false;
+  if (eviction == Eviction::unanswered) {
+    settle(put, {Errc::unavailable, "it is full, and no coordinator says what it may evict"});
+    return true;
+  }
   if (victim->busy) {
     janitor_.close(*victim);
     return false;

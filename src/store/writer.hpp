@@ -59,8 +59,7 @@ class Writer {
   bool awaits_more(const Line& line) const;
   File* file_to_recycle(const Put& put) const;
   bool fits(const File* file, std::uint64_t bytes) const;
-  bool may_evict(const File& victim) const;
-  bool evict_for(const Put& put, std::uint64_t bytes);
+  bool evict_for(Put& put, std::uint64_t bytes);
   Puts take_batch(Line& line, const File& file);
   std::function<void()> prepare_write(File& file, Puts batch);
 

@@ -1,5 +1,6 @@
 """A version counts as persisted only while the archive alone can give it, with all that it borrows."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -12,7 +13,7 @@ from faults.cluster import BIN, Cluster, wait_for
 from faults.sample import SAMPLES
 from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content,
                      damage, drain_held, file_sizes, info, job_of, largest, put, put_cold, shard_files,
-                     succeed, wait_state)
+                     start_put, succeed, wait_state)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -209,6 +210,58 @@ def test_an_outage_holds_up_eviction_for_room_only_once(cluster: Cluster) -> Non
         put(cluster, "other", 1, 54 * MiB)
         assert time.monotonic() - began < 40  # A wait for each version would take longer.
         check(cluster, "other", 1, 54 * MiB)
+
+
+def test_a_wait_for_eviction_shows_as_a_wait_for_room(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 40 * MiB)
+    with cluster.paused("archive"):
+        done = put(cluster, "other", 1, 40 * MiB, "--json")
+    assert json.loads(done.out)["room_wait_s"] > 0
+
+
+def test_a_node_stops_while_puts_wait_for_eviction(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 48 * MiB)
+    node = (cluster.coordinator() + 1) % len(NODES)
+    with cluster.paused("archive"):
+        writer = start_put(cluster, "other", 1, 24 * MiB)
+        time.sleep(1.5)  # The puts wait for 3 s, and show that nowhere.
+        cluster.stop(node)
+    writer.finish()
+
+
+def test_looks_at_a_slow_archive_run_side_by_side(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    for version in range(1, 31):
+        put(cluster, "r", version, 4 * MiB)
+    cluster.run("persist", "r", 30)
+    cluster.set_archive("latency_ms=1000")
+    done = put(cluster, "other", 1, 100 * MiB, "--json")
+    assert 0 < json.loads(done.out)["room_wait_s"] < 15  # In series they take twice that.
+
+
+def test_eviction_waits_for_a_long_look_that_the_archive_answers(cluster: Cluster) -> None:
+    """The look for the pruned base asks for all that its heir borrows, 48 packs at a time."""
+    last = 200
+    put(cluster, "r", 1, 16 * MiB)
+    cluster.run("persist", "r", 1)
+    lost = packs(cluster, "0-*")
+    with job_of(cluster, "r", 1) as job:
+        for version in range(2, last + 1):
+            succeed(job.step("begin", version=version, base=version - 1))
+            succeed(job.step("put", version=version, sizes={f"key-{version}": 100}))
+            succeed(commit(job, version))
+    cluster.run("persist", "r", last)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the prune to end", lambda: len(packs(cluster, "index-*")) == 1)
+    large = block(cluster, "data", content("other", 1, 54 * MiB))
+    cluster.set_archive("latency_ms=800")
+    delete(lost)
+    writer = cluster.spawn("put", "other", 1, large)
+    wait_for("the loss to be noticed", lambda: info(cluster, "r", last).get("state") != "persisted")
+    cluster.set_archive("latency_ms=0")
+    writer.finish()
+    same = cluster.run("get", "r", last, "data").out == content("r", 1, 16 * MiB)
+    assert same
 
 
 def test_a_staged_copy_is_drained_again_unasked(cluster: Cluster) -> None:

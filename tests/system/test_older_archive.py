@@ -62,9 +62,18 @@ def test_each_is_looked_for_before_the_gap_is_mended(cluster: Cluster, archive: 
         wait_state(cluster, "r", 1, "lost")
 
 
-def test_none_is_evicted_while_the_operator_decides(cluster: Cluster, archive: Path) -> None:
+@pytest.mark.parametrize("recovered", [False, True])
+def test_none_is_evicted_while_the_operator_decides(cluster: Cluster, archive: Path, recovered: bool) -> None:
+    if recovered:  # The backup then has the name of an earlier catalog.
+        cluster.kill(*NODES)
+        cluster.wipe(*NODES)
+        for node in NODES:
+            cluster.start_node(node)
+        cluster.run("recover", "--yes")
     put(cluster, "r", 1, 16 * MiB)
     cluster.run("persist", "r", 1)
+    if recovered:
+        cluster.kill(*NODES)  # `down` does not know of them.
     restore(cluster, archive)
     cluster.run("recover", "--without-archive")
     put(cluster, "other", 1, 54 * MiB, "--timeout", "8s", code=None)

@@ -37,6 +37,7 @@ class SegmentWriter {
 
   const commit::Totals& totals() const { return totals_; }
   std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
+  Instant::duration room_wait() const { return sender_->room_wait(); }
   Status close() { return sender_->close(); }
 
  private:

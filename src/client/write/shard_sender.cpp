@@ -44,6 +44,11 @@ std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   return holdings_.joined();
 }
 
+Instant::duration ShardSender::room_wait() const {
+  const std::lock_guard lock(mutex_);
+  return room_wait_;
+}
+
 Status ShardSender::close() {
   const std::lock_guard lock(mutex_);
   failed_ = nullptr;
@@ -86,6 +91,9 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     ++flight->synced;
     flight->last_synced = Clock::now();
     ++gauge_->progress;
+    // Many shards wait at once, and each moment counts only once.
+    if (const Instant::duration waited = result.value().room_wait; waited > 0ms)
+      room_wait_ += std::min(waited, flight->last_synced - std::exchange(waited_until_, flight->last_synced));
   } else if (shard.failure.code == Errc::corrupt && !format::is_unchanged(shard.record)) {
     if (failure_.ok()) failure_ = {Errc::invalid, "borrowed memory was changed before the commit had ended"};
   } else if (shard.failure.code == Errc::invalid) {

@@ -30,6 +30,8 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
             MemoryPool::Piece memory);
   /// Waits until every segment is settled, and says who holds them.
   std::vector<commit::Holding> finish(const std::stop_token& stop);
+  /// For how long nodes held its shards back before they could evict.
+  Instant::duration room_wait() const;
   /// Gives up what is in flight. Returns why a segment could not be stored, if one could not.
   Status close();
 
@@ -74,6 +76,8 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   std::list<FlightPtr> flights_;
   commit::HoldingSet holdings_;
   Status failure_;
+  Instant::duration room_wait_{0};
+  Instant waited_until_;
   bool ticking_ = false;
 };
 

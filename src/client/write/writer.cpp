@@ -280,6 +280,7 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   {
     const std::lock_guard lock(mutex_);
     receipt.totals.bytes = stats_.bytes;
+    stats_.room_wait += segments.room_wait();
     stats_.stored_bytes = receipt.totals.stored_bytes;
     stats_.finished = std::chrono::system_clock::now();
   }

@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
+
+class Clearances : public testing::Test {
+ protected:
+  struct Look {
+    NodeId node = 0;
+    TaskId id = 0;
+    CheckTask task;
+  };
+
+  Clearances() {
+    rig.log = [this](const Task&) { return log_answers ? std::optional(TaskResult{}) : std::nullopt; };
+    rig.watch = [this](NodeId node, const Relay::Effects& effects) {
+      for (const auto& [id, task] : effects.started) {
+        if (const auto* check = std::get_if<CheckTask>(&task); check != nullptr && check->is_look())
+          looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
+      }
+    };
+    Ledger ledger({});
+    for (VersionId version = 1; version <= 3; ++version) {
+      Record record{txn_of(version), "old", version, "old job", 0, 8000, State::persisted, version};
+      record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
+      record.totals.bytes = 40'000 * GiB;
+      record.revision = record.published = 1;
+      ledger.save(record);
+    }
+    rig.store(ledger.take_changes());
+    rig.fail_over();
+    rig.pass(1s);
+  }
+
+  /// A put waits for that version's eviction for at most that long.
+  bool clears(VersionId version, Millis within = 0ms) {
+    const TxnId txn = txn_of(version);
+    rig.facts[1].evicting = {{txn}, true};
+    rig.pass(100ms);
+    for (;; within -= 100ms) {
+      const auto cleared = rig.ask(query::MayEvict{{txn}}).cleared;
+      if (cleared.contains(txn) || within <= 0ms) return cleared.contains(txn) && cleared.at(txn) > 0ms;
+      rig.pass(100ms);
+    }
+  }
+
+  void end_look(VersionId version, TaskResult result = {}) {
+    const Look look = looks.at(txn_of(version));
+    rig.relays[look.node].finished(look.id, std::move(result));
+    rig.settle();
+  }
+
+  Rig rig;
+  bool log_answers = true;
+  std::map<TxnId, Look> looks;  ///< The latest for each.
+};
+
+TEST_F(Clearances, ALookIsForEveryPackOfTheLargestVersion) {
+  EXPECT_FALSE(clears(1, 200ms));
+  const Portion& portion = looks.at(txn_of(1)).task.portion;
+  for (std::uint32_t rank = 0; rank < 8000; ++rank) ASSERT_TRUE(portion.covers({txn_of(1), rank}));
+  end_look(1);
+  EXPECT_TRUE(clears(1));
+}
+
+TEST_F(Clearances, ALookIsAwaitedWhileTheArchiveAnswersIt) {
+  rig.facts[0].evicting.answered = {txn_of(1)};
+  EXPECT_FALSE(clears(1, 60s));
+  rig.facts[0].evicting.answered.clear();
+  EXPECT_TRUE(clears(1, 4s));
+}
+
+TEST_F(Clearances, AnOutageIsAwaitedOnceAndItsEndIsNoticed) {
+  EXPECT_FALSE(clears(1, 2s));
+  EXPECT_TRUE(clears(1, 2s));
+  rig.pass(60s);
+  EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(2)}}).cleared, testing::IsEmpty()) << "no put needs it";
+  EXPECT_TRUE(clears(2));
+  rig.pass(60s);
+  end_look(1);
+  EXPECT_FALSE(clears(3, 2s));
+}
+
+TEST_F(Clearances, ALookThatHangsAloneHoldsNobodyForEver) {
+  rig.facts[0].evicting.answered = {txn_of(2)};
+  EXPECT_TRUE(clears(1, 4s));
+  EXPECT_FALSE(clears(2, 10s));
+}
+
+TEST_F(Clearances, ALookThatKeepsFailingHoldsNobodyForEver) {
+  rig.facts[0].evicting.answered = {txn_of(1)};
+  for (int tries = 0; tries < 20 && !clears(1, 500ms); ++tries)
+    end_look(1, {failure(Errc::refused, "denied")});
+  EXPECT_TRUE(clears(1));
+}
+
+TEST_F(Clearances, AnArchiveWithoutTheClustersLogIsNoOutage) {
+  for (int tries = 0; tries < 20; ++tries) {
+    ASSERT_FALSE(clears(1, 500ms));
+    end_look(1, {failure(Errc::not_found, "it has no entry of this cluster")});
+  }
+}
+
+TEST_F(Clearances, TheWaitStopsTheDeadlineOnlyOfJobsWithShardsInLine) {
+  Report queued = writer_of(1, 1);
+  queued.writing->queued = true;
+  Report idle = writer_of(2, 1);
+  idle.run = idle.job = "idle";
+  for (Report* report : {&queued, &idle}) {
+    report->writing->options.deadline = 1s;
+    rig.report(0, *report);
+  }
+  rig.settle();
+  const auto state_of = [this](PartyId party) {
+    return rig.ask(query::ByTxn{rig.verdicts.at(party).txn}).records.at(0).state;
+  };
+  EXPECT_FALSE(clears(1, 1300ms));
+  EXPECT_EQ(state_of(1), State::open);
+  EXPECT_EQ(state_of(2), State::aborted);
+  rig.facts[1].evicting = {};
+  rig.pass(1200ms);
+  EXPECT_EQ(state_of(1), State::aborted);
+}
+
+TEST_F(Clearances, ALossThatCannotBeRecordedYetIsNotCleared) {
+  log_answers = false;
+  rig.fail_over();
+  rig.pass(1s);
+  EXPECT_FALSE(clears(1, 200ms));
+  end_look(1, {.packs = {{{txn_of(1)}}}});
+  EXPECT_FALSE(clears(1, 20s));
+  EXPECT_FALSE(rig.ask(query::ByTxn{txn_of(1)}).records.at(0).loss);
+}
+
+}  // namespace
+}  // namespace cairn::commit
