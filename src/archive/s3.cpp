@@ -305,8 +305,7 @@ class S3Archive final : public Archive {
       if (try_get(name, effort) == "second") {
         fail(Errc::refused,
              "the S3 server of {} ignores If-None-Match, so two clusters could overwrite each other's "
-             "versions "
-             "there; use a server that honours it, or a directory",
+             "versions there; use a server that honours it, or a directory",
              config_.url);
       }
       if (accepted) fail(Errc::unavailable, "the archive acknowledged {}, but does not hold it", name);

@@ -40,8 +40,7 @@ std::string cause_of(const HttpReply& reply) {
   if (code != "InvalidObjectState") return code + ": " + error_field(reply, "Message");
   return fmt::format(
       "{}: {}, such as Glacier; restore the objects in its folder (`aws s3api restore-object`), and exempt "
-      "the "
-      "archive from the bucket's lifecycle rule",
+      "the archive from the bucket's lifecycle rule",
       code, cold_storage_words);
 }
 

@@ -10,8 +10,7 @@ namespace cairn::commit {
 
 constexpr std::string_view uncompared_message =
     "most nodes have restarted, and the cluster waits for the archive to show that their disks are not out "
-    "of "
-    "date; bring the archive back, or go on with `cairn recover --without-archive`";
+    "of date; bring the archive back, or go on with `cairn recover --without-archive`";
 
 /// Whether the query would show what is the newest, or revise records that may be out of date.
 bool awaits_archive(const Query& query);

@@ -119,8 +119,7 @@ void LogRepair::describe(Health& health) const {
   if (cluster.log_mended && state_.since(*cluster.log_mended) < mention_mending_for) {
     health.problems.emplace_back(
         "a gap in the archive's log has been mended; whatever deleted its entries may have deleted the data "
-        "of "
-        "old versions too, which `cairn verify` shows");
+        "of old versions too, which `cairn verify` shows");
   }
   if (!exposure_.empty()) health.problems.push_back(exposure_);
 }

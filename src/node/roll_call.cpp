@@ -41,8 +41,7 @@ void call_roll(client::Links& links, const std::set<NodeId>& stopped, std::strin
   names.insert(silent.begin(), silent.end());
   fail(Errc::refused,
        "{} {} {} silent ({}), and a recovery would lose {}. Bring back every node that can return. If the "
-       "rest "
-       "are off for good, run `cairn recover --yes --stopped {}`",
+       "rest are off for good, run `cairn recover --yes --stopped {}`",
        silent.size() == 1 ? "node" : "nodes", fmt::join(silent, ", "), silent.size() == 1 ? "is" : "are",
        absent.begin()->second.message, stake, fmt::join(names, " --stopped "));
 }
