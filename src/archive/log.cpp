@@ -32,7 +32,8 @@ class Batch {
       const auto task = std::make_shared<std::packaged_task<std::optional<std::string>()>>(
           [&archive, own, object = name(i)] { return archive.get(object, own); });
       objects.push_back(task->get_future());
-      pool_.run([task] { (*task)(); });
+      // A process with no thread to spare still reads.
+      if (!attempt([&] { pool_.run([task] { (*task)(); }); }).ok()) (*task)();
     }
   }
   /// After a success the other requests are left to end, so that their connections can be used again.
@@ -45,7 +46,7 @@ class Batch {
  private:
   std::stop_source stopping_;
   std::stop_callback<std::function<void()>> relay_;
-  Pool pool_{largest_batch};
+  Pool pool_{largest_batch, Pool::Start::when_needed};
 };
 
 Batch fetch(Archive& archive, std::uint64_t position, std::size_t count, const Patience& patience) {

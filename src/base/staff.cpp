@@ -1,5 +1,7 @@
 #include "base/staff.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -15,12 +17,19 @@ namespace {
 constexpr std::size_t thread_bytes = 72 * MiB;
 /// The limit on threads is shared with other processes, so it is tried again after this long.
 constexpr Millis ceiling_lasts = 60s;
+/// A few nodes' idle extras could fill a lower limit, and keep another of the user's processes from starting.
+constexpr rlim_t ample_threads = 8192;
+
+bool has_few_threads() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NPROC, &limit) == 0 && limit.rlim_cur < ample_threads;
+}
 
 // Of the whole process.
 std::atomic<long> extras = 0;
 std::atomic<long> ceiling = 0;
 std::atomic<Instant> ceiling_ends{Instant::min()};
-std::atomic<bool> limited = false;
+std::atomic<bool> limited = has_few_threads();
 
 bool within_ceiling(long count) { return Clock::now() >= ceiling_ends.load() || count <= ceiling; }
 

@@ -158,7 +158,7 @@ void Office::hold(const catalog::Claim& claim, const std::stop_token& stop) {
   for (const NodeId node : present_nodes(members)) {
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{claim.term, node_.self}));
   }
-  held->serve(catalog_, stop);
+  held->serve(catalog_, writer_, stop);
 }
 
 }  // namespace cairn::node

@@ -55,6 +55,7 @@ class Office {
   mutable std::mutex mutex_;
   std::shared_ptr<TermHost> term_;
   std::string trouble_;  ///< Why its last term ended, unless it has followed another node since.
+  Pool writer_{1};       ///< It starts with the node, as the host may have no thread left when a term begins.
   std::jthread thread_;
 };
 

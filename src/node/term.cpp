@@ -1,5 +1,7 @@
 #include "node/term.hpp"
 
+#include <future>
+
 #include "monitor/event_log.hpp"
 
 namespace cairn::node {
@@ -63,8 +65,11 @@ void TermHost::require_reach(catalog::Catalog& catalog) const {
        catalog::quorum);
 }
 
-void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
-  Pool writer(1);
+void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_token& stop) {
+  std::future<void> written;
+  const std::shared_ptr<void> finish(nullptr, [&written](void*) {
+    if (written.valid()) written.wait();
+  });
   Instant ticked = Clock::now();
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
@@ -83,11 +88,14 @@ void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
     }
     coordinator_.step();
     if (auto changes = coordinator_.outbox().begin_flush()) {
-      writer.run([this, &catalog, stop, changes = std::move(*changes)] {
+      auto done = std::make_shared<std::promise<void>>();
+      written = done->get_future();
+      writer.run([this, &catalog, stop, done = std::move(done), changes = std::move(*changes)] {
         post([this, flushed = attempt([&] { catalog.write(changes, stop); })]() mutable {
           flushed.value();
           coordinator_.outbox().end_flush();
         });
+        done->set_value();
       });
     }
     send(coordinator_.outbox().release());

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.cluster import BIN, Cluster
+from faults.cluster import BIN, Cluster, wait_for
 from support import KiB, MiB, Start, check, content, put, put_cold, start_rank
 
 unsanitized = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
@@ -66,6 +66,31 @@ def test_nodes_with_no_thread_to_spare_commit_beside_a_long_drain(start: Start) 
         if version == 1:
             time.sleep(6)  # The extra threads from the start end when they have rested.
     check(cluster, "r", 5, 20 * MiB, "rank-1")
+
+
+def test_nodes_whose_spare_threads_others_have_taken_fail_over(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 5, "--capacity", "256MiB")
+    cluster.kill(*range(5))
+    for node in range(5):
+        cluster.start_node(node, *with_threads(10000), f"THREADS_TAKEN={tmp_path}/taken")
+    cluster.run("wait")
+    put_cold(cluster, "r", 1, MiB)
+    (tmp_path / "taken").touch()
+    cluster.run("verify", "r", 1)
+    cluster.kill(cluster.coordinator())
+    put(cluster, "r", 2, MiB)
+    cluster.run("persist", "r", 2)
+    check(cluster, "r", 1, MiB)
+
+
+def test_idle_nodes_under_a_low_limit_give_their_extra_threads_back(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-latency", "20ms")
+    stage_under(cluster, ["prlimit", "--nproc=8000"])
+
+    def threads() -> int:
+        return sum(Path(f"/proc/{node.pid}/task").stat().st_nlink for node in cluster.started.values())
+
+    wait_for("no more threads than docs/limits.md says that they need", lambda: threads() <= 4 * 94)
 
 
 @pytest.mark.parametrize("wrapper, limit", [
