@@ -40,10 +40,11 @@ RECOVERY_RULES = {
         [(ELECTION, "if (answer.granted) highest =", "if (false) highest =")], "ARecoveryThatHasWonIsFinal"),
     "a-rejoin-asks-the-archive": Rule(
         [(PROPOSER, "if (needs_archive(leader_->head(), votes))", "if (false)"),
-         (PROPOSER, "(archive_ || election_->unheard()", "(leader_ || archive_ || election_->unheard()"),
-         # It also resigns when most members have restarted, which hides the loss of this rule.
-         (PROPOSER, "if (claim() && !is_witnessed(", "if (false && !is_witnessed(")],
-        "ACoordinatorThatSleptThroughARecoveryDoesNotRejoin"),
+         (PROPOSER, "(archive_ || election_->unheard()", "(leader_ || archive_ || election_->unheard()")],
+        "ACoordinatorWithWitnessesAsksTheArchiveBeforeItRejoins"),
+    "a-rejoin-takes-witnesses": Rule(
+        [(PROPOSER, "if (claim() && !is_witnessed(", "if (false && !is_witnessed(")],
+        "ACoordinatorWhoseMembersHaveRestartedBeginsANewTerm"),
     "a-recovery-confirms-its-promises": Rule([(RECOVERY, "promises_.erase(node);", "{}")],
                                              "APromiseThatWasLostDoesNotCount"),
     "a-recovery-adopts-the-latest-records": Rule(

@@ -112,6 +112,35 @@ TEST_F(Races, ACoordinatorThatSleptThroughARecoveryDoesNotRejoin) {
   EXPECT_FALSE(cluster()[0].host.claim());
 }
 
+// Nodes 0 to 2 never restart, so only node 2's promise hints at the recovery.
+TEST_F(Races, ACoordinatorWithWitnessesAsksTheArchiveBeforeItRejoins) {
+  found(8);
+  reach[0] = members;
+  cluster()[0].process.paused_until = 1min;
+  crash({3, 4});
+  held = is_first_state;
+  reach[5] = {2, 5, 6, 7};
+  cluster().recover(5);
+  ASSERT_TRUE(eventually([&] { return cluster().incarnation() == 2; }));
+  reach[5] = {};
+  restart({3, 4, 5});
+  const Ballot before = disk(3).state.promised;
+  run(90s);
+  EXPECT_EQ(disk(3).state.promised, before);
+  EXPECT_FALSE(cluster()[0].host.claim());
+}
+
+// They may have served without it, and only a new term is compared with the archive.
+TEST_F(Races, ACoordinatorWhoseMembersHaveRestartedBeginsANewTerm) {
+  found(5);
+  const Term before = cluster()[0].host.claim().value().term;
+  cluster()[0].process.paused_until = 1min;
+  restart({2, 3, 4});
+  run(90s);
+  EXPECT_GT(cluster()[0].host.claim().value().term, before);
+  EXPECT_FALSE(cluster()[0].host.claim().value().witnessed);
+}
+
 // Node 0 promises, forgets that, and helps the old catalog to serve. Only then does node 4 promise.
 TEST_F(Races, APromiseThatWasLostDoesNotCount) {
   found(5);
