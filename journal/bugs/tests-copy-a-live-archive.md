@@ -21,3 +21,12 @@ With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares
 **Two more,** each seen once when the whole suite ran under load:
 - `test_a_version_of_an_earlier_release_comes_to_outlive_its_entry` ran `verify` before the gap was mended, when it rightly exits 1. It now waits for the mend.
 - The set-up of `slow_readers` filled 96% of the buffer just after a cold start, and so met the bug of narrow stripes, which has its own test. It now waits for all nodes first.
+
+**More, found by reading** and never seen to fail:
+- The upgrade's tests and the scripts of known bugs drew one of 32,512 loopback subnets, so two at once could meet on a port. Each now reserves its own.
+- `Cluster.snapshot` slept 0.2 s for a SIGSTOP to arrive, and now waits until every thread has stopped. `Cluster.kill` could have spared a node after a step of the clock.
+- Steps that must succeed had short limits that were not under test: ranks that restore in turn had 2 s each, a set-up ran under a lease of 1 s,
+  a reader had 5 s to open a version, and two watches had the default timeout for a whole restart.
+- The shells' completion gives up on the store after 1 s. Its test presses Tab again, but only after a try that took that long.
+- `/proc/net/tcp` can repeat or skip a row, and three assertions came a moment before their states.
+- A script of a known bug that runs out of time, or meets an error of the system or of a helper program, now says "cannot judge".

@@ -6,6 +6,7 @@ import pty
 import re
 import select
 import subprocess
+import time
 from pathlib import Path
 
 SHARE = Path(os.environ["PREFIX"], "share")
@@ -73,11 +74,18 @@ def check_shell(argv: list[str], setup: str) -> None:
             shown += os.read(terminal, 65536)
         return str(re.findall(rb"\{([^{}]*)\}\{END\}", shown)[0].decode())
 
+    def check(keys: str, expected: str) -> bool:
+        """False if it took so long that the completion may have given up on the store, as it must."""
+        began = time.monotonic()
+        word = enter(f"cairn {keys}")
+        right = word.rstrip("/") == expected.rstrip("/")
+        assert right or time.monotonic() - began >= 1, f"{argv[0]} made {word!r} of {keys!r}"
+        return right
+
     os.write(terminal, f"{setup}\r".encode())
     enter("ready")
     for keys, expected in CASES.items():
-        word = enter(f"cairn {keys}")
-        assert word.rstrip("/") == expected.rstrip("/"), f"{argv[0]} made {word!r} of {keys!r}"
+        assert any(check(keys, expected) for _ in range(30)), f"{argv[0]} never completed {keys!r}"
     os.close(terminal)
     os.waitpid(pid, 0)
     assert not Path("pwned").exists()

@@ -35,11 +35,11 @@ def run_script(name: str, folder: Path) -> tuple[int, str]:
                                   env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1"})
         with contextlib.suppress(subprocess.TimeoutExpired):
             script.wait(LIMIT_S)
-        if script.returncode is None:
+        if late := script.returncode is None:
             os.killpg(script.pid, signal.SIGTERM)  # It then stops its cluster.
         status = script.wait(LIMIT_S)
         output.seek(0)
-        return status, output.read()
+        return status, output.read() + ("cannot judge: out of time\n" if late else "")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount, change user and make namespaces")

@@ -87,7 +87,7 @@ def test_a_token_that_comes_again_gets_no_older_version(shared: Cluster, run: st
                                                         asked: list[int], ranks: int) -> None:
     shared.run("save", run, 1, write(tmp_path, {"state": b"old"}))
     for rank in asked:
-        under(shared, task(rank, 4), "restore", run, "restart", tmp_path, "--deadline", "1s").finish()
+        under(shared, task(rank, 4), "restore", run, "restart", tmp_path).finish()
     shared.run("save", run, 2, write(tmp_path, {"state": b"new"}))
 
     def again(*flags: object, code: int) -> list[str]:

@@ -3,15 +3,14 @@
 from pathlib import Path
 
 from faults.cluster import Cluster, wait_for
-from support import MiB, Start, check, content, put
+from support import MiB, Start, check, content, put, shard_files
 
 NODES = 6
 SIZE = MiB + 1
 
 
 def files_with(cluster: Cluster, node: int, sample: bytes) -> list[Path]:
-    return [file for file in (cluster.node_dir(node) / "shards").rglob("*")
-            if file.is_file() and sample in file.read_bytes()]
+    return [file for file in shard_files(cluster, node) if sample in file.read_bytes()]
 
 
 def holder_of(cluster: Cluster, sample: bytes) -> int | None:
@@ -22,7 +21,9 @@ def test_damaged_padding_does_not_spread_to_parity(start: Start, tmp_path: Path)
     archive = tmp_path / "archive"
     cluster = start("--nodes", NODES, "--capacity", "128MiB", "--archive", archive)
     (archive / "data").touch()
+    cluster.wait_healthy()
     put(cluster, "r", 1, SIZE)
+    cluster.wait_healthy()
     data = content("r", 1, SIZE)
     samples = [data[at:at + 32] for at in range(1000, SIZE - 32, 100_000)]
     end = data[-40:-8]

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, Command, wait_for
+from faults.cluster import PATIENCE_S, Cluster, Command, wait_for
 from support import (KiB, REFUSED, MiB, Start, block, check, content, drain_held, fail, info, job_of,
                      keep_unpersisted, put, shard_files, stopped, succeed)
 
@@ -127,7 +127,7 @@ def test_a_watch_fails_when_a_version_that_it_has_shown_is_lost(start: Start) ->
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     with drain_held(cluster):
         put(cluster, "r", 1, KiB)
-        watch = cluster.spawn("watch", "r", "--all", "--count", 2)
+        watch = cluster.spawn("watch", "r", "--all", "--count", 2, "--timeout", 2 * PATIENCE_S)
         assert watch.process.stdout and watch.process.stdout.readline() == b"1\n"
         cluster.wipe(*range(4))
     cluster.up()

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, copy_tree
+from faults.cluster import PATIENCE_S, Cluster, copy_tree
 from support import Start, begin_and_put, commit, drain_held, fail, job_of, newest, put, succeed
 
 NODES = range(4)
@@ -40,7 +40,7 @@ def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:
             begin_and_put(writer, 2)
             succeed(commit(writer, 2))
             assert succeed(reader.step("newest")) == [2]
-            watch = cluster.spawn("watch", "r", "--after", 1, "--json")
+            watch = cluster.spawn("watch", "r", "--after", 1, "--json", "--timeout", 2 * PATIENCE_S)
             assert watch.process.stdout and json.loads(watch.process.stdout.readline())["version"] == 2
             roll_back_all(cluster, old)
 

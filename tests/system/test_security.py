@@ -20,7 +20,7 @@ import pytest
 from faults.client import Client, Job
 from faults.cluster import BIN, Cluster, wait_for
 from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, KiB, MiB, Start, block, check, commit, content,
-                     put, succeed)
+                     file_stats, put, succeed)
 
 
 def issue(cluster: Cluster, name: str, *flags: object) -> tuple[str, Path]:
@@ -47,9 +47,11 @@ def listening_ports(cluster: Cluster) -> list[int]:
         for descriptor in process.glob("fd/*"):
             with contextlib.suppress(FileNotFoundError):
                 owned.add(os.readlink(descriptor))
-    rows = [line.split() for table in ("tcp", "tcp6")
+    # While other programs open and close sockets, one reading may repeat or skip a row.
+    rows = [line.split() for table in 3 * ("tcp", "tcp6")
             for line in Path("/proc/net", table).read_text().splitlines()[1:]]
-    addresses = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in owned]
+    sockets = {row[9]: row[1] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in owned}
+    addresses = [address.split(":") for address in sockets.values()]
     assert {host for host, _ in addresses} == {"0100007F"}
     return sorted(int(port, 16) for _, port in addresses)
 
@@ -117,6 +119,7 @@ def test_a_directory_archive_is_private_until_it_is_shared(start: Start, tmp_pat
     assert modes() == {0}
     lasting = [path for path in archive.iterdir() if not path.name.startswith(".Upload-")]
     assert {path.stat().st_mode & 0o077 for path in lasting} == {0}
+    assert not any(about.st_mode & 0o077 for about in file_stats(archive.glob(".Upload-*")).values())
     for path in [*lasting, *archive.glob("data/**/*")]:
         path.chmod(path.stat().st_mode | 0o050)
     put(cluster, "r", 2, KiB)

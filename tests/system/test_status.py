@@ -75,11 +75,13 @@ def test_a_full_buffer_is_foreseen_and_explained(start: Start) -> None:
 def test_a_lost_coordinator_shows_in_the_status_and_the_log(cluster: Cluster) -> None:
     with drain_held(cluster):
         put(cluster, "run", 1, 900 * KiB)
+        cluster.wait_healthy()
         dead = cluster.coordinator()
         cluster.wipe(dead)
         exposed = [{"run": "run", "version": 1, "spare_nodes": 1, "trouble": ""}]
         cluster.wait_status("less protection", lambda status: status["reduced_protection"] == exposed)
-        assert events(cluster, "failover", previous=dead) and events(cluster, "node_down", peer=dead)
+        wait_for("the failover in the log", lambda: events(cluster, "failover", previous=dead))
+        wait_for("the loss in the log", lambda: events(cluster, "node_down", peer=dead))
         cluster.up()
         cluster.wait_healthy()
         wait_for("the log", lambda: events(cluster, "repair", version=1, whole=True))

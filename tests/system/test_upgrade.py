@@ -1,7 +1,6 @@
 """Clusters of 0.1.0 and 0.2.0 upgrade with everything. tests/upgrade/write_old.py made the samples."""
 
 import os
-import random
 import shutil
 import subprocess
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import clean_up
 from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
+from faults.sample import own_subnet
 from faults.tarball import unpack
 from support import REFUSED, UNAVAILABLE, block
 
@@ -25,14 +25,14 @@ def old(tmp_path: Path) -> Iterator[Open]:
     def open_sample(sample: str) -> Cluster:
         unpack(ROOT / "tests" / "upgrade" / f"{sample}.tar.xz", cluster)
         config = cluster.dir / "cluster.toml"
-        subnet = f"127.{random.randrange(128, 255)}.{random.randrange(256)}."
         config.write_text(config.read_text().replace("127.77.1.", subnet))
         (cluster.dir / "logs").mkdir()
         cluster.env["CAIRN_CONFIG"] = str(config)
         return cluster
 
-    yield open_sample
-    crashes = clean_up(cluster)
+    with own_subnet() as subnet:
+        yield open_sample
+        crashes = clean_up(cluster)
     assert not crashes, "\n".join(crashes)
 
 

@@ -214,7 +214,7 @@ def put_back_catalogs(cluster: Cluster, snapshots: list[Path]) -> None:
 
 
 def test_a_halted_catalog_lets_no_lease_end(start: Start) -> None:
-    cluster = start("--nodes", 4, *SMALL, "--lease", "1s")
+    cluster = start("--nodes", 4, *SMALL)
     persist(cluster, 1)
     wait_for("its notes to go", lambda: not notes(cluster))
     cluster.set_archive("damage_upload=1")
@@ -230,6 +230,7 @@ def test_a_halted_catalog_lets_no_lease_end(start: Start) -> None:
         "ls", "r", "--archive", cluster.dir / "cluster.toml")[0]["pinned"]))
     cluster.kill(*range(4))
     put_back_catalogs(cluster, snapshots)
+    edit_config(cluster, "lease", "1s")
     start_nodes(cluster, *range(4))
     wait_halted(cluster)
     time.sleep(4)  # Several leases pass.

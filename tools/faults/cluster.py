@@ -30,7 +30,7 @@ def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S)
         try:
             if value := condition():
                 return value
-        except FileNotFoundError as error:
+        except (FileNotFoundError, ProcessLookupError) as error:
             gone = error
         if time.monotonic() > end:
             raise TimeoutError(f"waited {limit_s:.0f} s for {what}") from gone
@@ -49,10 +49,20 @@ def group_alive(group: int) -> bool:
     return False
 
 
+def is_stopped(process: int) -> bool:
+    """Whether a SIGSTOP has reached all its threads. Each first ends the system call that it is in."""
+    return all(thread.read_text().rpartition(")")[2].split()[0] in "TtZ"
+               for thread in Path(f"/proc/{process}/task").glob("*/stat"))
+
+
 def is_reused(pid_file: Path) -> bool:
-    """Whether its ID now belongs to a process that began after the file was written."""
+    """Whether its ID now belongs to a process that began after the file was written. One that names the
+    cluster's folder never does, though a step of the clock may make it seem younger."""
     try:
-        fields = Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().rpartition(")")[2].split()
+        process = Path(f"/proc/{int(pid_file.read_text())}")
+        fields = (process / "stat").read_text().rpartition(")")[2].split()
+        if os.fsencode(f"{pid_file.parent}/") in (process / "cmdline").read_bytes():
+            return False
     except (FileNotFoundError, ProcessLookupError):
         return False
     age = time.clock_gettime(time.CLOCK_BOOTTIME) - int(fields[19]) / os.sysconf("SC_CLK_TCK")
@@ -222,8 +232,7 @@ class Cluster:
         copy = self.dir / f"snapshot-{node}"
         shutil.rmtree(copy, ignore_errors=True)
         with self.paused(node):
-            # A system call that was under way may still remove a file while the copy starts.
-            time.sleep(0.2)
+            wait_for("the pause", lambda: is_stopped(self.group(node)))
             copy_tree(self.node_dir(node), copy)
         return copy
 

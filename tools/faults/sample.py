@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import socket
 import struct
 import tempfile
 from collections.abc import Iterator
@@ -36,3 +37,17 @@ def codecs_in(archive: Path) -> set[int]:
             codecs.add(data[at + 13])
             at += struct.unpack_from("<I", data, at + 4)[0]
     return codecs
+
+
+@contextlib.contextmanager
+def own_subnet() -> Iterator[str]:
+    """The first three numbers of loopback addresses that no other test is given meanwhile."""
+    with socket.socket(socket.AF_UNIX) as held:
+        for number in range(256):
+            try:
+                held.bind(f"\0cairn-test-subnet-127.128.{number}.")
+            except OSError:
+                continue
+            yield f"127.128.{number}."
+            return
+    raise RuntimeError("every subnet is taken")

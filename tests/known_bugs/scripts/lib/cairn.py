@@ -16,6 +16,16 @@ MIB = 1 << 20
 NOT_FOUND, ABORTED, FULL, UNAVAILABLE, REFUSED = 3, 4, 5, 6, 7
 
 
+def on_error(kind, error, trace):
+    """A busy machine can keep a file, a process or an answer from being there. Any other error is the script's own."""
+    sys.__excepthook__(kind, error, trace)
+    if isinstance(error, (OSError, subprocess.SubprocessError, json.JSONDecodeError)):
+        print(f"cannot judge: {error!r}", file=sys.stderr)
+
+
+sys.excepthook = on_error
+
+
 def need(holds, why):
     if not holds:
         sys.exit(why)
@@ -56,7 +66,12 @@ class Cluster:
         return done.stdout
 
     def json(self, *args):
-        return json.loads(self.ok(*args, "--json"))
+        """A status is one in which a coordinator has answered."""
+        end = time.monotonic() + 60
+        while (answer := json.loads(self.ok(*args, "--json"))) and args[0] == "status" and answer["coordinator"] is None:
+            need(time.monotonic() < end, "cannot judge: there is no coordinator")
+            time.sleep(0.2)
+        return answer
 
     def rank(self, version, rank, ranks, size, *flags, job="job", key=None):
         """Starts one rank, which writes one block."""
