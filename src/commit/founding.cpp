@@ -54,6 +54,12 @@ void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
   for (const Record& record : survivors.versions) {
     if (record.published > 0) note(record);
   }
+  // A void version's packs are still there.
+  std::erase_if(found.records, [&](const Record& record) {
+    if (incarnation_of(record.txn) >= void_below || known.contains(record.txn)) return false;
+    found.nameless.push_back(record.txn);
+    return true;
+  });
   // A mended log lacks the versions whose IDs a later catalog has written again.
   std::map<std::pair<std::string_view, VersionId>, Incarnation> written;
   for (const Record& record : archived) {
@@ -85,6 +91,8 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
     return;
   }
   superseded |= incarnation >= own;
+  if (incarnation > last_incarnation && gap && gap->next + 1 == log_position)
+    newcomer = Newcomer{incarnation, archived.size()};
   last_incarnation = incarnation;
   if (!parsed.records.empty() || !parsed.copies.empty()) last_writers.clear();
   last_writers.insert(incarnation);
@@ -106,6 +114,15 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   }
   std::ranges::move(parsed.records, std::back_inserter(archived));
   std::ranges::move(parsed.copies, std::back_inserter(archived));
+  if (newcomer && !gap && parsed.whole_from > 0) forget_before_newcomer();
+}
+
+void Remains::forget_before_newcomer() {
+  void_below = newcomer->incarnation;
+  archived.erase(archived.begin(), archived.begin() + static_cast<std::ptrdiff_t>(newcomer->records_before));
+  newcomer.reset();
+  std::erase_if(last_revised, [this](const auto& revised) { return revised.second < void_below; });
+  unlogged.records.clear();
 }
 
 namespace {

@@ -47,6 +47,14 @@ struct Remains {
   std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
   std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
   std::set<CredentialId> revoked;
+  /// The last incarnation whose entries begin after a gap. It may have gone on in an older archive, with
+  /// versions that it had gone back from. So once the log is mended, nothing before it counts.
+  struct Newcomer {
+    Incarnation incarnation = 0;
+    std::size_t records_before = 0;  ///< In `archived`.
+  };
+  std::optional<Newcomer> newcomer;
+  Incarnation void_below = 0;
   std::set<Incarnation> last_writers;  ///< Of the last entry with records, and of those after it.
 
   Settled settled() const;
@@ -62,6 +70,9 @@ struct Remains {
   /// Corrupt, or Refused for a newer format, and then changes nothing.
   void take(Incarnation incarnation, std::string_view payload, std::uint64_t founding = 0,
             Incarnation own = std::numeric_limits<Incarnation>::max());
+
+ private:
+  void forget_before_newcomer();
 };
 
 /// Saves the versions that the log, the notes or the ledger's survivors prove to have committed. It may be

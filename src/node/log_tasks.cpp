@@ -37,14 +37,17 @@ archive::NumberedEntry latest_entry(archive::Archive& archive, const archive::In
   return std::move(*latest);
 }
 
+Status no_entry() {
+  return {Errc::refused,
+          "the archive's log has no entry of this cluster; check that the configuration names the right one"};
+}
+
 /// For a log that ends with another cluster's entry. A wrong url is no reason to halt, so that throws
 /// Refused.
 commit::TaskResult superseded(archive::Archive& archive, const commit::PublishTask& task,
                               const archive::Patience& patience) {
-  if (owner_of_log(archive, {task.incarnation, task.payload.founding}, patience) == LogOwner::other) {
-    fail(Errc::refused,
-         "the archive's log has no entry of this cluster; check that the configuration names the right one");
-  }
+  if (owner_of_log(archive, {task.incarnation, task.payload.founding}, patience) == LogOwner::other)
+    raise(no_entry());
   return {.superseded = true};
 }
 
@@ -123,6 +126,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
   if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
+  commit::TaskResult result{.position = task.position};
   if (latest.entry.incarnation == 0) {
     confirm_new_log(patience);
   } else {
@@ -131,10 +135,15 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     const bool older = (ours || latest.entry.incarnation < task.incarnation) &&
                        ends_before(archive, latest, task.position, patience);
     if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
-    if (!older && !ours) return superseded(archive, task, patience);
+    if (!older && !ours) {
+      if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);
+      // The cluster may have gone back from such a copy's versions, and have logged fewer since.
+      if (!task.takes_older) return {.status = no_entry(), .behind = true};
+      // The gap keeps readers from those versions until the catalog's have replaced them.
+      result.position = archive::last_entry(archive, patience).position + 2;
+    }
   }
 
-  commit::TaskResult result{.position = task.position};
   // An entry of our own founding is an earlier try, by this coordinator or one before it.
   const auto meet = [&](const archive::LogEntry& entry) {
     commit::LogPayload payload = commit::parse_log_payload(entry.payload);
@@ -149,12 +158,12 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   struct Full {};
   const auto pass = [&](const archive::LogEntry& entry) {
     if (result.met.size() >= most_met) throw Full();
-    meet(entry);
+    if (entry.incarnation >= task.incarnation) meet(entry);
     ++result.position;
   };
   try {
     if (!task.appends || latest.position >= task.position)
-      result.position = archive::scan_log(archive, task.position, patience, pass, skip);
+      result.position = archive::scan_log(archive, result.position, patience, pass, skip);
   } catch (const Full&) {
     result.unfinished = true;
   }
