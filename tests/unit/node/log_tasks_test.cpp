@@ -140,7 +140,8 @@ TEST_F(Publishing, AReservationIsAsYoungAsTheLastEntry) {
 TEST_F(Publishing, NoObjectGathersVersionsAndFewAreLeft) {
   ASSERT_EQ(archive::reserve_incarnation(store, 0, {}), 2U);
   for (std::uint64_t position = 2; position < 100; ++position) ASSERT_FALSE(append(1, position).superseded);
-  EXPECT_THAT(store.puts, testing::Each(testing::Pair(testing::_, testing::Le(8))));
+  // Eight heads, and the one that shows that the name has moved on.
+  EXPECT_THAT(store.puts, testing::Each(testing::Pair(testing::_, testing::Le(9))));
   EXPECT_THAT(store.list(archive::incarnations_prefix, {}), testing::SizeIs(6));
 
   store.remove(log_name(99), {});
