@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 |---|---|
-| An ID from `init` in both files | The client files of 0.3.0 have none. A file that is made from another's copies it along with the secret |
+| An ID from `init` in both files | The client files of 0.3.0 have none. A file that is made from another's copies it along with the secret. [Added later](bugs/twin-takes-over-the-hosts.md), beside the list |
 | The `founding` | A client learns it from whoever answers first, and each recovery changes it |
 | **The list of nodes** | Chosen. Every file has one, numbers and addresses never change, and two clusters cannot both have most of it |
 

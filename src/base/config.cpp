@@ -141,9 +141,10 @@ ArchiveConfig read_archive(const ConfigTable& top) {
 }
 
 ClusterConfig read_cluster(const ConfigTable& top) {
-  top.allow_only(
-      {"format", "secret", "tls", "node_memory", "lease", "replace_after", "scrub_rate", "archive", "node"});
+  top.allow_only({"format", "cluster", "secret", "tls", "node_memory", "lease", "replace_after", "scrub_rate",
+                  "archive", "node"});
   ClusterConfig config;
+  config.name = top.text("cluster", "");
   config.secret = top.text("secret");
   if (config.secret.size() < min_secret_bytes) {
     top.reject("secret", fmt::format("must have at least {} characters", min_secret_bytes));
@@ -173,6 +174,13 @@ std::string tls_lines(Tls setting) {
       "network on\n"
       "# which nobody can read or change others' packets.\ntls = \"{}\"\n\n",
       name_of(setting));
+}
+
+std::string name_lines(const std::string& name) {
+  if (name.empty()) return "";
+  return fmt::format(
+      "# Tells this cluster from others on the same hosts. Never give it to another.\ncluster = {}\n",
+      toml_string(name));
 }
 
 /// The shortest spelling that loses nothing.
@@ -225,6 +233,7 @@ std::uint16_t ClusterConfig::http_port_of(std::size_t node) const {
 ClientConfig ClusterConfig::for_clients() const {
   ClientConfig config = for_nodes();
   config.secret = issue_credential(secret, CredentialId::owner);
+  config.cluster = name;
   return config;
 }
 
@@ -241,8 +250,9 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
     return {.archive = read_archive_alone(top)};
   }
   if (top.has("archive")) return read_cluster(top).for_clients();
-  top.allow_only({"format", "secret", "tls", "nodes"});
-  ClientConfig config{.secret = top.text("secret"), .tls = top.tls("tls", Tls::on)};
+  top.allow_only({"format", "cluster", "secret", "tls", "nodes"});
+  ClientConfig config{
+      .secret = top.text("secret"), .tls = top.tls("tls", Tls::on), .cluster = top.text("cluster", "")};
   if (config.secret.empty()) top.reject("secret", "must not be empty");
   std::set<Address> seen;
   top.each_text("nodes", [&](const std::string& text) {
@@ -293,15 +303,15 @@ std::string to_toml(const NodeConfig& node) {
 std::string to_toml(const ClientConfig& config) {
   std::string text = fmt::format(
       "# What a Cairn client needs. Whoever can read this file has its credential.\n"
-      "format = {}\nsecret = {}\n\n{}# Every node, in the order of cluster.toml.\n",
-      config_format, toml_string(config.secret), tls_lines(config.tls));
+      "format = {}\n{}secret = {}\n\n{}# Every node, in the order of cluster.toml.\n",
+      config_format, name_lines(config.cluster), toml_string(config.secret), tls_lines(config.tls));
   return text + to_toml(config.nodes) + "\n";
 }
 
 std::string to_toml(const ClusterConfig& config) {
   std::string text = fmt::format(
       "# A Cairn cluster. Every node needs the same copy. Relative paths start at this file's folder.\n"
-      "format = {}\n# Whoever has this can pose as a node. Clients get credentials instead.\nsecret = "
+      "format = {}\n{}# Whoever has this can pose as a node. Clients get credentials instead.\nsecret = "
       "{}\n\n{}"
       "# The memory that each node may use for data.\nnode_memory = \"{}\"\n"
       "# How long a writer may be silent before its version is aborted.\nlease = \"{}\"\n"
@@ -311,9 +321,9 @@ std::string to_toml(const ClusterConfig& config) {
       "region,\n"
       "# access_key, secret_key and ca_file that is left out comes from the AWS_* variables and ~/.aws.\n"
       "[archive]\n",
-      config_format, toml_string(config.secret), tls_lines(config.tls), exact_size(config.node_memory_bytes),
-      format_duration(config.lease), format_duration(config.replace_after),
-      exact_size(config.scrub_bytes_per_s));
+      config_format, name_lines(config.name), toml_string(config.secret), tls_lines(config.tls),
+      exact_size(config.node_memory_bytes), format_duration(config.lease),
+      format_duration(config.replace_after), exact_size(config.scrub_bytes_per_s));
   const auto add = [&](std::string_view key, const std::string& value) {
     if (!value.empty()) text += fmt::format("{} = {}\n", key, toml_string(value));
   };

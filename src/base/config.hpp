@@ -42,6 +42,7 @@ struct ClientConfig {
   std::vector<Address> nodes;            ///< By node number. A retired node has an empty one.
   std::optional<ArchiveConfig> archive;  ///< Instead of all the rest, to read with no cluster.
   Tls tls = Tls::on;
+  std::string cluster;  ///< If given, only nodes with this ClusterConfig::name may answer.
 };
 
 struct NodeConfig {
@@ -69,6 +70,7 @@ struct ClusterConfig {
   Millis replace_after = 30s;  ///< How long a node may be dead before others take its places.
   std::uint64_t scrub_bytes_per_s = 32 * MiB;
   Tls tls = Tls::on;
+  std::string name;  ///< Random. Files from releases up to 0.3.0 have none.
 
   /// With the owner's credential.
   ClientConfig for_clients() const;

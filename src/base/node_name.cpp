@@ -13,12 +13,14 @@ using Digests = std::vector<std::uint32_t>;
 constexpr std::size_t most_listed = 64;
 constexpr std::size_t most_former = 16;
 
+std::uint32_t digest_of(std::string_view text) {
+  return text.empty() ? 0 : std::max(crc32c(bytes_of(text)), 1U);
+}
+
 Digests digests_of(const Membership& members, std::size_t most) {
   Digests digests;
-  for (const NodeRecord& member : std::span(members).first(std::min(members.size(), most))) {
-    const std::string address = to_string(member.address);
-    digests.push_back(member.address.port == 0 ? 0 : std::max(crc32c(bytes_of(address)), 1U));
-  }
+  for (const NodeRecord& member : std::span(members).first(std::min(members.size(), most)))
+    digests.push_back(member.address.port == 0 ? 0 : digest_of(to_string(member.address)));
   return digests;
 }
 
@@ -45,8 +47,8 @@ Common common(const Digests& one, const Digests& other) {
 
 }  // namespace
 
-NodeName name_in(const Membership& members, NodeId number) {
-  NodeName name{number, digests_of(members, most_listed)};
+NodeName name_in(const Membership& members, NodeId number, std::string_view cluster) {
+  NodeName name{number, digests_of(members, most_listed), {}, digest_of(cluster)};
   for (NodeId node = number; node-- > 0 && name.former.size() < most_former;) {
     if (members[node].address == members.at(number).address) name.former.push_back(node);
   }
@@ -57,8 +59,10 @@ std::optional<NodeId> first_misplaced(const Membership& list, const Membership& 
   return first_misplaced(digests_of(list, list.size()), digests_of(other, other.size()));
 }
 
-NodeCheck::NodeCheck(const Membership& configured)
-    : listed_(digests_of(configured, most_listed)), present_(present_nodes(configured).size()) {}
+NodeCheck::NodeCheck(const Membership& configured, std::string_view cluster)
+    : listed_(digests_of(configured, most_listed)),
+      present_(present_nodes(configured).size()),
+      cluster_(digest_of(cluster)) {}
 
 void NodeCheck::require(NodeId wanted, const NodeName& answered) {
   constexpr std::string_view advice =
@@ -70,12 +74,19 @@ void NodeCheck::require(NodeId wanted, const NodeName& answered) {
     fail(Errc::refused, "the address given for node {} is another node's; {}", *node, advice);
   const std::lock_guard lock(mutex_);
   shown_[wanted] = answered.listed;
-  if (common(listed_, answered.listed) != Common::few) return;
-  const std::size_t witnesses = std::ranges::count_if(
-      shown_, [&](const auto& other) { return common(other.second, answered.listed) == Common::most; });
-  if (2 * witnesses <= present_)
+  const bool needs_witnesses = common(listed_, answered.listed) == Common::few;
+  const auto agrees = [&](const auto& other) {
+    return common(other.second, answered.listed) == Common::most;
+  };
+  if (needs_witnesses && 2 * static_cast<std::size_t>(std::ranges::count_if(shown_, agrees)) <= present_)
     fail(Errc::refused, "this node is in a cluster with other nodes than the client's configuration lists");
-  vouched_ = true;
+  if (cluster_ != 0 && answered.cluster != cluster_) {
+    fail(
+        Errc::refused,
+        "this node is of another cluster than the client's configuration names; if it is the right one, copy "
+        "the line `cluster = ` from its cluster.toml");
+  }
+  vouched_ |= needs_witnesses;
 }
 
 bool NodeCheck::vouched() const {

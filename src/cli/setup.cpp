@@ -25,7 +25,7 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
 }
 
 ClusterConfig new_cluster(const Arguments& arguments) {
-  ClusterConfig config{.secret = random_token(32)};
+  ClusterConfig config{.secret = random_token(32), .name = random_token(8)};
   config.lease = arguments.duration("--lease", shortest_lease).value_or(config.lease);
   config.replace_after =
       arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);

@@ -8,8 +8,10 @@
 
 namespace cairn::client {
 
-Links::Links(net::Network& network, const std::vector<Address>& nodes)
-    : network_(network), book_(membership_of(nodes)) {}
+Links::Links(net::Network& network, const std::vector<Address>& nodes, std::string_view cluster)
+    : network_(network),
+      book_(membership_of(nodes)),
+      node_check_(std::make_shared<NodeCheck>(book_.configured(), cluster)) {}
 
 std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   if (lane == Lane::single) return connect(node, {});

@@ -27,7 +27,7 @@ struct Wait {
 /// Safe on many threads. The network must stop before this is destroyed.
 class Links {
  public:
-  Links(net::Network& network, const std::vector<Address>& nodes);
+  Links(net::Network& network, const std::vector<Address>& nodes, std::string_view cluster = {});
 
   net::Network& network() const { return network_; }
   /// One more than the highest node number. It only grows.
@@ -137,7 +137,7 @@ class Links {
 
   net::Network& network_;
   AddressBook book_;
-  const std::shared_ptr<NodeCheck> node_check_ = std::make_shared<NodeCheck>(book_.configured());
+  const std::shared_ptr<NodeCheck> node_check_;
   const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
       net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
   std::atomic_flag polling_;

@@ -21,7 +21,7 @@ void Retry::again(const Status& failure) {
 
 Session::Session(const ClientConfig& config, unsigned threads)
     : network(config.secret, threads, config.tls),
-      links(network, config.nodes),
+      links(network, config.nodes, config.cluster),
       archive(config.archive ? std::make_unique<BareArchive>(*config.archive) : nullptr),
       contact_(links.any_node()) {}
 

@@ -173,7 +173,8 @@ bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<b
     router.route(peer, std::move(in), std::move(respond));
   };
   const Membership members = membership_of(config_.nodes);
-  network.listen(config_.nodes.at(self_).address, {.on_message = receive, .name = name_in(members, self_)});
+  network.listen(config_.nodes.at(self_).address,
+                 {.on_message = receive, .name = name_in(members, self_, config_.name)});
   const Witnesses configured(network, members, self_);
   // An old file may list only nodes that have retired. But the map is the folder's word, so it comes second.
   const Witnesses mapped(network, members_in_map(config_.nodes.at(self_), self_), self_);

@@ -203,7 +203,8 @@ void await_mount(const ClusterConfig& config, NodeId self, const std::string& po
   const auto refuse = [&](const std::shared_ptr<net::Peer>&, const net::Incoming&, const net::Respond&) {
     fail(Errc::unavailable, "{}", problem);
   };
-  network.listen(own.address, {.on_message = refuse, .name = name_in(membership_of(config.nodes), self)});
+  network.listen(own.address,
+                 {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
   while (falls_through(point, mount_point_of(own.folder)) && sleep_for(period, stop)) continue;
 }
 

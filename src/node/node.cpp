@@ -89,7 +89,7 @@ class Node {
          .inflow = node_.links().inflow(),
          .admit = std::bind_front(&Gate::admit, &gate_),
          .short_of_memory = [this] { return shards_.short_of_memory() || stager_.short_of_memory(); },
-         .name = name_in(node_.book.configured(), node_.self),
+         .name = name_in(node_.book.configured(), node_.self, node_.config.name),
          .head_budget_bytes = node_.memory.message_heads,
          .handshake_budget_bytes = node_.memory.handshakes});
     mounts_.start();

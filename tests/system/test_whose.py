@@ -291,6 +291,28 @@ def test_a_stranger_on_a_port_counts_as_down(start: Start, tmp_path: Path, stran
         rank.finish(0)
 
 
+def test_a_twin_on_all_the_ports_answers_no_client(start: Start, tmp_path: Path) -> None:
+    cluster, twin = start("--nodes", 4, *SMALL), start("--nodes", 4, *SMALL, "--archive", tmp_path / "twin")
+    put(cluster, "r", 1, 1000)
+    issued = tmp_path / "issued.toml"
+    cluster.run("credential", "issue", "user", "--access", "read", "--all-runs", "--output", issued)
+    twin.wipe(*range(4))
+    secret = tomllib.loads(config_of(cluster))["secret"]
+    text = re.sub(r'(?m)^secret = .*', f'secret = "{secret}"', config_of(twin))
+    for own, taken in zip(addresses(twin), addresses(cluster)):
+        text = text.replace(f'"{own}"', f'"{taken}"')
+    (twin.dir / "cluster.toml").write_text(text)
+    twin.env["CAIRN_CONFIG"] = str(twin.dir / "cluster.toml")
+    cluster.kill(*range(4))
+    twin.up()
+    twin.run("recover", "--yes")
+    for file in (cluster.dir / "client.toml", issued):
+        assert "another cluster" in cluster.run("newest", "r", "--config", file, code=REFUSED).err
+    # The files of earlier releases name no cluster.
+    nameless = re.sub(r"(?m)^cluster = .*", "", (cluster.dir / "client.toml").read_text())
+    put(twin, "own", 1, 1000, "--config", private_file(tmp_path / "nameless.toml", nameless))
+
+
 def test_nodes_start_with_an_archive_from_before_their_recovery(start: Start, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
     cluster = start("--nodes", 4, *SMALL, "--archive", archive)
