@@ -41,7 +41,8 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
 }
 
 Pool& TaskRunner::pool_for(const commit::Task& task) {
-  if (std::holds_alternative<commit::BuildTask>(task)) return builds_;
+  if (const auto* build = std::get_if<commit::BuildTask>(&task))
+    return build->base ? builds_on_base_ : builds_;
   if (std::holds_alternative<commit::RepairTask>(task)) return mendings_;
   return std::holds_alternative<commit::PublishTask>(task) || is_look(task) ? publications_ : others_;
 }
@@ -104,7 +105,7 @@ void TaskRunner::cancel_all() {
 
 void TaskRunner::stop() {
   cancel_all();
-  for (Pool* pool : {&builds_, &mendings_, &publications_, &others_}) pool->stop();
+  for (Pool* pool : {&builds_, &builds_on_base_, &mendings_, &publications_, &others_}) pool->stop();
 }
 
 }  // namespace cairn::node

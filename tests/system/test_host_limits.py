@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from faults.cluster import BIN, Cluster, wait_for
-from support import KiB, MiB, Start, check, content, put, put_cold, start_rank
+from support import KiB, MiB, Start, check, content, put, put_cold, start_put, start_rank
 
 unsanitized = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
                                  reason="a sanitizer maps terabytes")
@@ -48,9 +48,7 @@ def test_nodes_work_in_the_address_space_that_they_have(start: Start) -> None:
     stage_under(cluster, ["prlimit", f"--as={3200 * MiB}"])
 
 
-@unsanitized
-def test_nodes_with_no_thread_to_spare_commit_beside_a_long_drain(start: Start) -> None:
-    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "100kB/s")
+def restart_with_no_thread_to_spare(cluster: Cluster) -> None:
     cluster.kill(*range(4))
     for node in range(4):
         cluster.start_node(node, "prlimit", f"--as={3200 * MiB}")
@@ -58,6 +56,29 @@ def test_nodes_with_no_thread_to_spare_commit_beside_a_long_drain(start: Start) 
     for process in cluster.started.values():
         mapped = int(Path(f"/proc/{process.pid}/statm").read_text().split()[0]) * resource.getpagesize()
         resource.prlimit(process.pid, resource.RLIMIT_AS, (mapped + 110 * MiB,) * 2)
+
+
+@unsanitized
+def test_nodes_with_no_thread_to_spare_commit_beside_a_read_of_a_base(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
+    cluster.run("bench", "--run", "r", "--ranks", 4, "--bytes", "20MB", "--block-size", "200B", "--versions",
+                1, "--no-readers", "--no-restart", "--no-read-back")
+    cluster.run("persist", "r", 1)
+    cluster.run("evict", "r", 1)
+    restart_with_no_thread_to_spare(cluster)
+    time.sleep(7)  # The extra threads from the start end when they have rested.
+    cluster.set_archive("latency_ms=1000")
+    start_put(cluster, "r", 2, KiB, "--base", 1)
+    cluster.wait_status("the index's build", lambda now: "its index to be built" in str(now))
+    with cluster.paused("archive"):
+        for version in range(1, 9):
+            start_put(cluster, "other", version, KiB).finish(limit_s=15)  # The build waits for 20 s.
+
+
+@unsanitized
+def test_nodes_with_no_thread_to_spare_commit_beside_a_long_drain(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "100kB/s")
+    restart_with_no_thread_to_spare(cluster)
     for version in range(1, 6):
         ranks = [start_rank(cluster, "r", version, rank, 2, "--timeout", "25s", size=20 * MiB)
                  for rank in range(2)]

@@ -24,12 +24,18 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::
   });
   serve_on<FetchKeys>(key_pages_, router,
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
-  serve_on<BuildRange>(ranges_, router, [this](const BuildRange& range) {
+  const auto build_range = [this](const BuildRange& range) {
     node_.session.await_map(range.map, {patience, node_.stop()});
     PageWriter pages(node_.links(), memory_, range.txn, range.pages_nonce, node_.stop());
     BuiltRange built = merge_range(node_, memory_, range, pages, node_.stop());
     pages.finish(built);
     return built;
+  };
+  router.on_call<BuildRange>([this, build_range](BuildRange range, net::Call<BuildRange> call) {
+    Pool& pool = range.base ? ranges_on_base_ : ranges_;
+    pool.run([build_range, range = std::move(range),
+              reply = std::move(call.reply)] { reply(attempt([&] { return build_range(range); })); },
+             call.client);
   });
   serve_on<CheckBoxes>(ranges_, router, [this](const CheckBoxes& request) {
     client::SegmentReader reader(node_.session, {patience, node_.stop()});
@@ -42,6 +48,7 @@ Indexer::Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::
 
 void Indexer::stop() {
   ranges_.stop();
+  ranges_on_base_.stop();
   key_pages_.stop();
 }
 

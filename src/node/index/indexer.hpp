@@ -28,6 +28,7 @@ class Indexer {
   // A range waits for pages of keys, which wait for nothing.
   Pool key_pages_{4};
   Pool ranges_{16};
+  Pool ranges_on_base_{16};  ///< They may wait for the archive.
 };
 
 }  // namespace cairn::node
