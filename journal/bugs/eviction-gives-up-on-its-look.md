@@ -5,7 +5,6 @@
 - **Cause.** A node waited 3 s, whatever the reason: a long look, a failover, or a backup from before a recovery, in which no look could run. So a look had to be short, and took only about 1,000 packs.
 - **Fix.** Nodes have no timer that evicts. The coordinator clears a version unseen only if the archive has not answered its look for 3 s, or the look has failed four times.
   An archive that answers without this cluster's log is no outage, so writers wait. The look is for every pack, by listings where it can, as before a version is published.
-  Eviction for a file system that another program fills also asks, unless no coordinator answers.
 - **Test.** `Clearances.*`, `test_eviction_waits_for_a_long_look_that_the_archive_answers`, and `test_none_is_evicted_while_the_operator_decides`.
 - **Cost.** The first write into a full buffer waits for a whole look. For the lab's 1.2 million packs that is about 1,200 pages of listings on one node, or a `stat` for each in a directory; it was not measured.
   A look holds for at most 30 s, so one of over 15 s makes writers wait again.

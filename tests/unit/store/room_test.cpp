@@ -125,6 +125,27 @@ TEST_F(Room, EvictsWithoutAWriteWhenAnotherProgramFillsTheFileSystem) {
   EXPECT_EQ(store.inventory(TxnId{2}).size(), 2);
 }
 
+TEST_F(Room, AsksBeforeItEvictsForAFullFileSystem) {
+  const auto asked = std::make_shared<std::atomic<int>>(0);
+  store.guard_evictions([asked](TxnId) { return ++*asked, Eviction::waits; });
+  fill(store, 1, 3, eighth);
+  store.allow_eviction(TxnId{1}, 1);
+  disk->set_limit(disk->total_bytes());
+  EXPECT_TRUE(eventually([&] { return *asked > 1; }));
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
+  // The catalog may need the space before anyone can answer.
+  store.guard_evictions([](TxnId) { return Eviction::unanswered; });
+  EXPECT_TRUE(eventually([&] { return disk->free_bytes() >= MiB / 32; }));
+}
+
+TEST_F(Room, APutFailsIfNobodyAnswersWhatItMayEvict) {
+  store.guard_evictions([](TxnId) { return Eviction::unanswered; });
+  fill(store, 1, 7, eighth);
+  store.allow_eviction(TxnId{1}, 1);
+  EXPECT_EQ(put(store, shard(2, 0), 2 * eighth), Errc::unavailable);
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 7);
+}
+
 TEST_F(Room, ReportsASmallerFileSystem) {
   fill(store, 1, 1, eighth);
   disk->set_limit(512 * KiB);
