@@ -218,6 +218,7 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
       state_.ledger.save(cluster);
     }
   };
+  if (result.gap) log_repair_.take_older_log();
   if (result.unfinished) return pass_entries();
   checked_ = true;
   archive_failed_ = false;

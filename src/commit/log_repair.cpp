@@ -36,6 +36,7 @@ void LogRepair::take_older_log() {
   cluster.log_lacks_records = true;
   state_.ledger.save(cluster);
   review_.restart();
+  renew_ = true;  // Nodes look for packs only in an archive that names the cluster.
   gap_.reset();
   copy_under_way_ = false;
 }

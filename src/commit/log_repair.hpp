@@ -13,7 +13,7 @@ class LogRepair {
 
   /// Starts and collects audits. Call it only once the catalog has been compared with the log.
   void advance();
-  /// The log that the cluster goes on in is an older copy.
+  /// The log that the cluster goes on in is an older copy, or a new one.
   void take_older_log();
   /// Whether an entry should be appended even if no version has changed.
   bool wants_entry() const { return renew_ || copies() || has_revocations(); }

@@ -174,6 +174,9 @@ void PackAudit::start(const Record& record, CheckTask task) {
 }
 
 void PackAudit::start_whole(const Record& record) {
+  // An archive that has no log, or an older one, takes packs too, and yet could not give the version. So a
+  // mend waits until the log has taken the loss.
+  if (record.loss && record.published < record.revision) return;
   CheckTask task{.mends = record.loss.has_value()};
   // It may borrow the wrong bytes that another version was found with.
   for (const auto& [order, txn] : state_.ledger.losses()) {

@@ -129,6 +129,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   commit::TaskResult result{.position = task.position};
   if (latest.entry.incarnation == 0) {
     confirm_new_log(patience);
+    // Whatever took the old log may have taken the packs too.
+    if (task.position > 1) result.gap = 1;
   } else {
     const bool ours = is_ours(latest.entry, task);
     // A copy from before a recovery has the name of an earlier catalog.
