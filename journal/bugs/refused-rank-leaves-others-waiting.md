@@ -10,6 +10,6 @@ Found by reading: `refused-rank-leaves-others-waiting`.
 
 **Test.** `LateBase.IsRefusedToAnotherRank*` in tests/unit/commit/ownership_test.cpp.
 
-**Cost.** A rank that comes between another's refusal and its next try [waits 10 s](stale-refusal-of-a-base.md) for that, and must otherwise try again too. A failover forgets the refusal, and the deadline then ends the version.
+**Cost.** A rank that comes between another's refusal and its next try [waits half the deadline](stale-refusal-of-a-base.md) for that, and must otherwise try again too. A failover forgets the refusal, and the deadline then ends the version.
 
 **Rejected.** Recording an aborted attempt, as for an unfit base: ranks that wait for the base and try again would need a higher attempt.

@@ -12,9 +12,6 @@
 namespace cairn::commit {
 namespace {
 
-/// How long a rank waits for another, which was refused, to try again.
-constexpr Millis retry_grace = 10s;
-
 /// A name for the version that the writer would begin.
 std::string team_of(const Report& report) {
   const Writing& writing = *report.writing;
@@ -49,6 +46,7 @@ Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::opti
                  *base, quote(run));
 }
 
+/// For a claim. A writer has passed these checks by the time that it claims.
 Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
   const auto& purpose = claim.purpose;
   if (claim.restarts) {
@@ -128,9 +126,10 @@ void Admission::consider(Party& party) {
   if (earlier != nullptr && earlier->state == State::open && !fenced)
     return continue_version(party, *earlier);
 
-  if (awaits_team(party)) return void(waiting_.insert(report.party));
   // These checks come before the claim, so that a refused begin fences no one.
-  if (Status refusal = check_new_version(report); !refusal.ok()) return refuse(party, std::move(refusal));
+  const std::optional<Status> refusal = check_new_version(party);
+  if (!refusal) return void(waiting_.insert(report.party));
+  if (!refusal->ok()) return refuse(party, *refusal);
   const Status unfit = check_base_is_fit(state_.ledger, report.run, writing.options.base);
   const auto& open = ledger.run(report.run).open;
   const bool beside_owner = ledger.run(report.run).record.owner != report.job && (fenced || !open.empty());
@@ -173,7 +172,8 @@ void Admission::continue_version(Party& party, const Record& record) {
   versions_.update(party, record.txn);
 }
 
-Status Admission::check_new_version(const Report& report) {
+std::optional<Status> Admission::check_new_version(const Party& party) {
+  const Report& report = party.report;
   const Writing& writing = *report.writing;
   const Ledger::Run& run = state_.ledger.run(report.run);
   if (!run.readable.empty() && writing.version <= run.readable.rbegin()->first) {
@@ -187,21 +187,12 @@ Status Admission::check_new_version(const Report& report) {
     return failure(Errc::refused, "attempt {} at {} is older than attempt {}; use a higher attempt",
                    writing.attempt, name_of(*latest), latest->attempt);
   }
-  if (Status refusal = check_with_team(report); !refusal.ok()) return refusal;
+  if (auto refusal = check_with_team(party); !refusal || !refusal->ok()) return refusal;
   return run.fenced.contains(report.job) ? Status{} : check_history(state_.ledger, report);
 }
 
-bool Admission::awaits_team(const Party& party) const {
+std::optional<Status> Admission::check_with_team(const Party& party) {
   const Report& report = party.report;
-  const WriteOptions& options = report.writing->options;
-  if (turned_away_.empty() || state_.now - party.arrived >= std::min(retry_grace, options.deadline / 2))
-    return false;
-  const auto known = turned_away_.find(team_of(report));
-  return known != turned_away_.end() && !known->second.ranks.contains(report.writing->rank) &&
-         check_can_open(state_.ledger, versions_, report.run, options.base).ok();
-}
-
-Status Admission::check_with_team(const Report& report) {
   const Writing& writing = *report.writing;
   const WriteOptions& options = writing.options;
   Status refusal = check_can_open(state_.ledger, versions_, report.run, options.base);
@@ -214,6 +205,7 @@ Status Admission::check_with_team(const Report& report) {
     known = turned_away_.end();
   }
   if (known != turned_away_.end()) {
+    if (refusal.ok() && state_.now - party.arrived < options.deadline / 2) return std::nullopt;
     known->second.ranks.insert(writing.rank);
     return refusal.ok() ? known->second.why : refusal;
   }
@@ -251,7 +243,8 @@ bool Admission::claim(Party& party) {
     return false;
   }
   // A job whose call will be refused must not fence the one that goes on.
-  if (Status refusal = report.admitted ? Status{} : check_purpose(state_.ledger, versions_, report);
+  if (Status refusal =
+          report.admitted || report.writing ? Status{} : check_purpose(state_.ledger, versions_, report);
       !refusal.ok()) {
     refuse(party, std::move(refusal));
     return false;

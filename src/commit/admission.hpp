@@ -16,12 +16,11 @@ class Admission {
 
  private:
   void continue_version(Party& party, const Record& record);
-  Status check_new_version(const Report& report);
+  /// Empty if the party must wait.
+  std::optional<Status> check_new_version(const Party& party);
   /// A refusal whose reason has passed goes to the job's later ranks too, which would wait for the first in
-  /// vain.
-  Status check_with_team(const Report& report);
-  /// Whether such a rank may still turn out to be the first of the job's next try.
-  bool awaits_team(const Party& party) const;
+  /// vain. Such a rank may be the first of the job's next try, so it waits for half its deadline.
+  std::optional<Status> check_with_team(const Party& party);
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);
   /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.

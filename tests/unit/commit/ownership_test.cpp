@@ -181,7 +181,7 @@ class LateBase : public testing::Test, public Rig {
 };
 
 TEST_F(LateBase, IsRefusedToAnotherRankIfTheFirstStaysAway) {
-  begin(5, 1, 11s);
+  begin(5, 1, WriteOptions().deadline / 2 + 1s);
   EXPECT_EQ(verdicts.at(5).ending.code, Errc::refused);
   EXPECT_THAT(verdicts.at(5).ending.message, HasSubstr("rank 0 was refused"));
   begin(6, 1);
@@ -191,7 +191,7 @@ TEST_F(LateBase, IsRefusedToAnotherRankIfTheFirstStaysAway) {
 }
 
 TEST_F(LateBase, ServesANextTryInWhichAnotherRankComesFirst) {
-  begin(5, 1, 5s);
+  begin(5, 1, WriteOptions().deadline / 2 - 1s);
   begin(6, 0);
   pass(100ms);
   for (const PartyId party : {5, 6}) {
