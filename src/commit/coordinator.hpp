@@ -25,7 +25,10 @@ class Coordinator {
   /// Call it every few tens of milliseconds.
   void pass(Millis elapsed);
   /// The time since 1970, for the records.
-  void set_wall_clock(Millis wall) { state_.wall = wall; }
+  void set_wall_clock(Millis wall) {
+    state_.wall = wall;
+    if (!state_.took_office) state_.took_office = wall - state_.now;
+  }
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();

@@ -164,7 +164,7 @@ JobPick Picks::make(const Call& call) {
   Ledger& ledger = state_.ledger;
   const auto& picks = ledger.run(call.run).picks;
   for (auto next = picks.begin(); next != picks.end();) {
-    if (const JobPick& old = next++->second; state_.since(old.made) > pick_life) drop_pick(ledger, old);
+    if (const JobPick& old = next++->second; has_expired(state_, old.made)) drop_pick(ledger, old);
   }
   if (picks.size() >= most_picks && !call.claims) {
     fail(Errc::refused,
@@ -177,7 +177,7 @@ JobPick Picks::make(const Call& call) {
           .ranks = call.asker.ranks,
           .id = state_.random() | 1,
           .txn = call.lookups.newest(call.run, true),
-          .made = state_.wall,
+          .made = state_.date(),
           .made_after = ledger.last_order(),
           .asked_after = ledger.last_order()};
 }

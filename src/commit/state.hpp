@@ -52,11 +52,15 @@ struct CoordinatorState {
   /// How long ago a moment of VersionTimes was, or 0 if that is unknown.
   Millis since(Millis moment) const { return moment > 0ms ? std::max(0ms, wall - moment) : 0ms; }
 
+  /// Since 1970, for records that expire. No change to the host's clock in this term moves it.
+  Millis date() const { return took_office.value_or(0ms) + now; }
+
   const Settings settings;
   bool uncompared = settings.cold_start;  ///< See doubts.hpp.
   bool need_not_compare = false;          ///< The operator has said so, or a node has stayed up since it was.
   Millis wall{0};                         ///< Since 1970. It is only shown to users, and decides nothing.
   Millis now{0};                          ///< Since taking office, its own pauses apart.
+  std::optional<Millis> took_office;      ///< By `wall`.
   std::optional<Millis> last_persisted;   ///< When a version was, in this term.
   Ledger ledger;
   Roster roster;

@@ -31,8 +31,7 @@ RankCalls calls_of(const Ledger::Tally& tally, std::uint32_t rank) {
 void make_room(CoordinatorState& state, const std::string& run) {
   const auto& tallies = state.ledger.run(run).tallies;
   for (auto next = tallies.begin(); next != tallies.end();) {
-    if (const auto& [key, tally] = *next++; state.since(tally.changed) > pick_life)
-      state.ledger.drop(run, key);
+    if (const auto& [key, tally] = *next++; has_expired(state, tally.changed)) state.ledger.drop(run, key);
   }
   const auto changed = [](const auto& entry) { return entry.second.changed; };
   if (tallies.size() >= most_tallies)
@@ -43,7 +42,7 @@ void save(CoordinatorState& state, const std::string& run, const TallyKey& key, 
   if (!state.ledger.run(run).tallies.contains(key)) make_room(state, run);
   calls.run = run;
   calls.key = key;
-  calls.changed = state.wall;
+  calls.changed = state.date();
   calls.changed_after = state.ledger.last_order();
   state.ledger.save(calls);
 }
@@ -64,6 +63,11 @@ void end_earlier_tries(const Ledger& ledger, OpenVersions& versions, const query
 }
 
 }  // namespace
+
+// An earlier coordinator's clock may have been far from this one's, so a day must also pass in this term.
+bool has_expired(const CoordinatorState& state, Millis date) {
+  return state.now > std::chrono::days(1) && state.date() - date > std::chrono::weeks(1);
+}
 
 Arrival arrival_of(const Ledger& ledger, const JobPick& pick, const query::Asker& asker) {
   const Ledger::Tally& tally = tally_of(ledger, pick.run, key_of(pick, Counted::restarts));

@@ -11,8 +11,8 @@ class Ledger;
 class OpenVersions;
 struct Report;
 
-/// Of a pick, and of these counts.
-constexpr Millis pick_life = std::chrono::weeks(1);
+/// Whether a pick or a count of that CoordinatorState::date is too old to keep.
+bool has_expired(const CoordinatorState& state, Millis date);
 
 /// How a program's call of restart stands to the calls before it.
 enum class Arrival : std::uint8_t {

@@ -384,6 +384,21 @@ TEST(Restores, ThatFailedAndWereRepeatedByAllDoNotCountAsGoingBack) {
   }
 }
 
+TEST(Restores, StayCountedWhenTheClockJumps) {
+  for (const bool fails_over : {false, true}) {
+    Job job(2);
+    job.coordinator->set_wall_clock(std::chrono::weeks(1));
+    ASSERT_TRUE(job.restore(1));
+    if (fails_over) job.fail_over();
+    job.coordinator->set_wall_clock(std::chrono::weeks(9));
+    job.settle();
+    const query::Asker other{.job = "other", .ranks = 2, .call = 1};
+    job.call(query::Restoring{"run", other});
+    job.call(query::Peek{"run", other});
+    EXPECT_THAT(job.verdicts.at(job.save(0)).ending.message, HasSubstr("restored less often"));
+  }
+}
+
 TEST_F(TwoRanks, NoVersionIsNoAnswerOnceThereIsAnUnfitOne) {
   call(query::Peek{"new", asker(0)});
   Report writer = finished(writer_of(100, 1));
