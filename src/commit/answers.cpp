@@ -91,8 +91,7 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Restoring& query) {
-    if (caller.allows(Access::write, query.run) && !ledger.run(query.run).readable.empty())
-      count_restore(state, versions, query);
+    if (caller.allows(Access::write, query.run)) count_restore(state, versions, query);
     return {};
   }
 

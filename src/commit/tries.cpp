@@ -121,6 +121,8 @@ void count_restore(CoordinatorState& state, OpenVersions& versions, const query:
   save(state, query.run, key, std::move(own));
   // Ranks that have all tried equally often, and succeeded the last time, are as if none had.
   const Ledger::Tally& after = tally_of(state.ledger, query.run, key);
+  // With no version, check_restored must still tell a first restore from a later one.
+  if (state.ledger.run(query.run).readable.empty()) return;
   if (after.all_ended == std::uint64_t{after.most_processes} * asker.ranks) state.ledger.drop(query.run, key);
 }
 
@@ -131,8 +133,16 @@ bool restores_late(const Ledger& ledger, const std::string& run, const query::As
 }
 
 void forget_restores(Ledger& ledger, const Record& version) {
-  const TallyKey key = key_of(version, Counted::restores);
-  if (tally_of(ledger, version.run, key).changed_after < version.order) ledger.drop(version.run, key);
+  const TallyKey own = key_of(version, Counted::restores);
+  const Ledger::Run& run = ledger.run(version.run);
+  // After a run's first version, those who found none have nothing to go back to.
+  const bool first = run.readable.size() == 1;
+  const auto end = first ? run.tallies.end() : run.tallies.upper_bound(own);
+  for (auto next = first ? run.tallies.begin() : run.tallies.lower_bound(own); next != end;) {
+    const auto& [key, tally] = *next++;
+    if (key.counted == Counted::restores && tally.changed_after < version.order)
+      ledger.drop(version.run, key);
+  }
 }
 
 PickId pick_of(const Ledger& ledger, const Report& report) {
@@ -145,6 +155,8 @@ Status check_restored(const Ledger& ledger, const Report& report) {
   const std::uint32_t rank = report.writing->rank;
   // A restore that failed counts for its rank, since all ranks may have run theirs again because of it.
   if (report.pick != 0 || calls_of(tally, rank).processes >= tally.most_done) return {};
+  // A launcher may kill the other ranks as soon as one has exited for want of a version.
+  if (tally.most_done == 1 && ledger.run(report.run).readable.empty()) return {};
   return failure(Errc::aborted,
                  "rank {} has restored less often than another, so it may be in an earlier try. Restore and "
                  "save in all ranks with a higher attempt; a rank that restores alone must give --ranks 1",

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster
-from support import ABORTED, REFUSED, block, commit, fail, job_of, put, succeed
+from support import ABORTED, NOT_FOUND, REFUSED, block, commit, fail, job_of, put, succeed
 from trees import write
 
 
@@ -59,3 +59,12 @@ def test_a_restore_that_failed_in_one_rank_may_be_repeated(shared: Cluster, run:
     for rank in again:
         restore(rank, "--extra", "keep")
     save_step(shared, run, 0)
+
+
+@pytest.mark.parametrize("ranks, code", [((0,), 0), ((0, 1), 0), ((0, 1, 1), ABORTED), ((0, 1, 1, 0), 0),
+                                         ((0, 1, 1, 0, 1), ABORTED)], ids=str)
+def test_to_start_afresh_again_is_another_try(shared: Cluster, run: str, tmp_path: Path,
+                                              ranks: tuple[int, ...], code: int) -> None:
+    for rank in ranks:
+        shared.run("restore", run, "restart", tmp_path, "--per", "rank", *team(rank), code=NOT_FOUND)
+    assert ("rank 0 has restored less often" in save_step(shared, run, code)) == (code == ABORTED)

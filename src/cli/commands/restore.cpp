@@ -69,9 +69,13 @@ void restore_from(const Run& run, const Arguments& arguments, const files::Membe
   };
   count(false);
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
+  auto picked = attempt([&] { return pick(arguments, run, me, options); });
+  // To start afresh is to go back too.
+  const std::string word = *arguments.text("VERSION");
+  if (!picked.ok() && picked.code() == Errc::not_found && (word == "restart" || word == "newest"))
+    count(true);
   const Version version = files::restore(
-      run, pick(arguments, run, me, options), folder, me, options,
-      [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
+      run, picked.value(), folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
   count(true);
   const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
   note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
