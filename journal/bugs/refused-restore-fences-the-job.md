@@ -12,4 +12,4 @@ Found by a tester (a model): `refused-restore-fences-the-job`.
 
 **Cost.** With `--take-over`, each rank lists the version and the folder once more.
 
-**Not fixed.** Each rank checks for itself, so one whose folder is in order takes the run though another is refused; [here is why](restore-fences-before-ranks-meet.md). For a stale pick, see [the later fix](restore-still-fences.md).
+**Not fixed here.** Each rank checks for itself: see [the fix for that](refused-rank-of-a-restore-fences-the-job.md). For a stale pick, see [the later fix](restore-still-fences.md).

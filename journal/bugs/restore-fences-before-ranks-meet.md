@@ -12,6 +12,5 @@ Found by reading the code.
 
 **Cost.** With `--take-over`, a rank that comes after the others have finished may wait 2 s longer.
 
-**Not fixed.** Ranks with folders of their own do not meet, so one takes the run though another is refused: `refused-rank-of-a-restore-fences-the-job`.
-They may run in turn, and a rank that exits 0 must have taken the run before the next has even started. Only a rule that all run at once would mend that.
+**Not fixed.** For ranks with folders of their own, see [the later fix](refused-rank-of-a-restore-fences-the-job.md).
 A restore can also still fail after its claim if another begins in its folder meanwhile.

@@ -91,7 +91,9 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Restoring& query) {
-    if (caller.allows(Access::write, query.run)) count_restore(state, versions, query);
+    if (!caller.allows(Access::write, query.run)) return {};
+    if (query.ready) return {.waits_for = get_ready(state, query)};
+    count_restore(state, versions, query);
     return {};
   }
 

@@ -233,8 +233,11 @@ void Ledger::drop(const JobPick& pick) {
 void Ledger::index(const RankCalls& calls) {
   Tally& tally = runs_[calls.run].tallies[calls.key];
   const auto ended = [](const RankCalls& own) { return own.call == 0 ? own.processes : 0; };
+  const RankCalls old = std::exchange(tally.ranks[calls.rank], calls);
   tally.all_ended += ended(calls);
-  tally.all_ended -= ended(std::exchange(tally.ranks[calls.rank], calls));
+  tally.all_ended -= ended(old);
+  tally.unended += static_cast<int>(calls.call != 0) - static_cast<int>(old.call != 0);
+  tally.ready += static_cast<int>(calls.ready) - static_cast<int>(old.ready);
   tally.most_processes = std::max(tally.most_processes, calls.processes);
   tally.most_done = std::max(tally.most_done, calls.done);
   tally.changed = std::max(tally.changed, calls.changed);

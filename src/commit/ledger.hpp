@@ -24,6 +24,9 @@ class Ledger {
     Millis changed{0};
     std::uint64_t changed_after = 0;
     std::uint64_t all_ended = 0;  ///< The sum of `processes` of those whose last restore has succeeded.
+    // How many ranks have a restore that has not ended, and how many of those are ready.
+    std::uint32_t unended = 0;
+    std::uint32_t ready = 0;
   };
 
   struct Run {

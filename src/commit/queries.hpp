@@ -51,6 +51,11 @@ struct Restoring {
   std::string run;
   Asker asker;
   bool done = false;
+  /// Nothing stands in this rank's way, and it is about to take the run over. The answer says for whom it
+  /// must wait: the ranks that have begun and not said the same, and unless it is `impatient`, those yet to
+  /// begin.
+  bool ready = false;
+  bool impatient = false;
 };
 
 /// As Restart, for a job that need not own the run.

@@ -170,6 +170,7 @@ struct RankCalls {
   PickId pick = 0;                  ///< What that restart gave.
   Millis changed{0};                ///< Since 1970.
   std::uint64_t changed_after = 0;  ///< The last Record::order then.
+  bool ready = false;               ///< See query::Restoring.
 };
 
 /// The highest version that a job has read, to continue from it. See history.hpp.

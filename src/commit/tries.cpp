@@ -1,5 +1,6 @@
 #include "commit/tries.hpp"
 
+#include "base/text.hpp"
 #include "commit/open_versions.hpp"
 #include "commit/validate.hpp"
 
@@ -116,6 +117,7 @@ void count_restore(CoordinatorState& state, OpenVersions& versions, const query:
   RankCalls own = calls_of(before, asker.rank);
   if (query.done != (own.call == asker.call)) return;
   own.call = query.done ? 0 : asker.call;
+  own.ready = false;
   ++(query.done ? own.done : own.processes);
   if (own.done > before.most_done) end_earlier_tries(state.ledger, versions, query);
   save(state, query.run, key, std::move(own));
@@ -124,6 +126,21 @@ void count_restore(CoordinatorState& state, OpenVersions& versions, const query:
   // With no version, check_restored must still tell a first restore from a later one.
   if (state.ledger.run(query.run).readable.empty()) return;
   if (after.all_ended == std::uint64_t{after.most_processes} * asker.ranks) state.ledger.drop(query.run, key);
+}
+
+std::string get_ready(CoordinatorState& state, const query::Restoring& query) {
+  const query::Asker& asker = query.asker;
+  const std::string& owner = state.ledger.run(query.run).record.owner;
+  if (owner.empty() || owner == asker.job) return "";
+  const TallyKey key = key_of(asker, Counted::restores);
+  if (RankCalls own = calls_of(tally_of(state.ledger, query.run, key), asker.rank);
+      own.call == asker.call && own.call != 0 && !std::exchange(own.ready, true))
+    save(state, query.run, key, std::move(own));
+  const Ledger::Tally& tally = tally_of(state.ledger, query.run, key);
+  const std::uint32_t needed = query.impatient ? tally.unended : asker.ranks;
+  if (tally.ready >= needed) return "";
+  return fmt::format("the restore has failed or stalled in {} of job {}'s {} ranks", needed - tally.ready,
+                     quote(asker.job), asker.ranks);
 }
 
 bool restores_late(const Ledger& ledger, const std::string& run, const query::Asker& asker) {

@@ -27,6 +27,8 @@ void count_restart(CoordinatorState& state, const JobPick& pick, const query::As
 void forget_restarts(Ledger& ledger, const JobPick& pick);
 
 void count_restore(CoordinatorState& state, OpenVersions& versions, const query::Restoring& query);
+/// For a query that is `ready`. Returns why the rank may not take the run over yet, or nothing.
+std::string get_ready(CoordinatorState& state, const query::Restoring& query);
 /// Whether the rank's restore only matches one that another rank has finished.
 bool restores_late(const Ledger& ledger, const std::string& run, const query::Asker& asker);
 /// For an open version that commits.

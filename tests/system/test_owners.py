@@ -91,6 +91,23 @@ def test_a_restore_that_is_refused_takes_no_run_over(shared: Cluster, run: str, 
     assert list(tmp_path.iterdir()) == [tmp_path / "used"]
 
 
+def test_a_restore_that_is_refused_in_one_rank_takes_no_run_over(shared: Cluster, run: str,
+                                                                 tmp_path: Path) -> None:
+    def restore(rank: int, deadline: str) -> tuple[object, ...]:
+        return ("restore", run, "restart", tmp_path / f"{rank}", "--per", "rank", "--rank", rank,
+                "--ranks", 2, "--job", "heir", "--take-over", "--deadline", deadline)
+
+    put(shared, run, 1, 100, "--job", "owner")
+    (tmp_path / "0/used").mkdir(parents=True)
+    shared.run(*restore(0, "2s"), code=REFUSED)
+    assert "was not taken over" in shared.run(*restore(1, "2s"), code=REFUSED).err
+    put(shared, run, 2, 100, "--job", "owner")
+    (tmp_path / "0/used").rmdir()
+    for rank in (0, 1):
+        assert shared.run(*restore(rank, "60s")).text == ("" if rank else "2\n")
+    assert "for good" in start_put(shared, run, 3, 100, "--job", "owner").finish(REFUSED).err
+
+
 def test_a_restore_behind_a_link_that_leads_nowhere_takes_no_run_over(shared: Cluster, run: str,
                                                                       tmp_path: Path) -> None:
     put(shared, run, 1, 100, "--job", "owner")

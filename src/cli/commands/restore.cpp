@@ -5,6 +5,7 @@
 #include "cli/writing.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/launcher.hpp"
+#include "client/poll.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -22,14 +23,34 @@ void check_before_take_over(const Arguments& arguments, const Run& run, const fi
                        *arguments.text("DIR"), me, options);
 }
 
+/// Nor must one that cannot begin in another rank's folder. Ranks may run in turn, so one that has not even
+/// started is waited for only briefly.
+void await_other_ranks(const Run& run, const commit::query::Asker& asker, Millis deadline) {
+  constexpr Millis start_grace = 5s;
+  const Instant all_started = after(std::min(start_grace, deadline / 2));
+  std::string reason;
+  const auto all_ready = [&] {
+    const commit::query::Restoring question{
+        .run = run.name(), .asker = asker, .ready = true, .impatient = Clock::now() >= all_started};
+    reason = client::RunHandle::of(run).context->ask(question).waits_for;
+    return reason.empty();
+  };
+  if (!client::poll(deadline, all_ready))
+    fail(Errc::refused,
+         "{}, so the run was not taken over; mend that, and restore in those ranks first, or in all at once",
+         reason);
+}
+
 Version pick(const Arguments& arguments, const Run& run, const files::Member& me,
-             const files::RestoreOptions& options) {
+             const commit::query::Asker& asker, const files::RestoreOptions& options) {
   const std::string word = *arguments.text("VERSION");
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   client::RunHandle& handle = client::RunHandle::of(run);
   if (me.participant.take_over) check_before_take_over(arguments, run, me, options);
+  if (me.participant.take_over && several && me.per != files::Per::job)
+    await_other_ranks(run, asker, options.deadline);
   if (word != "restart") {
     if (me.participant.take_over) handle.take_run(handle.report_of(me.participant));
     const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
@@ -69,7 +90,7 @@ void restore_from(const Run& run, const Arguments& arguments, const files::Membe
   };
   count(false);
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
-  auto picked = attempt([&] { return pick(arguments, run, me, options); });
+  auto picked = attempt([&] { return pick(arguments, run, me, asker, options); });
   // To start afresh is to go back too.
   const std::string word = *arguments.text("VERSION");
   if (!picked.ok() && picked.code() == Errc::not_found && (word == "restart" || word == "newest"))

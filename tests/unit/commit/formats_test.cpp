@@ -50,8 +50,10 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_TRUE(owned.owner == "job" && owned.pick.value().txn == sample_txn && !owned.held);
   EXPECT_EQ(hex(encode_stored(JobPick{"r", "j", 1, 2, 3, TxnId{4}, 5ms, 6, 7, {{0, 8}}, true, false})),
             "01100172016a010203040506070100080100");
-  EXPECT_EQ(hex(encode_stored(RankCalls{"r", {"j", 1, 2, Counted::restores}, 3, 4, 5, 6, 7, 8, 9ms, 10})),
-            "0110017205016a010201030405060708090a");
+  EXPECT_EQ(
+      hex(encode_stored(RankCalls{"r", {"j", 1, 2, Counted::restores}, 3, 4, 5, 6, 7, 8, 9ms, 10, true})),
+      "0111017205016a010201030405060708090a01");
+  EXPECT_FALSE(decode_stored<RankCalls>(format::unhex("0110017205016a010201030405060708090a")).ready);
   EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true})), "01080102036404010901");
   const auto by_id = decode_stored<Rule>(format::unhex("010701020364040109"));
   EXPECT_TRUE(by_id.keep == Retention(3, 100) && by_id.spared_up_to == 9U && !by_id.counts_steps);
