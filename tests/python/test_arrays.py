@@ -115,6 +115,16 @@ def test_overlapping_boxes_abort(run: cairn.Run) -> None:
         tx.put_box("line", [3], np.zeros(4))
 
 
+def test_history_through_a_change_of_dimensions(run: cairn.Run) -> None:
+    for version, shape in enumerate([(2,), (2, 2), (2,)], 1):
+        with run.begin(version) as tx:
+            tx.put_box("u", [0] * len(shape), np.full(shape, version))
+    assert [one.value for one in run.history("u", [1])] == [1, None, 3]
+    assert [one.value for one in run.history("u", [1, 1])] == [None, 2, None]
+    with pytest.raises(cairn.Invalid, match="dimensions"):
+        run.history("u", [1, 1, 1])
+
+
 def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
     name = b"\xffid"
     with run.begin(1, step=10) as tx:

@@ -1,6 +1,8 @@
+#include <atomic>
 #include <cfenv>
 #include <cstring>
 
+#include "base/text.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/array/array_reader.hpp"
 #include "commit/validate.hpp"
@@ -25,12 +27,23 @@ double as_double(const Sample& sample) {
   return wide;
 }
 
+/// An array may change its dimensions between versions. A cell that fits it in none is a mistake.
+struct Fit {
+  std::atomic<bool> found = false;
+  std::atomic<std::size_t> other_dimensions = 0;
+};
+
 /// Empty if the version has been pruned.
 std::optional<Sample> read_sample(const std::shared_ptr<client::VersionReader>& version,
-                                  std::string_view name, const Box& cell) try {
+                                  std::string_view name, const Box& cell, Fit& fit) try {
   Sample sample{version->info()};
   if (const auto array = client::ArrayReader::open(version, name)) {
     sample.type = array->info().type;
+    if (const std::size_t dimensions = array->info().bounds.count.size(); dimensions != cell.count.size()) {
+      fit.other_dimensions = dimensions;
+      return sample;
+    }
+    fit.found = true;
     const RegionRequest request{cell, {sample.bytes, sample.type}};
     sample.covered = array->read({&request, 1}).front().empty();
     sample.value = as_double(sample);
@@ -49,6 +62,7 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
   commit::check_array_name(array);
   Crew crew(versions_at_once);
   std::vector<Sample> history;
+  Fit fit;
   commit::query::Versions next{name(), first == 0 ? std::nullopt : std::optional(first - 1)};
   while (!next.after || *next.after < last) {
     std::vector<commit::Record> records = handle_->context->ask(next).records;
@@ -60,11 +74,15 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
     std::vector<std::optional<Sample>> samples(records.size());
     crew.for_each(records.size(), [&](std::size_t i, unsigned) {
       samples[i] = read_sample(std::make_shared<client::VersionReader>(handle_->context, records[i], false),
-                               array, cell);
+                               array, cell, fit);
     });
     for (auto& sample : samples) {
       if (sample) history.push_back(std::move(*sample));
     }
+  }
+  if (!fit.found && fit.other_dimensions != 0) {
+    fail(Errc::invalid, "the array {} has {} dimensions, but the cell has {}", quote(array),
+         fit.other_dimensions.load(), at.size());
   }
   return history;
 }
