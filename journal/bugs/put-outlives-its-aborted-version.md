@@ -5,4 +5,4 @@
 - **Cause:** Only the next piece of input made it look at the outcome.
 - **Fix:** While `put` or `save` fills its part, a thread watches the outcome, and ends the command with it after 3 s.
 - **Test:** `test_timeouts.py::test_a_put_ends_with_its_version`.
-- **Cost:** One thread. The producer ends at its next write, by SIGPIPE.
+- **Cost:** One thread.

@@ -203,7 +203,6 @@ void Input::send_stream(Transaction& transaction, const Descriptor& stream,
   });
 }
 
-// If the put fails first, the command ends by SIGPIPE, as in a pipeline.
 void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes) const {
   const CommandInput input;
   auto [output, its_end] = make_pipe();

@@ -39,14 +39,16 @@ Progress::Progress(std::string activity, std::optional<std::uint64_t> total_byte
   });
 }
 
-TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message, Instant began) {
+TimeLimit::TimeLimit(std::optional<Millis> limit, std::string message, Instant began, void (*at_exit)()) {
   if (!limit) return;
   const Millis left = *limit - std::chrono::floor<Millis>(Clock::now() - began);
-  timer_ = std::jthread([limit = *limit, left, message = std::move(message)](const std::stop_token& stop) {
-    if (!sleep_for(left + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
-    tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
-    std::_Exit(exit_code(Errc::unavailable));
-  });
+  timer_ = std::jthread(
+      [limit = *limit, left, at_exit, message = std::move(message)](const std::stop_token& stop) {
+        if (!sleep_for(left + std::clamp<Millis>(limit, 3s, 5s), stop)) return;
+        tell(fmt::format("timed out after {}: {}", format_duration(limit), message));
+        if (at_exit != nullptr) at_exit();
+        std::_Exit(exit_code(Errc::unavailable));
+      });
 }
 
 }  // namespace cairn::cli

@@ -33,7 +33,8 @@ auto with_progress(std::string activity, Work work) {
 /// a more exact answer that is due at the same limit come first. Without a limit it does nothing.
 class TimeLimit {
  public:
-  TimeLimit(std::optional<Millis> limit, std::string message, Instant began = Clock::now());
+  TimeLimit(std::optional<Millis> limit, std::string message, Instant began = Clock::now(),
+            void (*at_exit)() = nullptr);
 
  private:
   std::jthread timer_;

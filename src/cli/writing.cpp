@@ -10,6 +10,7 @@
 #include "base/limits.hpp"
 #include "base/threads.hpp"
 #include "base/units.hpp"
+#include "cli/children.hpp"
 #include "cli/json.hpp"
 #include "cli/output.hpp"
 #include "client/api/run_handle.hpp"
@@ -76,6 +77,7 @@ std::jthread watch_for_abort(const client::Writer& writer) {
     if (!sleep_for(3s, stop)) return;
     const Status outcome = writer.outcome();
     tell(outcome.message + "\nThis rank was still waiting for its input");
+    end_children();
     std::_Exit(exit_code(outcome.code));  // The thread that would join the others is stuck.
   });
 }
@@ -85,6 +87,7 @@ void fill_or_abort(Transaction& transaction, const Part& part, Progress& progres
     const std::jthread watch = watch_for_abort(client::Writer::of(transaction));
     part.fill(transaction, progress);
   } catch (const Error& error) {
+    end_children();
     // The first failure is the one to report, whether or not the store hears of it.
     (void)attempt([&] { transaction.abort(fmt::format("rank {}: {}", part.me.rank, error.what())); });
     throw;
@@ -211,7 +214,7 @@ void write_version(const Arguments& arguments, Prelude& prelude, const Run& run,
   WriteStats stats;
   try {
     const TimeLimit limit(arguments.timeout(), "the outcome is unknown; " + advice + launch_advice(arguments),
-                          prelude.began);
+                          prelude.began, end_children);
     std::optional<Progress> progress(std::in_place, "writing " + target.label(), part.bytes);
     fill_or_abort(transaction, part, *progress);
     progress.emplace("waiting for the commit of " + target.label());

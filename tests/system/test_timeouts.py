@@ -5,7 +5,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from faults.cluster import Cluster
+import pytest
+from faults.cluster import Cluster, wait_for
 from support import ABORTED, UNAVAILABLE, MiB, content, put_cold
 from test_changing_files import preloading
 from trees import spawn, write
@@ -69,3 +70,14 @@ def test_a_put_ends_with_its_version(shared: Cluster, run: str, tmp_path: Path) 
     put = shared.spawn("put", run, 1, f"k={tmp_path / 'pipe'}", "--allow-pipe", "--deadline", "2s")
     assert "waiting for its input" in put.finish(ABORTED, limit_s=40).err
     (tmp_path / "pipe").unlink()
+
+
+@pytest.mark.parametrize("flag, code", [("--deadline", ABORTED), ("--timeout", UNAVAILABLE)])
+def test_a_producer_ends_with_its_put(shared: Cluster, run: str, tmp_path: Path, flag: str,
+                                      code: int) -> None:
+    os.mkfifo(tmp_path / "pipe")
+    with open(os.open(tmp_path / "pipe", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as held:
+        producer = f"k=exec 2>{tmp_path / 'pipe'}; echo started >&2; sleep 100 | cat"
+        shared.spawn("put", run, 1, "--command", producer, flag, "10s").finish(code)
+        assert held.read(100) == b"started\n"
+        wait_for("the producer's end", lambda: held.read(1) == b"", limit_s=45)
