@@ -19,10 +19,8 @@ The first guess was that a granted lease always suffices, since a new mapping's 
 first is already writable, so files there are always read twice. `test_a_mapping_that_comes_and_goes` shows it: 0.2.0 passes it on
 ext4 and fails it on tmpfs.
 
-Two readings by one rank do not cover several ranks, which may read their pieces at different times. So each rank digests every mapped
-file during its scan, adds that to what the ranks must agree on, and compares again at the end. Here `/proc/*/maps` decides, and not the
-lease: an idle log that is open on one host would otherwise abort every save. A mapping that no rank can see in `/proc` is still caught within each share,
-and [on a local file system](bugs/another-users-mapping.md) between shares too.
+Two readings by one rank do not cover several ranks, which may read their pieces at different times. So a rank that must read twice
+[waits in between](bugs/unseen-mapping-on-a-network-folder.md) until all have read once.
 
 Medians of five saves, the two builds taking turns, on a machine with a load of 70 to 90. The wall times are within the noise.
 

@@ -4,7 +4,5 @@
 - **Showed** as a version with a later store and without an earlier one.
 - **Causes:** the second reading left out holes. Ranks in containers could not see who had a file mapped.
 - **Fix:** what was a hole must still read as zeros. In a container, a file on a local file system counts as mapped if the kernel refuses a lease because it is open for writing.
-- **Not covered:** [a network file system](another-users-mapping.md).
 - **Tests:** `test_exact_input.py`: `test_a_hole_filled_through_a_mapping`, `test_ranks_in_containers_agree_on_a_mapped_file`.
-- **Cost:** in containers each rank opens every file once more, and reads those that are open for writing. One that is closed between two ranks' scans aborts the save, and says why
-  (`close-aborts-a-save-in-a-container`): the later rank cannot know that it was not changed through a mapping first.
+- **Cost:** see [the later fix](unseen-mapping-on-a-network-folder.md), which has replaced the rule for containers.

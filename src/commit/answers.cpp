@@ -97,6 +97,16 @@ struct Answerer : Lookups {
     return {};
   }
 
+  Answer operator()(const query::HasRead& query) {
+    const Record* record = ledger.find(query.run, query.version, query.job, query.attempt);
+    if (record != nullptr && record->state == State::open) {
+      RankSet& ranks = versions.all().at(record->txn).ranks;
+      ranks.note_read(query.rank);
+      if (ranks.all_have_read()) return {};
+    }
+    return {.waits_for = "other ranks are still reading"};
+  }
+
   Answer operator()(const query::Peek& query) {
     Answer given = plans.picks.choose({*this, query.run, query.asker, turn});
     for (const Record& picked : given.records)

@@ -15,7 +15,7 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
   if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
                       query::Peek, Reading, Started, Restoring>) {
     grant.demand(Access::read, question.run);
-  } else if constexpr (among<Question, Restart, Prune, SetRule, NextId>) {
+  } else if constexpr (among<Question, Restart, Prune, SetRule, NextId, HasRead>) {
     grant.demand(Access::write, question.run);
   } else if constexpr (among<Question, ByTxn, CheckArchived>) {
     by_txn(Access::read, question.txn);

@@ -58,6 +58,15 @@ struct Restoring {
   bool impatient = false;
 };
 
+/// A rank of a save has read its share once. The answer waits until every rank has said so, or has finished.
+struct HasRead {
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+};
+
 /// As Restart, for a job that need not own the run.
 struct Peek {
   std::string run;
@@ -211,7 +220,7 @@ using Query =
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
                  query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
-                 query::GoOn, query::Reading, query::Restoring, query::MayEvict>;
+                 query::GoOn, query::Reading, query::Restoring, query::MayEvict, query::HasRead>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -262,7 +271,7 @@ struct Answer {
   std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
   bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
   PickId pick = 0;
-  std::string waits_for;  ///< Why a Restart or Peek has no answer yet, and is to be asked again.
+  std::string waits_for;  ///< Why the query has no answer yet, and is to be asked again.
   /// From MayEvict: for how long each may be evicted. It is zero for one that is to be kept.
   std::map<TxnId, Millis> cleared;
 };

@@ -68,8 +68,14 @@ void RankSet::update(const Report& report, NodeId home) {
     return;
   }
   if (!rank.finished_at) ++finished_;
+  if (std::exchange(rank.has_read, false)) --have_read_;
   rank.receipt = *writing.receipt;
   rank.finished_at = home;
+}
+
+void RankSet::note_read(std::uint32_t number) {
+  if (find(number) != nullptr && !at(number).finished_at && !std::exchange(at(number).has_read, true))
+    ++have_read_;
 }
 
 bool RankSet::unfinish(std::uint32_t number) {

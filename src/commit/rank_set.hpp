@@ -23,6 +23,7 @@ class RankSet {
     std::optional<NodeId> finished_at;  ///< The home that holds its keys.
     Receipt receipt;
     bool queued = false;
+    bool has_read = false;  ///< And has not finished. See query::HasRead.
   };
 
   using Numbered = std::pair<std::uint32_t, Rank>;
@@ -47,6 +48,12 @@ class RankSet {
   /// The home that held the rank's keys is out of touch. Returns whether it had finished.
   bool unfinish(std::uint32_t rank);
   bool all_finished() const { return finished_ == size_; }
+  /// It has no effect on a rank that is absent or has finished.
+  void note_read(std::uint32_t rank);
+  bool all_have_read() const { return have_read_ + finished_ == size_; }
+  /// Whether the rank has nothing to do until others get further.
+  bool rests(const Rank& rank) const { return rank.finished_at || (rank.has_read && !all_have_read()); }
+  std::uint32_t resting() const { return finished_ + (all_have_read() ? 0 : have_read_); }
 
   /// An earlier coordinator admitted these ranks.
   void expect(const RankBits& ranks);
@@ -58,7 +65,6 @@ class RankSet {
   /// Those of them that are new since the last call.
   RankBits take_newcomers() { return std::exchange(newcomers_, {}); }
 
-  std::uint32_t finished() const { return finished_; }
   /// Whether a rank waits for nodes that are down or full.
   bool any_held() const { return held_ > 0; }
   /// Whether a rank's shards wait for their turn at the nodes.
@@ -100,6 +106,7 @@ class RankSet {
   RankBits newcomers_;
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
+  std::uint32_t have_read_ = 0;
   std::uint32_t held_ = 0;
   std::uint32_t queued_ = 0;
   std::uint64_t room_ = 0;

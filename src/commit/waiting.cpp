@@ -22,7 +22,7 @@ std::vector<AwaitedRanks> awaited_ranks(const RankSet& ranks, std::uint32_t size
   for (const auto& [number, rank] : ranks.present()) {
     add_absent(number);
     next = number + 1;
-    if (rank.finished_at) continue;
+    if (ranks.rests(rank)) continue;
     const Millis idle = ranks.clock() - ranks.progressed(rank);
     AwaitedRanks* last = spans.empty() ? nullptr : &spans.back();
     // One rank that is stuck must not be hidden among its busy neighbours.
@@ -100,7 +100,7 @@ OpenStatus explain(const CoordinatorState& state, const OpenVersion& version, co
                     .claimed_bytes = version.ranks.room(),
                     .ranks = record.ranks,
                     .arrived = version.ranks.arrived(),
-                    .finished = version.finished() ? record.ranks : version.ranks.finished()};
+                    .finished = version.finished() ? record.ranks : version.ranks.resting()};
   if (!version.finished()) status.awaited = awaited_ranks(version.ranks, record.ranks);
   std::tie(status.waiting_for, status.why) = cause_of(state, version, pace, status);
   return status;

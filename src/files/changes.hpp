@@ -8,8 +8,6 @@
 #include <sys/stat.h>
 
 #include <functional>
-#include <map>
-#include <set>
 
 #include "base/clock.hpp"
 #include "base/file.hpp"
@@ -50,26 +48,7 @@ class StampTick {
 /// is open for reading.
 bool stamp_shows_changes(const Descriptor& file);
 
-/// The files that this host's processes have mapped for writing, as far as this user may see. Other users'
-/// processes are hidden, and so are those outside a container. So on a local file system a file also counts
-/// if it is another user's, or if a hidden process may be the one that has it open for writing.
-class MappedFiles {
- public:
-  /// For the files below that folder.
-  explicit MappedFiles(const Descriptor& folder);
-
-  bool may_contain(std::uint64_t inode) const { return local_ || by_inode_.contains(inode); }
-  bool contains(const Descriptor& file, const struct stat& about, std::string_view path) const;
-
- private:
-  struct Mapping {
-    dev_t device = 0;
-    std::string name;
-  };
-  std::multimap<std::uint64_t, Mapping> by_inode_;
-  std::set<std::string> open_names_;  ///< Empty in a container, as ranks may each have their own.
-  bool local_ = false;
-  bool hidden_ = false;
-};
+/// Whether it ever does so on that file system.
+bool may_vouch(const Descriptor& file);
 
 }  // namespace cairn::files

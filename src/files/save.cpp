@@ -54,8 +54,7 @@ Save::Save(const std::string& folder, const SaveOptions& options, const Member& 
     base->arrays("", [&](const ArrayInfo& array) { base_arrays_.push_back(array.name); });
   if (me.idle()) return;
   std::vector<Found> all = scan(folder_, exclude_, me.threads);
-  const bool divided = me.per == Per::job && me.participant.ranks > 1;
-  if (divided) fingerprint_ = fingerprint(all);
+  if (divided()) fingerprint_ = fingerprint(all);
   entries_.reserve(all.size());
   for (Found& found : all) {
     entries_.push_back(std::move(found.entry));
@@ -63,16 +62,15 @@ Save::Save(const std::string& folder, const SaveOptions& options, const Member& 
     name_counts_.push_back(found.names);
     tick_.add(found.stamp);
   }
-  if (divided) digest_mapped_files();
   links_ = survey_links(folder_, entries_, Patterns(options.keep_links, folder));
   for (Entry& entry : entries_) {
     if (!top_.empty()) entry.path = join(top_, entry.path);
     if (entry.kind == Kind::hard_link) entry.target = join(top_, entry.target);
   }
-  const std::uint32_t ranks = divided ? me.participant.ranks : 1;
+  const std::uint32_t ranks = divided() ? me.participant.ranks : 1;
   cut_large_files(entries_, ranks);
   cut_as_in_base();
-  tasks_ = std::move(deal(entries_, ranks)[divided ? me.participant.rank : 0]);
+  tasks_ = std::move(deal(entries_, ranks)[divided() ? me.participant.rank : 0]);
 }
 
 void Save::check_request() const {
@@ -114,9 +112,6 @@ Attributes Save::agreed() const {
     agreed
         ["the folder's contents; if it is not shared, give --per host or --per rank, and else save it when "
          "nothing writes to it"] = fingerprint_;
-    agreed
-        ["which files are open or mapped for writing, or what those hold; close them before any rank saves"] =
-            mapped_digest_;
   }
   if (me_.per == Per::host) {
     const struct stat top = Folder(folder_).status("").value();
@@ -223,19 +218,15 @@ std::string Save::digest_on_disk(Folder& folder, std::size_t entry, Range range,
   return reader.digest();
 }
 
-// Ranks may read their shares at different times, so they must agree on what a stamp does not show.
-void Save::digest_mapped_files() {
-  const MappedFiles mapped(folder_.open("", O_PATH));
-  for (std::size_t i = 0; i < entries_.size(); ++i) {
-    if (entries_[i].kind != Kind::file || !mapped.may_contain(stamps_[i].inode)) continue;
-    const Descriptor file = open_scanned(folder_, entries_[i].path);
-    const struct stat about = status_of(folder_, file, entries_[i].path);
-    if (!mapped.contains(file, about, entries_[i].path)) continue;
-    const Range all{0, entries_[i].size};
-    const auto data = data_in(all, find_holes(file, about, all));
-    rechecks_.push_back({i, all, data, digest_on_disk(folder_, i, all, data, [] {})});
-    mapped_digest_ = digest_of(bytes_of(mapped_digest_ + rechecks_.back().digest));
-  }
+// A file that only a second reading vouches for may have changed before the first, and after another file was
+// read.
+void Save::check_all_stamps(Workers& workers, const Pulse& pulse) {
+  const bool all_are_read_twice = !may_vouch(folder_.open("", O_PATH));
+  workers.for_each(entries_.size(), 64, [&](std::size_t i, Folder& folder) {
+    if (entries_[i].kind != Kind::file) return check_folder_or_link(folder, i, pulse);
+    if (!all_are_read_twice || entries_[i].size == 0) check_stamp(folder, i);
+    pulse();
+  });
 }
 
 // Bytes that are the same at both readings were all there together, at the moment between the two.
@@ -323,7 +314,8 @@ List Save::take_list(VersionId version) {
   return list;
 }
 
-void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_bytes) {
+void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_bytes,
+                 const std::function<void()>& await_ranks) {
   Workers workers(folder_, me_.threads);
   std::mutex turn;
   const Pulse pulse = [&] {
@@ -353,10 +345,16 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   }
   flush();
   erase_vanished(transaction);
-  check_contents(workers, pulse);
-  workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
-    check_folder_or_link(folder, bare[i].entry, pulse);
-  });
+  if (rechecks_.empty()) {
+    workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
+      check_folder_or_link(folder, bare[i].entry, pulse);
+    });
+  } else {
+    // One moment must lie between the first and second readings of all ranks.
+    if (divided()) await_ranks();
+    check_contents(workers, pulse);
+    check_all_stamps(workers, pulse);
+  }
   transaction.put(list_key(me_.participant.rank), serial::encode(take_list(version)));
 }
 

@@ -35,8 +35,10 @@ class Save {
   bool has_data_in(const Version& version) const;
 
   /// Puts what the base lacks, and erases what the folder lacks. Call it once. Throws Aborted if the folder
-  /// has changed since the scan, and the caller must then abort, as after any failure.
-  void write(Transaction& transaction, VersionId version, const OnBytes& on_bytes);
+  /// has changed since the scan, and the caller must then abort, as after any failure. `await_ranks` returns
+  /// once every rank has called it or has finished.
+  void write(Transaction& transaction, VersionId version, const OnBytes& on_bytes,
+             const std::function<void()>& await_ranks);
 
  private:
   /// Tells the store that work goes on. Safe on any thread.
@@ -55,7 +57,8 @@ class Save {
   /// Of the `data` of a range, of which the rest must be zeros.
   std::string digest_on_disk(Folder& folder, std::size_t entry, Range range, const std::vector<Range>& data,
                              const Pulse& pulse) const;
-  void digest_mapped_files();
+  bool divided() const { return me_.per == Per::job && me_.participant.ranks > 1; }
+  void check_all_stamps(Workers& workers, const Pulse& pulse);
   void check_contents(Workers& workers, const Pulse& pulse);
   void put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers, const Pulse& pulse);
   void put_large(Transaction& transaction, const Task& task, const OnBytes& on_bytes);
@@ -68,7 +71,6 @@ class Save {
   SavedTree base_;
   std::vector<std::string> base_arrays_;
   std::string fingerprint_;
-  std::string mapped_digest_;
   std::vector<Entry> entries_;
   std::vector<Stamp> stamps_;             ///< One for each entry.
   std::vector<std::size_t> name_counts_;  ///< Likewise.

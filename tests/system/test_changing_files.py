@@ -141,11 +141,41 @@ def test_a_small_mapped_file_changes_after_its_reading(shared: Cluster, run: str
         aborts_if_changed(shared, run, "save", file, lambda: step(2))
 
 
+def await_first_share(cluster: Cluster, run: str) -> None:
+    wait_for("its share", lambda: any(
+        each["run"] == run and each["finished"] == 1 for each in cluster.status()["open"]))
+
+
+def test_a_file_changes_after_its_reading_and_before_a_mapped_one(shared: Cluster, run: str,
+                                                                  tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"a": 2 * MiB, "b": 2 * MiB, "c": 2 * MiB})
+    with mapped(tree / "c") as step:
+        def change() -> None:
+            rewrite(tree / "a")
+            step(2)
+
+        aborts_if_changed(shared, run, "save", tree / "b", change)
+
+
+def test_ranks_go_on_waiting_for_each_other_through_a_restart(cluster: Cluster, tmp_path: Path) -> None:
+    job = ["save", "r", 1, write(tmp_path / "tree", {"state": SIZE}), "--ranks", 2, "--job", "j"]
+    with mapped(tmp_path / "tree/state"):
+        first = spawn(cluster, *job, "--rank", 0, "--deadline", "5m")
+        await_first_share(cluster, "r")
+        coordinator = cluster.coordinator()
+        cluster.kill(coordinator)
+        cluster.up()
+        await_first_share(cluster, "r")
+        cairn(cluster, *job, "--rank", 1)
+        first.finish()
+    assert cluster.run("get", "r", 1, "state").out == b"\1" * SIZE
+
+
 def test_ranks_that_read_different_steps_of_a_mapping(shared: Cluster, run: str, file: Path) -> None:
     job = ["save", run, 1, file.parent, "--ranks", 2, "--job", "j"]
     with mapped(file) as step:
         first = spawn(shared, *job, "--rank", 0)
-        wait_state(shared, run, 1, "open")
+        await_first_share(shared, run)
         step(2)
         cairn(shared, *job, "--rank", 1, code=ABORTED)
         first.finish(ABORTED)

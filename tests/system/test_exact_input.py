@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, Command, wait_for
+from faults.cluster import BIN, Cluster, Command
 from support import ABORTED, NOT_FOUND, MiB, block, newest
 from test_all_or_nothing import keys, shell
-from test_changing_files import aborts_if_changed, change_while_reading, mapped, preloading
+from test_changing_files import aborts_if_changed, await_first_share, change_while_reading, mapped, preloading
 from trees import cairn, describe, spawn, together, write
 
 
@@ -105,23 +105,37 @@ def test_a_hole_filled_through_a_mapping(shared: Cluster, run: str, memory: Path
                 change_while_reading(shared, args, memory / "field", cells.read_byte).finish()
 
 
-@pytest.mark.parametrize("changes", [True, False])
-def test_ranks_in_containers_agree_on_a_mapped_file(shared: Cluster, run: str, memory: Path,
-                                                    changes: bool) -> None:
-    def rank(number: int) -> Command:
-        shared.commands.append(Command([
-            "unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc", str(BIN / "cairn"),
-            "save", run, "1", str(memory), "--rank", str(number), "--ranks", "2", "--job", "j"], shared.env))
-        return shared.commands[-1]
+def contained_rank(cluster: Cluster, run: str, tree: Path, number: int, *preloaded: str) -> Command:
+    cluster.commands.append(Command([
+        "unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc",
+        "env", f"LD_PRELOAD={preloading(*preloaded)['LD_PRELOAD']}", str(BIN / "cairn"),
+        "save", run, "1", str(tree), "--rank", str(number), "--ranks", "2", "--job", "j"], cluster.env))
+    return cluster.commands[-1]
 
+
+@pytest.mark.parametrize("preloaded", [(), ("network_folder",)], ids=["local", "network"])
+@pytest.mark.parametrize("changes", [True, False])
+def test_ranks_in_containers_agree_on_a_mapped_file(shared: Cluster, run: str, memory: Path, changes: bool,
+                                                    preloaded: tuple[str, ...]) -> None:
     with mapped(write(memory, {"field": 9 * MiB}) / "field") as step:
-        first = rank(0)
-        wait_for("its share", lambda: any(
-            each["run"] == run and each["finished"] == 1 for each in shared.status()["open"]))
+        first = contained_rank(shared, run, memory, 0, *preloaded)
+        await_first_share(shared, run)
         if changes:
             step(2)
-        for each in rank(1), first:
-            assert ("mapped for writing" in each.finish(ABORTED if changes else 0).err) == changes
+        for each in contained_rank(shared, run, memory, 1, *preloaded), first:
+            assert ("changed while" in each.finish(ABORTED if changes else 0).err) == changes
+
+
+@pytest.mark.parametrize("changes", [True, False])
+def test_a_file_is_closed_between_two_ranks(shared: Cluster, run: str, tmp_path: Path, changes: bool) -> None:
+    tree = write(tmp_path / "tree", {"field": 9 * MiB})
+    with mapped(tree / "field") as step:
+        first = contained_rank(shared, run, tree, 0)
+        await_first_share(shared, run)
+        if changes:
+            step(2)
+    for each in contained_rank(shared, run, tree, 1), first:
+        each.finish(ABORTED if changes else 0)
 
 
 def test_a_command_never_takes_its_input_for_empty(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -193,7 +207,7 @@ def test_every_link_leads_to_the_restored_copy_of_its_file(shared: Cluster, run:
 def test_ranks_agree_on_another_user_s_mapped_file(shared: Cluster, run: str, memory: Path,
                                                    changes: bool) -> None:
     os.chown(write(memory, {"field": 9 * MiB}) / "field", 65534, 65534)
-    test_ranks_in_containers_agree_on_a_mapped_file(shared, run, memory, changes)
+    test_ranks_in_containers_agree_on_a_mapped_file(shared, run, memory, changes, ())
 
 
 def test_a_block_may_have_the_key_of_a_list(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -3,6 +3,8 @@
 #include "base/limits.hpp"
 #include "cli/output.hpp"
 #include "cli/writing.hpp"
+#include "client/api/run_handle.hpp"
+#include "client/poll.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -44,6 +46,15 @@ void check_complete(const Arguments& arguments, const Run& run, const files::Sav
        quote(*arguments.text("DIR")), *before);
 }
 
+/// The other ranks' deadline bounds this wait.
+void await_ranks(const Run& run, Transaction& transaction, const Participant& me) {
+  const commit::query::HasRead question{run.name(), transaction.id(), me.job, me.attempt, me.rank};
+  client::poll(Millis::max(), [&] {
+    transaction.advance();
+    return client::RunHandle::of(run).context->ask(question).waits_for.empty();
+  });
+}
+
 void save(const Arguments& arguments) {
   Prelude prelude(arguments);
   const std::optional<VersionId> version = new_version_of(arguments);
@@ -66,7 +77,9 @@ void save(const Arguments& arguments) {
       arguments, prelude, run,
       {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
          if (!same_for_all) check_complete(arguments, run, share);
-         share.write(transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); });
+         share.write(
+             transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); },
+             [&] { await_ranks(run, transaction, me.participant); });
        }});
 }
 
