@@ -4,6 +4,7 @@ import mmap
 import os
 import pty
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -35,13 +36,28 @@ def test_a_put_changes_no_other_name(shared: Cluster, run: str, tmp_path: Path) 
     shared.run("put", run, 5, "--base", 1, first, further)
 
 
-def test_a_file_that_a_put_resizes_has_a_new_time(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"file": b"old"})
-    os.utime(tree / "file", (0, 0))
+@pytest.mark.parametrize("new", [b"new", b"newer", b""])
+def test_a_file_has_the_time_of_the_put_that_replaced_it(shared: Cluster, run: str, tmp_path: Path,
+                                                         new: bytes) -> None:
+    def times(version: int) -> list[int]:
+        cairn(shared, "restore", run, version, tmp_path / f"{version}")
+        return [(tmp_path / f"{version}" / name).stat().st_mtime_ns for name in ("file", "kept")]
+
+    tree = write(tmp_path / "tree", {"file": b"old", "kept": b"same"})
+    for name in "file", "kept":
+        os.utime(tree / name, (0, 0))
     cairn(shared, "save", run, 1, tree)
-    shared.run("put", run, 2, "--base", 1, block(shared, "file", b"newer"))
-    cairn(shared, "restore", run, 2, tmp_path / "copy")
-    assert (tmp_path / "copy/file").stat().st_mtime >= (tree / "file").stat().st_ctime - 1
+    cairn(shared, "save", run, 2, tree, "--base", 1)
+    before = time.time_ns()
+    shared.run("put", run, 3, "--base", 2, block(shared, "file", new))
+    assert before <= times(3)[0] <= time.time_ns()
+    shared.run("put", run, 4, "--base", 3, block(shared, "other", b"x"))
+    assert times(4) == times(3) and times(4)[1] == 0
+    shared.run("put", run, 5, "--base", 4, block(shared, "file", new.upper()))
+    assert times(5)[0] > times(4)[0] and keys(shared, run, 5) == ["file", "kept", "other"]
+    cairn(shared, "save", run, 6, tree, "--base", 5)
+    shared.run("put", run, 7, "--base", 6, block(shared, "other", b"x"))
+    assert times(6) == times(7) == [0, 0]
 
 
 def test_a_name_that_is_erased_stays_gone(shared: Cluster, run: str, tmp_path: Path) -> None:

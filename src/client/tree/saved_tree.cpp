@@ -1,6 +1,7 @@
 #include "client/tree/saved_tree.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <deque>
 
 #include "base/crew.hpp"
@@ -20,9 +21,11 @@ class Blocks {
   }
 
   bool contains(std::string_view key) { return find(key) != nullptr; }
-  bool any_starts_with(std::string_view prefix) const {
+  /// What follows the prefix in the first key that has it.
+  std::optional<std::string_view> rest_after(std::string_view prefix) const {
     const auto first = std::ranges::lower_bound(blocks_, prefix, std::less<>(), &Block::key);
-    return first != blocks_.end() && first->key.starts_with(prefix);
+    if (first == blocks_.end() || !first->key.starts_with(prefix)) return std::nullopt;
+    return std::string_view(first->key).substr(prefix.size());
   }
   /// Returns false if there is no such block of that size.
   bool take(std::string_view key, std::uint64_t size) {
@@ -111,10 +114,22 @@ bool claim_blocks(const Entry& entry, Blocks& blocks) {
 
 /// A folder stays for what the lists have in it.
 bool is_hidden(const Entry& entry, const std::vector<Entry>& listed, const Blocks& blocks) {
-  if (entry.kind == Kind::file || !blocks.any_starts_with(erased_key(entry.path))) return false;
+  if (entry.kind == Kind::file || !blocks.rest_after(erased_key(entry.path))) return false;
   const std::string inside = entry.path + '/';
   const auto first = std::ranges::lower_bound(listed, inside, std::less<>(), &Entry::path);
   return first == listed.end() || !first->path.starts_with(inside);
+}
+
+Time time_at(std::chrono::nanoseconds since_1970) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(since_1970);
+  return {seconds.count(), static_cast<std::uint32_t>((since_1970 - seconds).count())};
+}
+
+std::optional<Time> time_of_put(std::string_view path, const Blocks& blocks) {
+  const auto text = blocks.rest_after(put_time_prefix(path));
+  std::int64_t count = 0;
+  if (!text || std::from_chars(text->begin(), text->end(), count).ec != std::errc()) return std::nullopt;
+  return time_at(std::chrono::nanoseconds(count));
 }
 
 }  // namespace
@@ -161,16 +176,17 @@ SavedTree load_tree(const Version& version) {
     }
   });
   merge_by_path(tree.entries);
-  // A block that has replaced a private file is private too.
+  if (own) return tree;
   for (Entry& entry : tree.entries) {
     const Entry* replaced = entry.was_put() ? find(inherited, entry.path) : nullptr;
-    if (const Entry* file = replaced != nullptr ? file_behind(inherited, *replaced) : nullptr) {
-      entry.properties = file->properties;
-      // With the old time, it would pass for unchanged.
-      const std::int64_t ms = version.info().times.opened.count();
-      if (entry.properties)
-        entry.properties->modified = {ms / 1000, static_cast<std::uint32_t>(ms % 1000 * 1'000'000)};
-    }
+    // A block that has replaced a private file is private too.
+    const Entry* file = replaced != nullptr ? file_behind(inherited, *replaced) : nullptr;
+    if (file != nullptr) entry.properties = file->properties;
+    if (entry.kind != Kind::file || !entry.properties) continue;
+    // With the old time, it would pass for unchanged. Earlier releases did not note the time of a put.
+    Time& modified = entry.properties->modified;
+    if (file != nullptr) modified = time_at(version.info().times.opened);
+    modified = time_of_put(entry.path, *blocks).value_or(modified);
   }
   return tree;
 }

@@ -97,6 +97,8 @@ constexpr std::string_view extra_prefix = ".cairn-extra-";
 std::string pieces_of(std::string_view path);
 /// An empty block of this key hides the link or folder that an inherited list has at that path.
 inline std::string erased_key(std::string_view path) { return pieces_of(path) + "erased"; }
+/// An empty block whose key goes on with the nanoseconds since 1970 says when a put replaced that file.
+inline std::string put_time_prefix(std::string_view path) { return pieces_of(path) + "put"; }
 std::string list_key(std::uint32_t rank);
 /// Whether the key is a list's or a piece's, rather than a path.
 bool is_reserved(std::string_view key);

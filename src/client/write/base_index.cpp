@@ -33,6 +33,7 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
     if (!list.ok()) break;
     for (const files::Entry& entry : list.value().entries) {
       if (entry.kind != files::Kind::file) listed_.insert(entry.path);
+      if (entry.kind == files::Kind::file || entry.kind == files::Kind::hard_link) files_.insert(entry.path);
       if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)) &&
           !has_any_below(format::block_key(files::erased_key(entry.path))))
         links.emplace(entry.path, entry.target);

@@ -26,6 +26,9 @@ class BaseIndex {
   /// name.
   const std::map<std::string, std::string, std::less<>>& hard_links();
 
+  /// The paths at which its lists have a file, under any of its names.
+  const std::set<std::string, std::less<>>& listed_files() { return hard_links(), files_; }
+
   /// Whether a list has a link or folder of that path, which shows unless it is hidden. True once for each
   /// path.
   bool take_listed(std::string_view path);
@@ -46,6 +49,7 @@ class BaseIndex {
   std::optional<commit::Record> record_;
   std::optional<std::map<std::string, std::string, std::less<>>> hard_links_;
   std::set<std::string, std::less<>> listed_;
+  std::set<std::string, std::less<>> files_;
   bool lists_dropped_ = false;
   std::optional<format::IndexReader> index_;
   format::IndexReader::Finger finger_;

@@ -7,8 +7,7 @@
 
 namespace cairn::client {
 
-/// Throws Invalid if a rank's keys and erasures would do that to a tree in the base. A save lists its own
-/// links.
-void check_hard_links(BaseIndex& base, const KeyList& keys, const Erasures& erasures, std::uint32_t rank);
+/// Throws Invalid if a rank's keys and erasures would do that to a tree in the base.
+void check_hard_links(BaseIndex& base, const KeyList& keys, const Erasures& erasures);
 
 }  // namespace cairn::client

@@ -108,7 +108,7 @@ void Packer::seal() {
   if (std::exchange(segment_, nullptr) != nullptr) keys_.add_segment(segments_.seal());
 }
 
-const KeyList& Packer::finish() {
+KeyList& Packer::finish() {
   flush_shared();
   flush_waiting();
   seal();

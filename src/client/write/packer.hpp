@@ -28,7 +28,7 @@ class Packer {
 
   void add(std::span<const Piece> pieces);
   /// Sends what is left.
-  const KeyList& finish();
+  KeyList& finish();
 
  private:
   struct Sharer {

@@ -7,7 +7,7 @@
 #include "client/at_exit.hpp"
 #include "client/read/expectation.hpp"
 #include "client/read/open_index.hpp"
-#include "client/write/hard_links.hpp"
+#include "client/write/tree_changes.hpp"
 #include "commit/validate.hpp"
 #include "format/array/box_key.hpp"
 
@@ -264,12 +264,12 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     packer.add(batch->pieces);
     ++gauge_->progress;
   }
-  const KeyList& list = packer.finish();
-  const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
+  KeyList& list = packer.finish();
   if (options_.base) {
     BaseIndex base(context_, run_, *options_.base, {context_.options.timeout, stop_.get_token()});
-    check_hard_links(base, list, *erasures_, me_.rank);
+    note_tree_changes(base, list, *erasures_, me_.rank);
   }
+  const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 
