@@ -10,5 +10,5 @@ Found by a tester (a model): `failed-restore-lets-tries-mix`.
 
 **Test.** `Restores.ThatFailedAndWereRepeatedByAll*` in tests/unit/commit/picks_test.cpp, which fails without the fix.
 
-**Cost.** If one rank repeats a failed restore alone, and all restore again before their next commit, their saves may abort until the attempt is raised.
+**Cost.** If one rank repeats a failed restore alone, and all restore again before their next commit, their saves may abort until the attempt is raised (`lone-retry-of-a-restore-aborts-saves`).
 The store sees the same calls as when all have repeated it and one has gone back alone.
