@@ -172,7 +172,8 @@ struct Portion {
 
 struct RepairTask {
   Portion portion;
-  bool evictable = false;  ///< The version has been persisted, so what the buffer cannot give is left out.
+  bool evictable = false;   ///< The version has been persisted, so what the buffer cannot give is left out.
+  std::set<TxnId> lenders;  ///< Lost versions. The segments that it borrows from them are repaired too.
 };
 
 /// A version or a portion up to this size drains beside the large ones, not behind them.

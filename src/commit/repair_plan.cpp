@@ -5,6 +5,7 @@
 
 #include "base/units.hpp"
 #include "commit/decision.hpp"
+#include "commit/loss.hpp"
 #include "commit/timing.hpp"
 
 namespace cairn::commit {
@@ -37,13 +38,22 @@ void RepairPlan::observe() {
 
 // Nothing has repaired a version while it counted as persisted.
 void RepairPlan::keep(const std::vector<TxnId>& txns) {
-  if (txns == told_kept_) return;
+  if (txns == told_kept_ && lenders_.empty()) return;
   told_kept_ = txns;
   const std::set<TxnId> before = std::exchange(kept_, {});
+  lenders_.clear();
   for (const TxnId txn : txns) {
-    const State state = state_.ledger.at(txn).state;
-    if (state == State::aborted || state == State::lost || state == State::open) continue;
+    const Record& record = state_.ledger.at(txn);
+    if (record.state == State::aborted || record.state == State::open) continue;
     kept_.insert(txn);
+    // A lost version's own table may be gone, so its heirs see to what they borrow.
+    for (const Record* heir : outliving(state_.ledger, record)) {
+      if (!heir->readable()) continue;
+      kept_.insert(heir->txn);
+      lenders_[heir->txn].insert(txn);
+    }
+  }
+  for (const TxnId txn : kept_) {
     if (!before.contains(txn)) doubt(txn);
   }
 }
@@ -93,8 +103,10 @@ std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
 bool RepairPlan::start(TxnId txn, std::size_t places) {
   if (running_.size() >= places) return false;
   const Record& record = state_.ledger.at(txn);
-  const auto make = [&record](const Portion& portion) {
-    return RepairTask{portion, record.state != State::committed};
+  const auto make = [this, &record](const Portion& portion) {
+    RepairTask task{portion, record.state != State::committed};
+    if (const auto found = lenders_.find(record.txn); found != lenders_.end()) task.lenders = found->second;
+    return task;
   };
   if (due_.at(txn).at <= state_.now) running_.try_emplace(txn, record, gatherers(state_.roster), make);
   return true;

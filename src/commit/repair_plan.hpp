@@ -61,7 +61,8 @@ class RepairPlan {
   std::map<TxnId, Spread> running_;
   std::set<TxnId> kept_;
   std::vector<TxnId> told_kept_;
-  std::set<TxnId> crowded_;  ///< As last surveyed.
+  std::map<TxnId, std::set<TxnId>> lenders_;  ///< For heirs of kept versions that are lost, those versions.
+  std::set<TxnId> crowded_;                   ///< As last surveyed.
 };
 
 }  // namespace cairn::commit

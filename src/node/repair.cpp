@@ -1,11 +1,13 @@
 #include "node/repair.hpp"
 
 #include "base/interrupt.hpp"
+#include "client/read/open_index.hpp"
 #include "client/read/shard_fetch.hpp"
 #include "client/tiers/survey.hpp"
 #include "client/write/shard_sender.hpp"
 #include "commit/holding_set.hpp"
 #include "commit/segment_share.hpp"
+#include "format/entry.hpp"
 #include "format/frame_checker.hpp"
 #include "format/parity.hpp"
 #include "format/shard.hpp"
@@ -197,6 +199,11 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
                   [&](const format::SegmentRef& segment) {
                     if (share.takes(segment)) survey.add(segment);
                   });
+    const auto add_lent = [&](const format::SegmentRef& segment) {
+      if (task.lenders.contains(segment.id.pack.txn) && share.takes(segment)) survey.add(segment);
+    };
+    if (!task.lenders.empty())
+      format::visit_borrowed(client::open_index(reader, portion.root, nullptr), add_lent, portion.stretch);
     survey.settle();
   });
   const bool gone = client::surely_gone(surveyed.code()) || surveyed.code() == Errc::lost;
