@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Millis period = 200ms;
+constexpr Millis node_patience = 1s;
 constexpr Millis archive_retry = 1s;
 /// A purge may remove the object.
 constexpr Millis archive_review = 10min;
@@ -106,11 +107,13 @@ std::optional<std::string> FolderMounts::awaited() const {
 
 void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
   const FolderMount own = memory().own.value();
+  // A failure on the shared channels would steer work away from nodes that are only just starting.
+  std::vector<std::shared_ptr<net::Channel>> channels;
   std::map<NodeId, std::future<Result<MountTable>>> calls;
   for (const NodeId node : nodes) {
     if (node == node_.self) continue;
     const CompareMounts request{address_, news_for(to_string(node_.links().address(node)))};
-    calls[node] = node_.links().start(node, client::Lane::small, request, {2s});
+    calls[node] = net::start(*channels.emplace_back(node_.links().connect(node, {})), request, node_patience);
   }
   for (auto& [node, call] : calls) {
     auto news = call.get();
