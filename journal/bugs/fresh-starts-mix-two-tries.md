@@ -1,6 +1,6 @@
 # Commands that started afresh twice mixed two tries
 
-- **Found by:** reading the code.
+- **Found by:** reading the code, and a tester (a model): `empty-restore-lets-tries-mix`.
 - **How it showed:** `restore RUN restart` exited 3 in both ranks. Rank 1 went back and got 3 again, and its second try committed beside rank 0's first.
 - **Cause:** Restores were [counted](commands-going-back-mix-two-tries.md) only in a run with a version, and exit 3 was a failure.
 - **Fix:** Exit 3 for `restart` or `newest` counts as a success. The counts stay until the run's first commit.

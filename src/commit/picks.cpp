@@ -252,8 +252,11 @@ void check_first_restart(const Ledger& ledger, const std::string& run, const std
 }
 
 void release_picks(Ledger& ledger, const std::string& run, const std::string& job) {
+  const auto& tallies = ledger.run(run).tallies;
+  for (auto next = tallies.lower_bound({job}); next != tallies.end() && next->first.job == job;) {
+    if (const TallyKey key = next++->first; key.counted == Counted::restarts) ledger.drop(run, key);
+  }
   for (auto [next, end] = picks_of(ledger.run(run), job); next != end; ++next) {
-    forget_restarts(ledger, next->second);
     if (JobPick pick = next->second; std::exchange(pick.claimed, false)) ledger.save(pick);
   }
 }
@@ -261,8 +264,9 @@ void release_picks(Ledger& ledger, const std::string& run, const std::string& jo
 void drop_picks(Ledger& ledger, const Record& version) {
   for (auto [next, end] = picks_of(ledger.run(version.run), version.job); next != end;) {
     const JobPick& pick = next++->second;
+    // The counts stay, since a child that saves for a rank still goes on from that rank's last restart.
     if (pick.asked_after < version.order && (pick.ranks == version.ranks || pick.all_served))
-      drop_pick(ledger, pick);
+      ledger.drop(pick);
   }
 }
 

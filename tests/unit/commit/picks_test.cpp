@@ -384,6 +384,24 @@ TEST(Restores, ThatFailedAndWereRepeatedByAllDoNotCountAsGoingBack) {
   }
 }
 
+TEST(Restarts, StillBindAChildThatSavesAfterTheFirstCommit) {
+  for (const bool both : {false, true}) {
+    Job job(2);
+    const auto child_saves = [&](std::uint32_t rank, std::int64_t step) {
+      job.ranks[rank] = {};
+      return job.save(rank, step);
+    };
+    for (const std::uint32_t rank : {0, 1}) ASSERT_TRUE(job.restart(rank));
+    child_saves(0, 10);
+    ASSERT_EQ(job.verdicts.at(child_saves(1, 10)).state, State::committed);
+    job.ranks = {{}, {}};
+    ASSERT_TRUE(job.restart(1));
+    if (both) ASSERT_TRUE(job.restart(0));
+    child_saves(1, 20);
+    EXPECT_EQ(job.verdicts.at(child_saves(0, 20)).state, both ? State::committed : State::aborted);
+  }
+}
+
 TEST(Restores, StayCountedWhenTheClockJumps) {
   for (const bool fails_over : {false, true}) {
     Job job(2);
