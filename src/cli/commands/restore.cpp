@@ -115,8 +115,7 @@ void check_rank_is_sure(const Arguments& arguments, const files::Member& me) {
   if (!launch || launch->rival.empty()) return;
   fail(Errc::invalid,
        "nothing shows whose folder this process is to get, as its environment has {}, but also {}: unset "
-       "those "
-       "that do not describe it, or give --rank R --ranks N",
+       "those that do not describe it, or give --rank R --ranks N",
        launch->sign, launch->rival);
 }
 
