@@ -51,7 +51,7 @@ class Coordinator {
   Picks picks_{state_, versions_};
   DrainPlan drain_;
   RepairPlan repair_;
-  Turnover turnover_{state_, versions_, repair_};
+  Turnover turnover_{state_, versions_, repair_, drain_};
   SweepPlan sweep_{state_};
   StrayPlan strays_{state_};
   Halting halting_{state_};

@@ -24,6 +24,7 @@ class DrainPlan {
   /// Whether this term has read the log to its end, or has tried and failed.
   bool tried_archive() const { return checked_ || archive_failed_; }
   bool checked() const { return checked_; }
+  bool may_be_behind() const { return behind_ || !tried_archive(); }  ///< The archive, as an older copy is.
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
   /// See Answer::cleared.

@@ -185,7 +185,9 @@ std::string Turnover::obstacle(NodeId leaving) const {
   const bool dead =
       !state_.roster.map().up(leaving) && state_.now - state_.roster.last_up(leaving) > restart_time;
   // The looks for what an older copy of the archive lacks have not ended, or cannot begin.
-  if ((state_.uncompared || state_.ledger.cluster().log_lacks_records) && !dead)
+  const bool doubted =
+      state_.uncompared || drain_.may_be_behind() || state_.ledger.cluster().log_lacks_records;
+  if (doubted && !dead && !state_.ledger.records().empty())
     return "the archive to show that it has the persisted versions";
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
     return name_of(*kept.front()) + ", which the archive has lost, to be persisted again or replaced";

@@ -2,6 +2,7 @@
 // it, every unpersisted version is whole without it, and the catalog has settled on other members.
 #pragma once
 
+#include "commit/drain_plan.hpp"
 #include "commit/groups.hpp"
 #include "commit/open_versions.hpp"
 #include "commit/repair_plan.hpp"
@@ -15,8 +16,8 @@ void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<
 
 class Turnover {
  public:
-  Turnover(CoordinatorState& state, OpenVersions& versions, RepairPlan& repair)
-      : state_(state), versions_(versions), repair_(repair) {}
+  Turnover(CoordinatorState& state, OpenVersions& versions, RepairPlan& repair, const DrainPlan& drain)
+      : state_(state), versions_(versions), repair_(repair), drain_(drain) {}
 
   /// Call it before commits are decided.
   void advance();
@@ -40,6 +41,7 @@ class Turnover {
   CoordinatorState& state_;
   OpenVersions& versions_;
   RepairPlan& repair_;
+  const DrainPlan& drain_;
   std::optional<std::vector<NodeId>> active_;
   std::set<TxnId> awaited_;
   std::map<NodeId, std::string> replacing_;  ///< What each replacement that has not begun waits for.

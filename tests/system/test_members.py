@@ -388,7 +388,9 @@ def test_an_open_version_is_still_awaited_after_all_nodes_restart(cluster: Clust
         assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts
 
 
-def test_no_node_retires_until_an_older_archive_has_been_made_whole(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("serving", [False, True], ids=["waiting", "serving"])
+def test_no_node_retires_until_an_older_archive_has_been_made_whole(start: Start, tmp_path: Path,
+                                                                    serving: bool) -> None:
     archive, backup = tmp_path / "archive", tmp_path / "backup"
     cluster = start("--nodes", 7, "--capacity", "256MiB", "--archive", archive)
     put(cluster, "early", 1, 1000)
@@ -404,8 +406,13 @@ def test_no_node_retires_until_an_older_archive_has_been_made_whole(start: Start
     for node in range(7):
         cluster.start_node(node)
     cluster.wait_status("the older copy", lambda status: "--older-archive" in str(status["problems"]))
+    if serving:
+        cluster.run("recover", "--without-archive")
     retiring = cluster.spawn("retire", 4, 5, 6, "--config", cluster.dir / "cluster.toml", "--timeout", "150s")
-    cluster.wait_status("the wait", lambda status: str(status).count("waits for the archive to show") >= 3)
+    # None of the three is the coordinator then, which would forget the order as it handed over.
+    words = [f"node {node} is retiring, and waits for the archive" for node in (4, 5, 6)]
+    words.append("--older-archive")
+    cluster.wait_status("the wait", lambda status: all(word in str(status) for word in words))
     cluster.run("recover", "--older-archive")
     retiring.finish()
     cluster.kill(4, 5, 6)
