@@ -212,6 +212,10 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
       return state_.set_halted(
           "the catalog is behind the archive, which has a revocation; run `cairn recover`");
   }
+  for (const auto& [run, job] : result.fences) {
+    if (!state_.ledger.run(run).fenced.contains(job))
+      return state_.set_halted("the catalog is behind the archive, which has a fence; run `cairn recover`");
+  }
   const auto pass_entries = [&] {
     if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
       cluster.log_position = result.position;

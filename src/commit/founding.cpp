@@ -99,6 +99,8 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   if (parsed.doubted_gap)
     std::tie(doubted_gap, doubt_known_to) = std::pair(*parsed.doubted_gap, log_position);
   revoked.merge(parsed.revoked);
+  for (const Fence& fence : parsed.fences) fences[fence] = incarnation;
+  for (const auto& [run, job] : parsed.owners) owners[run] = {job, incarnation};
   log_start = std::max(log_start, parsed.whole_from);
   if (gap && gap->next <= log_start) gap.reset();
   if (gap) {
@@ -122,6 +124,8 @@ void Remains::forget_before_newcomer() {
   archived.erase(archived.begin(), archived.begin() + static_cast<std::ptrdiff_t>(newcomer->records_before));
   newcomer.reset();
   std::erase_if(last_revised, [this](const auto& revised) { return revised.second < void_below; });
+  std::erase_if(fences, [this](const auto& fence) { return fence.second < void_below; });
+  std::erase_if(owners, [this](const auto& owner) { return owner.second.second < void_below; });
   unlogged.records.clear();
 }
 
@@ -193,6 +197,19 @@ bool log_lacks_records(const Ledger& ledger, const Remains& remains) {
     logged[record.txn] = std::max(logged[record.txn], record.revision);
   return std::ranges::any_of(ledger.records(),
                              [&](const auto& entry) { return entry.second.published > logged[entry.first]; });
+}
+
+void take_logged_fences(Ledger& ledger, const Remains& remains) {
+  for (const auto& [fence, writer] : remains.fences) {
+    if (!ledger.run(fence.first).fenced.contains(fence.second)) ledger.fence(fence.first, fence.second);
+    ledger.note_logged(fence);
+  }
+  for (const auto& [name, owner] : remains.owners) {
+    const std::string& job = owner.first;
+    const Ledger::Run& run = ledger.run(name);
+    if ((run.record.owner.empty() || run.fenced.contains(run.record.owner)) && !run.fenced.contains(job))
+      ledger.save(name, RunRecord{job});
+  }
 }
 
 template <class Names>
@@ -344,6 +361,7 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   const std::set<std::string> given_up = restore_versions(ledger, remains);
+  take_logged_fences(ledger, remains);
   restore_fences(ledger);
   const std::vector<std::string> ruled = allow_for_lag(ledger, remains.revoked);
   // Of the adopted records and the log, the later says whether an earlier gap is still in doubt.

@@ -47,6 +47,8 @@ struct Remains {
   std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
   std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
   std::set<CredentialId> revoked;
+  std::map<Fence, Incarnation> fences;                                ///< With who last logged each.
+  std::map<std::string, std::pair<std::string, Incarnation>> owners;  ///< Of their runs, likewise.
   /// The last incarnation whose entries begin after a gap. It may have gone on in an older archive, with
   /// versions that it had gone back from. So once the log is mended, nothing before it counts.
   struct Newcomer {

@@ -20,6 +20,7 @@ constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view start_prefix = "start/";
 constexpr std::string_view reading_prefix = "reading/";
 constexpr std::string_view fence_prefix = "fence/";
+constexpr std::string_view logged_fence_prefix = "logged-fence/";
 constexpr std::string_view grant_prefix = "grant/";
 constexpr std::string_view survivors_prefix = "survivors/";
 constexpr std::string_view groups_key = "groups";
@@ -27,7 +28,9 @@ constexpr std::string_view members_key = "members";
 
 constexpr std::size_t survivor_page_bytes = 256 * KiB;
 
-using Fence = std::pair<std::string, std::string>;
+std::string key_of(std::string_view prefix, const Fence& fence) {
+  return fmt::format("{}{}/{}/{}", prefix, fence.first.size(), fence.first, fence.second);
+}
 
 std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, number_of(txn)); }
 
@@ -84,9 +87,10 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       runs_[run].more_starts[{start.job, start.origin}] = start;
     } else if (key.starts_with(reading_prefix)) {
       runs_[key.substr(reading_prefix.size())].being_read = decode_stored<std::set<TxnId>>(value);
-    } else if (key.starts_with(fence_prefix)) {
+    } else if (key.starts_with(fence_prefix) || key.starts_with(logged_fence_prefix)) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
+      if (key.starts_with(fence_prefix)) unlogged_fences_.emplace(run, job);
     } else if (key.starts_with(grant_prefix)) {
       const auto grant = decode_stored<Grant>(value);
       grants_[grant.id] = grant;
@@ -319,9 +323,16 @@ void Ledger::end_restart(const std::string& name) {
 }
 
 void Ledger::fence(const std::string& run, const std::string& job) {
-  changes_.push_back(
-      {fmt::format("{}{}/{}/{}", fence_prefix, run.size(), run, job), encode_stored(Fence(run, job))});
+  const Fence fence(run, job);
+  changes_.push_back({key_of(fence_prefix, fence), encode_stored(fence)});
   runs_[run].fenced.insert(job);
+  unlogged_fences_.insert(fence);
+}
+
+void Ledger::note_logged(const Fence& fence) {
+  if (unlogged_fences_.erase(fence) == 0) return;
+  changes_.push_back({key_of(logged_fence_prefix, fence), encode_stored(fence)});
+  changes_.push_back({key_of(fence_prefix, fence)});
 }
 
 }  // namespace cairn::commit

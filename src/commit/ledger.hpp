@@ -84,6 +84,8 @@ class Ledger {
   /// The latest version to commit, whatever has become of it.
   TxnId last_commit() const { return last_commit_.second; }
   const std::map<CredentialId, Grant>& grants() const { return grants_; }
+  /// Those that the archive's log may lack.
+  const std::set<Fence>& unlogged_fences() const { return unlogged_fences_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
   const Membership& members() const { return members_; }
@@ -113,6 +115,7 @@ class Ledger {
   /// Its owner no longer needs the version that it has restarted from.
   void end_restart(const std::string& run);
   void fence(const std::string& run, const std::string& job);
+  void note_logged(const Fence& fence);
   /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
   /// new coordinator loads a few large values far faster than many small ones.
   void bundle(std::size_t count);
@@ -139,6 +142,7 @@ class Ledger {
   std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
   std::uint64_t bundles_ = 0;
   std::map<CredentialId, Grant> grants_;
+  std::set<Fence> unlogged_fences_;
   ClusterRecord cluster_;
   std::vector<Group> groups_;
   Membership members_;

@@ -44,6 +44,7 @@ void LogRepair::take_older_log() {
 void LogRepair::advance() {
   review_.advance();
   if (audit_ && audit_->result()) collect(*std::exchange(audit_, nullptr)->result());
+  fences_.advance();
   renew_ |= state_.now - appended_at_ >= longest_idle;
   const ClusterRecord& cluster = state_.ledger.cluster();
   if (const auto position = known_gap(cluster); position && !gap_)
@@ -76,7 +77,8 @@ void LogRepair::fill(LogPayload& payload) {
     payload.doubted_gap = cluster.gap_in_doubt ? cluster.founded_over_gap : "";
   if (gap_ || has_revocations()) payload.revoked = revoked_in(state_.ledger);
   revocations_sent_ = payload.revoked.size();
-  copy_under_way_ = copies();
+  if (gap_ && std::exchange(gap_->fences_due, false)) fences_.repeat_all();
+  copy_under_way_ = fences_.fill(payload) && copies();
   if (copy_under_way_) copy_records(payload);
 }
 
@@ -98,6 +100,7 @@ void LogRepair::copy_records(LogPayload& payload) {
 void LogRepair::appended() {
   renew_ = false;
   appended_at_ = state_.now;
+  fences_.appended();
   ClusterRecord cluster = state_.ledger.cluster();
   if (revocations_sent_ > cluster.revocations_logged) {
     cluster.revocations_logged = revocations_sent_;

@@ -280,6 +280,7 @@ struct TaskResult {
   std::vector<TxnId> unwhole;  ///< Publish: it appended nothing, as its archive lacks packs of these.
   bool behind = false;         ///< Publish: it failed because its archive is behind the catalog.
   std::set<CredentialId> revoked;  ///< Publish: by entries that it had to pass.
+  std::set<Fence> fences;          ///< Publish: the same.
 };
 
 struct Announce {

@@ -126,6 +126,9 @@ struct RunRecord {
   bool held = false;  ///< A program of the owner's may be alive, so a new coordinator must wait for it.
 };
 
+/// A run, and a job that has lost it.
+using Fence = std::pair<std::string, std::string>;
+
 /// Random, and never 0.
 using PickId = std::uint64_t;
 
@@ -214,6 +217,7 @@ struct ClusterRecord {
   bool log_lacks_records =
       false;  ///< Its founding missed some that had been published, and they are not back.
   std::uint64_t revocations_logged = 0;
+  std::set<Fence> last_fences;  ///< The log's next entry repeats them.
 };
 
 constexpr std::string_view superseded_message =
@@ -250,6 +254,8 @@ struct LogPayload {
   /// If its catalog was founded over a gap: that gap while it is in doubt, and then "".
   std::optional<std::string> doubted_gap;
   std::set<CredentialId> revoked;  ///< All that are, or none if earlier entries have them.
+  std::set<Fence> fences;
+  std::map<std::string, std::string> owners;  ///< Of their runs.
 
   /// Whether this is the entry in which that one of its records becomes persisted.
   bool persists(const Record& record) const {

@@ -153,13 +153,14 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     if (result.superseded) return;
     std::ranges::move(payload.records, std::back_inserter(result.met));
     result.revoked.merge(payload.revoked);
+    result.fences.merge(payload.fences);
   };
   // The audit finds whatever this skips.
   const auto skip = [&](std::uint64_t next) { result.position = next; };
   // A catalog that is far behind has more entries to pass than one result could hold.
   struct Full {};
   const auto pass = [&](const archive::LogEntry& entry) {
-    if (result.met.size() >= most_met) throw Full();
+    if (std::max(result.met.size(), result.fences.size()) >= most_met) throw Full();
     if (entry.incarnation >= task.incarnation) meet(entry);
     ++result.position;
   };

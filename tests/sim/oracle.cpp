@@ -72,7 +72,7 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
     take_record(book, decode_stored<Record>(value));
   } else if (change.key.starts_with("run/")) {
     take_owner(book, change.key.substr(4), decode_stored<commit::RunRecord>(value).owner);
-  } else if (change.key.starts_with("fence/")) {
+  } else if (change.key.starts_with("fence/") || change.key.starts_with("logged-fence/")) {
     book.fenced.insert(decode_stored<std::pair<std::string, std::string>>(value));
   } else if (change.key == "members") {
     take_members(book, decode_stored<Membership>(value));

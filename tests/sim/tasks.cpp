@@ -163,7 +163,7 @@ class Work : public std::enable_shared_from_this<Work> {
     const LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
     demand(result_->position <= log.size(), "a publication would leave a gap in the log");
     if (result_->position == log.size()) {
-      if (task.payload.records.empty()) return result_;
+      if (!task.appends || (task.payload.records.empty() && task.payload.fences.empty())) return result_;
       world_.oracle.published(task.incarnation, task.payload);
       log.push_back(own);
       return {};  // Reading it back may fail.
@@ -174,6 +174,7 @@ class Work : public std::enable_shared_from_this<Work> {
     result_->superseded = payload.founding != task.payload.founding;
     if (result_->superseded) return result_;
     std::ranges::move(payload.records, std::back_inserter(result_->met));
+    result_->fences.merge(payload.fences);
     ++result_->position;
     return {};
   }

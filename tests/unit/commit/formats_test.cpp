@@ -60,17 +60,32 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true}})), "010109036a6f620262790701");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
-  EXPECT_EQ(hex(encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}, true, 3})),
-            "01170501060377687904036761700109010178010207080103");
+  EXPECT_EQ(hex(encode_stored(
+                ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}, true, 3, {{"r", "a"}}})),
+            "011c05010603776879040367617001090101780102070801030101720161");
+  EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("01170501060377687904036761700109010178010207080103"))
+                .revocations_logged,
+            3U);
   EXPECT_EQ(encode_stored(decode_stored<ClusterRecord>(
                 format::unhex("0115050106037768790403676170010901017801020708"))),
             encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}}));
   EXPECT_EQ(encode_stored(decode_stored<ClusterRecord>(format::unhex("010e0501060377687904036761700109"))),
             encode_stored(ClusterRecord{5, true, 6, "why", 4, "gap", 9ms}));
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("010705010603776879")).halted, "why");
-  EXPECT_EQ(hex(encode_stored(
-                LogPayload{5, {}, {TxnId{1}}, {TxnId{2}}, {}, 3, {TxnId{4}}, "x", {CredentialId{9}}})),
-            "010f050001010102000301040101780109");
+  EXPECT_EQ(hex(encode_stored(LogPayload{5,
+                                         {},
+                                         {TxnId{1}},
+                                         {TxnId{2}},
+                                         {},
+                                         3,
+                                         {TxnId{4}},
+                                         "x",
+                                         {CredentialId{9}},
+                                         {{"r", "a"}},
+                                         {{"r", "b"}}})),
+            "011905000101010200030104010178010901017201610101720162");
+  EXPECT_EQ(decode_stored<LogPayload>(format::unhex("010f050001010102000301040101780109")).revoked.size(),
+            1U);
   EXPECT_EQ(decode_stored<LogPayload>(format::unhex("010a05000101010200030104")).adopted.size(), 1U);
   EXPECT_EQ(decode_stored<LogPayload>(format::unhex("01080500010101020003")).whole_from, 3U);
   EXPECT_EQ(hex(encode_stored(first_groups(Membership(4)))), "0101040100010101020103");
