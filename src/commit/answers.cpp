@@ -162,9 +162,7 @@ struct Answerer : Lookups {
 
   Answer operator()(const query::PlanPrune& query) const {
     check_exists(ledger, query.run);
-    Answer answer{.prune = plan_prune(ledger, query.run, query.rule)};
-    if (const Record* fallback = fallback_of(ledger, query.run)) answer.records = {*fallback};
-    return answer;
+    return plan_prune(ledger, query);
   }
 
   Answer operator()(const query::TakeOlderArchive&) {

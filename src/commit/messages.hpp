@@ -245,6 +245,7 @@ struct PackFindings {
 /// `ended`. These two have no portion.
 struct SweepTask {
   enum class Stage : std::uint8_t { data, index, find, strays };
+  static constexpr std::size_t most_kept = 100'000;  ///< So many fit in a message.
 
   Portion portion;
   Stage stage = Stage::data;
@@ -256,6 +257,7 @@ struct SweepTask {
   /// version.
   std::uint64_t log_end = 0;
   std::optional<Record> fallback;
+  bool too_many_kept = false;  ///< Over `most_kept`. The task then names nothing, and is refused.
 };
 
 using TaskId = std::uint64_t;

@@ -159,14 +159,21 @@ struct Advise {
 
 /// Finds the run's fallback; see archive_loss.hpp.
 struct PlanPrune {
+  /// An answer covers this many of the run's versions. Its `next_id` is where the next starts, or 0.
+  static constexpr std::size_t page = 32'768;
+
   std::string run;
   Retention rule;
+  VersionId from = 0;
 };
 /// Prunes those of the planned versions that the rule still does not keep, so a late copy takes no others.
 struct Prune {
   std::string run;
   Retention rule;
   std::vector<VersionId> planned;
+  /// The plan's page. Only spared versions from here to before the next are named.
+  VersionId from = 0;
+  VersionId next = 0;
 };
 struct GetRule {
   std::string run;

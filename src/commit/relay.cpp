@@ -14,6 +14,7 @@ namespace {
 constexpr Millis served_lately = 30s;
 
 constexpr std::size_t unsettled_per_beat = 512;
+constexpr std::size_t most_open = 32'768;
 
 void append(auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); }
 
@@ -260,6 +261,10 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
 }
 
 void Relay::take_turn(NodeFacts& facts) {
+  // After a restart that is all its versions. The rest follow as the fates of these come.
+  std::size_t named = 0;
+  std::erase_if(facts.open_bytes,
+                [&](const auto& open) { return !copies_.contains(open.first) && ++named > most_open; });
   if (facts.unsettled.size() <= unsettled_per_beat) return;
   // Those that may be open are always named, since a node does not retire while it holds one.
   const auto rest =

@@ -115,6 +115,13 @@ PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& 
   return report;
 }
 
+/// A `next` of 0 is no end.
+void keep_page(PruneReport& report, VersionId from, VersionId next) {
+  const auto outside = [&](VersionId version) { return version < from || (next != 0 && version >= next); };
+  std::erase_if(report.pruned, outside);
+  std::erase_if(report.spared, [&](const auto& spared) { return outside(spared.first); });
+}
+
 bool keeps_all_of(const Retention& wider, const Rule& old) {
   if (!old.keep || (old.keep->keep_every > 0 && !old.counts_steps)) return false;
   const Retention& rule = *old.keep;
@@ -129,13 +136,22 @@ void check(const Retention& rule) {
     fail(Errc::invalid, "the rule keeps nothing; give a number of last versions, or a multiple, to keep");
 }
 
-PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule) {
-  check(rule);
-  return plan(ledger, ledger.run(run), rule, true);
+Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
+  check(query.rule);
+  const Ledger::Run& run = ledger.run(query.run);
+  Answer answer{.prune = plan(ledger, run, query.rule, true)};
+  const auto next =
+      std::ranges::next(run.readable.lower_bound(query.from), query::PlanPrune::page, run.readable.end());
+  if (next != run.readable.end()) answer.next_id = next->first;
+  keep_page(answer.prune, query.from, answer.next_id);
+  if (const Record* fallback = fallback_of(ledger, query.run)) answer.records = {*fallback};
+  return answer;
 }
 
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
-  PruneReport report = plan_prune(state.ledger, order.run, order.rule);
+  check(order.rule);
+  PruneReport report = plan(state.ledger, state.ledger.run(order.run), order.rule, true);
+  keep_page(report, order.from, order.next);
   const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
   const auto& attempts = state.ledger.run(order.run).attempts;
   for (const VersionId version : std::set(order.planned.begin(), order.planned.end())) {

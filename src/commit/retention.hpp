@@ -10,8 +10,8 @@ namespace cairn::commit {
 /// Throws Invalid if the rule keeps nothing.
 void check(const Retention& rule);
 
-/// What pruning the run by that rule would do now.
-PruneReport plan_prune(const Ledger& ledger, const std::string& run, const Retention& rule);
+/// What pruning the run by that rule would do now, and the version that it falls back on.
+Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query);
 /// Reports those of the planned versions that are pruned, now or from before.
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order);
 /// If the new rule could take a version that an earlier one kept, or may have kept before a recovery, it

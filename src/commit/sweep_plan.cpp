@@ -45,6 +45,8 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
 }
 
 void set_conditions(SweepTask& task, const Ledger& ledger, const std::string& run) {
+  if (task.kept.size() > SweepTask::most_kept)
+    task = {.stage = SweepTask::Stage::strays, .too_many_kept = true};
   task.log_end = ledger.cluster().log_position;
   if (const Record* fallback = fallback_of(ledger, run)) {
     task.fallback = *fallback;
@@ -62,10 +64,11 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   // Each try names the kept versions anew, since one of them may have been swept meanwhile.
   const auto make = [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
     SweepTask task{portion, stage, record.run};
+    if (data) {
+      task.kept = patch_of(ledger, record).kept;
+      task.spared_up_to = ledger.run(record.run).unknown_base;
+    }
     set_conditions(task, ledger, record.run);
-    if (!data) return task;
-    task.kept = patch_of(ledger, record).kept;
-    task.spared_up_to = ledger.run(record.run).unknown_base;
     return task;
   };
   if (data) {

@@ -160,6 +160,10 @@ std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
 
 commit::TaskResult sweep(Resources& node, Background& background, const commit::SweepTask& task,
                          const std::stop_token& stop) {
+  if (task.too_many_kept) {
+    fail(Errc::refused, "over {} kept versions inherit from pruned ones; prune some of those too",
+         commit::SweepTask::most_kept);
+  }
   if (task.stage == Stage::find) return {.found = find_txns(node, stop)};
   if (task.stage == Stage::strays) {
     // A kept version whose index is gone may borrow any of them, and may be put back. They wait for its

@@ -11,17 +11,25 @@ namespace query = commit::query;
 PruneReport Run::prune(const Retention& rule, bool dry_run) const {
   commit::check(rule);
   client::Context& context = *handle_->context;
-  for (;;) {
-    commit::Answer plan = context.ask(query::PlanPrune{name(), rule});
-    if (dry_run || plan.prune.pruned.empty()) return plan.prune;
-    // A loss of the version that the run would fall back on changes the plan.
-    if (!plan.records.empty() && plan.records.front().archived()) {
-      const auto checked =
-          attempt([&] { client::confirm_archived(context, plan.records.front(), "nothing is pruned"); });
-      if (!checked.ok() && !archive::in_cold_storage(checked.failure())) raise(checked.failure());
-      if (!plan.records.front().archived()) continue;
+  PruneReport report;
+  for (VersionId from = 0;;) {
+    commit::Answer plan = context.ask(query::PlanPrune{name(), rule, from});
+    if (!dry_run && !plan.prune.pruned.empty()) {
+      // A loss of the version that the run would fall back on changes the plan.
+      if (!plan.records.empty() && plan.records.front().archived()) {
+        const char* outcome = report.pruned.empty() ? "nothing is pruned" : "nothing more is pruned";
+        const auto checked =
+            attempt([&] { client::confirm_archived(context, plan.records.front(), outcome); });
+        if (!checked.ok() && !archive::in_cold_storage(checked.failure())) raise(checked.failure());
+        if (!plan.records.front().archived()) continue;
+      }
+      plan.prune =
+          context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned), from, plan.next_id}).prune;
     }
-    return context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned)}).prune;
+    std::ranges::copy(plan.prune.pruned, std::back_inserter(report.pruned));
+    std::ranges::move(plan.prune.spared, std::back_inserter(report.spared));
+    from = plan.next_id;
+    if (from == 0) return report;
   }
 }
 

@@ -58,6 +58,14 @@ TEST(Counts, EveryNodeLearnsEveryUnpersistedVersionAtOnce) {
   }
 }
 
+TEST(Counts, ANodeReturnsWithAMillionVersionsInItsBuffer) {
+  Rig rig;
+  NodeFacts facts = rig.facts[1];
+  for (std::uint64_t number = 1; number <= 1'000'000; ++number)
+    facts.open_bytes[facts.unsettled.emplace_back(make_txn(1, mix(number)))] = MiB;
+  EXPECT_LT(serial::encode(rig.relays[1].take(facts).batch.value()).size(), most_queued_bytes / 2);
+}
+
 TEST(Counts, HeartbeatsNameUnsettledVersionsInTurns) {
   constexpr std::uint64_t count = 100'000;
   Rig rig;

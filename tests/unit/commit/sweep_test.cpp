@@ -101,6 +101,33 @@ TEST_F(Sweeps, ALineOfLendersIsOneTaskAndEarnsALongRest) {
   EXPECT_THAT(tasks[Stage::strays][0].kept, ElementsAre(root_of(lenders + 1)));
 }
 
+TEST_F(Sweeps, TooManyHeirsForAMessageLeaveATaskThatDeletesNothing) {
+  add(1, State::pruned);
+  for (VersionId heir = 0; heir <= SweepTask::most_kept; ++heir) add(heir + 2, State::persisted, 1);
+  folders = {txn_of(1)};
+  serve(10s);
+  ASSERT_FALSE(tasks[Stage::strays].empty());
+  EXPECT_TRUE(tasks[Stage::strays][0].too_many_kept);
+  EXPECT_THAT(tasks[Stage::strays][0].kept, IsEmpty());
+  EXPECT_THAT(ended(), IsEmpty());
+}
+
+TEST_F(Sweeps, APruneIsPlannedAndReportedInPages) {
+  constexpr VersionId page = query::PlanPrune::page;
+  for (VersionId version = 1; version <= page + 2; ++version)
+    add(version, version == 2 || version == page + 1 ? State::persisted : State::committed);
+  serve(1s);
+  const Answer first = rig.ask(query::PlanPrune{"run", {1}});
+  EXPECT_THAT(first.prune.pruned, ElementsAre(2));
+  EXPECT_EQ(first.prune.spared.size(), page - 1);
+  const PruneReport done = rig.ask(query::Prune{"run", {1}, {2}, 0, first.next_id}).prune;
+  EXPECT_EQ(done.pruned, first.prune.pruned);
+  EXPECT_EQ(done.spared, first.prune.spared);
+  const Answer last = rig.ask(query::PlanPrune{"run", {1}, first.next_id});
+  EXPECT_THAT(last.prune.spared, ElementsAre(testing::Pair(page + 1, "it is the newest that is persisted")));
+  EXPECT_EQ(last.next_id, 0U);
+}
+
 TEST_F(Sweeps, AFailureHoldsUpNoOtherVersionAndIsSoonTriedAgain) {
   add(1, State::pruned);
   add(2, State::pruned);
