@@ -1,10 +1,9 @@
-# Three costs that grow until they fail (open)
+# Two costs that grow until they fail (open)
 
-- **Found by:** a reading of the project's own record, as K41, K46 and K47.
+- **Found by:** a reading of the project's own record, as K46 and K47.
 - **Fix:** None has been tried. Each has a script in tests/known_bugs that shows the growth at a small scale.
 
 | Script | What it showed | Cause | What it leaves out |
 |---|---|---|---|
-| `lists-outgrow-a-message` | A prune's plan takes 16 bytes for each pinned version | `plan_prune` answers in one message, with a reason for each | The cluster; a node's return and a base's heirs, which need pages too |
 | `coordinator-is-busy-too-long` | A failover takes 0.19 s of CPU with 25,000 writers | One thread takes in every writer's report | What follows once homes send their writers elsewhere |
 | `upgrade-holds-all-records` | A node took 221 MiB to convert 97 MiB | `read_etcd_data` holds etcd's log and all keys at once | The decoded records, and the comparison of members that differ |

@@ -6,5 +6,4 @@
 - **Fix.** Each record names its job, and each change of owner fences the last, so the fences are worked out from the versions. That holds for older archives too. Every node notes a mark until the log has it, as it notes a commit.
 - **Test.** `test_a_job_that_another_has_followed_stays_fenced`, `test_a_mark_that_the_archive_lacks_outlives_the_catalog`.
 - **Cost.** A small file on each node for each mark, for a moment. Two more fields in `Fate`.
-- **What is left.** With every copy of the catalog gone, a fence is forgotten if the job or its successor has no version left. That is `lost-catalogs-forget-a-fence`.
-- **Still to try.** Begun, but never run: an entry carries new fences and their runs' owners, at most 2 s after the claim, and a mend repeats them all. A founding takes them in before it works out the rest. The catalog notes which are logged.
+- **The fix fell short** where no version shows the fence: see [lost-catalogs-forget-a-fence](lost-catalogs-forget-a-fence.md).
