@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.hpp"
+#include "commit/archive_loss.hpp"
 #include "commit/rations.hpp"
 #include "commit/timing.hpp"
 
@@ -180,7 +181,7 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   const Roster& roster = state.roster;
   OpenVersion& first = *line.front();
   // Nodes keep what the archive has lost until that is mended.
-  const bool mending = !first.blocked && !state.ledger.at_risk().empty();
+  const bool mending = !first.blocked && first.ranks.any_held() && !only_buffered(state.ledger).empty();
   const bool hope = first.blocked ? room_will_return(state, line) || one_may_finish(state, line)
                                   : room_will_return(state, line) && !only_small_ones_passed(state, line);
   if (!waits_for_room(roster, first) || mending || hope) {

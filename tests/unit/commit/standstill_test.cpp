@@ -92,6 +92,23 @@ TEST_F(Standstill, AJobThatTriesAgainDoesNotKeepAVersionAtFullNodes) {
   EXPECT_TRUE(open(3));
 }
 
+TEST_F(Standstill, ALossThatNodesKeepNothingForIsNotWaitedFor) {
+  commit(1, "old", MiB);
+  Ledger ledger(catalog);
+  Record record = ledger.at(verdicts.at(1).txn);
+  record.state = State::persisted;
+  record.unfit = true;
+  record.loss = {.outlook = ArchiveLoss::Outlook::only_in_buffer};
+  ledger.save(record);
+  store(ledger.take_changes());
+  fail_over();
+  live(2s);
+  begin(2, "run", "job", 3 * GiB).held = true;
+  fill_three_nodes();
+  live(deadline + 1s);
+  EXPECT_EQ(ending(2).code, Errc::buffer_full);
+}
+
 TEST_F(Standstill, FullNodesAreWaitedForWhileSomethingCanDrain) {
   commit(1, "earlier", GiB);
   begin(2, "run", "job", 2 * GiB).held = true;
