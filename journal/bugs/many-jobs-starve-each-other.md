@@ -7,11 +7,10 @@
   (`src/commit/rations.cpp`), so one of up to half can always finish. Nothing is aborted for room while such a version may be sending its last shards.
 - **Tried:** Letting a whole job lead. A tester (a model) showed that the runs of an ensemble, which share a token, then still aborted each other.
   Letting only a run lead. Another tester showed that one thread that writes three runs in turn then waited 3 s at every few segments.
-  So a job leads as a whole once one of its versions has stood still while another waited.
+  So the versions of a job [lead together](pausing-member-aborts-the-ensemble.md) if one has stood still while the other waited.
   Letting any version lead that still grows. The same tester showed that a slow program then held up small versions that fitted, until they were aborted.
   So a version leads only for 3 s, unless it waits for room or its shards queue at the nodes.
   By argument only: keeping an estimate of each version's size free fails for a run's first version, and starting one version at a time holds up jobs in an empty buffer.
 - **Test:** `test_jobs_that_fit_the_buffer_only_in_turn_all_save`, and six in tests/unit/commit/standstill_test.cpp.
 - **Cost:** Where open versions of several runs take over half of the buffer, some wait though all would have fitted. A version that asked not to wait is not held back.
   A real deadlock is broken up to 10 s later. Versions of over half of the buffer, and those that their programs write slowly, can still abort each other.
-- **Open:** A member of an ensemble that pauses passes for a program that writes in turn, so that job is no longer rationed. A tester (a model) showed it as `pausing-member-aborts-the-ensemble`.

@@ -19,20 +19,20 @@ class Rations {
   void serve(OpenVersions& versions, OpenVersion& version);
   /// What it could still have without passing a version that waits.
   std::uint64_t spare(const OpenVersion& version) const {
-    return leads(version) ? in_turn_ : std::min(in_turn_, others_);
+    return leads(version) ? queue_ : std::min(queue_, others_);
   }
 
  private:
+  /// Of versions that one program writes in turn, none can finish before the others.
   bool leads(const OpenVersion& version) const {
     return leader_ == nullptr || version.record.run == leader_->record.run ||
-           (job_leads_ && version.record.job == leader_->record.job);
+           (version.in_turn && leader_->in_turn && version.record.job == leader_->record.job);
   }
 
-  const OpenVersion* leader_ = nullptr;  ///< The largest of those that press for room.
-  std::uint64_t free_;                   ///< For the leading run, which waits behind no other.
-  std::uint64_t in_turn_;                ///< For the rest: none once a version ahead of them lacks room.
-  std::uint64_t others_;                 ///< What is left of their half.
-  bool job_leads_ = false;  ///< Its program writes several runs in turn, so one cannot finish before another.
+  OpenVersion* leader_ = nullptr;  ///< The largest of those that press for room.
+  std::uint64_t free_;             ///< For the leading run, which waits behind no other.
+  std::uint64_t queue_;            ///< For the rest: none once a version ahead of them lacks room.
+  std::uint64_t others_;           ///< What is left of their half.
 };
 
 }  // namespace cairn::commit

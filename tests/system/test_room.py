@@ -152,3 +152,21 @@ def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start) -> None:
         saving.finish()
     for run in blocks:
         check(cluster, run, 1, 12 * MiB)
+
+
+def test_runs_of_one_job_all_save_in_turn_while_one_pauses(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    blocks = {f"r{member}": block(cluster, "data", content(f"r{member}", 1, 12 * MiB))
+              for member in range(20)}
+    paused = start_rank(cluster, "paused", 1, 0, 2, "--deadline", "10m")
+    cluster.wait_status("its first rank", lambda status: [v["finished"] for v in status["open"]] == [1])
+    with drain_held(cluster):
+        members = [cluster.spawn("put", run, 1, data, "--job", "job") for run, data in blocks.items()]
+        cluster.wait_status("a full buffer", lambda status: status["unpersisted_versions"] >= 2)
+        # For longer than room is kept for a version.
+        with pytest.raises(subprocess.TimeoutExpired):
+            paused.process.wait(4)
+    for saving in [*members, start_rank(cluster, "paused", 1, 1, 2, "--deadline", "10m"), paused]:
+        saving.finish()
+    for run in blocks:
+        check(cluster, run, 1, 12 * MiB)

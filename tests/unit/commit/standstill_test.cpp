@@ -147,6 +147,20 @@ TEST_P(Ensemble, RunsThatFitOnlyInTurnCostNoneAnother) {
   EXPECT_TRUE(std::ranges::any_of(writers, whole));
 }
 
+TEST_F(Standstill, AMemberThatPausesDoesNotEndTheRationsOfItsJob) {
+  constexpr std::uint64_t share = 400 * MiB;
+  begin(1, "paused", "job", MiB);
+  begin(2, "idle", "another", 3500 * MiB);
+  begin(3, "leading", "job").wanted = share;
+  live(deadline + 1s, {1});
+  ASSERT_FALSE(open(2));
+  writers.at(3).writing->queued = true;
+  for (PartyId member = 4; member < 12; ++member) begin(member, fmt::format("run-{}", member), "job");
+  for (PartyId member = 4; member < 12; ++member) writers.at(member).writing->wanted = share;
+  live(500ms, {1, 3});
+  EXPECT_LT(verdicts.at(11).allowed, share);
+}
+
 TEST_F(Standstill, AProgramThatWritesRunsInTurnWaitsOnlyOnce) {
   for (PartyId run = 1; run <= 3; ++run) begin(run, fmt::format("run-{}", run), "job");
   Millis waited{0};

@@ -1,0 +1,11 @@
+# One member that paused made the runs of an ensemble abort each other
+
+- **Found by:** a tester (a model), as `pausing-member-aborts-the-ensemble`.
+- **How it showed:** 20 runs under one token asked to wait for a small buffer. One paused between two puts, and others were aborted.
+- **Cause:** It passed for a program that writes its runs in turn, and from then on the whole job led, with no rations.
+- **Fix:** Only the versions that stood still, and the leader that waited meanwhile, lead together. The job's other runs stay rationed.
+- **Test:** `AMemberThatPausesDoesNotEndTheRationsOfItsJob` in `tests/unit/commit/standstill_test.cpp`.
+  `test_runs_of_one_job_all_save_in_turn_while_one_pauses` runs such an ensemble on a cluster, but passed before the fix too.
+- **Cost:** A program that writes runs in turn may wait 3 s again for a run that it begins later.
+- **Left:** It is still a guess. Several members that pause at once share the lead; 20 that each paused for 5 s all saved.
+  A writer could name the thread that feeds it, so that only versions with a thread in common lead together. That was not built.
