@@ -30,18 +30,21 @@ struct CompareMounts {
 
 bool is_notable(const FolderMount& mount) { return mount.moves > 0 || mount.point.size() > 1; }
 
-/// A bare folder counts no move, so the deeper mount wins a tie.
-void merge(MountTable& table, const MountTable& news) {
-  const auto rank = [](const FolderMount& mount) {
-    return std::tuple(mount.moves, mount.point.size(), mount.point, mount.folder);
-  };
-  for (const auto& [address, mount] : news) {
-    if (is_notable(mount) && rank(mount) > rank(table[address])) table[address] = mount;
-  }
+bool is_bare(const FolderMount& own, const FolderMount& known) {
+  return known.moves >= own.moves && known.folder == own.folder && falls_through(known.mount(), own.mount());
 }
 
-bool is_bare(const FolderMount& own, const FolderMount& known) {
-  return known.moves >= own.moves && known.folder == own.folder && falls_through(known.point, own.point);
+/// A bare folder counts no move, and so loses a tie.
+bool outdates(const FolderMount& one, const FolderMount& other) {
+  if (is_bare(one, other) || is_bare(other, one)) return !is_bare(one, other);
+  return std::tuple(one.moves, one.mount(), one.folder) >
+         std::tuple(other.moves, other.mount(), other.folder);
+}
+
+void merge(MountTable& table, const MountTable& news) {
+  for (const auto& [address, mount] : news) {
+    if (is_notable(mount) && outdates(mount, table[address])) table[address] = mount;
+  }
 }
 
 }  // namespace
@@ -58,10 +61,13 @@ FolderMounts::FolderMounts(Resources& node, OwnArchive& archive, const RelayHost
   if (exists(file_, unreadable)) {
     if (auto kept = attempt([&] { return read_sealed<Memory>(file_); }); kept.ok()) memory_ = kept.value();
   }
-  FolderMount own{0, (absolute(folder) / "").lexically_normal().parent_path(), mount_point_of(folder)};
-  // A folder that remembers another place has been moved with its contents.
-  if (const auto& last = memory_.own)
-    own.moves = last->moves + (last->folder == own.folder && last->point == own.point ? 0 : 1);
+  const Mount mount = mount_of(folder);
+  FolderMount own{0, (absolute(folder) / "").lexically_normal().parent_path(), mount.point, mount.source};
+  // A folder that remembers another place has been moved with its contents, unless it was bare there.
+  if (const auto& last = memory_.own) {
+    const bool was_bare = memory_.known.contains(address_) && is_bare(*last, memory_.known.at(address_));
+    own.moves = last->moves + (last->folder != own.folder || (last->mount() != mount && !was_bare) ? 1 : 0);
+  }
   memory_.own = own;
   learn({});
   serve_now<CompareMounts>(router, [this](const CompareMounts& request) {
@@ -98,11 +104,11 @@ MountTable FolderMounts::news_for(const std::string& address) const {
   return news;
 }
 
-std::optional<std::string> FolderMounts::awaited() const {
+std::optional<Mount> FolderMounts::awaited() const {
   const std::lock_guard lock(mutex_);
   const auto known = memory_.known.find(address_);
   if (known == memory_.known.end() || !is_bare(memory_.own.value(), known->second)) return std::nullopt;
-  return known->second.point;
+  return known->second.mount();
 }
 
 void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
@@ -194,13 +200,12 @@ void FolderMounts::keep_archive_told(const std::stop_token& stop) {
   }
 }
 
-void await_mount(const ClusterConfig& config, NodeId self, const std::string& point,
-                 const std::stop_token& stop) {
+void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop) {
   const NodeConfig& own = config.nodes.at(self);
   const std::string problem = fmt::format(
-      "node {} waits, since its folder {} has been on a disk at {}, and nothing is mounted there; mount that "
-      "disk or a new one, or give the node another `folder`",
-      self, own.folder.string(), point);
+      "node {} waits, since its folder {} has been on a disk at {} that is not there now; mount that disk or "
+      "a new one. To go on without one, rename the folder with its contents, and give the node that `folder`",
+      self, own.folder.string(), mount.point);
   spdlog::error("{}", problem);
   net::Network network(config.secret, 1, config.tls);
   const auto refuse = [&](const std::shared_ptr<net::Peer>&, const net::Incoming&, const net::Respond&) {
@@ -208,7 +213,7 @@ void await_mount(const ClusterConfig& config, NodeId self, const std::string& po
   };
   network.listen(own.address,
                  {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
-  while (falls_through(point, mount_point_of(own.folder)) && sleep_for(period, stop)) continue;
+  while (falls_through(mount, mount_of(own.folder)) && sleep_for(period, stop)) continue;
 }
 
 }  // namespace cairn::node

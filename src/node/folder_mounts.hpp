@@ -5,6 +5,7 @@
 #include <set>
 
 #include "node/file_chores.hpp"
+#include "node/mount_points.hpp"
 #include "node/own_archive.hpp"
 #include "node/relay_host.hpp"
 
@@ -15,7 +16,9 @@ struct FolderMount {
   std::uint64_t moves = 0;  ///< Of two for one node, that with more is the later.
   std::string folder;
   std::string point;
+  std::string source;
 
+  Mount mount() const { return {point, source}; }
   bool operator==(const FolderMount&) const = default;
 };
 /// By the nodes' addresses. It lacks the folders that have always been on the root file system.
@@ -32,8 +35,8 @@ class FolderMounts {
   void start();
   /// Tells every node what the archive remembers of it. Throws as the archive does.
   void recall(const archive::Patience& patience);
-  /// The bare mount point under which this node's folder lies. The node must then not serve.
-  std::optional<std::string> awaited() const;
+  /// The mount that this node's folder lacks. The node must then not serve.
+  std::optional<Mount> awaited() const;
   void stop();
 
  private:
@@ -70,7 +73,6 @@ class FolderMounts {
 };
 
 /// Refuses every call with the reason, until the node's folder leads to another mount.
-void await_mount(const ClusterConfig& config, NodeId self, const std::string& point,
-                 const std::stop_token& stop);
+void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop);
 
 }  // namespace cairn::node

@@ -2,13 +2,23 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace cairn::node {
 
+/// Stored: see base/serial.hpp before changing it.
+struct Mount {
+  std::string point;   ///< Empty if it is not known.
+  std::string source;  ///< The folder of its file system that is mounted: "/", unless it is a bind mount.
+
+  auto operator<=>(const Mount&) const = default;
+};
+
 bool lies_in(const std::filesystem::path& path, const std::filesystem::path& folder);
-/// Empty if it is not known. The path need not exist.
-std::filesystem::path mount_point_of(const std::filesystem::path& path);
-/// Whether a path that led to the mount at `was` now falls through to a file system above that.
-bool falls_through(const std::filesystem::path& was, const std::filesystem::path& now);
+/// The path need not exist.
+Mount mount_of(const std::filesystem::path& path);
+/// Whether a path that led to the mount `was` now falls through to a file system above that. It may do so
+/// behind a bind mount, as that of a container's volume or of a service's state directory.
+bool falls_through(const Mount& was, const Mount& now);
 
 }  // namespace cairn::node

@@ -63,8 +63,8 @@ class Node {
     shards_.stop();
   }
 
-  /// Returns the mount point that it must wait for, if that is why it has ended.
-  std::optional<std::string> serve(const std::stop_token& stop) {
+  /// Returns the mount that it must wait for, if that is why it has ended.
+  std::optional<Mount> serve(const std::stop_token& stop) {
     mounts_.ask_if_new();
     if (!mounts_.awaited()) {
       start();
@@ -256,7 +256,7 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
     FolderCheck folders(*usable, self);
     if (!folders.pass(stop, std::bind_front(&OwnDisks::covered, &disks))) continue;
     disks.mark();
-    const std::optional<std::string> bare = Node(*usable, self, disks).serve(stop);
+    const std::optional<Mount> bare = Node(*usable, self, disks).serve(stop);
     if (bare) await_mount(*usable, self, *bare, stop);
   }
 }

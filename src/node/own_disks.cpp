@@ -49,18 +49,28 @@ OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), 
     if (is_unmounted(disk)) {
       unmounted_.insert(disk);
       if (folder_.mark->mounts.contains(disk)) {
-        mounts_[disk] = folder_.mark->mounts.at(disk);
+        note_mount(disk, last_mount(disk));
       } else {
         unseen_.all.insert(disk);
       }
       continue;
     }
-    if (const fs::path point = mount_point_of(disk); !point.empty()) mounts_[disk] = point;
+    if (const Mount mount = mount_of(disk); !mount.point.empty()) note_mount(disk, mount);
     // Any other failure is the disk's, which the store reports.
     auto lock = attempt([&] { return lock_folder(disk); });
     if (lock.code() == Errc::refused) raise(lock.failure());
     disks_.push_back({disk, lock.ok() ? std::move(lock.value()) : Descriptor(), read_mark(disk)});
   }
+}
+
+Mount OwnDisks::last_mount(const fs::path& disk) const {
+  const Mark& mark = folder_.mark.value();
+  return {mark.mounts.at(disk), mark.sources.contains(disk) ? mark.sources.at(disk) : ""};
+}
+
+void OwnDisks::note_mount(const fs::path& disk, const Mount& mount) {
+  mounts_[disk] = mount.point;
+  sources_[disk] = mount.source;
 }
 
 bool OwnDisks::is_unseen(const fs::path& disk) const {
@@ -73,12 +83,11 @@ bool OwnDisks::is_unseen(const fs::path& disk) const {
 bool OwnDisks::is_unmounted(const fs::path& disk) const {
   if (!folder_.mark || !(folder_.mark->mounts.contains(disk) || is_unseen(disk))) return false;
   if (const auto mark = read_mark(disk); mark && folder_.mark->disks.contains(mark->id)) return false;
-  const fs::path now = mount_point_of(disk);
-  if (now.empty()) return false;
-  if (const auto was = folder_.mark->mounts.find(disk); was != folder_.mark->mounts.end())
-    return falls_through(was->second, now);
+  const Mount now = mount_of(disk);
+  if (now.point.empty()) return false;
+  if (folder_.mark->mounts.contains(disk)) return falls_through(last_mount(disk), now);
   std::error_code unreadable;
-  return !exists(disk / "shards", unreadable) && lies_in(mount_point_of(folder_.path), now);
+  return !exists(disk / "shards", unreadable) && lies_in(mount_of(folder_.path).point, now.point);
 }
 
 std::optional<ClusterConfig> OwnDisks::usable_config() const {
@@ -177,7 +186,7 @@ void OwnDisks::mark_folder() {
   Paths disks = found_;
   disks.insert(missing_.begin(), missing_.end());
   write_mark(folder_, {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path,
-                       disks, mounts_, unseen_});
+                       disks, mounts_, unseen_, sources_});
 }
 
 std::vector<std::string> OwnDisks::missing() const {

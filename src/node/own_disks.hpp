@@ -10,6 +10,7 @@
 #include "base/config.hpp"
 #include "base/file.hpp"
 #include "base/ids.hpp"
+#include "node/mount_points.hpp"
 
 namespace cairn::node {
 
@@ -42,7 +43,7 @@ class OwnDisks {
  private:
   using DiskId = std::uint64_t;
   using Paths = std::map<DiskId, std::string>;
-  using Mounts = std::map<std::string, std::string>;  ///< The mount points of the disks' paths.
+  using Mounts = std::map<std::string, std::string>;  ///< One part of the Mount of each disk's path.
 
   /// The paths of disks that a release up to 0.3.0 was the last to use. They have no ID or known mount point.
   struct Unseen {
@@ -59,6 +60,7 @@ class OwnDisks {
     Paths disks;         ///< Only in that folder: those that may have its shards.
     Mounts mounts;       ///< Only there too.
     Unseen unseen;       ///< Likewise.
+    Mounts sources;      ///< Those of `mounts`, which has the points.
 
     bool operator==(const Mark&) const = default;
   };
@@ -70,6 +72,8 @@ class OwnDisks {
 
   static std::optional<Mark> read_mark(const std::filesystem::path& folder);
   static void write_mark(Place& place, const Mark& mark);
+  Mount last_mount(const std::filesystem::path& disk) const;
+  void note_mount(const std::filesystem::path& disk, const Mount& mount);
   bool is_unseen(const std::filesystem::path& disk) const;
   bool is_unmounted(const std::filesystem::path& disk) const;
   void mark_folder();
@@ -80,6 +84,7 @@ class OwnDisks {
   std::vector<Place> disks_;  ///< But for the folder, and those that are unmounted.
   Paths found_;
   Mounts mounts_;
+  Mounts sources_;
   std::set<std::string> unmounted_;
   mutable std::mutex marking_;
   mutable std::mutex mutex_;

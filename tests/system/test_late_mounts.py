@@ -58,8 +58,8 @@ class Hosts:
         config = self.cluster.dir / "cluster.toml"
         config.write_text(config.read_text().replace(old, new))
 
-    def boot(self, *nodes: int, mounted: bool) -> None:
-        before = f"mount --bind {self.device} {self.point}" if mounted else "true"
+    def boot(self, *nodes: int, mounted: bool, bare: str = "true") -> None:
+        before = f"mount --bind {self.device} {self.point}" if mounted else bare
         for node in nodes:
             self.cluster.start_node(node, "unshare", "-rm", "sh", "-c", f'{before} && exec "$@"', "sh")
 
@@ -112,6 +112,19 @@ def test_the_archive_knows_that_all_folders_are_bare(start: Start, tmp_path: Pat
     check(cluster, "r", 1, 4 * MiB)
 
 
+@pytest.mark.parametrize("bound", ["onto itself", "from the host"])
+def test_a_bare_folder_is_known_behind_a_bind_mount(start: Start, tmp_path: Path, bound: str) -> None:
+    hosts = Hosts(start, tmp_path, 4)
+    # A volume's source has the host's mount point in front of its path on the disk.
+    source = hosts.point if bound == "onto itself" else tmp_path / "nvme" / hosts.device.relative_to("/")
+    source.mkdir(parents=True, exist_ok=True)
+    hosts.cluster.kill(2)
+    hosts.boot(2, mounted=False, bare=f"mount --bind {source} {hosts.point}")
+    hosts.await_refusal(2)
+    hosts.mount(2)
+    hosts.cluster.wait_healthy()
+
+
 @pytest.mark.parametrize("way", ["a new disk", "another folder", "a copy"])
 def test_a_node_goes_on_without_its_old_disk(start: Start, tmp_path: Path, way: str) -> None:
     hosts = Hosts(start, tmp_path, 4)
@@ -123,6 +136,7 @@ def test_a_node_goes_on_without_its_old_disk(start: Start, tmp_path: Path, way: 
     if way == "a new disk":
         shutil.rmtree(hosts.device / "node-2")
     elif way == "another folder":
+        (hosts.point / "node-2").rename(hosts.point / "other")
         hosts.edit(f"{hosts.point}/node-2", f"{hosts.point}/other")
     else:
         shutil.rmtree(hosts.point / "node-2")
