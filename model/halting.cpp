@@ -1,8 +1,9 @@
 // A catalog that goes back to an earlier state, and what its coordinator then does with one version.
 //
-// The register is taken to be right until then; catalog.cpp checks that. All nodes restart. Some come up with
-// the catalog, and the others at any later time. The archive is fast, slow, or down for a
-// time. To serve is to name the newest version, and the operator never says to go on without the archive.
+// The register is taken to be right until then; catalog.cpp checks that. All nodes restart, but for a
+// coordinator that was only paused. Some come up with the catalog, and the others at any later time. The
+// archive is fast, slow, or down for a time. To serve is to name the newest version, and the operator never
+// says to go on without the archive.
 #include <array>
 
 #include "search.hpp"
@@ -14,14 +15,15 @@ constexpr int kNodes = 3;
 constexpr unsigned kAll = (1U << kNodes) - 1;
 
 // WITHOUT=name removes a rule.
-#define HALTING_RULES(RULE)                                                                    \
-  RULE(compare_notes)     /* A note of a commit or mark that the catalog lacks halts it. */    \
-  RULE(await_nodes)       /* After a cold start it first hears the nodes that are up. */       \
-  RULE(await_archive)     /* And the archive, however slow. */                                 \
-  RULE(await_its_return)  /* And if that fails, it waits on. */                                \
-  RULE(cold_until_served) /* A start is cold until some coordinator has served. */             \
-  RULE(no_deadlines)      /* A halted catalog aborts nothing. */                               \
-  RULE(no_listing)        /* It does not send its own revision of the version to the nodes. */ \
+#define HALTING_RULES(RULE)                                                                      \
+  RULE(compare_notes)     /* A note of a commit or mark that the catalog lacks halts it. */      \
+  RULE(await_nodes)       /* After a cold start it first hears the nodes that are up. */         \
+  RULE(await_archive)     /* And the archive, however slow. */                                   \
+  RULE(await_its_return)  /* And if that fails, it waits on. */                                  \
+  RULE(cold_until_served) /* A start is cold until some coordinator has served. */               \
+  RULE(ask_who_restarted) /* So is the term of one that was only paused, if the rest restart. */ \
+  RULE(no_deadlines)      /* A halted catalog aborts nothing. */                                 \
+  RULE(no_listing)        /* It does not send its own revision of the version to the nodes. */   \
   RULE(wrong_archive)     /* Another cluster's archive is not taken to have superseded this one. */
 enum class Rule { HALTING_RULES(RULE_ENUMERATOR) };
 
@@ -86,7 +88,7 @@ class Halting {
   bool with(Rule rule) const { return (removed_ >> static_cast<int>(rule) & 1) == 0; }
   static uint8_t revision(uint8_t record) { return record == committed || record == marked ? record : none; }
 
-  static void run(const State& s, Successors<State>& next) {
+  void run(const State& s, Successors<State>& next) const {
     if (s.record < marked) ++next.add(s, {"the version moves on"}).record;
     next.add(s, {"publish"}).logged = revision(s.record);
     for (int node = 0; node < kNodes; ++node) next.add(s, {"note"}).notes[node] = revision(s.record);
@@ -106,6 +108,10 @@ class Halting {
             for (int node = 0; node < kNodes; ++node) {
               if ((up >> node & 1) != 0) after.proven = std::max(after.proven, s.notes[node]);
             }
+            State paused = after;
+            paused.cold = with(Rule::ask_who_restarted);
+            paused.was_served = !paused.cold;
+            next.add(paused, {"restart all but the coordinator"});
           }
         }
       }

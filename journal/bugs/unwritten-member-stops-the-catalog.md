@@ -7,3 +7,4 @@
 - **Test.** `Races.NoCatalogServesBeforeEveryFounderHasItsFirstState`. It replaces the script, which needed the cluster to save without that founder.
 - **Cost.** A founder that dies in that moment holds up the new cluster, as it would have a second earlier.
 - **What is left.** A recovery may leave one seat without its first state, since it must work on three nodes. Until that node is up, it counts as one bad disk.
+- **The model** lacks this wait. It allows every order that the code does and more, so what it proves still holds.
