@@ -84,6 +84,9 @@ class CAIRN_API Version {
         }
         throw Invalid("the view for " + std::string(key) + " is read-only or has gaps; use get_blocks");
       }
+    } else {
+      static_assert(!detail::has<detail::Pointee, T>,
+                    "this refers to other memory; pass its pointer and size");
     }
     if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
   }
@@ -146,6 +149,7 @@ class CAIRN_API Transaction {
   template <class Values, class T = typename Values::value_type>
   void put(std::string_view key, const Values& values, std::vector<std::uint64_t> shape = {}) {
     static_assert(std::is_trivially_copyable_v<T>, "only plain data can be saved");
+    static_assert(!detail::has<detail::Pointee, T>, "the elements refer to other memory");
     if constexpr (detail::has<detail::Elements, const T>) {
       if (values.size() > 0 && detail::is_view(*values.data()))
         throw Invalid("the elements for " + std::string(key) +

@@ -3,9 +3,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <initializer_list>
 #include <optional>
+#include <string_view>
 #include <type_traits>
 #include <utility>
+#if __cplusplus >= 202002L
+#include <span>
+#endif
 
 namespace cairn {
 
@@ -123,9 +129,7 @@ using Elements = decltype(std::declval<T&>().data()[std::declval<T&>().size()]);
 template <class T>
 using Pointee = typename T::element_type;
 template <class T>
-using Referent = decltype(std::declval<typename T::type*&>() = &std::declval<T&>().get());
-template <class T>
-using Characters = typename T::traits_type;
+using Allocator = typename T::allocator_type;
 template <class T>
 using Value = typename T::value_type;
 template <class T>
@@ -135,18 +139,25 @@ using Contiguity = decltype(std::declval<T&>().span_is_contiguous());
 template <class T>
 using ElementAddress = decltype(&*(std::declval<T&>().begin() + 1) == std::declval<T&>().data());
 
+/// Pointers, and the standard library's views and containers. Other types may keep their values within.
+template <class T>
+struct Refers : std::bool_constant<std::is_pointer_v<T> || has<Allocator, T>> {};
+template <class T>
+struct Refers<std::reference_wrapper<T>> : std::true_type {};
+template <class T>
+struct Refers<std::initializer_list<T>> : std::true_type {};
+template <class T, class Traits>
+struct Refers<std::basic_string_view<T, Traits>> : std::true_type {};
+#if __cplusplus >= 202002L
+template <class T, std::size_t Extent>
+struct Refers<std::span<T, Extent>> : std::true_type {};
+#endif
+
 /// Whether the bytes of T are, at any depth, the addresses of its values. A struct is taken at its word.
 template <class T, class Plain = std::remove_cv_t<std::remove_all_extents_t<T>>>
 constexpr bool holds_addresses() {
-  constexpr bool refers =
-      std::is_pointer_v<Plain> || has<Pointee, Plain> || has<Referent, Plain> || has<Characters, Plain>;
-  if constexpr (refers || !has<Value, Plain>) {
-    return refers;
-  } else if constexpr (std::is_trivially_destructible_v<Plain>) {
-    return holds_addresses<Value<Plain>>();
-  } else {
-    return true;  // It owns its values.
-  }
+  if constexpr (!Refers<Plain>::value && has<Value, Plain>) return holds_addresses<Value<Plain>>();
+  return Refers<Plain>::value;
 }
 
 /// False for a view that says, by its strides or its iterators, that its elements are not the size() at

@@ -36,6 +36,8 @@ compile() {
 #include <span>
 #include <cairn/cairn.hpp>
 using namespace std;
+struct Name { using traits_type = char_traits<char>; using element_type = char; char text[8]; };
+struct Metres { using type = double; using value_type = double; double& get(); ~Metres() {} double value; };
 void use(cairn::Transaction& tx, cairn::Version& v, $1& x) { $2; }
 END
 }
@@ -52,3 +54,4 @@ vector<vector<double>>|tx.put("k", x.data(), 8)
 vector<double>|v.get("k", 0, &x, 8)
 END
 compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'
+compile 'pair<Name, Metres>' 'tx.put("k", &x.first, 8); tx.put("k", &x.second, 8)'
