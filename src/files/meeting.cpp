@@ -71,15 +71,22 @@ std::optional<Round> find_finished(Meeting& meeting) {
   return std::nullopt;
 }
 
-bool is_late(Meeting& meeting, const Round& round) {
+bool is_late(Meeting& meeting, const Round& round, bool joined) {
   const std::string name = meeting.record_name(round.name);
   Folder record = meeting.target.below(name);
   const Millis age = age_of(record, "left");
   const auto begun_anew = [&] {
     return Round::read(meeting.target, meeting.staging_name()) || !Round::read(meeting.target, name);
   };
-  if (poll_for(age > arrival_grace ? arrival_grace : 0ms, begun_anew)) return false;
+  const bool died_in_it = !joined && has_signed_in(meeting.target, name, meeting.rank);
+  if (poll_for(died_in_it || age > arrival_grace ? arrival_grace : 0ms, begun_anew)) return false;
   if (const Status overtaken = read_failure(record); !overtaken.ok()) raise(overtaken);
+  if (died_in_it) {
+    fail(Errc::refused,
+         "an earlier process of this rank died in a restore of {} that has since ended, and nothing shows "
+         "whether the other ranks are at work there; to restore it again, raise --attempt for all ranks",
+         meeting.target.show(""));
+  }
   if (age > std::max(meeting.deadline, arrival_grace)) {
     fail(Errc::refused,
          "this job's other ranks restored {} {} ago, which is past the deadline, and may have changed it "
@@ -90,8 +97,8 @@ bool is_late(Meeting& meeting, const Round& round) {
   return true;
 }
 
-bool was_late(Meeting& meeting, const Round& round) {
-  if (!is_late(meeting, round)) return false;
+bool was_late(Meeting& meeting, const Round& round, bool joined) {
+  if (!is_late(meeting, round, joined)) return false;
   Folder record = meeting.target.below(meeting.record_name(round.name));
   sign_in(record, meeting.rank);
   return true;

@@ -44,9 +44,10 @@ std::optional<Round> find_finished(Meeting& meeting);
 
 /// Whether a rank that has found that round was only late for it. It is not if the token is used again, and
 /// the others begin a new round. Throws Refused if the target can no longer be taken for that round's.
-bool is_late(Meeting& meeting, const Round& round);
+/// `joined` says that this very process has signed in.
+bool is_late(Meeting& meeting, const Round& round, bool joined = false);
 /// The same, and a late rank signs in.
-bool was_late(Meeting& meeting, const Round& round);
+bool was_late(Meeting& meeting, const Round& round, bool joined = false);
 
 /// Removes the staging folder, unless it is not empty. Returns whether it is gone.
 bool withdraw_staging(Meeting& meeting);

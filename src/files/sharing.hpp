@@ -4,6 +4,7 @@
 #include <cairn/types.hpp>
 
 #include <functional>
+#include <vector>
 
 namespace cairn::files {
 
@@ -16,6 +17,7 @@ struct Member {
   std::string host;
   bool first_on_host = true;
   std::optional<std::uint32_t> ranks_on_host;  ///< Empty if the launcher does not say.
+  std::vector<std::uint32_t> which_on_host;    ///< Likewise. The first comes first.
   unsigned threads = 1;                        ///< For calls on the file system.
 
   /// Of a host's ranks, the first does all the work on that host's own folder.

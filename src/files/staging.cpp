@@ -92,7 +92,7 @@ bool Staging::arrive(VersionId wanted, const std::function<void()>& prepare) {
   own_.reset();
   // The only rank with a share is never late.
   if (const auto finished = shares_ > 1 ? find_finished(meeting_) : std::nullopt;
-      finished && was_late(meeting_, *finished)) {
+      finished && was_late(meeting_, *finished, finished->name == round_.name)) {
     round_ = *finished;
     return true;
   }

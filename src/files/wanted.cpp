@@ -32,20 +32,32 @@ void check_path(std::string_view path, const Entry& source) {
   }
 }
 
-/// The saved ranks whose folders go to this rank: its own if the count is the same, and else in turn.
-std::set<std::uint32_t> own_folders(const SavedTree& tree, const Participant& me) {
-  std::set<std::uint32_t> own;
+/// For each rank that gets any, the saved ranks whose folders it gets.
+using Deal = std::map<std::uint32_t, std::set<std::uint32_t>>;
+
+/// A rank gets its own folder if the count is the same. Otherwise they go in turn.
+Deal deal_folders(const SavedTree& tree, std::uint32_t ranks) {
+  Deal deal;
   for (std::uint32_t rank = 0, turn = 0; rank < tree.ranks; ++rank) {
-    if (find(tree.entries, folder_of_rank(rank)) == nullptr) continue;
-    if ((tree.ranks == me.ranks ? rank : turn++ % me.ranks) == me.rank) own.insert(rank);
+    if (find(tree.entries, folder_of_rank(rank)) != nullptr)
+      deal[tree.ranks == ranks ? rank : turn++ % ranks].insert(rank);
   }
-  return own;
+  return deal;
+}
+
+/// As far as the launcher shows, whether the first of this host's ranks gets folders, and no other does.
+bool suits_host(const Deal& deal, const Member& me) {
+  const auto& which = me.which_on_host;
+  return me.idle() != deal.contains(me.participant.rank) &&
+         (me.ranks_on_host <= 1U || deal.size() < me.participant.ranks) &&
+         std::ranges::all_of(which,
+                             [&](auto rank) { return deal.contains(rank) == (rank == which.front()); });
 }
 
 // A program that is given an empty folder begins afresh.
-void check_placing(const SavedTree& tree, const Member& me, const std::set<std::uint32_t>& own) {
-  const std::size_t folders = own_folders(tree, {0, 1}).size();
-  if (me.per == Per::rank ? me.participant.ranks <= folders : me.idle() == own.empty()) return;
+void check_placing(const SavedTree& tree, const Member& me, const Deal& deal) {
+  if (me.per == Per::rank ? deal.size() == me.participant.ranks : suits_host(deal, me)) return;
+  const std::size_t folders = deal_folders(tree, 1)[0].size();
   fail(
       Errc::invalid,
       "{}: {} ranks saved {} folders. Restore with the ranks placed as then, or with at most {}, one rank on "
@@ -86,9 +98,10 @@ void add_parents(Sources& sources) {
 
 Wanted select(const SavedTree& tree, const Member& me) {
   const bool own_only = tree.per_rank && me.per != Per::job;
-  const auto own = own_only ? own_folders(tree, me.participant) : std::set<std::uint32_t>();
-  if (own_only) check_placing(tree, me, own);
+  Deal deal = own_only ? deal_folders(tree, me.participant.ranks) : Deal();
+  if (own_only) check_placing(tree, me, deal);
   if (me.idle()) return {};
+  const std::set<std::uint32_t>& own = deal[me.participant.rank];
 
   Sources sources;
   for (const Entry& entry : tree.entries) {

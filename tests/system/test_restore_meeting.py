@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, Command, wait_for
+from faults.cluster import Cluster, Command, is_stopped, wait_for
 from support import ABORTED, INVALID, REFUSED, UNAVAILABLE, MiB
 from test_changing_files import preloading
 from trees import cairn, describe, markers, on_hosts, spawn, write
@@ -32,6 +32,7 @@ def stopped_at_work(cluster: Cluster, target: Path, *args: object) -> Command:
         while first.running and not list(target.glob(".cairn-incomplete-*/done/0")):
             time.sleep(0.002)
         first.process.send_signal(signal.SIGSTOP)
+        wait_for("the pause", lambda: not first.running or is_stopped(first.process.pid))
         if markers(target) and not list(target.glob(".cairn-incomplete-*/taken/1")):
             return first
         first.kill()
@@ -54,14 +55,18 @@ def test_a_late_rank_writes_nothing(shared: Cluster, run: str, tmp_path: Path, m
     assert os.listdir(target) == ["parts"] and target.stat().st_mode & 0o777 == mode
 
 
-def test_a_rank_killed_before_the_end_is_only_late(shared: Cluster, run: str, tmp_path: Path) -> None:
-    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"0": b"1", "1": b"1"}))
-    target, patient = tmp_path / "target", ("--deadline", "10m")
+def test_a_rank_killed_before_the_end_does_not_guess(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"0": b"1", "1": b"1"})
+    cairn(shared, "save", run, 1, tree)
+    target = tmp_path / "target"
     stopped_at_work(shared, target, run, 1).kill()
-    rank(shared, 1, run, 1, target, *patient).finish()
+    rank(shared, 1, run, 1, target).finish()
     write(target, {"1": b"2"})
-    rank(shared, 0, run, 1, target, *patient).finish()
-    assert {file.name: file.read_bytes() for file in target.iterdir()} == {"0": b"1", "1": b"2"}
+    assert "died in a restore" in rank(shared, 0, run, 1, target).finish(REFUSED).err
+    assert (target / "1").read_bytes() == b"2"
+    for number in (1, 0):  # With the others, it begins anew.
+        rank(shared, number, run, 1, target, "--deadline", "10m").finish()
+    assert describe(target) == describe(tree)
 
 
 def test_a_token_that_is_used_again_restores_again(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -168,6 +173,9 @@ def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tm
 @pytest.mark.parametrize("per, saved_on, restored_on, codes", [
     ("host", [0, 0, 1, 1], [0, 1, 2, 3], [0, INVALID, 0, INVALID]),
     ("host", [0, 1], [0, 1, 2], [0, 0, INVALID]),
+    ("host", [0, 1, 2, 3], [0, 0, 1, 1], [INVALID] * 4),
+    ("host", [0, 0, 1, 1], [0, 0, 0, 0], [INVALID] * 4),
+    ("host", [0, 1], [0, 0, 1, 1], [INVALID] * 4),
     ("rank", [0, 0], [0, 0, 0], [INVALID] * 3)])
 def test_no_rank_is_given_an_empty_folder(shared: Cluster, run: str, tmp_path: Path, per: str,
                                           saved_on: list[int], restored_on: list[int],

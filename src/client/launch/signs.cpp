@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <sstream>
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
@@ -219,9 +220,15 @@ std::string host_name(const Launcher& launcher, const Process& process) {
   return name.empty() ? system.nodename : name;
 }
 
+std::vector<std::uint32_t> which_on_host(const Launcher& launcher, const Process& process) {
+  std::vector<std::uint32_t> ranks;
+  std::istringstream list(launcher.is_slurm() ? process.get("SLURM_GTIDS") : "");
+  for (std::uint32_t rank = 0; list >> rank; list.ignore()) ranks.push_back(rank);
+  return ranks;
+}
+
 std::optional<std::uint32_t> ranks_on_host(const Launcher& launcher, const Process& process) {
-  if (launcher.is_slurm() && process.has("SLURM_GTIDS"))
-    return std::ranges::count(process.get("SLURM_GTIDS"), ',') + 1;
+  if (const auto which = which_on_host(launcher, process); !which.empty()) return which.size();
   constexpr auto counts = std::to_array<std::pair<std::string_view, const char*>>({
       {"LOCAL_RANK", "LOCAL_WORLD_SIZE"},
       {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_LOCAL_SIZE"},
@@ -244,8 +251,10 @@ std::optional<Sign> sign_of(const Launcher& launcher, const Lineage& lineage) {
              launcher.level == script ? 1 : count_from(self, launcher.ranks), launcher.token(self)},
             launcher.level};
   sign.local_rank = count_from(self, launcher.local_rank);
-  if (sign.local_rank)
-    sign.host = Host{host_name(launcher, self), sign.local_rank == 0U, ranks_on_host(launcher, self)};
+  if (sign.local_rank) {
+    sign.host = Host{host_name(launcher, self), sign.local_rank == 0U, ranks_on_host(launcher, self),
+                     which_on_host(launcher, self)};
+  }
   const std::size_t holders = generations(lineage, [&](const Process& p) {
     return launcher.present(p) && launcher.shown(p) == sign.sign && launcher.token(p) == sign.job;
   });
