@@ -218,8 +218,8 @@ std::string Save::digest_on_disk(Folder& folder, std::size_t entry, Range range,
   return reader.digest();
 }
 
-// A file that only a second reading vouches for may have changed before the first, and after another file was
-// read.
+// A file may have changed unseen before it was read, and after another was: a lease vouches only for the time
+// after it. So the rank that reads last must find all files as they were.
 void Save::check_all_stamps(Workers& workers, const Pulse& pulse) {
   const bool all_are_read_twice = !may_vouch(folder_.open("", O_PATH));
   workers.for_each(entries_.size(), 64, [&](std::size_t i, Folder& folder) {
@@ -345,13 +345,13 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   }
   flush();
   erase_vanished(transaction);
-  if (rechecks_.empty()) {
+  if (rechecks_.empty() && !may_vouch(folder_.open("", O_PATH))) {
     workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
       check_folder_or_link(folder, bare[i].entry, pulse);
     });
   } else {
     // One moment must lie between the first and second readings of all ranks.
-    if (divided()) await_ranks();
+    if (divided() && !rechecks_.empty()) await_ranks();
     check_contents(workers, pulse);
     check_all_stamps(workers, pulse);
   }

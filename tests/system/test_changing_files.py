@@ -157,6 +157,26 @@ def test_a_file_changes_after_its_reading_and_before_a_mapped_one(shared: Cluste
         aborts_if_changed(shared, run, "save", tree / "b", change)
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_mapping_ends_before_its_file_is_read(shared: Cluster, run: str, tmp_path: Path,
+                                                ranks: int) -> None:
+    tree = write(tmp_path / "tree", {name: 2 * MiB for name in "abcd"})
+    job = ["save", run, 1, tree, "--ranks", ranks, "--job", "j", "--deadline", "5m"]
+    with contextlib.ExitStack() as program:
+        step = program.enter_context(mapped(tree / "d"))
+
+        def last_step() -> None:
+            rewrite(tree / "a")
+            step(2)
+            program.close()
+
+        others = [spawn(shared, *job, "--rank", rank) for rank in range(1, ranks)]  # It has a and c.
+        if others:
+            await_first_share(shared, run)
+        for each in change_while_reading(shared, [*job, "--rank", 0], tree / "b", last_step), *others:
+            assert "changed while it was being" in each.finish(ABORTED).err
+
+
 def test_ranks_go_on_waiting_for_each_other_through_a_restart(cluster: Cluster, tmp_path: Path) -> None:
     job = ["save", "r", 1, write(tmp_path / "tree", {"state": SIZE}), "--ranks", 2, "--job", "j"]
     with mapped(tmp_path / "tree/state"):
