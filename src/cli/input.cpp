@@ -14,6 +14,7 @@
 #include <cstring>
 
 #include "base/result.hpp"
+#include "cli/children.hpp"
 #include "cli/output.hpp"
 #include "files/range_reader.hpp"
 #include "files/scan.hpp"
@@ -207,9 +208,12 @@ void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes
   const CommandInput input;
   auto [output, its_end] = make_pipe();
   const pid_t child = start_shell(source_, input.given(), Descriptor(std::move(its_end)));
+  note_child(child);
   send_stream(transaction, output, on_bytes);
   int status = 0;
-  if (TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) < 0) fail_errno("cannot wait for " + source_);
+  const bool waited = TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) >= 0;
+  note_child(0);
+  if (!waited) fail_errno("cannot wait for " + source_);
   if (input.was_missed()) {
     fail(Errc::aborted,
          "'{}' read its standard input, but put's own is a pipe or device, which it does not pass on. "

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, Command, wait_for
 from support import ABORTED, UNAVAILABLE, MiB, content, put_cold
 from test_changing_files import preloading
 from trees import spawn, write
@@ -81,3 +81,17 @@ def test_a_producer_ends_with_its_put(shared: Cluster, run: str, tmp_path: Path,
         shared.spawn("put", run, 1, "--command", producer, flag, "10s").finish(code)
         assert held.read(100) == b"started\n"
         wait_for("the producer's end", lambda: held.read(1) == b"", limit_s=45)
+
+
+def test_a_failed_put_spares_the_children_that_it_inherited(shared: Cluster, run: str,
+                                                            tmp_path: Path) -> None:
+    os.mkfifo(tmp_path / "pipe")
+    script = 'cat <"$1" >"$1.copy" 2>&1 & exec "$0" put "$2" 1 --command "k=exit 1"'
+    with open(os.open(tmp_path / "pipe", os.O_RDWR), "wb", buffering=0) as pipe:
+        line = ["bash", "-c", script, str(BIN / "cairn"), str(tmp_path / "pipe"), run]
+        shared.commands.append(Command(line, shared.env))
+        shared.commands[-1].finish(ABORTED)
+        pipe.write(b"alive")
+        copy = tmp_path / "pipe.copy"
+        wait_for("the other child", lambda: copy.exists() and copy.read_bytes() == b"alive", limit_s=45)
+    (tmp_path / "pipe").unlink()
