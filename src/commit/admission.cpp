@@ -12,6 +12,9 @@
 namespace cairn::commit {
 namespace {
 
+/// The longest that a rank waits for a refused one to try again. Its client gives up after 60 s by default.
+constexpr Millis longest_gathering = 30s;
+
 /// A name for the version that the writer would begin.
 std::string team_of(const Report& report) {
   const Writing& writing = *report.writing;
@@ -205,7 +208,8 @@ std::optional<Status> Admission::check_with_team(const Party& party) {
     known = turned_away_.end();
   }
   if (known != turned_away_.end()) {
-    if (refusal.ok() && state_.now - party.arrived < options.deadline / 2) return std::nullopt;
+    if (refusal.ok() && state_.now - party.arrived < std::min(options.deadline / 2, longest_gathering))
+      return std::nullopt;
     known->second.ranks.insert(writing.rank);
     return refusal.ok() ? known->second.why : refusal;
   }

@@ -173,12 +173,21 @@ class LateBase : public testing::Test, public Rig {
   void begin(PartyId party, std::uint32_t rank, Millis patience = 100ms) {
     Report writer = writer_of(party, 2, rank, 2);
     writer.writing->options.base = 1;
+    writer.writing->options.deadline = deadline;
     for (; patience > 0ms && !verdicts.contains(party); patience -= 100ms) {
       report(0, writer);
       pass(100ms);
     }
   }
+
+  Millis deadline = WriteOptions().deadline;
 };
+
+TEST_F(LateBase, IsRefusedBeforeTheClientGivesUpHoweverLongTheDeadline) {
+  deadline = 30min;
+  begin(5, 1, 45s);
+  EXPECT_EQ(verdicts.at(5).ending.code, Errc::refused);
+}
 
 TEST_F(LateBase, IsRefusedToAnotherRankIfTheFirstStaysAway) {
   begin(5, 1, WriteOptions().deadline / 2 + 1s);
