@@ -6,7 +6,7 @@ Found by a tester (a model): `stale-refusal-of-a-base`. It came from [an earlier
 
 **Cause.** The coordinator took the first rank of the next try for a late one of the last, and repeated the old error.
 
-**Fix.** Such a rank waits for the refused one to try again, for half the deadline. A cap of 10 s on that refused tries whose ranks were merely slow to start. Only then is it turned away, and as "refused".
+**Fix.** Such a rank waits for the refused one to try again, for half the deadline, [up to 30 s](late-rank-is-told-the-store-is-down.md). A cap of 10 s on that refused tries whose ranks were merely slow to start. Only then is it turned away, and as "refused".
 
 **Test.** `LateBase.*` in tests/unit/commit/ownership_test.cpp. Both fail without the fix.
 
