@@ -4,7 +4,7 @@ Each file in `bugs/` has its own fix's cost. This is their sum.
 
 ## Time
 
-0e16f1e (0.3.0) against c012678, in turn, four runs each, on an otherwise idle machine of 32 cores. Six nodes and the ranks share it.
+0e16f1e (0.3.0) against b1e06c2, in turn, four runs each, on an otherwise idle machine of 32 cores. Six nodes and the ranks share it.
 
 ```sh
 cairn up DIR --nodes 6 --capacity 12GiB --archive-rate 1GB/s
@@ -13,15 +13,13 @@ cairn bench --ranks 32 --bytes 1GiB --versions 5 --data field --no-readers --jso
 
 | Seconds | 0.3.0 | 0.4.0 |
 |---|---|---|
-| Stall, each run's median | 1.02, 0.66, 0.89, 0.79 | 0.80, 0.86, 0.80, 0.82 |
-| Stall, each run's worst | 1.03, 0.97, 1.21, 1.24 | 1.08, 1.26, 0.89, 1.06 |
-| Restart from the buffer | 0.33, 0.40, 0.34, 0.33 | 0.31, 0.28, 0.50, 0.30 |
-| Restart from the archive | 0.73, 0.71, 0.72, 0.70 | 0.76, 0.75, 0.75, 0.75 |
+| Stall, each run's median | 0.67, 0.83, 0.86, 0.78 | 0.85, 0.86, 0.87, 0.87 |
+| Stall, each run's worst | 0.73, 1.09, 1.09, 0.99 | 0.98, 0.93, 1.00, 0.97 |
+| Restart from the buffer | 0.35, 0.39, 0.27, 0.37 | 0.33, 0.38, 0.36, 0.33 |
+| Restart from the archive | 0.73, 0.72, 0.73, 0.72 | 0.74, 0.74, 0.75, 0.74 |
 
-Only the restart from the archive differs by more than the runs do: it is 5% slower. The cause was not looked for. 0.4.0 also has changes that were made
-for speed, so this does not show what the fixes cost by themselves.
-
-The same at e029b52, for the stall only. Each run's median was 1.29, 0.65, 0.56 and 0.85 s for 0.3.0, whose first run was short of cores, and 0.83, 0.75, 0.78 and 0.77 s for 0.4.0.
+The median stall is 7% longer, and the restart from the archive 3%. The causes were not looked for, and the stall's ranges overlapped widely at two earlier commits.
+0.4.0 also has changes that were made for speed, so this does not show what the fixes cost by themselves. The buffer never fills here, so no eviction is timed.
 
 ## Availability
 
@@ -31,13 +29,15 @@ The same at e029b52, for the stall only. Each run's median was 1.29, 0.65, 0.56 
 - A node refuses a folder or disk of another node or cluster.
 - On nodes of unequal sizes, less of the buffer counts as room, and much smaller nodes sit idle.
 - Each order, and a job's first claim, takes one more round trip. A restart takes two writes to the catalog, and one more for each rank.
-- Eviction for room first looks for every pack in the archive. An outage costs it 3 s, once.
+- Eviction for room waits for a look at every pack in the archive. An outage costs it a few seconds, once. An archive that has lost its log stops commits when the buffer is full, until `cairn init`.
+- `retire` waits while the archive is behind the catalog, or has yet to be compared with it.
+- On network and FUSE file systems, `save` and `put` read every file twice.
 - Where several runs' open versions take over half of the buffer, some wait though all would fit.
-- A new cluster first serves only when all its founding members have started. A node whose only disk is not mounted waits for it.
+- A new cluster first serves only when all its founding members have started. A node whose folder or only disk is not mounted waits for it.
 - `credential revoke` takes 30 s while a node is down.
 - A node refuses to start with fewer than about 80 threads, or with too little address space.
 
 ## Formats and protocol
 
 The wire has changed, and so have the formats of the buffer folder and of the archive's log. Records have new last fields, and indexes new types for wide numbers. The catalog has keys for
-restarts, and the archive `copies/` and `reserve`. Data of every earlier release opens unchanged, and there is no way back.
+restarts and logged fences, the log's entries have fences, and the archive has `copies/`, `mounts` and `reserve`. Nodes keep `mounts`, and new configuration files name their cluster. Data of every earlier release opens unchanged, and there is no way back.

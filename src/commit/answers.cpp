@@ -205,8 +205,7 @@ struct Answerer : Lookups {
     if (ledger.cluster().gap_in_doubt) {
       answer.health.problems.emplace_back(
           "the cluster was recovered over a gap in the archive's log, so a run that it does not know cannot "
-          "be "
-          "restarted afresh until `cairn recover --accept-gap`");
+          "be restarted afresh until `cairn recover --accept-gap`");
     }
     plans.repair.describe(answer.health);
     describe_open_losses(state, versions, answer.health);

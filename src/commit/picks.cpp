@@ -25,8 +25,7 @@ void drop_pick(Ledger& ledger, const JobPick& pick) {
   const Record* given = ledger.find(pick.txn);
   fail(Errc::refused,
        "a rank of job {} was given {}, which is no longer the newest fit one; use a new job token, or a "
-       "higher "
-       "attempt in all ranks",
+       "higher attempt in all ranks",
        quote(pick.job), given != nullptr ? name_of(*given) : "no version");
 }
 

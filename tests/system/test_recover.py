@@ -101,7 +101,8 @@ def test_a_loss_beyond_parity_gives_errors_until_recover_marks_it(cluster: Clust
             put(cluster, "r", 2, LARGE)
             # A node that has already gathered a pack could otherwise save the version after the loss.
             keep_unpersisted(cluster)
-            wait_for("the reader", lambda: reader.step("open", version=2)[0].ok)
+            succeed(wait_for("an answer", lambda: [
+                call for call in reader.step("open", version=2) if call.error != "unavailable"]))
             cluster.wipe(0, 1, 2)
         cluster.up()
         got = cluster.run("get", "r", "restart", "data", "--timeout", "5s", code=None)
