@@ -30,7 +30,10 @@ void Remains::skip(std::uint64_t next) {
 void Remains::allow_for(const Survivors& survivors) {
   // A lost end of the log becomes a gap, which the new catalog then mends.
   log_position = std::max(log_position, survivors.log_position);
-  if (gap && gap->next <= survivors.log_position) gap.reset();
+  if (!gap || gap->next > survivors.log_position) return;
+  gap.reset();
+  // They have all that their catalog's mend would have repeated.
+  if (newcomer && newcomer->incarnation <= survivors.incarnation) forget_before_newcomer();
 }
 
 Settled Remains::settled() const {

@@ -75,6 +75,25 @@ TEST_F(Surviving, MarksAndCommitsThatOnlyTheyHaveAreKept) {
   EXPECT_TRUE(trusts_rights(fresh));
 }
 
+TEST(SurvivingAnOlderArchive, ItsDiscardedVersionsStayGoneBeforeTheMend) {
+  const Record kept = version(1, State::persisted);
+  const Record discarded = version(2, State::persisted);
+  Remains remains;
+  remains.take(0, "");
+  remains.take(1, encode_stored(LogPayload{10, {kept, discarded}}));
+  remains.skip(5);
+  remains.take(2, encode_stored(LogPayload{12}));
+  Ledger ledger({});
+  ledger.save(Survivors{2, 6, false, {kept}});
+  remains.allow_for(ledger.survivors());
+  remains.take_unlogged({{kept, discarded}}, ledger.survivors());
+  found(ledger, remains, Membership(4));
+  EXPECT_EQ(ledger.find(discarded.txn), nullptr);
+  EXPECT_EQ(ledger.at(kept.txn).state, State::persisted);
+  EXPECT_FALSE(ledger.at(kept.txn).unfit);
+  EXPECT_TRUE(ledger.cluster().log_lacks_records);
+}
+
 TEST_F(Surviving, RestoresForWhichTheListHadNoRoomAreKept) {
   old.save("r", Start{"job", "origin", 1});
   EXPECT_TRUE(recover().run("r").more_starts.contains({"job", "origin"}));
