@@ -9,6 +9,18 @@ constexpr std::size_t most_draining = 4;
 constexpr std::size_t most_small_draining = 8;
 constexpr std::size_t most_passed_over = 256;
 constexpr std::size_t most_published = 64;
+constexpr std::size_t most_compared = 1024;
+
+/// Enough of the oldest logged versions to know them again in a backup's log.
+std::vector<Record> oldest_logged(const Ledger& ledger) {
+  std::vector<Record> oldest;
+  for (const auto& [txn, record] : ledger.records()) {
+    if (oldest.size() == most_compared) break;
+    if (record.published > 0)
+      oldest.push_back({.txn = txn, .run = record.run, .version = record.version, .times = record.times});
+  }
+  return oldest;
+}
 
 }  // namespace
 
@@ -29,7 +41,7 @@ void DrainPlan::advance(bool repairing) {
   }
   if (checked_) {
     drain_data(repairing);
-    log_repair_.advance();
+    if (!takes_older_) log_repair_.advance();  // So that the mend's copies come in later entries.
     pack_audit_.advance();
     check_borrowed();
   }
@@ -64,6 +76,14 @@ std::map<TxnId, Millis> DrainPlan::clear(const query::MayEvict& query) {
 }
 
 bool DrainPlan::take_older_archive() {
+  if (takes_older_ && trouble_.code == Errc::invalid) {
+    takes_older_ = false;
+    trouble_.code = Errc::refused;
+    raise(trouble_);
+  }
+  if (takes_older_) return true;
+  if (!behind_ && !checked_ && trouble_.code != Errc::refused && !state_.halted())
+    fail(Errc::unavailable, "the cluster has not yet read its archive");
   if (behind_) log_repair_.take_older_log();
   return takes_older_ = behind_;
 }
@@ -182,6 +202,7 @@ void DrainPlan::start_publishing() {
   for (Record& record : published_) record.published = record.revision;
   payload.records = published_;
   log_repair_.fill(payload);
+  if (takes_older_) payload.copies = oldest_logged(ledger);
   publishing_ =
       state_.tasks.start(PublishTask{state_.settings.incarnation, ledger.cluster().log_position,
                                      std::move(payload), appending_, std::move(drained), takes_older_},

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <random>
+#include <ranges>
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
@@ -59,6 +60,37 @@ bool ends_before(archive::Archive& archive, const archive::NumberedEntry& latest
 
 Status behind(std::uint64_t end) {
   return failure(Errc::refused, "the archive is behind the catalog: its log ends before entry {}", end - 1);
+}
+
+// Each recovery draws a new name, so only the versions tell a copy from before one from a stranger's archive.
+bool has_any_of(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
+                const archive::Patience& patience) {
+  const auto mark_of = [](const commit::Record& record) {
+    return std::tuple(record.txn, record.run, record.version, record.times.decided);
+  };
+  const auto marks = known | std::views::transform(mark_of);
+  const std::set wanted(marks.begin(), marks.end());
+  const auto is_wanted = [&](const commit::Record& record) { return wanted.contains(mark_of(record)); };
+  struct Found {};
+  std::uint64_t position = 0;
+  const auto look_at = [&](const archive::LogEntry& entry) {
+    const auto payload =
+        entry.incarnation == 0 ? commit::LogPayload{} : commit::parse_log_payload(entry.payload);
+    if (std::ranges::any_of(payload.records, is_wanted) || std::ranges::any_of(payload.copies, is_wanted))
+      throw Found();
+    ++position;
+  };
+  while (position <= last) {
+    try {
+      archive::scan_log(archive, position, patience, look_at, [&](std::uint64_t next) { position = next; });
+      break;
+    } catch (const Found&) {
+      return true;
+    } catch (const Corrupt&) {
+      ++position;
+    }
+  }
+  return false;
 }
 
 // Nothing is freed until its prune is in the log, which takes room itself.
@@ -137,6 +169,12 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     const bool older = (ours || latest.entry.incarnation < task.incarnation) &&
                        ends_before(archive, latest, task.position, patience);
     if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
+    if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation &&
+        !has_any_of(archive, task.payload.copies, latest.position, patience)) {
+      fail(Errc::invalid,
+           "the archive has no version that the catalog knows, so it may be another cluster's; correct its "
+           "url, or go on in an empty one after `cairn init`");
+    }
     if (!older && !ours) {
       if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);
       // The cluster may have gone back from such a copy's versions, and have logged fewer since.
@@ -174,7 +212,9 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   if (unwhole.valid()) result.unwhole = unwhole.get();
   if (!result.unwhole.empty()) return result;
 
-  const archive::LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
+  commit::LogPayload logged = task.payload;
+  if (task.takes_older) logged.copies.clear();  // They were only for comparison.
+  const archive::LogEntry own{task.incarnation, commit::encode_stored(logged)};
   std::future<archive::Incarnations> listing;
   bool absent = latest.position < task.position && is_free.get();
   for (bool entered = false; !entered && !result.superseded;) {

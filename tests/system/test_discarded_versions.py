@@ -3,7 +3,8 @@
 from pathlib import Path
 
 import pytest
-from support import KiB, Start, copy_in_use, put
+from faults.cluster import Cluster
+from support import REFUSED, KiB, Start, copy_in_use, put
 
 NODES = (0, 1, 2, 3)
 
@@ -47,3 +48,65 @@ def test_they_stay_gone_after_an_older_archive(start: Start, tmp_path: Path, dis
     recover()
     assert [entry["version"] for entry in cluster.json("ls", "r")] == [1, 2]
     persist("r", 3, "second")
+
+
+def recovered(start: Start, archive: Path) -> Cluster:
+    """Its backup is from before the recovery, and lacks version 2."""
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    put(cluster, "r", 1, KiB, "--job", "job")
+    cluster.run("persist", "r", 1)
+    with cluster.paused(*NODES):
+        copy_in_use(archive, archive.with_name("backup"))
+    cluster.wipe(*NODES)
+    cluster.up()
+    cluster.run("recover", "--yes")
+    put(cluster, "r", 2, KiB, "--job", "job")
+    cluster.run("persist", "r", 2)
+    return cluster
+
+
+def start_on(cluster: Cluster, archive: Path, other: Path) -> None:
+    cluster.down()
+    archive.rename(archive.with_name("original"))
+    other.rename(archive)
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+
+
+@pytest.mark.parametrize("versions", [1, 8])  # Its log is the shorter, or the longer.
+def test_another_clusters_archive_is_refused(start: Start, tmp_path: Path, versions: int) -> None:
+    archive, theirs = tmp_path / "archive", tmp_path / "theirs"
+    other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", theirs)
+    for version in range(1, versions + 1):
+        put(other, "r", version, KiB, "--job", "job")
+        other.run("persist", "r", version)
+    other.down()
+    entries = {path.name for path in theirs.glob("log/*")}
+    cluster = recovered(start, archive)
+    start_on(cluster, archive, theirs)
+    assert "another cluster's" in cluster.run("recover", "--older-archive", code=REFUSED).err
+    cluster.kill(*NODES)
+    assert {path.name for path in archive.glob("log/*")} == entries
+
+    archive.rename(theirs)
+    archive.with_name("original").rename(archive)
+    cluster.up()
+    put(cluster, "r", 3, KiB, "--job", "job")
+    cluster.run("persist", "r", 3)
+
+
+def test_the_order_outlives_its_coordinator(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = recovered(start, archive)
+    start_on(cluster, archive, archive.with_name("backup"))
+    archive.rename(archive.with_name("away"))
+    cluster.wait_status("the outage", lambda now: "log ends before" not in str(now["problems"]))
+    order = cluster.spawn("recover", "--older-archive", "--timeout", "180s")
+    cluster.wait_status("the order", lambda now: "not yet mended" in str(now["problems"]))
+    cluster.kill(*NODES)
+    archive.with_name("away").rename(archive)
+    for node in NODES:
+        cluster.start_node(node)
+    order.finish()
+    cluster.wait_status("the mend", lambda now: "has been mended" in str(now["problems"]))

@@ -12,9 +12,18 @@ void take_older_archive(const Arguments& arguments) {
   client::Session session(load_client_config(arguments.config_file()), 1);
   session.require_cluster("recovering");
   const Millis timeout = arguments.timeout().value_or(StoreOptions().timeout);
-  session.ask(commit::query::TakeOlderArchive{}, {timeout});
-  if (!client::poll(timeout,
-                    [&] { return !session.ask(commit::query::Health{}, {timeout}).health.log.behind; }))
+  // A new coordinator knows nothing of the order, so it is repeated until there is nothing left to take.
+  bool accepted = false;
+  const auto taken = [&] {
+    const auto order = attempt([&] { return session.ask(commit::query::TakeOlderArchive{}, {timeout}); });
+    accepted |= order.ok();
+    if (order.ok() || order.code() == Errc::unavailable) return false;
+    if (!accepted || order.code() != Errc::refused ||
+        session.ask(commit::query::Health{}, {timeout}).health.log.behind)
+      raise(order.failure());
+    return true;
+  };
+  if (!client::poll(timeout, taken))
     fail(Errc::unavailable, "the archive has taken no entry yet; `cairn status` says why");
 }
 

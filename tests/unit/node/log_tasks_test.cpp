@@ -167,8 +167,14 @@ TEST_F(Publishing, AnOlderCopyTakesAnEntryOnlyIfToldTo) {
     EXPECT_TRUE(append(incarnation, position).behind);
     EXPECT_THROW(demand_log_end(store, position, {}), Refused);
     EXPECT_FALSE(store.get(log_name(position), {}));
-    const commit::PublishTask task{incarnation, position, payload_of(incarnation), true, {}, true};
+    commit::PublishTask task{incarnation, position, payload_of(incarnation), true, {}, true};
+    if (incarnation > 1) {
+      EXPECT_THROW(publish(store, task, {}, {}), Invalid);
+      task.payload.copies.emplace_back(commit::sample_record()).version = 11;  // The first has logged it.
+    }
     EXPECT_EQ(publish(store, task, {}, {}).position, position + 1);
+    EXPECT_THAT(commit::parse_log_payload(archive::read_log(store, position, {}).value().payload).copies,
+                testing::IsEmpty());
     EXPECT_EQ(append(incarnation, position + 1).position, position + 2);
   }
 }
