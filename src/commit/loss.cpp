@@ -13,11 +13,12 @@ void lose(CoordinatorState& state, Record record, std::string_view reason) {
   state.announce(record);
 }
 
-// From here on it is treated as if the archive had lost the base's packs.
-void borrow_on(CoordinatorState& state, Record record, VersionId base) {
-  ArchiveLoss loss = record.loss.value_or(ArchiveLoss{.first = base, .last = base});
-  loss.first = std::min(loss.first, base);
-  loss.last = std::max(loss.last, base);
+// From here on it is treated as if the archive had lost the base's packs, and those that were kept for the
+// base.
+void borrow_on(CoordinatorState& state, Record record, const Record& base) {
+  ArchiveLoss loss = record.loss.value_or(ArchiveLoss{.first = base.version, .last = base.version});
+  loss.first = std::min({loss.first, base.version, base.loss ? base.loss->first : base.version});
+  loss.last = std::max(loss.last, base.version);
   if (std::exchange(record.loss, loss) == loss) return;
   ++record.revision;
   state.announce(record);
@@ -65,7 +66,7 @@ std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versi
   for (const TxnId one : std::views::reverse(line)) {
     const Record& record = state.ledger.at(one);
     if (spared.contains(one) && record.readable()) {
-      borrow_on(state, record, base.version);
+      borrow_on(state, record, base);
       continue;
     }
     if (record.state == State::open) versions.abort(one, Errc::aborted, inherited);

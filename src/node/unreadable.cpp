@@ -20,7 +20,7 @@ constexpr client::Wait wait{.silence = 2s};
 constexpr unsigned archive_requests = 32;
 
 bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record& record,
-                 const std::set<TxnId>& unreadable, const client::Patience& patience) {
+                 const std::function<bool(TxnId)>& is_lost, const client::Patience& patience) {
   // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
   client::SegmentReader reader(node.session, patience);
   const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
@@ -29,9 +29,9 @@ bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record&
     return client::decode_page(reader.read(page, background_read));
   });
   const auto visited = attempt([&] {
-    if (record.base && !unreadable.empty()) {
+    if (record.base) {
       format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
-        if (unreadable.contains(segment.id.pack.txn)) check.add(segment);
+        if (is_lost(segment.id.pack.txn)) check.add(segment);
       });
     }
     format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
@@ -140,8 +140,17 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
   ReadabilityCheck check(node.links(), in_archive, patience, stopped, disks_gone);
   std::set<TxnId> unreadable;
   std::set<TxnId> spared;
+  // Only its heirs can answer for what they borrow from a lost version, whenever that was given up.
+  std::map<TxnId, bool> lost_before;
+  const auto is_lost = [&](TxnId lender) {
+    if (!lost_before.contains(lender)) {
+      const auto records = node.session.ask(query::ByTxn{lender}, patience).records;
+      lost_before[lender] = !records.empty() && records.front().state == State::lost;
+    }
+    return lost_before.at(lender) || unreadable.contains(lender);
+  };
   for (const commit::Record& record : unpersisted) {
-    if (!can_be_read(node, check, record, unreadable, patience)) {
+    if (!can_be_read(node, check, record, is_lost, patience)) {
       unreadable.insert(record.txn);
     } else if (record.loss || (record.base && unreadable.contains(record.base->txn))) {
       spared.insert(record.txn);

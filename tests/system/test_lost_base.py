@@ -3,32 +3,79 @@
 import shutil
 
 from faults.cluster import Cluster
-from support import KiB, MiB, block, content, drain_held, shard_files, start_put
+from support import NOT_FOUND, UNAVAILABLE, KiB, MiB, block, content, drain_held, shard_files, start_put
+
+
+def destroy(cluster: Cluster, key: str) -> None:
+    """Spoils every shard of a block of version 1."""
+    cluster.kill(*range(6))
+    doomed = content("r", 1, MiB, key)
+    for file in [file for node in range(6) for file in shard_files(cluster, node)]:
+        data = file.read_bytes()
+        for at in range(0, MiB, 4 * KiB):
+            data = data.replace(doomed[at:at + 16], bytes(16))
+        file.write_bytes(data)
+    cluster.up()
+
+
+def replacement(cluster: Cluster, version: int, key: str) -> list[object]:
+    return ["put", "r", version, block(cluster, key, content("r", version, KiB, key)), "--base", version - 1]
+
+
+def recover(cluster: Cluster) -> list[int]:
+    return [lost["version"] for lost in cluster.json("recover", "--yes")["lost"]]
+
+
+def lose_a_base(cluster: Cluster, *kept: str) -> None:
+    """Version 2 outlives version 1, and borrows those blocks from it."""
+    keys = [*kept, "doomed"]
+    job = ["--ranks", len(keys), "--job", "job"]
+    for part in [start_put(cluster, "r", 1, MiB, "--rank", rank, *job, key=key)
+                 for rank, key in enumerate(keys)]:
+        part.finish()
+    cluster.run(*replacement(cluster, 2, "doomed"))
+    destroy(cluster, "doomed")
+    cluster.run("verify", "r", 1, code=1)
+    assert recover(cluster) == [1]
+
+
+def replace_three_disks_in_turn(cluster: Cluster) -> None:
+    for node in range(3):
+        cluster.kill(node)
+        cluster.wait_status("the loss", lambda now: not now["nodes"][node]["serving"])
+        shutil.rmtree(cluster.node_dir(node) / "shards")
+        cluster.up()
+        cluster.wait_status("the repair", lambda now: all(one["serving"] for one in now["nodes"])
+                            and now["versions_awaiting_repair"] == 0)
 
 
 def test_what_an_heir_borrows_from_a_lost_base_is_repaired(cluster: Cluster) -> None:
     with drain_held(cluster):
-        for part in [start_put(cluster, "r", 1, MiB, "--rank", rank, "--ranks", 2, "--job", "job", key=key)
-                     for rank, key in enumerate(["kept", "doomed"])]:
-            part.finish()
-        cluster.run("put", "r", 2, block(cluster, "doomed", content("r", 2, KiB, "doomed")), "--base", 1)
-        cluster.kill(*range(6))
-        doomed = content("r", 1, MiB, "doomed")
-        for file in [file for node in range(6) for file in shard_files(cluster, node)]:
-            data = file.read_bytes()
-            for at in range(0, MiB, 4 * KiB):
-                data = data.replace(doomed[at:at + 16], bytes(16))
-            file.write_bytes(data)
-        cluster.up()
-        cluster.run("verify", "r", 1, code=1)
-        assert cluster.json("recover", "--yes")["lost"] == [{"run": "r", "version": 1}]
-
-        for node in range(3):
-            cluster.kill(node)
-            cluster.wait_status("the loss", lambda now: not now["nodes"][node]["serving"])
-            shutil.rmtree(cluster.node_dir(node) / "shards")
-            cluster.up()
-            cluster.wait_status("the repair", lambda now: all(one["serving"] for one in now["nodes"])
-                                and now["versions_awaiting_repair"] == 0)
+        lose_a_base(cluster, "kept")
+        replace_three_disks_in_turn(cluster)
         assert cluster.run("get", "r", 2, "kept").out == content("r", 1, MiB, "kept")
     cluster.run("persist", "r", 2)
+
+
+def test_a_later_recovery_judges_what_is_borrowed_from_a_lost_base(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        lose_a_base(cluster, "kept")
+        assert recover(cluster) == []
+        destroy(cluster, "kept")
+        cluster.run("verify", "r", 2, code=1)
+        cluster.wait_status("the loss", lambda now: any("cannot be repaired" in one for one in now["problems"]
+                                                        if "version 2" in one))
+        cluster.run(*replacement(cluster, 3, "new"), "--timeout", "5s", code=UNAVAILABLE)
+        assert recover(cluster) == [2]
+        cluster.run(*replacement(cluster, 3, "new"), "--take-over", code=NOT_FOUND)
+
+
+def test_an_heir_that_outlives_two_bases_in_turn_keeps_what_it_borrows(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        lose_a_base(cluster, "kept", "next")
+        cluster.run(*replacement(cluster, 3, "next"))
+        destroy(cluster, "next")
+        cluster.run("verify", "r", 2, code=1)
+        assert recover(cluster) == [2]
+        replace_three_disks_in_turn(cluster)
+        assert cluster.run("get", "r", 3, "kept").out == content("r", 1, MiB, "kept")
