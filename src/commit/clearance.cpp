@@ -2,6 +2,7 @@
 
 #include "archive/archive.hpp"
 #include "commit/archive_loss.hpp"
+#include "commit/timing.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -12,10 +13,40 @@ constexpr Millis shortest_life = 250ms;
 constexpr Millis longest_life = 30s;
 constexpr Millis wanted_for = 5s;
 constexpr Millis longest_silence = 3s;
+// A silent look starts on more nodes, and the last of them gets as long to answer as the first.
+constexpr Millis second_try_after = 1s;
+constexpr unsigned most_side_by_side = 3;
+constexpr Millis longest_lone_silence = longest_silence + (most_side_by_side - 1) * second_try_after;
 // A look that gets some answers in each try, and then fails, must not hold writers for ever.
-constexpr unsigned most_tries = 4;
+constexpr unsigned most_tries = 6;
+constexpr Millis probe_after = 500ms;
+constexpr std::size_t most_probes = 8;
 
 }  // namespace
+
+void Clearance::Tries::add(CoordinatorState& state, const CheckTask& task) {
+  std::vector<NodeId> idle = state.roster.up_nodes();
+  for (const TaskBoard::Handle& one : running) std::erase(idle, one->node());
+  if (idle.empty()) return;
+  if (last_node) {
+    const auto next = std::ranges::upper_bound(idle, *last_node);
+    last_node = next != idle.end() ? *next : idle.front();
+  }
+  TaskBoard::Handle started = state.tasks.start(task, last_node);
+  if (!started) return;
+  last_node = started->node();
+  last_began = state.now;
+  ++count;
+  running.push_back(std::move(started));
+}
+
+std::optional<TaskResult> Clearance::Tries::take_result() {
+  const auto ended = std::ranges::find_if(running, [](const auto& one) { return one->result().has_value(); });
+  if (ended == running.end()) return std::nullopt;
+  std::optional<TaskResult> result = (*ended)->result();
+  running.erase(ended);
+  return result;
+}
 
 // A version whose own packs are there lacks nothing that the buffer has under its name. Otherwise, those
 // who may borrow from it decide.
@@ -38,7 +69,8 @@ std::vector<Clearance::Subject> Clearance::subjects_for(TxnId txn) const {
 bool Clearance::archive_is_silent() const { return state_.now - answered_ > longest_silence; }
 
 bool Clearance::is_stuck(const Look& look) const {
-  return look.spread && (archive_is_silent() || state_.now - look.answered > longest_silence);
+  return look.tries && !look.findings &&
+         (archive_is_silent() || state_.now - look.answered > longest_lone_silence);
 }
 
 bool Clearance::is_needed_for_room(TxnId txn) const {
@@ -61,64 +93,102 @@ Millis Clearance::time_for(TxnId txn) {
 
 void Clearance::start_looks() {
   for (auto& [subject, look] : looks_) {
-    if (look.spread || look.asked < look.renew_at) continue;
-    const Record& record = state_.ledger.at(subject.first);
-    const CheckTask task{{.root = record.root, .stretch = {0, stretches_in(record)}},
-                         subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look};
+    if (look.tries || look.asked < look.renew_at) continue;
     look.began = look.answered = state_.now;
-    look.tries = 0;
-    look.spread.emplace(record.root, 0, 1, [task, &tries = look.tries](const Portion&) {
-      ++tries;
-      return Task(task);
-    });
-    look.spread->advance(state_.tasks, state_.now);
+    look.trouble = {};
+    look.tries = Tries{};
+    try_if_due(subject, look);
   }
+}
+
+void Clearance::try_if_due(const Subject& subject, Look& look) {
+  Tries& tries = *look.tries;
+  const bool due = tries.running.empty()
+                       ? tries.count == 0 || state_.now - tries.last_began >= timing::task_retry
+                       : tries.count < most_side_by_side && !archive_is_silent() &&
+                             state_.now - std::max(tries.last_began, look.answered) >= second_try_after;
+  if (!due) return;
+  const Record& record = state_.ledger.at(subject.first);
+  tries.add(state_, {{.root = record.root, .stretch = {0, stretches_in(record)}},
+                     subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look});
+}
+
+// What a look met in an outage does not count against it afterwards.
+void Clearance::note_answer() {
+  if (archive_is_silent()) {
+    for (auto& [subject, look] : looks_) {
+      look.answered = state_.now;
+      if (look.tries) look.tries->count = 0;
+    }
+  }
+  answered_ = state_.now;
 }
 
 void Clearance::hear(const std::set<TxnId>& answered) {
   for (const TxnId txn : answered) {
-    answered_ = state_.now;
-    for (auto look = looks_.lower_bound({txn, false}); look != looks_.upper_bound({txn, true}); ++look) {
-      if (look->second.tries <= most_tries) look->second.answered = state_.now;
+    note_answer();
+    for (auto entry = looks_.lower_bound({txn, false}); entry != looks_.upper_bound({txn, true}); ++entry) {
+      Look& look = entry->second;
+      if (look.tries && look.tries->count <= most_tries) look.answered = state_.now;
     }
   }
 }
 
 void Clearance::collect(bool may_record) {
-  std::erase_if(looks_,
-                [this](const auto& entry) { return !state_.ledger.at(entry.first.first).archived(); });
-  // In an outage one look goes on unasked, to notice its end.
-  bool needs_one = archive_is_silent();
-  std::erase_if(looks_, [&](const auto& entry) {
-    const Look& look = entry.second;
-    if (look.spread && std::exchange(needs_one, false)) return false;
-    return state_.now > std::max(look.asked + wanted_for, look.good_until);
+  std::erase_if(looks_, [this](const auto& entry) {
+    const auto& [subject, look] = entry;
+    return !state_.ledger.at(subject.first).archived() ||
+           state_.now > std::max(look.asked + wanted_for, look.good_until);
   });
   bool any_runs = false;
   for (auto& [subject, look] : looks_) {
-    if (look.spread) collect(subject.first, look, may_record);
-    any_runs |= look.spread.has_value();
+    if (look.tries) collect(subject, look, may_record);
+    any_runs |= look.tries && !look.findings;
   }
-  if (!any_runs) answered_ = state_.now;
+  probe(any_runs);
 }
 
-void Clearance::collect(TxnId txn, Look& look, bool may_record) {
-  const bool done = look.spread->advance(state_.tasks, state_.now);
-  // An archive that lacks the cluster's log is not out. It may well lack the packs too.
-  if (look.spread->trouble().code == Errc::not_found) answered_ = look.answered = state_.now;
-  if (!done && !archive::in_cold_storage(look.spread->trouble())) {
-    if (!look.spread->trouble().ok() || is_stuck(look)) look.began = state_.now;
-    return;
+// A probe is a look at no stretch, for which a node makes one request that depends on no version. In an
+// outage they go on without any other look, to notice its end.
+void Clearance::probe(bool any_looks) {
+  if (!any_looks && probes_.count == 0) answered_ = state_.now;
+  while (const auto result = probes_.take_result()) {
+    if (result->status.ok() || result->status.code == Errc::not_found) note_answer();
   }
-  answered_ = look.answered = state_.now;
-  if (!look.spread->findings().lacking.empty()) {
+  if (state_.now - answered_ < probe_after) {
+    probes_.running.clear();
+    probes_.count = 0;
+  } else if (probes_.running.size() < most_probes && state_.now - probes_.last_began >= probe_after) {
+    probes_.add(state_, {{.stretch = {0, 0}}, CheckTask::Scope::own_look});
+  }
+}
+
+void Clearance::collect(const Subject& subject, Look& look, bool may_record) {
+  while (auto result = look.tries->take_result()) {
+    look.trouble = result->status;
+    if (!look.trouble.ok() && !archive::in_cold_storage(look.trouble)) continue;
+    note_answer();
+    look.findings = std::move(result->packs);
+    look.tries->running.clear();
+  }
+  if (!look.findings) {
+    // An archive that lacks the cluster's log is not out. It may well lack the packs too.
+    if (look.trouble.code == Errc::not_found) {
+      note_answer();
+      look.answered = state_.now;
+    }
+    if (!look.trouble.ok() || is_stuck(look)) look.began = state_.now;
+    return try_if_due(subject, look);
+  }
+  if (!look.findings->lacking.empty()) {
     if (!may_record) return;
-    record_findings(state_, txn, look.spread->findings(), false);
+    record_findings(state_, subject.first, *look.findings, false);
   }
   const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
-  look.spread.reset();
+  look.tries.reset();
+  look.findings.reset();
 }
 
 }  // namespace cairn::commit

@@ -1,5 +1,7 @@
 // Tells nodes what they may evict: only what the archive has just been seen to hold. Writers wait for a look
 // for as long as the archive answers it. Only an outage clears a version unseen, so that commits go on.
+// Silence is an outage only if other nodes meet it too, and an outage of more than one version only if probes
+// do.
 #pragma once
 
 #include "commit/state.hpp"
@@ -21,12 +23,24 @@ class Clearance {
   void collect(bool may_record);
 
  private:
+  /// Runs of one task, each on another node.
+  struct Tries {
+    std::vector<TaskBoard::Handle> running;
+    std::optional<NodeId> last_node;
+    Millis last_began{0};
+    unsigned count = 0;
+
+    void add(CoordinatorState& state, const CheckTask& task);
+    /// Of one that has ended.
+    std::optional<TaskResult> take_result();
+  };
   struct Look {
-    std::optional<Spread> spread;
+    std::optional<Tries> tries;  ///< While it is under way.
+    Status trouble;
+    std::optional<PackFindings> findings;  ///< Until they are recorded.
     Millis asked{0};
     Millis began{0};
     Millis answered{0};
-    unsigned tries = 0;
     Millis good_until{0};
     Millis renew_at{0};
   };
@@ -38,11 +52,15 @@ class Clearance {
   /// Whether nobody is to wait for it.
   bool is_stuck(const Look& look) const;
   bool is_needed_for_room(TxnId txn) const;
-  void collect(TxnId txn, Look& look, bool may_record);
+  void note_answer();
+  void try_if_due(const Subject& subject, Look& look);
+  void probe(bool any_looks);
+  void collect(const Subject& subject, Look& look, bool may_record);
 
   CoordinatorState& state_;
   std::map<Subject, Look> looks_;
-  Millis answered_{0};  ///< When the archive last answered any look, or none ran.
+  Tries probes_;
+  Millis answered_{0};  ///< When the archive last answered any look or probe, or none ran.
 };
 
 }  // namespace cairn::commit

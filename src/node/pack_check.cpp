@@ -3,6 +3,7 @@
 #include <ranges>
 #include <unordered_map>
 
+#include "archive/names.hpp"
 #include "client/read/open_index.hpp"
 #include "commit/task_board.hpp"
 #include "format/entry.hpp"
@@ -50,6 +51,10 @@ class PackChecker::Work {
                   }} {}
 
   commit::PackFindings run() {
+    if (task_.portion.stretch.count == 0) {  // A probe; see clearance.cpp.
+      (void)checker_.archive_->size_of(archive::log_name(0), patience_);
+      return {};
+    }
     if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
     Packs needed;
     if (task_.scope == Scope::borrowed) {

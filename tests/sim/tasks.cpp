@@ -187,6 +187,7 @@ class Work : public std::enable_shared_from_this<Work> {
   Step step(const commit::CheckTask& task) {
     using Scope = commit::CheckTask::Scope;
     if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+    if (task.portion.stretch.count == 0) return TaskResult{};  // A probe.
     const Index& index = world_.tiers.index(task.portion.root);
     const Errc code = read(index.segments.back());
     if (code != Errc::ok && (code != Errc::lost || task.scope == Scope::borrowed))

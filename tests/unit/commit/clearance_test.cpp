@@ -19,8 +19,13 @@ class Clearances : public testing::Test {
     rig.log = [this](const Task&) { return log_answers ? std::optional(TaskResult{}) : std::nullopt; };
     rig.watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
-        if (const auto* check = std::get_if<CheckTask>(&task); check != nullptr && check->is_look())
+        const auto* check = std::get_if<CheckTask>(&task);
+        if (check == nullptr || !check->is_look()) continue;
+        if (check->portion.stretch.count > 0) {
           looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
+        } else if (probe = {node, id, *check}; answer_probes.contains(node)) {
+          rig.relays[node].finished(id, {});
+        }
       }
     };
     Ledger ledger({});
@@ -49,7 +54,10 @@ class Clearances : public testing::Test {
   }
 
   void end_look(VersionId version, TaskResult result = {}) {
-    const Look look = looks.at(txn_of(version));
+    end(looks.at(txn_of(version)), std::move(result));
+  }
+
+  void end(const Look& look, TaskResult result = {}) {
     rig.relays[look.node].finished(look.id, std::move(result));
     rig.settle();
   }
@@ -57,6 +65,8 @@ class Clearances : public testing::Test {
   Rig rig;
   bool log_answers = true;
   std::map<TxnId, Look> looks;  ///< The latest for each.
+  Look probe;                   ///< The latest.
+  std::set<NodeId> answer_probes;
 };
 
 TEST_F(Clearances, ALookIsForEveryPackOfTheLargestVersion) {
@@ -81,14 +91,44 @@ TEST_F(Clearances, AnOutageIsAwaitedOnceAndItsEndIsNoticed) {
   EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(2)}}).cleared, testing::IsEmpty()) << "no put needs it";
   EXPECT_TRUE(clears(2));
   rig.pass(60s);
-  end_look(1);
+  end(probe);
   EXPECT_FALSE(clears(3, 2s));
 }
 
 TEST_F(Clearances, ALookThatHangsAloneHoldsNobodyForEver) {
   rig.facts[0].evicting.answered = {txn_of(2)};
-  EXPECT_TRUE(clears(1, 4s));
+  EXPECT_TRUE(clears(1, 6s));
   EXPECT_FALSE(clears(2, 10s));
+}
+
+TEST_F(Clearances, ALookThatIsSilentOnTwoNodesIsAwaitedOnAThird) {
+  answer_probes = {3};
+  std::set<NodeId> nodes;
+  for (Millis waited = 0ms; waited < 4s; waited += 100ms) {
+    ASSERT_FALSE(clears(1));
+    if (looks.contains(txn_of(1))) nodes.insert(looks.at(txn_of(1)).node);
+  }
+  EXPECT_EQ(nodes.size(), 3);
+  end_look(1);
+  EXPECT_TRUE(clears(1));
+}
+
+TEST_F(Clearances, OneVersionThatCannotBeLookedAtIsNoOutage) {
+  answer_probes = {0, 1, 2, 3};
+  EXPECT_TRUE(clears(1, 6s));
+  EXPECT_FALSE(clears(2, 4s));
+  rig.pass(60s);
+  EXPECT_FALSE(clears(3, 4s));
+}
+
+TEST_F(Clearances, ALookOutlivesTheOutageInWhichItBegan) {
+  EXPECT_TRUE(clears(1, 4s));
+  for (int tries = 0; tries < 20; ++tries) {
+    ASSERT_TRUE(clears(1));
+    rig.pass(500ms);
+  }
+  end(probe);
+  EXPECT_FALSE(clears(1, 2s));
 }
 
 TEST_F(Clearances, ALookThatKeepsFailingHoldsNobodyForEver) {
