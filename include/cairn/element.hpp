@@ -129,7 +129,7 @@ using Elements = decltype(std::declval<T&>().data()[std::declval<T&>().size()]);
 template <class T>
 using Pointee = typename T::element_type;
 template <class T>
-using Allocator = typename T::allocator_type;
+using Size = decltype(std::declval<T&>().size());
 template <class T>
 using Value = typename T::value_type;
 template <class T>
@@ -139,9 +139,14 @@ using Contiguity = decltype(std::declval<T&>().span_is_contiguous());
 template <class T>
 using ElementAddress = decltype(&*(std::declval<T&>().begin() + 1) == std::declval<T&>().data());
 
-/// Pointers, and the standard library's views and containers. Other types may keep their values within.
+/// Pointers, the standard library's views, and containers or smart pointers that have something to free.
+/// Other types may keep their values within.
+template <class T, class = void>
+struct Refers : std::is_pointer<T> {};
 template <class T>
-struct Refers : std::bool_constant<std::is_pointer_v<T> || has<Allocator, T>> {};
+struct Refers<T, std::enable_if_t<std::conjunction_v<std::bool_constant<has<Size, T> || has<Pointee, T>>,
+                                                     std::negation<std::is_trivially_destructible<T>>>>>
+    : std::true_type {};
 template <class T>
 struct Refers<std::reference_wrapper<T>> : std::true_type {};
 template <class T>

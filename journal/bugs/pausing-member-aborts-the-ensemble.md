@@ -7,5 +7,5 @@
 - **Test:** `AMemberThatPausesDoesNotEndTheRationsOfItsJob` in `tests/unit/commit/standstill_test.cpp`.
   `test_runs_of_one_job_all_save_in_turn_while_one_pauses` runs such an ensemble on a cluster, but passed before the fix too.
 - **Cost:** A program that writes runs in turn may wait 3 s again for a run that it begins later.
-- **Left:** It is still a guess. Several members that pause at once share the lead; 20 that each paused for 5 s all saved.
+- **Left:** It is still a guess. Several members that pause at once share the lead; a tester (a model) showed that three of 20 then cost another its version (`three-pausing-members-abort-another`, open).
   A writer could name the thread that feeds it, so that only versions with a thread in common lead together. That was not built.

@@ -12,4 +12,4 @@ addresses as f64. The templates looked only one level down, and pointers were no
 holds addresses at any depth. An optional has no type, so it goes only with blocks of bytes. The tests are in `tests/installed/cpp.sh`, and `Api.AnOptionalIsNotTakenForNumbers`.
 
 The first try knew views by the names of their members. Another tester (a model) showed that it refused plain structs, and read nothing into a string with its characters within
-(`inline-string-reads-nothing`). So only pointers, the standard views and types with an allocator count. Another library's view inside a container is taken at its word.
+(`inline-string-reads-nothing`). So only pointers, the standard views, and containers and smart pointers with a destructor count. (To go by allocators let `valarray` through: `owners-of-memory-pass-as-data`.) Another library's view inside a container is taken at its word.

@@ -197,7 +197,7 @@ void DrainPlan::start_publishing() {
     drained.insert(txn);
     if (record.revision > 1) payload.marked_early.push_back(txn);
   }
-  appending_ = !published_.empty() || log_repair_.wants_entry() || takes_older_;
+  appending_ = !published_.empty() || (checked_ && log_repair_.wants_entry()) || takes_older_;
   if (!appending_ && checked_ && !archive_failed_) return;
   for (Record& record : published_) record.published = record.revision;
   payload.records = published_;

@@ -203,10 +203,15 @@ bool log_lacks_records(const Ledger& ledger, const Remains& remains) {
 }
 
 void take_logged_fences(Ledger& ledger, const Remains& remains) {
+  Survivors survivors = ledger.survivors();
   for (const auto& [fence, writer] : remains.fences) {
-    if (!ledger.run(fence.first).fenced.contains(fence.second)) ledger.fence(fence.first, fence.second);
+    if (!ledger.run(fence.first).fenced.contains(fence.second)) {
+      ledger.fence(fence.first, fence.second);
+      survivors.behind = true;
+    }
     ledger.note_logged(fence);
   }
+  ledger.save(std::move(survivors));
   for (const auto& [name, owner] : remains.owners) {
     const std::string& job = owner.first;
     const Ledger::Run& run = ledger.run(name);

@@ -33,7 +33,9 @@ compile() {
   g++ -std=c++20 -fsyntax-only -x c++ - "${flags[@]}" 2>&1 <<END
 #include <array>
 #include <complex>
+#include <memory>
 #include <span>
+#include <valarray>
 #include <cairn/cairn.hpp>
 using namespace std;
 struct Name { using traits_type = char_traits<char>; using element_type = char; char text[8]; };
@@ -52,6 +54,8 @@ vector<array<double*, 2>>|tx.put("k", x)
 vector<optional<span<double>>>|tx.put("k", x)
 vector<vector<double>>|tx.put("k", x.data(), 8)
 vector<double>|v.get("k", 0, &x, 8)
+valarray<double>|tx.put("k", &x, 8)
+shared_ptr<double[]>|tx.put("k", &x, 8)
 END
 compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'
 compile 'pair<Name, Metres>' 'tx.put("k", &x.first, 8); tx.put("k", &x.second, 8)'

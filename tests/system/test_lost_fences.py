@@ -1,10 +1,11 @@
 """A fence outlives the loss of every catalog, also if no version shows it."""
 
+import time
 from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, REFUSED, Start, put
+from support import KiB, REFUSED, Start, newest, put
 
 NODES = range(4)
 
@@ -40,3 +41,36 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
     assert "the-heir" in put(cluster, "r", 3, KiB, "--job", "old", code=REFUSED).err
     put(cluster, "r", 3, KiB, "--job", "third", "--take-over")
     assert "for good" in put(cluster, "r", 4, KiB, "--job", "the-heir", code=REFUSED).err
+
+
+def test_a_fence_that_cannot_be_logged_holds_up_no_cold_start(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
+    persist(cluster, "r", "--job", "old")
+    cluster.set_archive("damage_upload=1")
+    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "the-heir", "--take-over")
+    cluster.kill(*NODES)
+    cluster.set_archive("outage=1")
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("the wait for the archive", lambda now: "--without-archive" in str(now["problems"]))
+    time.sleep(20)  # The fence is due by then, and the first try to read the log has ended.
+    cluster.set_archive("outage=0")
+    assert newest(cluster, "r") == 1
+
+
+def test_a_fence_that_the_disks_lack_ends_their_rules(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+    persist(cluster, "r", "--job", "old")
+    cluster.run("retain", "r", "--keep-last", 1)
+    old = [cluster.snapshot(node) for node in NODES]
+    cluster.run("retain", "r", "--all")
+    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "the-heir", "--take-over")
+    wait_for("the fence's entry", lambda: entries_with_the_fence(archive))
+    cluster.kill(*NODES)
+    for node in NODES:
+        cluster.roll_back(node, old[node])
+    cluster.up(code=None)
+    cluster.wait_status("the halt", lambda status: "behind the archive" in str(status))
+    cluster.run("recover", "--yes")
+    assert not (cluster.json("retain", "r") or {}).get("keep_last")
