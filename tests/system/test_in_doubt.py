@@ -99,10 +99,16 @@ def test_a_pack_that_was_stored_unchecked_does_not_count_after_a_crash(cluster: 
     if again:
         put(cluster, "r", 1, SIZE)
         cluster.run("persist", "r", 1)
+        # It is sent again only once the log has its loss. Until then a folder takes its name.
+        lost = stored().pop()
+        lost.unlink()
+        lost.mkdir()
+        cluster.run("evict", "r", 1, code=REFUSED)
+        wait_for("the loss in the log", lambda: cluster.json(
+            "ls", "r", "--archive", cluster.dir / "cluster.toml")[0]["state"] != "persisted")
     cluster.set_archive("ignore_checksum=1", "damage_upload=1")
     if again:
-        stored().pop().unlink()
-        cluster.run("evict", "r", 1, code=REFUSED)
+        lost.rmdir()
     else:
         put(cluster, "r", 1, SIZE)
     wait_for("a damaged pack", stored)
