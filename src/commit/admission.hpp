@@ -19,7 +19,7 @@ class Admission {
   /// Empty if the party must wait.
   std::optional<Status> check_new_version(const Party& party);
   /// A refusal whose reason has passed goes to the job's later ranks too, which would wait for the first in
-  /// vain. Such a rank may be the first of the job's next try, so it waits for half its deadline.
+  /// vain. Such a rank may be the first of the job's next try, so it waits for half its deadline, up to 30 s.
   std::optional<Status> check_with_team(const Party& party);
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);

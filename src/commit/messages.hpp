@@ -273,7 +273,7 @@ struct TaskResult {
   std::vector<Record> met;           ///< Publish: from entries that it had to pass.
   bool superseded = false;           ///< Publish: another cluster has taken the archive.
   std::vector<TxnId> found;          ///< A sweep's `find`: in order.
-  std::optional<std::uint64_t> gap;  ///< Audit: the first position that has no entry.
+  std::optional<std::uint64_t> gap;  ///< Audit, publish: the first position that has no entry.
   bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
   bool unfinished = false;     ///< Publish: it appended nothing, and has more to pass from `position` on.
   PackFindings packs;          ///< Check.
