@@ -104,8 +104,8 @@ def test_a_pack_that_was_stored_unchecked_does_not_count_after_a_crash(cluster: 
         lost.unlink()
         lost.mkdir()
         cluster.run("evict", "r", 1, code=REFUSED)
-        wait_for("the loss in the log", lambda: cluster.json(
-            "ls", "r", "--archive", cluster.dir / "cluster.toml")[0]["state"] != "persisted")
+        wait_for("the loss in the log", lambda: bool(cluster.json(
+            "ls", "r", "--archive", cluster.dir / "cluster.toml")[0]["state"] != "persisted"))
     cluster.set_archive("ignore_checksum=1", "damage_upload=1")
     if again:
         lost.rmdir()

@@ -143,7 +143,11 @@ void recover(Catalog& catalog, Incarnation incarnation, const Nodes& stopped) {
 TEST(Catalog, ThreeLostDisksNeedARecoveryWhichThreeNodesCanMake) {
   Cluster cluster(5);
   cluster.found();
+  // A write need not reach every member, and only this one's disk will take part in the recovery.
+  cluster.stop({3});
   cluster.write({{"a", "1"}});
+  cluster.start({3});
+  cluster.await_full_strength();
   cluster.stop_all();
   for (const NodeId node : {0, 1, 2}) cluster.wipe(node);
   cluster.start({0, 1});
