@@ -169,7 +169,7 @@ struct RankCalls {
   std::uint32_t processes = 0;      ///< That have made such a call.
   std::uint32_t done = 0;           ///< Restarts after a process's first, or restores that succeeded.
   std::uint64_t call = 0;           ///< The last restart, or the restore that has not ended.
-  std::uint64_t process = 0;        ///< Of that restart, or which restore last failed early.
+  std::uint64_t process = 0;        ///< Of that restart.
   PickId pick = 0;                  ///< What that restart gave.
   Millis changed{0};                ///< Since 1970.
   std::uint64_t changed_after = 0;  ///< The last Record::order then.

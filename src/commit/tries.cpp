@@ -116,8 +116,6 @@ void count_restore(CoordinatorState& state, OpenVersions& versions, const query:
   const Ledger::Tally& before = tally_of(state.ledger, query.run, key);
   RankCalls own = calls_of(before, asker.rank);
   if (query.done != (own.call == asker.call)) return;
-  // Of restores, `process` is the number of the last one that failed before it was ready.
-  if (!query.done && own.call != 0 && !own.ready) own.process = own.processes;
   own.call = query.done ? 0 : asker.call;
   own.ready = false;
   ++(query.done ? own.done : own.processes);
@@ -141,12 +139,6 @@ std::string get_ready(CoordinatorState& state, const query::Restoring& query) {
   const Ledger::Tally& tally = tally_of(state.ledger, query.run, key);
   const std::uint32_t needed = query.impatient ? tally.unended : asker.ranks;
   if (tally.ready >= needed) return "";
-  // Of ranks that failed in one try, one must be the first to go again. For it, the others are yet to begin.
-  const std::uint64_t failed_try = calls_of(tally, asker.rank).process;
-  const auto is_in_the_way = [&](const auto& rank) {
-    return rank.second.call != 0 && !rank.second.ready && rank.second.processes > failed_try;
-  };
-  if (query.impatient && failed_try != 0 && std::ranges::none_of(tally.ranks, is_in_the_way)) return "";
   return fmt::format("the restore has failed or stalled in {} of job {}'s {} ranks", needed - tally.ready,
                      quote(asker.job), asker.ranks);
 }

@@ -108,23 +108,6 @@ def test_a_restore_that_is_refused_in_one_rank_takes_no_run_over(shared: Cluster
     assert "for good" in start_put(shared, run, 3, 100, "--job", "owner").finish(REFUSED).err
 
 
-def test_ranks_that_were_all_refused_may_restore_in_turn_again(shared: Cluster, run: str,
-                                                               tmp_path: Path) -> None:
-    def restore(rank: int, *flags: str, code: int = 0) -> str:
-        return shared.run("restore", run, "restart", tmp_path / f"{rank}", "--per", "rank", "--rank", rank,
-                          "--ranks", 3, "--job", "heir", "--take-over", *flags, code=code).err
-
-    put(shared, run, 1, 100, "--job", "owner")
-    for rank in (0, 1):
-        (tmp_path / f"{rank}/used").mkdir(parents=True)
-        assert "--extra move" in restore(rank, code=REFUSED)
-    for _ in range(2):  # A rank that had nothing to mend gets no further by trying again.
-        assert "was not taken over" in restore(2, "--deadline", "2s", code=REFUSED)
-    for rank in range(3):
-        restore(rank, "--extra", "move")
-    assert "for good" in start_put(shared, run, 2, 100, "--job", "owner").finish(REFUSED).err
-
-
 def test_a_restore_behind_a_link_that_leads_nowhere_takes_no_run_over(shared: Cluster, run: str,
                                                                       tmp_path: Path) -> None:
     put(shared, run, 1, 100, "--job", "owner")
