@@ -18,7 +18,7 @@ and `wait_for` looks again. No assertion, limit, workload or seed changed.
 **A second cause of rare failures,** found by reading. A test's end killed the group in each `.pid` file, also of a node that had ended long before.
 With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares a process that is younger than the file (`test_local.py`).
 
-**Three more,** each seen once under load:
+**Four more,** each seen once under load:
 - `test_a_version_of_an_earlier_release_comes_to_outlive_its_entry` ran `verify` before the gap was mended, when it rightly exits 1. It now waits for the mend.
 - The set-up of `slow_readers` filled 96% of the buffer just after a cold start, and so met the bug of narrow stripes, which has its own test. It now waits for all nodes first.
 
@@ -32,3 +32,5 @@ With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares
 - A script of a known bug that runs out of time, or meets an error of the system or of a helper program, now says "cannot judge".
 - `Catalog.ThreeLostDisksNeedARecoveryWhichThreeNodesCanMake` recovers from one old disk, and took it for granted that the write had reached that member. A write needs only three.
   With that member stopped it fails in the same way every time. The test now waits until the member has caught up.
+- `test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog` expected a lasting halt. But the lost commit had been made in a term that only the returning node remembered.
+  Its state outranked the others', so it was elected, and rightly gave that version. The commit is now made in a term that all know. The assertions are the same.

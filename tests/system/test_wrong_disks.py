@@ -272,13 +272,17 @@ def test_a_catalog_that_lacks_what_the_notes_prove_does_not_answer(start: Start,
     check(cluster, "r", 3, MiB)
 
 
-def commit_on_three_of_five(start: Start, *old_disks: int) -> Cluster:
+def commit_on_three_of_five(start: Start, *old_disks: int, in_known_term: bool = False) -> Cluster:
     """Only nodes 0 to 2 learn of version 2. Then all are killed, and those get their earlier disks back."""
     cluster = start("--nodes", 5, *SMALL)
     persist(cluster, 1)
     cluster.wait_healthy()
     wait_for("its notes to go", lambda: not notes(cluster))
     snapshots = {node: cluster.snapshot(node) for node in old_disks}
+    while in_known_term and (coordinator := cluster.coordinator()) > 2:
+        cluster.stop(coordinator)  # It hands the role down.
+        cluster.start_node(coordinator)
+        cluster.wait_healthy()
     cluster.set_archive("damage_upload=1")
     cluster.kill(3, 4)
     put(cluster, "r", 2, MiB, "--job", "job")
@@ -292,7 +296,8 @@ def commit_on_three_of_five(start: Start, *old_disks: int) -> Cluster:
 
 
 def test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog(start: Start) -> None:
-    cluster = commit_on_three_of_five(start, 1, 2)
+    # In a term that the others have forgotten, node 0's state could outrank theirs, and rightly be served.
+    cluster = commit_on_three_of_five(start, 1, 2, in_known_term=True)
     start_nodes(cluster, 1, 2, 3, 4)
     assert newest(cluster, "r") == 1
     cluster.start_node(0)
