@@ -6,5 +6,4 @@
 - **Fix.** Survivors of the incarnation that began after the gap, or of a later one, void those entries as a mend does.
 - **Test.** `SurvivingAnOlderArchive` in `survivors_test.cpp`.
 - **Cost.** None.
-- **Still open:** `loss-before-the-mend-revives-versions`. If no copy of the catalog is left, nothing says which versions were discarded. The recovery reports the gap, and they come back unfit and pinned.
-  To void the entries at once would lose the kept versions too. The first entry would have to name the discarded ones, which has not been tried.
+- **Mended since:** [the case with no copy of the catalog](loss-before-the-mend-revives-versions.md).

@@ -1,5 +1,6 @@
 """Versions that the operator has gone back from, and that a later backup still has. See docs/backup.md."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,39 @@ def test_they_stay_gone_after_an_older_archive(start: Start, tmp_path: Path, dis
     recover()
     assert [entry["version"] for entry in cluster.json("ls", "r")] == [1, 2]
     persist("r", 3, "second")
+
+
+def test_they_stay_gone_if_all_disks_are_lost_right_after_the_order(start: Start, tmp_path: Path) -> None:
+    archive, earlier, backup = (tmp_path / name for name in ("archive", "earlier", "backup"))
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    # The mend waits until these have been looked for.
+    cluster.spawn("records", cluster.dir, "--versions", 200, program="scale_bench").finish()
+    cluster.run("persist", "records", 200)
+    persist_own(cluster, 1)
+    cluster.down()
+    shutil.copytree(archive, earlier)
+    cluster.up()
+    persist_own(cluster, 2)
+    cluster.wipe(*NODES)
+    archive.rename(backup)
+    earlier.rename(archive)
+    rebuild(cluster)
+    start_on(cluster, archive, backup)
+    cluster.run("recover", "--older-archive", "--timeout", "180s")
+    rebuild(cluster)
+    assert [(entry["version"], entry["unfit"]) for entry in cluster.json("ls", "r")] == [(1, False)]
+
+
+def persist_own(cluster: Cluster, version: int) -> None:
+    put(cluster, "r", version, KiB, "--job", "job")
+    cluster.run("persist", "r", version)
+
+
+def rebuild(cluster: Cluster) -> None:
+    """Recovers on empty disks. Some may be gone already."""
+    cluster.wipe(*(node for node in NODES if cluster.node_dir(node).exists()))
+    cluster.up()
+    cluster.run("recover", "--yes")
 
 
 def recovered(start: Start, archive: Path) -> Cluster:

@@ -45,10 +45,13 @@ def test_each_is_looked_for_before_the_gap_is_mended(cluster: Cluster, archive: 
     restore(cluster, archive)
     if upset == "node down":
         cluster.kill((cluster.coordinator() + 1) % len(NODES))
-    cluster.run("recover", "--older-archive")
+    entries = set(archive.glob("log/0*"))
+    order = cluster.spawn("recover", "--older-archive", "--timeout", "180s")
     if upset == "restart":
+        wait_for("the first entry", lambda: set(archive.glob("log/0*")) - entries)
         cluster.kill(*NODES)
         cluster.up(code=None)
+    order.finish()
     cluster.wait_status("the log to be mended", lambda now: "has been mended" in str(now["problems"]))
 
     def is_in_archive(version: int) -> bool:

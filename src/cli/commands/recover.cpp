@@ -13,18 +13,20 @@ void take_older_archive(const Arguments& arguments) {
   session.require_cluster("recovering");
   const Millis timeout = arguments.timeout().value_or(StoreOptions().timeout);
   // A new coordinator knows nothing of the order, so it is repeated until there is nothing left to take.
+  // Until the mend, only the catalog knows which of the archive's versions the cluster has gone back from.
   bool accepted = false;
   const auto taken = [&] {
     const auto order = attempt([&] { return session.ask(commit::query::TakeOlderArchive{}, {timeout}); });
     accepted |= order.ok();
     if (order.ok() || order.code() == Errc::unavailable) return false;
-    if (!accepted || order.code() != Errc::refused ||
-        session.ask(commit::query::Health{}, {timeout}).health.log.behind)
-      raise(order.failure());
-    return true;
+    if (order.code() != Errc::refused) raise(order.failure());
+    const auto log = session.ask(commit::query::Health{}, {timeout}).health.log;
+    accepted |= log.gap.has_value();  // The command is being repeated.
+    if (!accepted || log.behind) raise(order.failure());
+    return !log.gap;
   };
   if (!client::poll(timeout, taken))
-    fail(Errc::unavailable, "the archive has taken no entry yet; `cairn status` says why");
+    fail(Errc::unavailable, "the archive's log is not mended yet; see `cairn status`, and run this again");
 }
 
 /// Returns whether a flag asked for it.
