@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 from faults.cluster import BIN, Cluster
+from support import node_statuses
 
 release_only = pytest.mark.skipif(
     "CAIRN_SANITIZE:STRING=\n" not in (BIN.parent / "CMakeCache.txt").read_text(),
@@ -26,7 +27,7 @@ def owner_secret(cluster: Cluster) -> str:
 
 
 def pages(cluster: Cluster) -> list[str]:
-    return [node["page"] for node in cluster.json("status")["nodes"]]
+    return [node["page"] for node in node_statuses(cluster)]
 
 
 def get(url: str, secret: str | None = None) -> tuple[int, str]:

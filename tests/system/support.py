@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import stat
 import subprocess
 import sys
@@ -105,16 +106,48 @@ def stopped(*nodes: int) -> list[object]:
     return [word for node in nodes for word in ("--stopped", node)]
 
 
+def none_is_late(status: dict[str, Any]) -> bool:
+    """`cairn status` gives a node only a second, which one on a busy machine may miss. Dead ones refuse."""
+    return not any(re.search("silent|no answer|no reply", node["problem"])
+                   for node in status["nodes"] if not node["reachable"])
+
+
+def node_statuses(cluster: Cluster) -> list[dict[str, Any]]:
+    """From a look that no running node has missed. None may be paused."""
+    return list(cluster.wait_status("every running node to answer", none_is_late)["nodes"])
+
+
+def whole_status(cluster: Cluster, *args: object) -> dict[str, Any]:
+    """The same, with the coordinator's answer too."""
+    def look() -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(cluster.run("status", *args, "--json", code=None).out or "{}")
+        return status if status and status["coordinator"] is not None and none_is_late(status) else {}
+
+    return wait_for("every running node and the coordinator to answer", look)
+
+
 def used_bytes(cluster: Cluster) -> int:
-    return sum(node["used_bytes"] for node in cluster.json("status")["nodes"])
+    return sum(node["used_bytes"] for node in node_statuses(cluster))
 
 
 def members(cluster: Cluster) -> list[int]:
-    return [node["node"] for node in cluster.json("status")["nodes"] if node["catalog_member"]]
+    return [node["node"] for node in node_statuses(cluster) if node["catalog_member"]]
+
+
+def hand_role_to(cluster: Cluster, *nodes: int) -> None:
+    """Restarts each other coordinator, which hands its role on, until one of these has it."""
+    def is_elected() -> bool:
+        cluster.wait_healthy()
+        if (coordinator := cluster.coordinator()) not in nodes:
+            cluster.stop(coordinator)
+            cluster.start_node(coordinator)
+        return coordinator in nodes
+
+    wait_for(f"one of the nodes {nodes} to be elected", is_elected)
 
 
 def archive_bytes_read(cluster: Cluster) -> int:
-    return int(cluster.json("status")["archive"]["bytes_read"])
+    return int(whole_status(cluster)["archive"]["bytes_read"])
 
 
 def shard_files(cluster: Cluster, node: int) -> list[Path]:

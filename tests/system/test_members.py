@@ -17,7 +17,7 @@ import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
                      check, commit, digests, drain_held, job_of, keep_unpersisted, members, put,
-                     shard_files, succeed, wait_state)
+                     shard_files, succeed, wait_state, whole_status)
 
 
 @contextlib.contextmanager
@@ -62,6 +62,11 @@ def numbers(cluster: Cluster) -> list[int]:
     return [node["node"] for node in cluster.json("status")["nodes"]]
 
 
+def survives(cluster: Cluster) -> str:
+    """Nothing is claimed while a busy node counts as down."""
+    return str(cluster.wait_status("a claim", lambda status: status["survives"])["survives"])
+
+
 def other_address(cluster: Cluster, node: int) -> str:
     """The ports of that node, on a loopback address of their own."""
     address = next(entry["address"] for entry in cluster.json("status")["nodes"] if entry["node"] == node)
@@ -86,7 +91,7 @@ def test_a_cluster_grows_and_shrinks_under_clients_with_the_old_file(start: Star
     with checkpoints(cluster) as await_more:
         cluster.up("--nodes", 7)
         cluster.run("wait")
-        assert cluster.json("status")["buffer"]["capacity_bytes"] == 7 * 128 * MiB
+        assert whole_status(cluster)["buffer"]["capacity_bytes"] == 7 * 128 * MiB
         await_more()
         assert all(shard_files(cluster, node) for node in range(7)) and len(members(cluster)) == 5
         going = [cluster.coordinator() or 1, 0]
@@ -269,7 +274,7 @@ def test_status_claims_no_rack_while_a_version_from_before_the_racks_is_unpersis
         blockers = keep_unpersisted(cluster)
     racks = "aaabbccdd"
     restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')
-    assert cluster.json("status")["survives"] == "node"
+    assert survives(cluster) == "node"
     for blocker in blockers:
         blocker.unlink()
     cluster.wait_status("the drain", lambda status: status["survives"] == "rack")
@@ -278,10 +283,10 @@ def test_status_claims_no_rack_while_a_version_from_before_the_racks_is_unpersis
 def test_a_rack_can_be_lost_with_its_catalog_seats(start: Start) -> None:
     cluster = start("--nodes", 9, "--capacity", "2GiB")
     cluster.run("wait")
-    assert cluster.json("status")["survives"] == "node"
+    assert survives(cluster) == "node"
     racks = "aaabbccdd"
     restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')
-    assert cluster.json("status")["survives"] == "rack"
+    assert survives(cluster) == "rack"
     wait_for("seats in every rack", lambda: {racks[node] for node in members(cluster)} == set(racks))
     with drain_held(cluster):
         put(cluster, "r", 1, LARGE)
@@ -322,7 +327,7 @@ def test_status_claims_no_rack_while_one_has_three_seats(start: Start) -> None:
     assert (status["survives"], status["healthy"]) == (None, False)
     (faults / "slow").unlink()
     cluster.run("wait")
-    assert cluster.json("status")["survives"] == "rack" and members(cluster) != seats
+    assert survives(cluster) == "rack" and members(cluster) != seats
 
 
 @pytest.mark.parametrize("coordinator", [False, True])

@@ -5,6 +5,7 @@ import struct
 import subprocess
 
 from faults.cluster import BIN, CRASH, PATIENCE_S, Cluster, wait_for
+from support import archive_bytes_read
 
 # This host only, by shared memory and loopback, with any number of ranks on any number of cores.
 MPIRUN = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--host", "localhost"]
@@ -54,10 +55,10 @@ def test_a_killed_solver_restarts_from_the_archive_on_other_ranks(cluster: Clust
     wait_for("the abort", lambda: states(cluster, "broken").get(2) == "aborted")
     cluster.run("persist", "broken", 1)
     cluster.run("evict", "broken", 1)
-    fetched = cluster.json("status")["archive"]["bytes_read"]
+    fetched = archive_bytes_read(cluster)
 
     assert "restarted from step 30 on 5 ranks" in mpirun(cluster, 5, "p4est_advection", "broken", *flags)
-    assert cluster.json("status")["archive"]["bytes_read"] > fetched
+    assert archive_bytes_read(cluster) > fetched
     final = blocks(cluster, "whole", 4)
     assert blocks(cluster, "broken", 4) == final
     cluster.run("mark", "broken", 4, "unfit")

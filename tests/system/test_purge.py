@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from faults.sample import SAMPLES
-from support import NOT_FOUND, KiB, Start, block, check, content, file_stats, info, newest, put, put_cold
+from support import (NOT_FOUND, KiB, Start, block, check, content, file_stats, info, newest, node_statuses,
+                     put, put_cold, whole_status)
 
 SIZE = 100 * KiB
 FLAGS = ("--nodes", 4, "--capacity", "512MiB")
@@ -49,7 +50,7 @@ def persist(cluster: Cluster, run: str, *versions: int) -> None:
 def recover_from_archive(cluster: Cluster) -> str:
     cluster.wipe(0, 1, 2, 3)
     cluster.up()
-    assert all(node["needs_recovery"] for node in cluster.status()["nodes"])
+    assert all(node["needs_recovery"] for node in node_statuses(cluster))
     return cluster.run("recover", "--yes").err
 
 
@@ -281,4 +282,4 @@ def test_status_names_a_version_whose_packs_are_purged(cluster: Cluster, archive
     found = lacking(cluster.wait_status("the purge to show", lambda status: "1 more" in lacking(status)))
     assert "version 2 of run" in found
     cluster.run("prune", "r", "--keep-last", 1)
-    assert not lacking(cluster.status())
+    assert not lacking(whole_status(cluster))

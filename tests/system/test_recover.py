@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit,
-                     content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest, put,
-                     shard_files, stopped, succeed)
+                     content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest,
+                     node_statuses, put, shard_files, stopped, succeed)
 
 
 def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
@@ -59,7 +59,7 @@ def test_the_archive_alone_rebuilds_a_cluster_of_another_size(cluster: Cluster, 
     cluster.run("persist", "r", 1)
     cluster.wipe(*range(6))
     assert "run cairn recover" in cluster.up("--nodes", nodes).text
-    assert all(node["needs_recovery"] for node in cluster.status()["nodes"])
+    assert all(node["needs_recovery"] for node in node_statuses(cluster))
     cluster.run("recover", "--yes")
     check(cluster, "r", 1, LARGE)
     put(cluster, "r", 2, MiB)

@@ -19,8 +19,8 @@ def start_nodes(cluster: Cluster, *nodes: int) -> None:
         cluster.start_node(node)
 
 
-def await_archived(cluster: Cluster, name: str) -> None:
-    wait_for(name, lambda: list(cluster.dir.glob(f"archive/**/incarnations/{name}")))
+def await_archived(cluster: Cluster, name: str) -> Path:
+    return wait_for(name, lambda: list(cluster.dir.glob(f"archive/**/incarnations/{name}")))[0]
 
 
 def begin_recovery(cluster: Cluster, *nodes: int) -> Command:
@@ -70,7 +70,11 @@ def test_a_recovery_that_died_replaces_no_catalog_that_has_served_since(start: S
 
     # Which of the two happens depends on whether it died before its verdict.
     start_nodes(cluster, *MEMBERS)
-    served = put(cluster, "r", 2, 8 * MiB, "--job", "job", "--timeout", "15s", code=None).code == 0
+    served = await_archived(cluster, "0000000002.verdict").read_text() == "void\n"
+    if served:
+        put(cluster, "r", 2, 8 * MiB, "--job", "job")
+    else:
+        put(cluster, "r", 2, 8 * MiB, "--job", "job", "--timeout", "15s", code=UNAVAILABLE)
     with cluster.paused(*MEMBERS):
         start_nodes(cluster, *SPARES)
         answer = cluster.run("newest", "r", "--timeout", "12s", code=None)

@@ -5,12 +5,16 @@ from typing import Any
 from faults.cluster import Cluster, wait_for
 from monitoring import HOSTILE, events, owner_secret
 from support import (FULL, LARGE, NOT_FOUND, TWO_VERSIONS, KiB, Start, drain_held, put, start_put,
-                     start_rank)
+                     start_rank, whole_status)
 
 
 def wait_open(cluster: Cluster, **fields: object) -> dict[str, Any]:
     return cluster.wait_status(f"an open version with {fields}", lambda status: any(
         fields.items() <= version.items() for version in status["open"]))
+
+
+def wait_text(cluster: Cluster, words: str, *args: object) -> str:
+    return wait_for(words, lambda: text if words in (text := cluster.run("status", *args).text) else "")
 
 
 def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster) -> None:
@@ -19,13 +23,12 @@ def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster
     (version,) = [one for one in wait_open(shared, run=run, finished=2)["open"] if one["run"] == run]
     assert version["waiting_for"] == "ranks"
     assert [(span["first"], span["last"], span["host"]) for span in version["awaited"]] == [(1, 1, None)]
-    text = shared.run("status", run).text
-    assert "with 2 of 3 ranks finished, waits for rank 1 (not arrived)" in text and "\x1b" not in text
+    assert "\x1b" not in wait_text(shared, "with 2 of 3 ranks finished, waits for rank 1 (not arrived)", run)
 
     for rank in [start_rank(shared, run, 5, 1, 3), *early]:
         rank.finish()
     shared.run("persist", run, 5)
-    status = shared.json("status", run)
+    status = whole_status(shared, run)
     (entry,) = status["runs"]
     times = entry["times"]
     assert (entry["newest_committed"], entry["newest_persisted"], times["last_rank"]) == (5, 5, 1)
@@ -36,7 +39,8 @@ def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster
     wait_for("the log", lambda: events(shared, "persist", run=run, version=5))
     assert [event["last_rank"] for event in events(shared, "commit", run=run)] == [1]
     assert len(events(shared, "open", run=run, ranks=3)) == 1
-    shared.run("status", "no such run", code=NOT_FOUND)
+    # Only the coordinator's answer can show it.
+    assert wait_for("a verdict", lambda: shared.run("status", "no such run", code=None).code) == NOT_FOUND
 
 
 def test_a_prune_shows_in_the_log(shared: Cluster) -> None:
@@ -61,13 +65,13 @@ def test_a_full_buffer_is_foreseen_and_explained(start: Start) -> None:
         wait_open(cluster, version=4, waiting_for="room")
         status = cluster.wait_status("a stall", lambda status: status["drain"] and status["drain"]["stalled"])
         assert status["room"]["fullness"] > 0.9 and status["drain"]["time_left_s"] is None
-        assert "the buffer is full and the drain is stalled" in cluster.run("status").text
+        wait_text(cluster, "the buffer is full and the drain is stalled")
         assert cluster.json("advise", "run", LARGE)["wait_s"] is None
     third.finish()
-    assert cluster.json("status")["runs"][0]["times"]["room_wait_s"] > 0
+    assert whole_status(cluster)["runs"][0]["times"]["room_wait_s"] > 0
     put(cluster, "run", 5, LARGE)
     cluster.run("persist", "run", 5)
-    drain = cluster.json("status")["drain"]
+    drain = whole_status(cluster)["drain"]
     assert drain["bytes_per_s"] > 0 and drain["left_bytes"] == 0 and not drain["stalled"]
     assert events(cluster, "room_wait", version=4) and events(cluster, "abort", version=3, buffer_full=True)
 
@@ -96,8 +100,8 @@ def test_a_lost_coordinator_shows_in_the_status_and_the_log(cluster: Cluster) ->
 def test_status_claims_no_protection_once_a_node_is_gone(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     cluster.run("wait")
-    assert "the loss of any one node" in cluster.run("status").text
+    wait_text(cluster, "the loss of any one node")
     cluster.kill((cluster.coordinator() + 1) % 4)
     status = cluster.wait_status("a coordinator", lambda status: status["coordinator"] is not None)
     assert status["survives"] is None and status["versions_awaiting_repair"] == 0
-    wait_for("the same in text", lambda: "Survives:  NOT assured" in cluster.run("status").text)
+    wait_text(cluster, "Survives:  NOT assured")

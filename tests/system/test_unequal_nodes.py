@@ -56,7 +56,7 @@ def test_one_small_node_of_four_does_not_shrink_the_buffer(start: Start) -> None
 def test_small_nodes_stay_unused_while_a_large_one_is_down(start: Start) -> None:
     cluster = start_sized(start, 64, 64, 64, 64, 4, 4)
     cluster.kill(3)
-    cluster.wait_status("the loss", lambda status: 0 < status["room"]["free_bytes"] < 192 * MiB)
+    cluster.wait_status("the loss", lambda now: now["room"] and 0 < now["room"]["free_bytes"] < 192 * MiB)
     with drain_held(cluster):
         put(cluster, "r", 1, 20 * MiB, "--when-full", "refuse")
         assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
@@ -66,7 +66,8 @@ def test_small_nodes_stay_unused_while_a_large_one_is_down(start: Start) -> None
 def stop_a_large_node(cluster: Cluster) -> int:
     node = (cluster.coordinator() + 1) % 3
     cluster.stop(node)
-    cluster.wait_status("the small nodes' room", lambda status: status["room"]["limit_bytes"] < 100 * MiB)
+    cluster.wait_status("the small nodes' room", lambda status: (
+        status["room"] and status["room"]["limit_bytes"] < 100 * MiB))
     return node
 
 
@@ -86,8 +87,8 @@ def test_the_return_of_a_large_node_aborts_no_version(start: Start) -> None:
     cluster = start_sized(start, 256, 256, 256, 8)
     with job_of(cluster, "a", 1, "a") as first, job_of(cluster, "b", 1, "b") as second:
         sent = [begin_and_put(job, 1, 32 * MiB) for job in (first, second)]
-        cluster.wait_status("their room", lambda status: all(
-            version["claimed_bytes"] > 32 * MiB for version in status["open"]))
+        cluster.wait_status("their room", lambda status: [
+            version["claimed_bytes"] > 32 * MiB for version in status["open"]] == [True, True])
         away = stop_a_large_node(cluster)
         with ThreadPoolExecutor() as pool:
             commits = [pool.submit(commit, job, 1) for job in (first, second)]

@@ -12,7 +12,7 @@ from conftest import clean_up
 from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
 from faults.sample import own_subnet
 from faults.tarball import unpack
-from support import REFUSED, UNAVAILABLE, block
+from support import REFUSED, UNAVAILABLE, block, members, whole_status
 
 Open = Callable[[str], Cluster]
 
@@ -43,7 +43,7 @@ def start_nodes(cluster: Cluster, *nodes: int) -> None:
 
 
 def notices(cluster: Cluster) -> list[str]:
-    return [problem for problem in cluster.status()["problems"] if "diverged" in problem]
+    return [problem for problem in whole_status(cluster)["problems"] if "diverged" in problem]
 
 
 def check_everything(cluster: Cluster, first_release: bool = False) -> None:
@@ -69,7 +69,7 @@ def test_up_upgrades_a_killed_cluster(old: Open, sample: str, nodes: list[int]) 
     cluster = old(sample)
     cluster.up()
     cluster.wait_healthy()
-    assert [node["node"] for node in cluster.status()["nodes"] if node["catalog_member"]] == nodes
+    assert members(cluster) == nodes
     assert not notices(cluster)
     check_everything(cluster, sample.startswith("0.1.0"))
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held, keep_unpersisted,
-                     newest, put, shard_files, start_rank)
+                     newest, put, shard_files, start_rank, whole_status)
 
 SMALL = ("--capacity", "256MiB")
 HEADING = "\n[[node]]\n"
@@ -261,8 +261,7 @@ def test_a_client_may_know_the_hosts_by_other_names(shared: Cluster, run: str, t
     for version, count in enumerate((1, 3, 4, 5), 1):
         edited = private_file(tmp_path / "edited.toml", text.replace('"127.0.0.1:', '"localhost:', count))
         put(shared, run, version, MiB, "--config", edited)
-        status = shared.run("status", "--json", "--config", edited, code=None)
-        assert status.text.count('"reachable":true') == 5
+        assert [node["reachable"] for node in whole_status(shared, "--config", edited)["nodes"]] == [True] * 5
 
 
 @pytest.mark.parametrize("stranger", ["another secret", "another cluster"])
@@ -358,7 +357,7 @@ def test_an_old_client_finds_a_host_under_its_new_number(start: Start, tmp_path:
     cluster.wait_healthy()
     cluster.env["CAIRN_CONFIG"] = str(private_file(tmp_path / "old.toml", old))
     with cluster.paused(*range(1, 5)):
-        status = cluster.status()
+        status = cluster.wait_status("an answer", lambda now: any(node["reachable"] for node in now["nodes"]))
     assert [node["address"] for node in status["nodes"] if node["reachable"]] == [first]
     check(cluster, "r", 1, MiB)
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import REFUSED, UNAVAILABLE, KiB, Start, content, copy_in_use, put, stopped
+from support import REFUSED, UNAVAILABLE, KiB, Start, content, copy_in_use, hand_role_to, put, stopped
 
 FLAGS = ("--nodes", 4, "--capacity", "256MiB")
 SIZE = 100 * KiB
@@ -162,15 +162,7 @@ def test_a_coordinator_with_the_wrong_url_leaves_publishing_to_others(start: Sta
     node = (cluster.coordinator() + 1) % 4
     cluster.kill(node)
     cluster.start_node(node, config=config)
-
-    def is_elected() -> bool:
-        cluster.wait_healthy()
-        if (coordinator := cluster.coordinator()) != node:
-            cluster.stop(coordinator)
-            cluster.start_node(coordinator)
-        return coordinator == node
-
-    wait_for("that node to be elected", is_elected)
+    hand_role_to(cluster, node)
     for version in (1, 2, 3):
         put(cluster, "r", version, SIZE)
         cluster.run("persist", "r", version)

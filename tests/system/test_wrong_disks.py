@@ -6,10 +6,11 @@ import time
 from pathlib import Path
 
 import pytest
+from faults.catalog_store import stored_state
 from faults.cluster import BIN, Cluster, copy_tree, wait_for
 from faults.sample import SAMPLES
 from faults.tarball import unpack
-from support import (REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, job_of,
+from support import (REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit, hand_role_to, job_of,
                      keep_unpersisted, newest, put, succeed)
 
 SMALL = ("--capacity", "256MiB")
@@ -272,17 +273,15 @@ def test_a_catalog_that_lacks_what_the_notes_prove_does_not_answer(start: Start,
     check(cluster, "r", 3, MiB)
 
 
-def commit_on_three_of_five(start: Start, *old_disks: int, in_known_term: bool = False) -> Cluster:
+def commit_on_three_of_five(start: Start, *old_disks: int, led_by: tuple[int, ...] = ()) -> Cluster:
     """Only nodes 0 to 2 learn of version 2. Then all are killed, and those get their earlier disks back."""
     cluster = start("--nodes", 5, *SMALL)
     persist(cluster, 1)
     cluster.wait_healthy()
     wait_for("its notes to go", lambda: not notes(cluster))
     snapshots = {node: cluster.snapshot(node) for node in old_disks}
-    while in_known_term and (coordinator := cluster.coordinator()) > 2:
-        cluster.stop(coordinator)  # It hands the role down.
-        cluster.start_node(coordinator)
-        cluster.wait_healthy()
+    if led_by:
+        hand_role_to(cluster, *led_by)
     cluster.set_archive("damage_upload=1")
     cluster.kill(3, 4)
     put(cluster, "r", 2, MiB, "--job", "job")
@@ -295,15 +294,45 @@ def commit_on_three_of_five(start: Start, *old_disks: int, in_known_term: bool =
     return cluster
 
 
-def test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog(start: Start) -> None:
-    # In a term that the others have forgotten, node 0's state could outrank theirs, and rightly be served.
-    cluster = commit_on_three_of_five(start, 1, 2, in_known_term=True)
+def return_with_a_lost_commit(start: Start, in_known_term: bool) -> Cluster:
+    """Node 0 alone has version 2, and starts when the others serve version 1."""
+    def lose_commit() -> list[Cluster]:
+        cluster = commit_on_three_of_five(start, 1, 2, led_by=(0, 1, 2) if in_known_term else (3, 4))
+        states = [stored_state(cluster.node_dir(node)) for node in range(5)]
+        own, *others = [state and state["stamp"][:2] for state in states]
+        # A failover that nobody asked for can make it the other case.
+        return [cluster] if (own in others) == in_known_term else []
+
+    cluster, = wait_for("a commit in such a term", lose_commit)
     start_nodes(cluster, 1, 2, 3, 4)
     assert newest(cluster, "r") == 1
     cluster.start_node(0)
+    return cluster
+
+
+def test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog(start: Start) -> None:
+    cluster = return_with_a_lost_commit(start, in_known_term=True)
     status = wait_for("the halt", lambda: (now := cluster.status())["nodes"][0]["needs_recovery"] and now, 60)
     assert not status["healthy"] and 'version 2 of run "r"' in status["nodes"][0]["problem"]
     cluster.run("newest", "r", "--timeout", "1s", code=UNAVAILABLE)
+
+
+def test_a_lost_commit_of_a_forgotten_term_halts_the_catalog_or_is_served(start: Start) -> None:
+    """Node 0's state may outrank that of the others, and be elected even after a halt."""
+    cluster = return_with_a_lost_commit(start, in_known_term=False)
+
+    def answer() -> tuple[int, str]:
+        asked = cluster.run("newest", "r", "--timeout", "1s", code=None)
+        return asked.code, asked.text
+
+    def is_halted() -> bool:
+        node = cluster.status()["nodes"][0]
+        return node["needs_recovery"] and 'version 2 of run "r"' in node["problem"]
+
+    wait_for("the halt, or version 2", lambda: is_halted() or answer() == (0, "2\n"), 60)
+    end = time.monotonic() + 4  # Time for several elections.
+    while time.monotonic() < end:
+        assert answer() in ((UNAVAILABLE, ""), (0, "2\n"))
 
 
 @pytest.mark.parametrize("good_reads, failed_reads", [(0, 1), (-1, 1), (-1, 4)])

@@ -1,0 +1,21 @@
+# Tests trusted one look at `cairn status`
+
+**Found by** reading, and then shown by pausing nodes for 1.6 s just as a test asked.
+
+**How it showed.** A count of reachable nodes was 3 of 5, a node did not say that it needed a recovery, or `survives` was null.
+
+**Cause.** The fault was in the tests. `cairn status` gives each node and the coordinator one second, and rightly reports without those that are late.
+A sum over the nodes then comes out short, and `room` is null, which would raise an error within a wait.
+
+**Fix.** `node_statuses` and `whole_status` look again while a node is late, but not for any other reason. `members`, `used_bytes`,
+`archive_bytes_read` and `pages` use them. A claim of what the cluster survives is judged when the first one is made.
+
+**Test.** With such pauses, three of six tests failed for this cause before, and none after.
+
+**Cost.** None.
+
+**Also:**
+- `test_a_recovery_that_died_replaces_no_catalog_that_has_served_since` took a put that timed out after 15 s for proof that the recovery had won.
+  A slow put that still committed would have failed it. It now reads the verdict, and demands the matching outcome of the put.
+- The lost commit on three of five nodes has two tests, for a term that the others know and for one that they have forgotten.
+  The set-up chooses the coordinator, and checks the ballots on the disks, since one stray failover would make it the other case.
