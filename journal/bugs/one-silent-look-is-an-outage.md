@@ -7,8 +7,4 @@
   An outage is 3 s in which neither a look nor a probe is answered. Its end gives every look its time and tries anew.
 - **Test.** `Clearances.*`, `test_partial_outage.py`.
 - **Cost.** In an outage, up to two probes a second. An archive that takes over 1 s for a request gets each look up to three times.
-
-## Still open: `denied-version-is-evicted-unseen`
-
-A version whose look has no answer on three nodes is cleared after 5 s, though probes are answered. That loses it only if its packs have also vanished.
-Nodes could pass it over, as they do with a version that has a loss. That was not tried: it needs a rule for when such versions fill the buffer, as they would if every read of a pack is denied. Otherwise that one fault stops all commits.
+- **Left open, and fixed later:** [a version whose own look has no answer](denied-version-is-evicted-unseen.md).

@@ -12,11 +12,11 @@ constexpr int life_in_looks = 10;
 constexpr Millis shortest_life = 250ms;
 constexpr Millis longest_life = 30s;
 constexpr Millis wanted_for = 5s;
-constexpr Millis longest_silence = 3s;
 // A silent look starts on more nodes, and the last of them gets as long to answer as the first.
 constexpr Millis second_try_after = 1s;
 constexpr unsigned most_side_by_side = 3;
-constexpr Millis longest_lone_silence = longest_silence + (most_side_by_side - 1) * second_try_after;
+constexpr Millis longest_lone_silence =
+    Clearance::longest_silence + (most_side_by_side - 1) * second_try_after;
 // A look that gets some answers in each try, and then fails, must not hold writers for ever.
 constexpr unsigned most_tries = 6;
 constexpr Millis probe_after = 500ms;
@@ -84,11 +84,18 @@ Millis Clearance::time_for(TxnId txn) {
   for (bool first = true; const Subject& subject : subjects_for(txn)) {
     Look& look = looks_[subject];
     look.asked = state_.now;
-    const bool unseen = is_stuck(look) && is_needed_for_room(txn);
+    const bool unseen = (look.out_alone || archive_is_silent()) && is_stuck(look) && is_needed_for_room(txn);
     const Millis left = std::max(look.good_until - state_.now, unseen ? shortest_life : 0ms);
     time = std::exchange(first, false) ? left : std::min(time, left);
   }
   return time;
+}
+
+bool Clearance::is_out_alone(TxnId txn) const {
+  return std::ranges::any_of(subjects_for(txn), [this](const Subject& subject) {
+    const auto look = looks_.find(subject);
+    return look != looks_.end() && look->second.out_alone;
+  });
 }
 
 void Clearance::start_looks() {
@@ -178,6 +185,7 @@ void Clearance::collect(const Subject& subject, Look& look, bool may_record) {
       look.answered = state_.now;
     }
     if (!look.trouble.ok() || is_stuck(look)) look.began = state_.now;
+    look.out_alone |= is_stuck(look) && !archive_is_silent();
     return try_if_due(subject, look);
   }
   if (!look.findings->lacking.empty()) {
@@ -187,6 +195,7 @@ void Clearance::collect(const Subject& subject, Look& look, bool may_record) {
   const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
+  look.out_alone = false;
   look.tries.reset();
   look.findings.reset();
 }

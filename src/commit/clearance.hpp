@@ -1,7 +1,7 @@
 // Tells nodes what they may evict: only what the archive has just been seen to hold. Writers wait for a look
 // for as long as the archive answers it. Only an outage clears a version unseen, so that commits go on.
 // Silence is an outage only if other nodes meet it too, and an outage of more than one version only if probes
-// do.
+// do. A version that is out alone is evicted last, when neither another nor the drain can make the room.
 #pragma once
 
 #include "commit/state.hpp"
@@ -10,10 +10,15 @@ namespace cairn::commit {
 
 class Clearance {
  public:
+  /// How long writers wait for an archive that does not answer, or for a coordinator.
+  static constexpr Millis longest_silence = 3s;
+
   explicit Clearance(CoordinatorState& state) : state_(state) {}
 
   /// For how long from now nodes may evict the transaction, unless they are to keep it.
   Millis time_for(TxnId txn);
+  /// Whether the archive has answered other looks, but not the one for this transaction.
+  bool is_out_alone(TxnId txn) const;
   /// For those whose time was zero or about to be.
   void start_looks();
   /// See Evicting::answered.
@@ -37,6 +42,7 @@ class Clearance {
   struct Look {
     std::optional<Tries> tries;  ///< While it is under way.
     Status trouble;
+    bool out_alone = false;                ///< It has been stuck while the archive answered others.
     std::optional<PackFindings> findings;  ///< Until they are recorded.
     Millis asked{0};
     Millis began{0};

@@ -62,17 +62,21 @@ std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& quer
   return pack_audit_.outcome(query);
 }
 
-std::map<TxnId, Millis> DrainPlan::clear(const query::MayEvict& query) {
-  std::map<TxnId, Millis> cleared;
+Answer DrainPlan::clear(const query::MayEvict& query) {
+  const bool room_is_coming = !state_.ledger.unpersisted().empty() && !pace().stalled;
+  Answer answer;
   for (const TxnId txn : query.txns) {
     if (pack_audit_.keeps(txn)) {
-      cleared[txn] = 0ms;
-    } else if (const Millis time = clearance_.time_for(txn); time > 0ms) {
-      cleared[txn] = time;
+      answer.cleared[txn] = 0ms;
+      continue;
     }
+    const Millis time = clearance_.time_for(txn);
+    const bool last = clearance_.is_out_alone(txn);
+    if (last) answer.records.push_back(state_.ledger.at(txn));
+    if (time > 0ms && !(last && room_is_coming)) answer.cleared[txn] = time;
   }
   clearance_.start_looks();
-  return cleared;
+  return answer;
 }
 
 bool DrainPlan::take_older_archive() {

@@ -27,8 +27,8 @@ class DrainPlan {
   bool may_be_behind() const { return behind_ || !tried_archive(); }  ///< The archive, as an older copy is.
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
-  /// See Answer::cleared.
-  std::map<TxnId, Millis> clear(const query::MayEvict& query);
+  /// See Answer::cleared. The answer's records are of those that are to be evicted last.
+  Answer clear(const query::MayEvict& query);
   PackAudit& pack_audit() { return pack_audit_; }
   /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
   bool take_older_archive();

@@ -2,10 +2,11 @@
 
 #include <ranges>
 
+#include "commit/clearance.hpp"
+
 namespace cairn::node {
 namespace {
 
-constexpr Millis longest_silence = 3s;
 constexpr Millis ask_patience = 20s;
 constexpr Millis eviction_lasts = 500ms;
 constexpr std::size_t most_surplus_asked = 16;
@@ -61,7 +62,7 @@ store::Eviction EvictionGuard::may_evict(TxnId txn) {
     return store::Eviction::cleared;
   if (awaited_.empty()) awaited_since_ = now;
   unasked_ |= awaited_.insert(txn).second;
-  const bool silent = now - std::max(awaited_since_, answered_at_) > longest_silence;
+  const bool silent = now - std::max(awaited_since_, answered_at_) > commit::Clearance::longest_silence;
   return silent || node_.stop().stop_requested() ? store::Eviction::unanswered : store::Eviction::waits;
 }
 
@@ -84,20 +85,42 @@ std::vector<TxnId> EvictionGuard::await_question(const std::stop_token& stop) {
   return {txns.begin(), txns.end()};
 }
 
+// One stays last until it is cleared like any other, so that a pause between checkpoints costs no new wait.
+std::set<TxnId> EvictionGuard::note_last(const commit::Answer& answer) {
+  std::set<TxnId> last;
+  std::set<TxnId> fresh;
+  std::unique_lock lock(mutex_);
+  for (const TxnId txn : last_) {
+    const auto time = answer.cleared.find(txn);
+    const bool in_line =
+        next_.empty() || next_.contains(txn) || awaited_.contains(txn) || cleared_.contains(txn);
+    if (in_line && (time == answer.cleared.end() || time->second == 0ms)) last.insert(txn);
+  }
+  lock.unlock();
+  for (const commit::Record& record : answer.records) {
+    last.insert(record.txn);
+    if (!last_.contains(record.txn)) fresh.insert(record.txn);
+  }
+  if (std::exchange(last_, last) != last) node_.store.evict_last(last);
+  return fresh;
+}
+
 bool EvictionGuard::ask(const std::vector<TxnId>& txns, const std::stop_token& stop) {
   auto answer =
       attempt([&] { return node_.session.ask(commit::query::MayEvict{txns}, {ask_patience, stop}); });
   if (!answer.ok()) return false;
   const std::map<TxnId, Millis>& cleared = answer.value().cleared;
+  const std::set<TxnId> passed_over = note_last(answer.value());
   std::unique_lock lock(mutex_);
   answered_at_ = Clock::now();
   if (!awaited_.empty()) waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
   if (!cleared.empty()) foresight_ = std::ranges::max(cleared | std::views::values);
+  for (const TxnId txn : passed_over) awaited_.erase(txn);
   std::vector<TxnId> dropped;
   for (const auto& [txn, time] : cleared) {
     awaited_.erase(txn);
     cleared_[txn] = answered_at_ + time;
-    if (surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
+    if (!last_.contains(txn) && surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
   }
   lock.unlock();
   for (const TxnId txn : dropped) drop_(txn);

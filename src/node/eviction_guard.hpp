@@ -5,6 +5,7 @@
 #include <set>
 
 #include "commit/messages.hpp"
+#include "commit/queries.hpp"
 #include "node/resources.hpp"
 
 namespace cairn::node {
@@ -32,6 +33,8 @@ class EvictionGuard {
   bool evicts() const { return !awaited_.empty() || Clock::now() < evicts_until_; }
   /// Waits until there is something to ask.
   std::vector<TxnId> await_question(const std::stop_token& stop);
+  /// Tells the store what to evict last, and returns those that are new among them.
+  std::set<TxnId> note_last(const commit::Answer& answer);
   /// Returns whether all were cleared.
   bool ask(const std::vector<TxnId>& txns, const std::stop_token& stop);
   void work(const std::stop_token& stop);
@@ -44,7 +47,8 @@ class EvictionGuard {
   std::set<TxnId> surplus_;
   Instant evicts_until_;  ///< Till then, what will be evicted next is kept cleared.
   std::set<TxnId> next_;
-  Millis foresight_{0};  ///< The longest clearance in the last answer that had any.
+  std::set<TxnId> last_;  ///< To be evicted last. Only its own thread uses it.
+  Millis foresight_{0};   ///< The longest clearance in the last answer that had any.
 
   std::set<TxnId> awaited_;  ///< Puts wait for these.
   bool unasked_ = false;     ///< One of them is new.

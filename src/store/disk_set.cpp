@@ -329,6 +329,10 @@ void DiskSet::keep(const std::set<TxnId>& txns) {
   for (const auto& disk : disks_) disk->keep(txns);
 }
 
+void DiskSet::evict_last(const std::set<TxnId>& txns) {
+  for (const auto& disk : disks_) disk->evict_last(txns);
+}
+
 void DiskSet::guard_evictions(const EvictionCheck& may_evict) {
   for (const auto& disk : disks_) disk->guard_evictions(may_evict);
 }

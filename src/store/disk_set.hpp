@@ -39,6 +39,7 @@ class DiskSet {
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(const std::set<TxnId>& txns);
+  void evict_last(const std::set<TxnId>& txns);
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;

@@ -1,6 +1,12 @@
 #include "store/holdings.hpp"
 
 namespace cairn::store {
+namespace {
+
+// Each that is passed over is looked for again and again, so their number needs a bound.
+constexpr std::size_t most_passed_over = 16;
+
+}  // namespace
 
 File& Holdings::add_file(const FileName& name) {
   require(name.serial >= next_serial_, "files are added in the order of their serials");
@@ -219,26 +225,40 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   // shards sit idle, so a transaction's copies go last while any of them is in use.
   const std::set<TxnId> in_use = staged_in_use();
   File* last_resort = nullptr;
+  File* first_passed = nullptr;
+  std::set<TxnId> passed;
+  const auto passes = [&](File* file) {
+    if (!last_.contains(file->name.txn)) return false;
+    if (passed.empty()) first_passed = file;
+    passed.insert(file->name.txn);
+    return true;
+  };
   for (const auto& [serial, file] : staged_files_) {
     const TxnId txn = file->name.txn;
     if (kept_.contains(txn) || (is_staged(incoming) && txn == incoming.segment.pack.txn)) continue;
+    if (passes(file)) continue;
     if (!in_use.contains(txn)) return file;
     if (last_resort == nullptr) last_resort = file;
   }
   for (const auto& [age, txn] : by_age_) {
     const Files& files = txns_.at(txn).shards.files;
-    if (!files.empty() && !kept_.contains(txn)) return files.begin()->second;
+    if (passed.size() > most_passed_over) return first_passed;
+    if (!files.empty() && !kept_.contains(txn) && !passes(files.begin()->second))
+      return files.begin()->second;
   }
-  return last_resort;
+  return last_resort != nullptr ? last_resort : first_passed;
 }
 
 std::set<TxnId> Holdings::next_evicted(std::uint64_t bytes, std::size_t most) const {
   std::set<TxnId> next;
+  bool passes = false;
   const auto add = [&](TxnId txn, std::uint64_t charge) {
     if (charge == 0 || kept_.contains(txn)) return true;
     next.insert(txn);
     bytes -= std::min(bytes, charge);
-    return bytes > 0 && next.size() < most;
+    // Those behind it may be passed over as well, and a put should wait for all their looks at once.
+    passes |= last_.contains(txn);
+    return passes ? next.size() < most + most_passed_over : bytes > 0 && next.size() < most;
   };
   const std::set<TxnId> in_use = staged_in_use();
   for (const auto& [serial, file] : staged_files_) {

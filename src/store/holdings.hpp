@@ -90,6 +90,7 @@ class Holdings {
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
   const std::set<TxnId>& kept() const { return kept_; }
+  void evict_last(std::set<TxnId> txns) { last_ = std::move(txns); }
   void mark_trimmed(TxnId txn);
   bool trimmed(TxnId txn) const;
   bool pinned(const File& file) const;
@@ -170,6 +171,7 @@ class Holdings {
   Files to_close_;
   std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
   std::set<TxnId> kept_;
+  std::set<TxnId> last_;
   std::uint64_t next_serial_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t pinned_bytes_ = 0;  ///< Without those that are only kept.

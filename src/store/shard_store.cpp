@@ -131,6 +131,11 @@ void ShardStore::keep(std::set<TxnId> txns) {
   impl_->writer.pump();
 }
 
+void ShardStore::evict_last(std::set<TxnId> txns) {
+  const Guard guard(impl_->state);
+  impl_->state.holdings.evict_last(std::move(txns));
+}
+
 void ShardStore::guard_evictions(EvictionCheck may_evict) {
   const Guard guard(impl_->state);
   impl_->state.may_evict = std::move(may_evict);

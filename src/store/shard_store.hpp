@@ -111,11 +111,13 @@ class ShardStore {
   /// Until the next call, even past a restart, nothing of these is evicted, whatever was allowed, and no
   /// staged copy either.
   void keep(std::set<TxnId> txns);
+  /// Until the next call, these are evicted only if nothing else can be, or if too many were passed over.
+  void evict_last(std::set<TxnId> txns);
   /// Sets what is asked before each eviction for room. It runs under the store's lock.
   void guard_evictions(EvictionCheck may_evict);
   void resume_puts();
   /// At most that many that are likely to be evicted next, within a sixteenth of the capacity and those
-  /// bytes.
+  /// bytes. It looks further while it passes some over.
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
   /// Sets the callback for when eviction has taken a transaction's last shards from this store.
   void on_wholly_evicted(std::function<void(TxnId)> tell);

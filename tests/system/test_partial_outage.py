@@ -100,7 +100,7 @@ def test_one_versions_errors_are_no_outage(cluster: Cluster, relay: Relay) -> No
     relay.serve(*NODES)
     folders = {version: save(cluster, version) for version in range(1, 9)}
     relay.denied = folders[1].name.encode()
-    for version in range(9, 13):  # These evict the first.
+    for version in range(9, 13):  # These meet the first's errors.
         save(cluster, version)
     large = block(cluster, "data", content("other", 1, 24 * MiB))
     time.sleep(8)  # Until no other look runs or holds.
@@ -112,3 +112,24 @@ def test_one_versions_errors_are_no_outage(cluster: Cluster, relay: Relay) -> No
     relay.latency = 0
     for version in purged:
         check(cluster, "r", version, SIZE)
+
+
+def test_a_version_that_nobody_can_look_for_is_evicted_last(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    folder = save(cluster, 1)
+    relay.denied = folder.name.encode()
+    shutil.rmtree(folder)
+    for version in range(2, 15):
+        save(cluster, version)
+    relay.denied = b""
+    check(cluster, "r", 1, SIZE)
+
+
+def test_commits_go_on_while_no_pack_can_be_read(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    for version in range(1, 11):
+        save(cluster, version)
+    relay.denied = b"/data/"
+    for version in range(11, 16):
+        put(cluster, "r", version, SIZE)
+    check(cluster, "r", 15, SIZE)

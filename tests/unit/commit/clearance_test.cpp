@@ -95,6 +95,47 @@ TEST_F(Clearances, AnOutageIsAwaitedOnceAndItsEndIsNoticed) {
   EXPECT_FALSE(clears(3, 2s));
 }
 
+TEST_F(Clearances, AnAnsweredLookEndsAnOutage) {
+  EXPECT_TRUE(clears(1, 4s));
+  ASSERT_TRUE(clears(2, 200ms));
+  end_look(2);
+  EXPECT_FALSE(clears(3, 2s));
+}
+
+TEST_F(Clearances, ALookThatGetsSomeAnswersEndsAnOutage) {
+  EXPECT_TRUE(clears(1, 4s));
+  rig.facts[0].evicting.answered = {txn_of(1)};
+  EXPECT_FALSE(clears(3, 2s));
+}
+
+TEST_F(Clearances, OnlyAVersionThatIsOutAloneIsEvictedLast) {
+  const auto is_last = [this] { return !rig.ask(query::MayEvict{{txn_of(1)}}).records.empty(); };
+  EXPECT_FALSE(clears(1, 2s));
+  EXPECT_FALSE(is_last());
+  for (int tries = 0; tries < 80; ++tries) clears(1);
+  EXPECT_FALSE(is_last()) << "in an outage the order stays";
+  answer_probes = {0, 1, 2, 3};
+  end(probe);
+  EXPECT_TRUE(clears(1, 6s));
+  EXPECT_TRUE(is_last());
+  end_look(1);
+  EXPECT_FALSE(is_last());
+}
+
+TEST_F(Clearances, AVersionThatIsOutAloneOutlastsADrainThatMoves) {
+  Record record{txn_of(4), "old", 4, "old job", 0, 1, State::committed, 4};
+  record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
+  record.revision = 1;
+  Ledger ledger({});
+  ledger.save(record);
+  rig.store(ledger.take_changes());
+  rig.fail_over();
+  answer_probes = {0, 1, 2, 3};
+  EXPECT_FALSE(clears(1, 8s));
+  EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(1)}}).records, testing::SizeIs(1));
+  EXPECT_TRUE(clears(1, 5s)) << "the drain has stalled";
+}
+
 TEST_F(Clearances, ALookThatHangsAloneHoldsNobodyForEver) {
   rig.facts[0].evicting.answered = {txn_of(2)};
   EXPECT_TRUE(clears(1, 6s));

@@ -46,6 +46,35 @@ TEST_F(Room, EvictsTheLowestAgeAFileAtATime) {
   EXPECT_TRUE(eventually([&] { return disk->names_ending(".trimmed").empty(); }));
 }
 
+TEST_F(Room, WhatIsEvictedLastGoesOnlyWhenNothingElseCan) {
+  fill(store, 1, 3, eighth);
+  ASSERT_EQ(put(store, staged(1, 0), eighth), Errc::ok);
+  fill(store, 2, 4, eighth);
+  store.allow_eviction(TxnId{1}, 1);
+  store.allow_eviction(TxnId{2}, 2);
+  store.evict_last({TxnId{1}});
+  EXPECT_TRUE(store.next_evicted(0, 16).contains(TxnId{2}));
+  fill(store, 3, 4, eighth);
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
+  EXPECT_TRUE(store.holds(staged(1, 0)));
+  fill(store, 4, 4, eighth);
+  EXPECT_EQ(store.usage().txns.size(), 2);
+}
+
+TEST_F(Room, OnlySixteenArePassedOver) {
+  constexpr std::uint32_t part = filling(32 * KiB);
+  std::set<TxnId> last;
+  for (std::uint64_t txn = 1; txn <= 32; ++txn) {
+    fill(store, txn, 1, part);
+    store.allow_eviction(TxnId{txn}, txn);
+    if (txn <= 17) last.insert(TxnId{txn});
+  }
+  store.evict_last(last);
+  fill(store, 40, 2, part);
+  for (std::uint64_t txn = 1; txn <= 32; ++txn)
+    EXPECT_EQ(store.inventory(TxnId{txn}).empty(), txn == 1 || txn == 18) << txn;
+}
+
 TEST_F(Room, WhatIsKeptStaysUntilItIsReleased) {
   fill(store, 1, 4, eighth);
   store.allow_eviction(TxnId{1}, 0);
