@@ -183,7 +183,10 @@ bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
   if (node_.store.holds(copy)) return true;
   const Buffer record = record_with(bytes);
   write_header(segment, record);
-  keep(record).value();
+  Result<Done> kept = keep(record);
+  if (kept.code() == Errc::io)
+    fail(Errc::unavailable, "node {} cannot keep a copy: {}", node_.self, kept.failure().message);
+  kept.value();
   return true;
 }
 

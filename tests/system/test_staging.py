@@ -108,6 +108,15 @@ def test_a_node_with_no_room_is_left_out(cluster: Cluster, archive: Path) -> Non
     check_spread(cluster)
 
 
+def test_a_node_whose_disk_fails_is_left_out(cluster: Cluster, archive: Path) -> None:
+    put_spread(cluster)
+    # The node finds out by the first copy that it writes.
+    (cluster.node_dir(3) / "shards").rename(cluster.node_dir(3) / "away")
+    cluster.run("stage", "r", 1)
+    take_away(archive)
+    check_spread(cluster)
+
+
 def test_verify_reads_staged_copies(cluster: Cluster) -> None:
     cluster.down()
     config = cluster.dir / "cluster.toml"
