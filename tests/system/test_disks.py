@@ -203,6 +203,22 @@ def restart_on_bad_disk(cluster: Cluster, node: int, part: str = "shards") -> Pa
     return faults
 
 
+def test_stage_does_not_take_failing_reads_for_damage(start: Start) -> None:
+    cluster = start("--nodes", 6, "--capacity", "384MiB")
+    faults = [restart_on_bad_disk(cluster, node) / "read" for node in range(3)]
+    with drain_held(cluster):
+        put(cluster, "r", 1, 8 * MiB)
+        for fault in faults:
+            fault.touch()
+        cluster.run("verify", "r", 1, "--timeout", "5s", code=None)  # So the nodes find out.
+        stage = cluster.run("stage", "r", 1, "--timeout", "5s", code=None)
+        assert stage.code in (0, UNAVAILABLE), stage.err
+        for fault in faults:
+            fault.unlink()
+        cluster.run("stage", "r", 1)
+        check(cluster, "r", 1, 8 * MiB)
+
+
 @pytest.mark.parametrize("call", ["write", "sync"])
 def test_a_disk_that_fails_is_named_left_out_and_rebuilt(cluster: Cluster, call: str) -> None:
     fault = restart_on_bad_disk(cluster, 2) / call

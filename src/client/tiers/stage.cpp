@@ -20,11 +20,17 @@ std::uint64_t stage_lacking(Context& context, const commit::Record& record) {
     const TxnId owner = segment.id.pack.txn;
     if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
       return [] {};
-    return [&, staged = call_owner<protocol::StageSegment>(context, segment)] {
+    return [&, segment, staged = call_owner<protocol::StageSegment>(context, segment)] {
       Result<bool> lacked = staged();
       if (lacked.ok()) return void(fetched += lacked.value() ? 1 : 0);
       const Status status = lacked.failure();
       if (status.code == Errc::not_found) check_not_pruned(context, record);
+      if (status.code == Errc::not_found && owners.unpersisted(segment.id.pack.txn)) {
+        // The archive need not have it yet. Only a read tells shards that are gone from disks that fail.
+        SegmentReader(context.session, context.patience())
+            .read({segment, 0, segment.length}, {Priority::background});
+        return;
+      }
       fail(status.code == Errc::not_found ? Errc::corrupt : status.code, "{} cannot be staged: {}",
            commit::name_of(record), status.message);
     };
