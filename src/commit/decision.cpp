@@ -92,9 +92,23 @@ int least_spare(const Roster& roster, const OpenVersion& version) {
   return least;
 }
 
+// The versions that it may borrow from, and of whose packs the archive is known to lack some.
+std::set<TxnId> lacking_lenders(const Ledger& ledger, const Record& record) {
+  const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
+  if (base == nullptr || !base->loss) return {};
+  std::set<TxnId> lenders;
+  const auto& attempts = ledger.run(record.run).attempts;
+  for (auto entry = attempts.lower_bound(base->loss->first);
+       entry != attempts.end() && entry->first <= base->loss->last; ++entry)
+    lenders.insert(entry->second.begin(), entry->second.end());
+  return lenders;
+}
+
 // Only one survey is awaited, so that a disk which goes on rotting cannot hold up the commit.
-bool safe_to_commit(const Roster& roster, const OpenVersion& version) {
-  const bool doubted = version.damages != roster.damages() || version.repair;
+bool safe_to_commit(const CoordinatorState& state, const OpenVersion& version) {
+  const Roster& roster = state.roster;
+  const bool doubted = version.damages != roster.damages() || version.repair ||
+                       !lacking_lenders(state.ledger, version.record).empty();
   return (version.surveyed || !doubted) && least_spare(roster, version) >= 1;
 }
 
@@ -130,13 +144,17 @@ Status check_data(const Ledger& ledger, const OpenVersion& version) {
                  before->version);
 }
 
-// A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'.
+// A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'. It takes in
+// what the version borrows from packs that the archive may lack.
 Status repair_first(CoordinatorState& state, OpenVersion& version) {
   version.trouble = {Errc::unavailable,
                      "too few of the nodes that took its shards are up for it to survive a failure"};
+  const std::set<TxnId> lenders = lacking_lenders(state.ledger, version.record);
+  if (!lenders.empty()) version.trouble.message += ", or it inherits data that the archive has lost";
   if (!version.repair && state.now >= version.repair_at) {
     version.damages = state.roster.damages();
-    version.repair.emplace(version.record, state.roster.up_nodes().size(), make_task<RepairTask>);
+    version.repair.emplace(version.record, state.roster.up_nodes().size(),
+                           [lenders](const Portion& portion) { return RepairTask{portion, false, lenders}; });
   }
   if (!version.repair) return {};
   if (version.repair->advance(state.tasks, state.now)) {
@@ -146,6 +164,9 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
     version.repair_at = state.now + timing::task_retry;
   } else if (const Status trouble = version.repair->trouble(); trouble.code == Errc::lost) {
     return {Errc::aborted, trouble.message};
+  } else if (trouble.code == Errc::corrupt && !lenders.empty()) {
+    return failure(Errc::aborted, "it inherits data that is gone; write it whole, without a base: {}",
+                   trouble.message);
   }
   return {};
 }
@@ -184,13 +205,13 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     if (next) fatal = check_data(state.ledger, version);
     if (next && fatal.ok() && version.judged)
       fatal = check_history_again(state.ledger, version.record, *version.judged);
-    if (next && fatal.ok() && !safe_to_commit(state.roster, version)) fatal = repair_first(state, version);
+    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, version);
     // Waiting for a lower version is no trouble of its own.
     if (version.indexed() && !next) version.trouble = {};
 
     if (!fatal.ok()) {
       versions.abort(txn, fatal.code, fatal.message);
-    } else if (next && safe_to_commit(state.roster, version)) {
+    } else if (next && safe_to_commit(state, version)) {
       version.trouble = check_bases(state.ledger, repair, version.record);
       if (!version.trouble.ok() || !holders_live(state.roster, version, std::move(poll))) continue;
       const bool whole =

@@ -111,9 +111,4 @@ std::uint64_t segments_of(const Record& record);
 /// For one node that goes through all that the version has and borrows, a stretch at a time.
 std::uint32_t stretches_in(const Record& record);
 
-template <class Kind>
-Task make_task(const Portion& portion) {
-  return Kind{portion};
-}
-
 }  // namespace cairn::commit

@@ -344,6 +344,30 @@ def test_an_heir_is_persisted_with_what_it_borrows(either: Cluster) -> None:
     either.run("verify", "r", 2, *alone(either))
 
 
+@pytest.mark.parametrize("borrowed", ["buffered", "gone", "replaced"])
+def test_a_base_that_is_draining_again_lends_only_what_is_left(cluster: Cluster, borrowed: str) -> None:
+    put_persisted(cluster, 1)
+    lent = packs(cluster, "0-*")
+    cluster.run("put", "r", 2, block(cluster, "own", b"x"), "--base", 1)
+    cluster.run("persist", "r", 2)
+    if borrowed != "buffered":
+        cluster.run("evict", "r", 1)
+    cluster.kill((cluster.coordinator() + 1) % len(NODES))  # So no verdict on the base is final.
+    with drain_held(cluster):
+        delete(lent)
+        cluster.run("evict", "r", 2, code=REFUSED)
+        heir = start_put(cluster, "r", 3, MiB, "--base", 2, "--deadline", "5s",
+                         key="data" if borrowed == "replaced" else "more").finish(None)
+        if borrowed == "gone":
+            assert heir.code != 0 and "inherits" in heir.err
+            assert cluster.run("newest", "r").text.strip() == "2"
+        else:
+            assert heir.code == 0, heir.err
+            expected = content("r", 3 if borrowed == "replaced" else 1, MiB)
+            same = cluster.run("get", "r", 3, "data").out == expected
+            assert same
+
+
 def test_an_heir_of_a_loss_is_never_persisted_and_holds_up_nothing(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     with drain_held(cluster):
