@@ -11,6 +11,20 @@ struct ShardStore::Impl {
   Impl(StoreOptions options, std::shared_ptr<Disk> disk, const Tuning& tuning)
       : state(std::move(options), std::move(disk), tuning) {}
 
+  void stop() {
+    {
+      const Guard guard(state);
+      state.stopping = true;
+      writer.pump();
+    }
+    state.stopped.notify_all();
+    for (std::thread& duty : duties) duty.join();
+    reader.finish();
+    state.bulk.finish();
+    writer.finish();
+    janitor.finish();
+  }
+
   State state;
   Janitor janitor{state};
   Writer writer{state, janitor};
@@ -31,26 +45,19 @@ ShardStore::ShardStore(StoreOptions options, std::shared_ptr<Disk> disk, const T
     const auto files = self.state.holdings.files();
     for (const auto& [serial, file] : files) self.janitor.tend(*file);
   }
-  self.duties.emplace_back([&self] { watch(self.state, self.janitor); });
-  self.duties.emplace_back([&self] { rescan(self.state); });
-  if (self.state.options.scrub_bytes_per_s > 0) {
-    self.duties.emplace_back([&self] { scrub(self.state, self.reader); });
+  try {
+    self.duties.emplace_back([&self] { watch(self.state, self.janitor); });
+    self.duties.emplace_back([&self] { rescan(self.state); });
+    if (self.state.options.scrub_bytes_per_s > 0) {
+      self.duties.emplace_back([&self] { scrub(self.state, self.reader); });
+    }
+  } catch (...) {
+    self.stop();
+    throw;
   }
 }
 
-ShardStore::~ShardStore() {
-  {
-    const Guard guard(impl_->state);
-    impl_->state.stopping = true;
-    impl_->writer.pump();
-  }
-  impl_->state.stopped.notify_all();
-  for (std::thread& duty : impl_->duties) duty.join();
-  impl_->reader.finish();
-  impl_->state.bulk.finish();
-  impl_->writer.finish();
-  impl_->janitor.finish();
-}
+ShardStore::~ShardStore() { impl_->stop(); }
 
 void ShardStore::put(Buffer record, Priority priority, Callback<Done> done) {
   auto header = attempt([&] { return format::check_shard(record); });

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.cluster import BIN, Cluster, wait_for
+from faults.cluster import BIN, Cluster, Command, wait_for
 from support import KiB, MiB, Start, check, content, put, put_cold, start_put, start_rank
 
 unsanitized = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
@@ -123,6 +123,21 @@ def test_a_node_with_too_little_names_the_limit(start: Start, wrapper: list[str]
     ended = cluster.run(*wrapper, BIN / "cairn", "node", "--node", 0,
                         "--config", cluster.dir / "cluster.toml", program="/usr/bin/env", code=1)
     assert limit in ended.err
+
+
+@unsanitized
+def test_a_node_whose_threads_are_taken_while_it_starts_exits(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    cluster.kill(*range(4))
+
+    def end_after(starts: int) -> Command:
+        return cluster.run(*with_threads(10000), f"THREAD_STARTS={starts}", BIN / "cairn", "node", "--node",
+                           0, "--config", cluster.dir / "cluster.toml", program="/usr/bin/env", code=1)
+
+    # It tries them all out first, and then opens its disk.
+    needed = int(re.findall(r"needs (\d+) threads", end_after(40).err)[0])
+    for starts in range(needed, needed + 24):
+        assert "Resource temporarily unavailable" in end_after(starts).err
 
 
 @unsanitized
