@@ -19,3 +19,5 @@ A sum over the nodes then comes out short, and `room` is null, which would raise
   A slow put that still committed would have failed it. It now reads the verdict, and demands the matching outcome of the put.
 - The lost commit on three of five nodes has two tests, for a term that the others know and for one that they have forgotten.
   The set-up chooses the coordinator, and checks the ballots on the disks, since one stray failover would make it the other case.
+- `test_three_of_many_nodes_take_a_version_out_of_the_buffer` failed when a third node paused while two were lost. It now waits for `buffered`.
+- `test_the_whole_buffer_is_lost_twice` took one run's drain for proof that another's had ended. It now waits for both.

@@ -35,6 +35,7 @@ def test_the_whole_buffer_is_lost_twice(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB)
     put(cluster, "other", 5, 100)
     cluster.run("mark", "other", 5, "--unfit")
+    cluster.run("persist", "other", 5)  # No run's drain waits for another's.
     for version in (2, 3):
         put(cluster, "r", version, 9 * MiB)
         cluster.run("persist", "r", version)

@@ -45,13 +45,17 @@ def test_three_of_many_nodes_take_a_version_out_of_the_buffer(start: Start) -> N
     def buffered() -> list[bool]:
         return [entry["buffered"] for entry in cluster.json("ls", "r")]
 
+    def wait_buffered() -> None:
+        # A busy node that is late for a moment is rightly not counted.
+        wait_for("both to be buffered", lambda: buffered() == [True, True])
+
     for node in trio:
-        assert buffered() == [True, True]
+        wait_buffered()
         cluster.wipe(node)
     cluster.up()
     assert buffered() == [False, False]
     cluster.run("stage", "r", 2)
-    assert buffered() == [True, True]
+    wait_buffered()
     with cluster.paused("archive"):
         for rank, size in enumerate(sizes):
             same = cluster.run("get", "r", 2, f"rank-{rank}").out == content("r", 1, size, f"rank-{rank}")
