@@ -78,6 +78,15 @@ def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, arch
     check_spread(cluster)
 
 
+def test_a_version_is_buffered_though_some_segments_have_two_copies(cluster: Cluster) -> None:
+    put_spread(cluster)
+    cluster.run("stage", "r", 1)
+    cluster.stop(3)
+    cluster.run("stage", "r", 1)
+    cluster.up("--nodes", 6)
+    wait_for("the version to be listed as buffered", lambda: bool(info(cluster, "r", 1)["buffered"]))
+
+
 def test_a_restored_backup_gets_a_version_that_was_only_staged(cluster: Cluster, archive: Path) -> None:
     put_cold(cluster, "r", 1, MiB)
     backup = copy_in_use(archive, archive.with_name("backup"))

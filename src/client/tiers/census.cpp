@@ -68,6 +68,7 @@ std::vector<Result<std::vector<protocol::Held>>> list_held(Links& links, Wait wa
 Census::Census(Context& context) : context_(context) {
   for (auto& node : list_held(context.session.links, {patience})) {
     all_answered_ &= node.ok() || node.code() == Errc::not_found;
+    const auto id = static_cast<NodeId>(answering_.size());
     answering_.push_back(node.ok());
     if (!node.ok()) continue;
     for (const protocol::Held& held : node.value()) {
@@ -77,6 +78,7 @@ Census::Census(Context& context) : context_(context) {
       sum.trimmed |= held.trimmed;
       sum.shard_sum += held.shard_sum;
       sum.staged_sum += held.staged_sum;
+      if (held.staged_bytes > 0) with_copies_[held.txn].push_back(id);
     }
   }
   for (auto& [txn, sum] : sums_) {
@@ -101,20 +103,21 @@ std::vector<bool> Census::buffered(std::vector<commit::Record>& records) {
   return listed;
 }
 
-bool Census::holds_all_of(TxnId txn) {
+bool Census::holds_own(TxnId txn, Copies copies) {
   const commit::Record& record = record_of(txn);
   const protocol::Held held = held_of(txn);
+  if (copies == Copies::anywhere && sums_agree(record.totals.staged_sum, held.staged_sum)) return true;
   // Nothing evicts an unpersisted version, so a silent node is taken to have its shards still.
   if (record.state == State::committed && !all_answered_) return true;
   if (held.shard_bytes + held.staged_bytes < record.totals.stored_bytes) return false;
   if (sums_agree(record.totals.shard_sum, held.shard_sum)) return true;
 
   std::unique_lock lock(mutex_);
-  if (const auto known = surveyed_.find(txn); known != surveyed_.end()) return known->second;
+  if (const auto known = surveyed_.find({txn, copies}); known != surveyed_.end()) return known->second;
   lock.unlock();
-  const bool whole = survey_own(record);
+  const bool whole = survey_own(record, copies);
   lock.lock();
-  return surveyed_[txn] = whole;
+  return surveyed_[{txn, copies}] = whole;
 }
 
 const commit::Record& Census::record_of(TxnId txn) {
@@ -127,21 +130,17 @@ protocol::Held Census::held_of(TxnId txn) const {
   return found == sums_.end() ? protocol::Held{} : found->second;
 }
 
-bool Census::holds_anywhere(TxnId txn) {
-  return sums_agree(record_of(txn).totals.staged_sum, held_of(txn).staged_sum) || holds_all_of(txn);
-}
-
 bool Census::holds_version(const commit::Record& record) {
-  if (!record.readable() || !holds_anywhere(record.txn)) return false;
+  if (!record.readable() || !holds_own(record.txn, Copies::anywhere)) return false;
   if (!record.base) return true;
   const auto surveyed = attempt([&] {
     SegmentReader reader(context_.session, {patience});
-    Survey survey = start_survey();
+    Survey survey = start_survey(Copies::anywhere);
     std::map<TxnId, bool> whole;
     format::visit_borrowed(open_index(reader, record.root, &context_.pages),
                            [&](const format::SegmentRef& segment) {
                              const auto [owner, fresh] = whole.try_emplace(segment.id.pack.txn);
-                             if (fresh) owner->second = holds_anywhere(owner->first);
+                             if (fresh) owner->second = holds_own(owner->first, Copies::anywhere);
                              if (!owner->second) add_to(survey, segment);
                            });
     survey.settle();
@@ -149,10 +148,10 @@ bool Census::holds_version(const commit::Record& record) {
   return counts_as_held(record, surveyed.code());
 }
 
-bool Census::survey_own(const commit::Record& record) {
+bool Census::survey_own(const commit::Record& record, Copies copies) {
   const auto surveyed = attempt([&] {
     // The root goes first, since reading an index that has left the buffer would ask the archive.
-    Survey survey = start_survey();
+    Survey survey = start_survey(copies);
     add_to(survey, record.root.segment);
     survey.settle();
     SegmentReader reader(context_.session, {patience});
@@ -163,15 +162,34 @@ bool Census::survey_own(const commit::Record& record) {
   return counts_as_held(record, surveyed.code());
 }
 
-Survey Census::start_survey() const {
+Survey Census::start_survey(Copies copies) const {
+  if (copies == Copies::with_owners) return start_survey(demand_readable);
+  return start_survey(std::bind_front(&Census::demand_anywhere, this));
+}
+
+Survey Census::start_survey(Survey::Round round) const {
   Links& links = context_.session.links;
   const auto answered = [this](NodeId node) { return node < answering_.size() && answering_[node]; };
-  return {links, links.map(), answered, {patience}, demand_readable};
+  return {links, links.map(), answered, {patience}, std::move(round)};
+}
+
+// Asking every node about every segment would cost too much, so the others are asked only for what is
+// lacking.
+void Census::demand_anywhere(const std::vector<Survey::Finding>& findings) const {
+  Survey others = start_survey(demand_readable);
+  for (const Survey::Finding& finding : findings) {
+    if (finding.readable()) continue;
+    const auto nodes = with_copies_.find(finding.segment.id.pack.txn);
+    if (nodes == with_copies_.end()) return demand_readable({finding});
+    others.add(finding.segment, held_of(nodes->first).shard_bytes > 0, nodes->second);
+  }
+  others.settle();
 }
 
 void Census::add_to(Survey& survey, const format::SegmentRef& segment) const {
   const protocol::Held held = held_of(segment.id.pack.txn);
-  survey.add(segment, held.shard_bytes > 0, held.staged_bytes > 0);
+  const NodeId owner = owner_of(context_.session.links, segment.id);
+  survey.add(segment, held.shard_bytes > 0, {&owner, held.staged_bytes > 0 ? 1U : 0U});
 }
 
 }  // namespace cairn::client

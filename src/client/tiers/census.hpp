@@ -40,26 +40,31 @@ class Census {
   /// Pruned ones are taken out.
   std::vector<bool> buffered(std::vector<commit::Record>& records);
   /// Whether reads of the segments that the transaction wrote all stay in the buffer.
-  bool holds_all_of(TxnId txn);
+  bool holds_all_of(TxnId txn) { return holds_own(txn, Copies::with_owners); }
 
  private:
+  /// A staged copy stays where it was made, though readers ask whichever node owns its segment now.
+  enum class Copies : std::uint8_t { with_owners, anywhere };
+
   const commit::Record& record_of(TxnId txn);
   protocol::Held held_of(TxnId txn) const;
   bool holds_version(const commit::Record& record);
-  /// Also true if a staged copy is on a node that readers no longer ask for it.
-  bool holds_anywhere(TxnId txn);
-  bool survey_own(const commit::Record& record);
-  Survey start_survey() const;
+  bool holds_own(TxnId txn, Copies copies);
+  bool survey_own(const commit::Record& record, Copies copies);
+  Survey start_survey(Copies copies) const;
+  Survey start_survey(Survey::Round round) const;
+  void demand_anywhere(const std::vector<Survey::Finding>& findings) const;
   void add_to(Survey& survey, const format::SegmentRef& segment) const;
 
   Context& context_;
   std::map<TxnId, protocol::Held> sums_;
+  std::map<TxnId, std::vector<NodeId>> with_copies_;
   std::vector<bool> answering_;
   bool all_answered_ = true;
 
   std::mutex mutex_;
   Owners owners_{context_};
-  std::map<TxnId, bool> surveyed_;
+  std::map<std::pair<TxnId, Copies>, bool> surveyed_;
 };
 
 }  // namespace cairn::client

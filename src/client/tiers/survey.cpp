@@ -1,7 +1,5 @@
 #include "client/tiers/survey.hpp"
 
-#include "client/read/segment_reader.hpp"
-
 namespace cairn::client {
 namespace {
 
@@ -9,14 +7,14 @@ constexpr std::size_t segments_per_round = 2048;
 
 }  // namespace
 
-void Survey::add(const format::SegmentRef& segment, bool shards, bool copy) {
+void Survey::add(const format::SegmentRef& segment, bool shards, std::span<const NodeId> copy_on) {
   gathered_.push_back({segment});
   for (std::uint32_t index = 0; shards && index < segment.placement.shards(); ++index) {
     const format::ShardId id{segment.id, static_cast<std::uint8_t>(index)};
     const auto holders = map_->holders(segment, index);
     for (const NodeId node : holders) look_on(node, id, node == holders.front());
   }
-  if (copy) look_on(owner_of(links_, segment.id), {segment.id, format::staged_copy}, false);
+  for (const NodeId node : copy_on) look_on(node, {segment.id, format::staged_copy}, false);
   if (gathered_.size() == segments_per_round) settle();
 }
 

@@ -18,7 +18,7 @@ class Survey {
     std::uint32_t in_place = 0;           ///< By the node that has the slot.
     std::uint32_t doubtful = 0;           ///< Perhaps on a disk that has failed, or that cannot read them.
     std::set<NodeId> doubting;            ///< The nodes of those disks.
-    bool copy = false;                    ///< Its owner has a staged copy.
+    bool copy = false;                    ///< A node that was asked for a staged copy has one.
     std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
 
     bool readable() const {
@@ -36,8 +36,9 @@ class Survey {
         wait_(wait),
         round_(std::move(round)) {}
 
-  /// Says which of the segment's forms to look for. The nodes are asked once enough have gathered.
-  void add(const format::SegmentRef& segment, bool shards = true, bool copy = false);
+  /// Says whether to look for the segment's shards, and where for a staged copy. The nodes are asked once
+  /// enough have gathered.
+  void add(const format::SegmentRef& segment, bool shards = true, std::span<const NodeId> copy_on = {});
   /// Asks about all that have gathered.
   void settle();
 
