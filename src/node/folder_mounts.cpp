@@ -172,6 +172,13 @@ void FolderMounts::recall(const archive::Patience& patience) {
   if (!read_archive(patience).empty()) compare_with(present_nodes(*node_.links().book().read()));
 }
 
+void FolderMounts::demand_mounted(const archive::Patience& patience) {
+  if (memory().known.empty()) recall(patience);
+  // A failure would count as an outage of the archive, in which the coordinator serves.
+  while (awaited() && sleep_for(period, patience.stop)) continue;
+  check_stop(patience.stop);
+}
+
 void FolderMounts::keep_archive_told(const std::stop_token& stop) {
   const archive::Patience patience{.stop = stop};
   while (is_new_ && !relay_.contact().in_touch && !attempt([&] { read_archive(patience); }).ok() &&

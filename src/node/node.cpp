@@ -225,7 +225,8 @@ class Node {
   SharedReads shared_reads_{node_, router_};
   KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
-  TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_};
+  TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_,
+                    [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};
   RelayHost relay_{node_,     shelf_,  tasks_,  housekeeper_,
                    registry_, stalls_, router_, [this] { return office_.problem(); }};

@@ -63,8 +63,10 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
                     [&](const commit::Record& record) { return !log->drained.contains(record.txn); });
       return checker_.find_unwhole(drained, stop);
     };
-    return publish(*node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop,
-                   find_unwhole);
+    commit::TaskResult result = publish(
+        *node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop, find_unwhole);
+    if (!log->appends && result.status.ok() && !result.superseded) compare_({log_patience, stop});
+    return result;
   }
   const bool is_ours = archive_.names_cluster({background_patience, stop});
   if (const auto* log = std::get_if<commit::AuditTask>(&task))

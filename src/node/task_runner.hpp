@@ -13,8 +13,11 @@ namespace cairn::node {
 /// Safe on many threads.
 class TaskRunner {
  public:
-  TaskRunner(Resources& node, OwnArchive& archive, ArchiveWatch& watch, Indexer& indexer)
-      : node_(node), archive_(archive), watch_(watch), indexer_(indexer) {}
+  /// Ends each comparison of the catalog with the archive's log.
+  using Compare = std::function<void(const archive::Patience&)>;
+
+  TaskRunner(Resources& node, OwnArchive& archive, ArchiveWatch& watch, Indexer& indexer, Compare compare)
+      : node_(node), archive_(archive), watch_(watch), indexer_(indexer), compare_(std::move(compare)) {}
 
   /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
   void start(commit::TaskId id, commit::Task task,
@@ -39,6 +42,7 @@ class TaskRunner {
   OwnArchive& archive_;
   ArchiveWatch& watch_;
   Indexer& indexer_;
+  const Compare compare_;
   std::mutex mutex_;
   std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.

@@ -37,7 +37,7 @@ def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_
 class Hosts:
     """A cluster whose folders are on a disk, which each node has mounted or not."""
 
-    def __init__(self, start: Start, tmp_path: Path, nodes: int) -> None:
+    def __init__(self, start: Start, tmp_path: Path, nodes: int, old_contents: bool = False) -> None:
         self.point, self.device, self.archive = (tmp_path / name for name in ("point", "device", "archive"))
         self.cluster = cluster = start("--nodes", nodes, "--capacity", "256MiB", "--archive", self.archive)
         self.all = range(nodes)
@@ -47,6 +47,8 @@ class Hosts:
         for node in self.all:
             cluster.node_dir(node).rename(self.device / f"node-{node}")
         self.edit('folder = "', f'folder = "{self.point}/')
+        if old_contents:
+            shutil.copytree(self.device, self.point, dirs_exist_ok=True)
         self.boot(*self.all, mounted=True)
         cluster.wait_healthy()
         files = [self.archive / "mounts", *(self.device / f"node-{node}/mounts" for node in self.all)]
@@ -107,6 +109,21 @@ def test_the_archive_knows_that_all_folders_are_bare(start: Start, tmp_path: Pat
     (tmp_path / "away").rename(hosts.archive)
     hosts.await_refusal(*hosts.all)
     assert "mount that disk" in cluster.run("recover", "--yes", "--timeout", "5s", code=UNAVAILABLE).err
+    hosts.mount(*hosts.all)
+    cluster.wait_healthy()
+    check(cluster, "r", 1, 4 * MiB)
+
+
+def test_old_contents_below_the_mount_points_do_not_serve(start: Start, tmp_path: Path) -> None:
+    hosts = Hosts(start, tmp_path, 4, old_contents=True)
+    cluster = hosts.cluster
+    hosts.archive.rename(tmp_path / "away")
+    put(cluster, "r", 1, 4 * MiB)
+    cluster.kill(*hosts.all)
+    (tmp_path / "away").rename(hosts.archive)
+    hosts.boot(*hosts.all, mounted=False)
+    cluster.run("newest", "r", "--timeout", "10s", code=UNAVAILABLE)
+    hosts.await_refusal(*hosts.all)
     hosts.mount(*hosts.all)
     cluster.wait_healthy()
     check(cluster, "r", 1, 4 * MiB)
