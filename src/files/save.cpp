@@ -125,21 +125,21 @@ std::string_view Save::path_on_disk(const Entry& entry) const {
   return std::string_view(entry.path).substr(top_.empty() ? 0 : std::min(top_.size() + 1, entry.path.size()));
 }
 
+bool Save::is_mine(std::size_t entry) const {
+  const auto task = std::ranges::lower_bound(tasks_, entry, {}, &Task::entry);
+  return task != tasks_.end() && task->entry == entry && task->piece == 0;
+}
+
 // Whether a file has holes decides its key, so this comes after the reading.
 void Save::erase_vanished(Transaction& transaction) const {
   const auto& [rank, ranks] = std::tie(me_.participant.rank, me_.participant.ranks);
-  const auto is_mine = [&](const Entry& entry) {
-    const std::size_t index = &entry - entries_.data();
-    const auto task = std::ranges::lower_bound(tasks_, index, {}, &Task::entry);
-    return task != tasks_.end() && task->entry == index && task->piece == 0;
-  };
   // The base's lists go first, so that no erasure hides a link or folder of the new ones.
   if (base_.ranks > 0) transaction.erase(list_key(0));
   for (const Entry& old : base_.entries) {
     // Only a rank itself knows what its own folder still has. The rest falls to rank 0.
     const std::uint32_t knower = me_.per == Per::job ? 0 : rank_of_path(old.path).value_or(0);
     const Entry* now = find(entries_, old.path);
-    if (now != nullptr ? !is_mine(*now) : (knower < ranks ? knower : 0) != rank) continue;
+    if (now != nullptr ? !is_mine(now - entries_.data()) : (knower < ranks ? knower : 0) != rank) continue;
     for (std::uint64_t piece = 0; piece < old.pieces(); ++piece) {
       const std::string key = old.key_of(piece);
       if (now == nullptr || piece >= now->pieces() || now->key_of(piece) != key) transaction.erase(key);
@@ -222,9 +222,13 @@ std::string Save::digest_on_disk(Folder& folder, std::size_t entry, Range range,
 // after it. So the rank that reads last must find all files as they were.
 void Save::check_all_stamps(Workers& workers, const Pulse& pulse) {
   const bool all_are_read_twice = !may_vouch(folder_.open("", O_PATH));
+  const bool may_be_last = !all_are_read_twice || !rechecks_.empty();
   workers.for_each(entries_.size(), 64, [&](std::size_t i, Folder& folder) {
-    if (entries_[i].kind != Kind::file) return check_folder_or_link(folder, i, pulse);
-    if (!all_are_read_twice || entries_[i].size == 0) check_stamp(folder, i);
+    if (entries_[i].kind != Kind::file) {
+      if (may_be_last || is_mine(i)) check_folder_or_link(folder, i, pulse);
+    } else if (may_be_last && (!all_are_read_twice || entries_[i].size == 0)) {
+      check_stamp(folder, i);
+    }
     pulse();
   });
 }
@@ -323,7 +327,6 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   };
   tick_.wait_out(pulse);
   std::vector<Task> batch;
-  std::vector<Task> bare;
   std::uint64_t batched = 0;
   const auto flush = [&] {
     if (batch.empty()) return;
@@ -332,10 +335,9 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
     on_bytes(std::exchange(batched, 0));
   };
   for (const Task& task : tasks_) {
+    if (entries_[task.entry].kind != Kind::file) continue;
     const std::uint64_t size = entries_[task.entry].size_of(task.piece);
-    if (entries_[task.entry].kind != Kind::file) {
-      bare.push_back(task);
-    } else if (size > small_bytes) {
+    if (size > small_bytes) {
       put_large(transaction, task, on_bytes);
     } else {
       if (batched + size > batch_bytes || batch.size() == batch_tasks) flush();
@@ -345,16 +347,10 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   }
   flush();
   erase_vanished(transaction);
-  if (rechecks_.empty() && !may_vouch(folder_.open("", O_PATH))) {
-    workers.for_each(bare.size(), 64, [&](std::size_t i, Folder& folder) {
-      check_folder_or_link(folder, bare[i].entry, pulse);
-    });
-  } else {
-    // One moment must lie between the first and second readings of all ranks.
-    if (divided() && !rechecks_.empty()) await_ranks();
-    check_contents(workers, pulse);
-    check_all_stamps(workers, pulse);
-  }
+  // One moment must lie between the first and second readings of all ranks.
+  if (divided() && !rechecks_.empty()) await_ranks();
+  check_contents(workers, pulse);
+  check_all_stamps(workers, pulse);
   transaction.put(list_key(me_.participant.rank), serial::encode(take_list(version)));
 }
 

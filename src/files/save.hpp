@@ -46,6 +46,8 @@ class Save {
 
   std::string_view path_on_disk(const Entry& entry) const;
   void cut_as_in_base();
+  /// Whether this rank has the entry, or its first piece.
+  bool is_mine(std::size_t entry) const;
   void erase_vanished(Transaction& transaction) const;
   /// The digest of the base's block for this task, if that block could stay.
   const std::string* digest_in_base(const Task& task) const;

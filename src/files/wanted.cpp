@@ -32,39 +32,51 @@ void check_path(std::string_view path, const Entry& source) {
   }
 }
 
-/// For each rank that gets any, the saved ranks whose folders it gets.
-using Deal = std::map<std::uint32_t, std::set<std::uint32_t>>;
-
-/// A rank gets its own folder if the count is the same. Otherwise they go in turn.
-Deal deal_folders(const SavedTree& tree, std::uint32_t ranks) {
-  Deal deal;
-  for (std::uint32_t rank = 0, turn = 0; rank < tree.ranks; ++rank) {
-    if (find(tree.entries, folder_of_rank(rank)) != nullptr)
-      deal[tree.ranks == ranks ? rank : turn++ % ranks].insert(rank);
+/// Which rank gets which saved folder: its own if the count of ranks is the same. Otherwise they go in turn.
+class Deal {
+ public:
+  Deal(const SavedTree& tree, std::uint32_t ranks) : ranks_(ranks), in_turn_(tree.ranks != ranks) {
+    for (std::uint32_t rank = 0; rank < tree.ranks; ++rank) {
+      if (find(tree.entries, folder_of_rank(rank)) != nullptr) savers_.push_back(rank);
+    }
   }
-  return deal;
-}
+
+  std::size_t folders() const { return savers_.size(); }
+  bool serves_all() const { return folders() >= ranks_; }
+  /// The saved ranks whose folders that rank gets.
+  std::set<std::uint32_t> of(std::uint32_t rank) const {
+    std::set<std::uint32_t> own;
+    if (!in_turn_ && std::ranges::binary_search(savers_, rank)) own.insert(rank);
+    for (std::size_t turn = rank; in_turn_ && rank < ranks_ && turn < folders(); turn += ranks_)
+      own.insert(savers_[turn]);
+    return own;
+  }
+
+ private:
+  std::uint32_t ranks_;
+  bool in_turn_;
+  std::vector<std::uint32_t> savers_;
+};
 
 /// As far as the launcher shows, whether the first of this host's ranks gets folders, and no other does.
 bool suits_host(const Deal& deal, const Member& me) {
   const auto& which = me.which_on_host;
-  return me.idle() != deal.contains(me.participant.rank) &&
-         (me.ranks_on_host <= 1U || deal.size() < me.participant.ranks) &&
-         std::ranges::all_of(which,
-                             [&](auto rank) { return deal.contains(rank) == (rank == which.front()); });
+  return me.idle() == deal.of(me.participant.rank).empty() &&
+         (me.ranks_on_host <= 1U || !deal.serves_all()) && std::ranges::all_of(which, [&](auto rank) {
+           return deal.of(rank).empty() == (rank != which.front());
+         });
 }
 
 // A program that is given an empty folder begins afresh.
 void check_placing(const SavedTree& tree, const Member& me, const Deal& deal) {
-  if (me.per == Per::rank ? deal.size() == me.participant.ranks : suits_host(deal, me)) return;
-  const std::size_t folders = deal_folders(tree, 1)[0].size();
+  if (me.per == Per::rank ? deal.serves_all() : suits_host(deal, me)) return;
   fail(
       Errc::invalid,
       "{}: {} ranks saved {} folders. Restore with the ranks placed as then, or with at most {}, one rank on "
       "each host",
       me.per == Per::rank ? "some ranks would get no files"
                           : "the hosts have other ranks than when they saved",
-      tree.ranks, folders, folders);
+      tree.ranks, deal.folders(), deal.folders());
 }
 
 std::string_view without_top(std::string_view path) {
@@ -98,10 +110,13 @@ void add_parents(Sources& sources) {
 
 Wanted select(const SavedTree& tree, const Member& me) {
   const bool own_only = tree.per_rank && me.per != Per::job;
-  Deal deal = own_only ? deal_folders(tree, me.participant.ranks) : Deal();
-  if (own_only) check_placing(tree, me, deal);
+  std::set<std::uint32_t> own;
+  if (own_only) {
+    const Deal deal(tree, me.participant.ranks);
+    check_placing(tree, me, deal);
+    own = deal.of(me.participant.rank);
+  }
   if (me.idle()) return {};
-  const std::set<std::uint32_t>& own = deal[me.participant.rank];
 
   Sources sources;
   for (const Entry& entry : tree.entries) {
