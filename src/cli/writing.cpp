@@ -169,7 +169,7 @@ files::Member member_of(const Arguments& arguments) {
       fail(Errc::invalid,
            "--per host needs a launcher that says which ranks share a host; "
            "run one rank on each, with --per rank");
-    me = {me.participant, files::Per::host, host->name, host->first, host->ranks};
+    me = {me.participant, files::Per::host, host->name, host->rank, host->ranks};
     if (!arguments.has("--rank")) me.which_on_host = host->which;
   } else if (per == "rank") {
     me.per = files::Per::rank;

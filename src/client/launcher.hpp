@@ -9,7 +9,7 @@ namespace cairn::client {
 
 struct Host {
   std::string name;
-  bool first = true;                   ///< Whether this is the first of the launch's ranks there.
+  std::uint32_t rank = 0;              ///< This one's place among the launch's ranks there.
   std::optional<std::uint32_t> ranks;  ///< How many it has there. Empty if the launcher does not say.
   std::vector<std::uint32_t> which;    ///< Those ranks, from the first. Few launchers say.
 };

@@ -13,6 +13,7 @@
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
+#include "files/neighbours.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
@@ -148,8 +149,10 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
   SavedTree tree = load_files(version, options);
   Wanted wanted = select(tree, me);
+  Neighbours neighbours(me, run.name(), version.id());
   if (me.idle()) {
     const auto find_target = [&]() -> std::optional<Meeting> {
+      neighbours.show_idle();
       auto target = attempt([&] { return Folder(folder); });
       if (!target.ok()) return std::nullopt;
       return meeting_of(run, version, target.value(), me, options);
@@ -158,6 +161,7 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     return version;
   }
 
+  if (wanted.doubts_host) neighbours.await_idle(options.deadline);
   const std::uint32_t share_count = me.per == Per::job ? me.participant.ranks : 1;
   std::optional<unsigned> mode_after = make_target(folder, wanted.entries.front());
   Folder target(folder);

@@ -26,7 +26,8 @@ void check_restore(const Run& run, const Version& version, const std::string& fo
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless
 /// the first rank decides. Throws Invalid, having written nothing, if the keys cannot be files,
 /// the version has arrays, or a mount point is in the way. It throws Refused likewise for names that the
-/// version lacks. After any other failure the folder holds a name that starts with staging_prefix.
+/// version lacks, and Unavailable if it cannot tell which folders fall to its host. After any other failure
+/// the folder holds a name that starts with staging_prefix.
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
                 const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn);
 

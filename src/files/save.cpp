@@ -308,7 +308,8 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
 }
 
 List Save::take_list(VersionId version) {
-  List list{version, me_.per != Per::job};
+  List list{
+      .version = version, .per_rank = me_.per != Per::job, .ranks_on_host = me_.ranks_on_host.value_or(0)};
   if (me_.participant.rank == 0 || (list.per_rank && !me_.idle())) list.excluded = exclude_.all();
   for (const auto& [entry, text] : links_.relative) entries_[entry].target = text;
   for (std::size_t i = 0; i < tasks_.size(); ++i) {

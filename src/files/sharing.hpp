@@ -15,13 +15,13 @@ struct Member {
   Participant participant;
   Per per = Per::job;
   std::string host;
-  bool first_on_host = true;
+  std::uint32_t rank_on_host = 0;
   std::optional<std::uint32_t> ranks_on_host;  ///< Empty if the launcher does not say.
   std::vector<std::uint32_t> which_on_host;    ///< Likewise. The first comes first.
   unsigned threads = 1;                        ///< For calls on the file system.
 
   /// Of a host's ranks, the first does all the work on that host's own folder.
-  bool idle() const { return per == Per::host && !first_on_host; }
+  bool idle() const { return per == Per::host && rank_on_host != 0; }
 };
 
 /// Told of bytes as they are dealt with, perhaps on several threads.

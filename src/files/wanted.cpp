@@ -67,6 +67,14 @@ bool suits_host(const Deal& deal, const Member& me) {
          });
 }
 
+/// Without a list of the host's ranks, only their count shows that they may be others than saved.
+bool doubts_host(const SavedTree& tree, const Member& me, const Deal& deal) {
+  if (!me.which_on_host.empty() || me.ranks_on_host <= 1U || deal.folders() == 1) return false;
+  if (tree.ranks != me.participant.ranks) return true;
+  const std::uint32_t saved = tree.ranks_on_host[me.participant.rank];
+  return saved != 0 && saved != me.ranks_on_host;
+}
+
 // A program that is given an empty folder begins afresh.
 void check_placing(const SavedTree& tree, const Member& me, const Deal& deal) {
   if (me.per == Per::rank ? deal.serves_all() : suits_host(deal, me)) return;
@@ -110,11 +118,13 @@ void add_parents(Sources& sources) {
 
 Wanted select(const SavedTree& tree, const Member& me) {
   const bool own_only = tree.per_rank && me.per != Per::job;
+  Wanted wanted;
   std::set<std::uint32_t> own;
   if (own_only) {
     const Deal deal(tree, me.participant.ranks);
     check_placing(tree, me, deal);
     own = deal.of(me.participant.rank);
+    wanted.doubts_host = doubts_host(tree, me, deal);
   }
   if (me.idle()) return {};
 
@@ -128,7 +138,6 @@ Wanted select(const SavedTree& tree, const Member& me) {
   }
   add_parents(sources);
 
-  Wanted wanted;
   for (std::uint32_t rank = 0; rank < tree.excluded.size(); ++rank) {
     if (rank == 0 || own.contains(rank))
       std::ranges::copy(tree.excluded[rank], std::back_inserter(wanted.excluded));

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, Command, is_stopped, wait_for
+from faults.cluster import BIN, Cluster, Command, is_stopped, wait_for
 from support import ABORTED, INVALID, REFUSED, UNAVAILABLE, MiB
 from test_changing_files import preloading
 from trees import cairn, describe, markers, on_hosts, spawn, write
@@ -185,6 +185,55 @@ def test_no_rank_is_given_an_empty_folder(shared: Cluster, run: str, tmp_path: P
     ranks = on_hosts(shared, restored_on, lambda r: [
         "restore", run, 1, tmp_path / f"{r}", "--per", per], None)
     assert [each.code for each in ranks] == codes
+
+
+def under_mpirun(cluster: Cluster, launch: str, hosts: list[int], folder: Path, *args: object,
+                 absent: tuple[int, ...] = ()) -> list[int | None]:
+    """The ranks' exit codes. Open MPI tells how many ranks a host has, but not which."""
+    started = []
+    for number, host in enumerate(hosts):
+        env = {"OMPI_COMM_WORLD_RANK": number, "OMPI_COMM_WORLD_SIZE": len(hosts), "PMIX_NAMESPACE": launch,
+               "OMPI_COMM_WORLD_LOCAL_RANK": hosts[:number].count(host),
+               "OMPI_COMM_WORLD_LOCAL_SIZE": hosts.count(host)}
+        line = ["unshare", "-ru", "sh", "-c", f'hostname h{host} && exec "$@"', "sh", BIN / "cairn",
+                *args, folder / f"{host}", "--per", "host"]
+        if number not in absent:
+            started.append(Command(list(map(str, line)), cluster.env | {k: str(v) for k, v in env.items()}))
+    cluster.commands.extend(started)
+    return [command.finish(None).code for command in started]
+
+
+def save_under_mpirun(cluster: Cluster, run: str, hosts: list[int], folder: Path) -> None:
+    write(folder, {f"{host}/part{host}": 1 for host in hosts})
+    assert under_mpirun(cluster, "1", hosts, folder, "save", run, 1) == [0] * len(hosts)
+
+
+@pytest.mark.parametrize("saved_on, restored_on", [
+    ([0, 0, 1, 1], [0, 0, 0, 0]),
+    ([0, 0, 1, 1, 2, 2, 3, 3], [0, 0, 0, 0, 1, 1, 1, 1]),
+    ([0, 1, 2], [0, 0, 1, 1])])
+def test_no_host_is_given_a_part_of_its_folders(shared: Cluster, run: str, tmp_path: Path,
+                                                saved_on: list[int], restored_on: list[int]) -> None:
+    save_under_mpirun(shared, run, saved_on, tmp_path / "saved")
+    codes = under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", "--deadline", "2s", run, 1)
+    on_first_host = [code for code, host in zip(codes, restored_on) if host == 0]
+    assert on_first_host[0] == UNAVAILABLE and INVALID in on_first_host and 0 not in on_first_host
+    assert not (tmp_path / "new/0").exists()
+
+
+@pytest.mark.parametrize("saved_on, restored_on, absent", [
+    ([0, 0, 0, 1, 1], [0, 0, 0, 1, 1], (1, 2, 4)),
+    ([0, 1, 0, 1, 0], [0, 1, 0, 1, 1], ()),
+    ([0, 1], [0, 1, 0, 1], ()),
+    ([0], [0, 0], (1,))])
+def test_hosts_whose_first_ranks_get_all_folders_restore(shared: Cluster, run: str, tmp_path: Path,
+                                                         saved_on: list[int], restored_on: list[int],
+                                                         absent: tuple[int, ...]) -> None:
+    save_under_mpirun(shared, run, saved_on, tmp_path / "saved")
+    codes = under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", run, 1, absent=absent)
+    assert set(codes) == {0}
+    for host in saved_on:
+        assert [file.name for file in tmp_path.glob(f"new/{host}/part*")] == [f"part{host}"]
 
 
 def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:

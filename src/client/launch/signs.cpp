@@ -252,7 +252,7 @@ std::optional<Sign> sign_of(const Launcher& launcher, const Lineage& lineage) {
             launcher.level};
   sign.local_rank = count_from(self, launcher.local_rank);
   if (sign.local_rank) {
-    sign.host = Host{host_name(launcher, self), sign.local_rank == 0U, ranks_on_host(launcher, self),
+    sign.host = Host{host_name(launcher, self), *sign.local_rank, ranks_on_host(launcher, self),
                      which_on_host(launcher, self)};
   }
   const std::size_t holders = generations(lineage, [&](const Process& p) {

@@ -145,7 +145,10 @@ SavedTree load_tree(const Version& version) {
   });
   SavedTree tree{.per_rank = !lists.empty() && lists[0].per_rank,
                  .ranks = static_cast<std::uint32_t>(lists.size())};
-  for (List& list : lists) tree.excluded.push_back(std::move(list.excluded));
+  for (List& list : lists) {
+    tree.excluded.push_back(std::move(list.excluded));
+    tree.ranks_on_host.push_back(list.ranks_on_host);
+  }
   const bool own = !lists.empty() && lists[0].version == version.id();
   if (own && tree.ranks != version.info().ranks)
     fail(Errc::corrupt, "version {} lacks the list of rank {}'s files", version.id(), tree.ranks);

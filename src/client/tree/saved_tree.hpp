@@ -15,6 +15,7 @@ struct SavedTree {
   /// Pieces of no entry, as when a block was put in place of their file.
   std::vector<std::string> strays;
   std::vector<std::vector<Pattern>> excluded;  ///< What each rank left out, if it has said so.
+  std::vector<std::uint32_t> ranks_on_host;    ///< From each rank's list.
   bool per_rank = false;
   std::uint32_t ranks = 0;  ///< How many saved it.
 };

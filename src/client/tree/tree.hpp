@@ -81,7 +81,8 @@ struct List {
   VersionId version = 0;  ///< Tells a version's own lists from those that it inherited.
   bool per_rank = false;  ///< The tree's top holds a folder for each rank that had one of its own.
   std::vector<Entry> entries;
-  std::vector<Pattern> excluded;  ///< In rank 0's list only, unless `per_rank`.
+  std::vector<Pattern> excluded;    ///< In rank 0's list only, unless `per_rank`.
+  std::uint32_t ranks_on_host = 0;  ///< With a folder on each host. 0 if it is not known.
 };
 
 constexpr std::string_view list_prefix = ".cairn/list/";
