@@ -140,9 +140,11 @@ void check_restore(const Run& run, const Version& version, const std::string& fo
   if (std::error_code error; !std::filesystem::is_directory(folder, error)) return check_may_create(folder);
   Folder target(folder);
   check_may_write(target);
-  check_target(target, folder, wanted, options, version.id());
-  if (me.per == Per::job && me.participant.ranks > 1)
-    check_may_join(meeting_of(run, version, target, me, options), version.id());
+  auto checked = attempt([&] { check_target(target, folder, wanted, options, version.id()); });
+  // If the other ranks have finished by now, what is in the way may be their program's work.
+  const bool late = me.per == Per::job && me.participant.ranks > 1 &&
+                    check_may_join(meeting_of(run, version, target, me, options), version.id());
+  if (!late) checked.value();
 }
 
 Version restore(const Run& run, Version version, const std::string& folder, const Member& me,

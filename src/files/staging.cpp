@@ -59,9 +59,12 @@ void check_not_failed(const Folder& staging) {
 
 }  // namespace
 
-void check_may_join(Meeting meeting, VersionId wanted) {
+bool check_may_join(Meeting meeting, VersionId wanted) {
+  bool late = false;
   const auto checked = attempt([&] {
-    if (const auto finished = find_finished(meeting); finished && is_late(meeting, *finished)) return;
+    const auto finished = find_finished(meeting);
+    late = finished && is_late(meeting, *finished);
+    if (late) return;
     const std::string name = meeting.staging_name();
     const auto round = Round::read(meeting.target, name);
     if (!round) return;
@@ -72,6 +75,7 @@ void check_may_join(Meeting meeting, VersionId wanted) {
   });
   // The other ranks may finish just as this one looks.
   if (!checked.ok() && checked.code() != Errc::io) raise(checked.failure());
+  return late;
 }
 
 Staging::Staging(Meeting meeting, std::uint32_t shares, VersionId wanted,

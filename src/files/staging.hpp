@@ -62,7 +62,8 @@ class Staging {
 };
 
 /// For one of several ranks with shares. Throws what would keep it from taking part, but does not join.
-void check_may_join(Meeting meeting, VersionId wanted);
+/// Returns whether it has come after the end, and so will write nothing.
+bool check_may_join(Meeting meeting, VersionId wanted);
 
 /// For a rank with no share. Returns once the others have restored the target, which may not exist at first.
 /// Throws as take_part does.

@@ -55,6 +55,16 @@ def test_a_late_rank_writes_nothing(shared: Cluster, run: str, tmp_path: Path, m
     assert os.listdir(target) == ["parts"] and target.stat().st_mode & 0o777 == mode
 
 
+def test_a_late_rank_of_a_take_over_leaves_new_files(shared: Cluster, run: str, tmp_path: Path) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"state": b"1"}))
+    target = tmp_path / "target"
+    flags = (run, "restart", target, "--take-over", "--deadline", "10m")
+    rank(shared, 0, *flags).finish()
+    write(target, {"state": b"2", "log": b"2"})
+    rank(shared, 1, *flags).finish()
+    assert {file.name: file.read_bytes() for file in target.iterdir()} == {"state": b"2", "log": b"2"}
+
+
 def test_a_rank_killed_before_the_end_does_not_guess(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"0": b"1", "1": b"1"})
     cairn(shared, "save", run, 1, tree)
