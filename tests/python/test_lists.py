@@ -25,7 +25,23 @@ class Lazy:
         return self.result
 
 
+class Table:
+    """Like a data frame, which gives its columns one type before NumPy sees them."""
+
+    def __init__(self, **columns: list[float]):
+        self.dtypes = list(columns)
+        self.floats = np.array(list(columns.values()), dtype=float).T
+
+    def __array__(self, dtype: Any = None) -> Any:
+        return np.asarray(self.floats, dtype)
+
+
+class Column(Lazy):
+    dtype = "Int64"
+
+
 @pytest.mark.parametrize("values, cause", [
+    (Table(float64=[.5, 1.5], int64=[1, 2 ** 60 + 1]), "rounded"), (Column(np.array([1, np.nan])), "missing"),
     ([12345678901234567891, 1234567890123456789], "rounded"), ([[0.5], [2 ** 53 + 1]], "rounded"),
     ((np.array([2 ** 60 + 1]), np.array([0.5])), "rounded"),
     ([np.array(2 ** 53 + 1), 1.5], "rounded"), (deque([MASKED, MASKED]), "masked"),
@@ -40,6 +56,8 @@ def test_large_values_that_convert_exactly_are_kept(run: cairn.Run) -> None:
     values = [2 ** 60, 1e300, 0.5, float("inf")]
     assert save(run, key=values).get("key").tolist() == values
     assert save(run, 2, key=Lazy(np.array(values))).get("key").tolist() == values
+    table = Table(int64=[1, 2], float64=[1e300, 0.5])
+    assert save(run, 3, key=table).get("key").tolist() == [[1, 1e300], [2, 0.5]]
 
 
 def test_the_command_keeps_the_sign_of_a_zero_in_json(run: cairn.Run) -> None:

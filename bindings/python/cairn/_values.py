@@ -1,5 +1,6 @@
 """The plain values that the package takes and returns. Times are seconds."""
 
+import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from operator import index
@@ -47,12 +48,27 @@ def _as_objects(values: object, converted: Values) -> Values:
         return converted
 
 
+def _check_columns(values: Any, floats: Values) -> None:
+    """A table converts its own columns, so only their types still show which floats were integers."""
+    if floats.ndim == 2 and isinstance(getattr(values, "dtypes", None), Iterable):
+        columns = list(zip(values.dtypes, floats.T))
+    else:
+        columns = [(getattr(values, "dtype", None), floats)]
+    for dtype, column in columns:
+        # A missing integer has become a NaN, which fails the comparison too.
+        if re.match(r"(?i)u?int\d", str(dtype)) and not (np.abs(column) < _FIRST_INEXACT_INTEGER).all():
+            raise Invalid(f"a column of {dtype} has values that are missing, or could be rounded to "
+                          f"{floats.dtype}; put each column by itself, with none missing")
+
+
 def exact_array(values: object) -> Values:
     """Converts what has no buffer, such as a list or a table, unless that would change a value."""
     _check_items(values)
     array = np.asanyarray(values)
     check_storable(array)
     array = np.asarray(array)
+    if array.dtype.kind in "fc":
+        _check_columns(values, array)
     if array.dtype.kind in "fc" and not hasattr(values, "dtype"):
         # Integers beside floats, or of both signs of 64 bits, become floats.
         large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
@@ -192,7 +208,7 @@ class Retention:
     keep_last: int = 0
     """The newest this many."""
     keep_every: int = 0
-    """Those whose ID is a multiple of this."""
+    """Those whose step, or ID if they have no step, is a multiple of this."""
 
 
 @dataclass(frozen=True, slots=True)
