@@ -22,6 +22,12 @@ class Writer;
 namespace files {
 class NamedFiles;
 }  // namespace files
+namespace detail {
+template <class T>
+using IteratorKind = typename T::iterator_category;
+template <class T>
+using AdaptedRange = decltype(std::declval<T&>().base().begin(), std::declval<T&>().begin());
+}  // namespace detail
 
 struct StoreOptions {
   std::string config;  ///< The path of client.toml. If empty, $CAIRN_CONFIG.
@@ -85,7 +91,8 @@ class CAIRN_API Version {
         throw Invalid("the view for " + std::string(key) + " is read-only or has gaps; use get_blocks");
       }
     } else {
-      static_assert(!detail::has<detail::Pointee, T>,
+      static_assert(!detail::has<detail::Pointee, T> && !detail::has<detail::IteratorKind, T> &&
+                        !detail::has<detail::AdaptedRange, T>,
                     "this refers to other memory; pass its pointer and size");
     }
     if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});

@@ -34,6 +34,7 @@ compile() {
 #include <array>
 #include <complex>
 #include <memory>
+#include <ranges>
 #include <span>
 #include <valarray>
 #include <cairn/cairn.hpp>
@@ -57,5 +58,8 @@ vector<double>|v.get("k", 0, &x, 8)
 valarray<double>|tx.put("k", &x, 8)
 shared_ptr<double[]>|tx.put("k", &x, 8)
 END
+for type in 'ranges::reverse_view<span<double>>' 'vector<double>::iterator'; do
+  [[ $(compile "$type" 'v.get("k", 0, x)') == *"this refers to other memory"* ]] || { echo "$type compiles" && exit 1; }
+done
 compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'
 compile 'pair<Name, Metres>' 'tx.put("k", &x.first, 8); tx.put("k", &x.second, 8)'
