@@ -218,6 +218,7 @@ struct ClusterRecord {
       false;  ///< Its founding missed some that had been published, and they are not back.
   std::uint64_t revocations_logged = 0;
   std::set<Fence> last_fences;  ///< The log's next entry repeats them.
+  bool archive_behind = false;  ///< It was found to be an older copy, and no read or append has worked since.
 };
 
 constexpr std::string_view superseded_message =

@@ -62,6 +62,16 @@ void check_leaving(const CoordinatorState& state, OpenVersions& versions, const 
   }
 }
 
+// The next coordinator may find that archive out, and cannot then see it for itself.
+void note_older_archive(Ledger& ledger, const DrainPlan& drain) {
+  const bool behind = drain.may_be_behind();
+  const bool known = behind ? drain.tried_archive() : drain.checked();
+  if (!known || ledger.cluster().archive_behind == behind) return;
+  ClusterRecord cluster = ledger.cluster();
+  cluster.archive_behind = behind;
+  ledger.save(cluster);
+}
+
 }  // namespace
 
 void enlist(CoordinatorState& state, const query::Enlist& order) {
@@ -104,6 +114,7 @@ void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<
 }
 
 void Turnover::advance() {
+  note_older_archive(state_.ledger, drain_);
   if (state_.now < next_round_) return;
   next_round_ = state_.now + round_period;
   note_places();
@@ -185,8 +196,9 @@ std::string Turnover::obstacle(NodeId leaving) const {
   const bool dead =
       !state_.roster.map().up(leaving) && state_.now - state_.roster.last_up(leaving) > restart_time;
   // The looks for what an older copy of the archive lacks have not ended, or cannot begin.
+  const ClusterRecord& cluster = state_.ledger.cluster();
   const bool doubted =
-      state_.uncompared || drain_.may_be_behind() || state_.ledger.cluster().log_lacks_records;
+      state_.uncompared || drain_.may_be_behind() || cluster.archive_behind || cluster.log_lacks_records;
   if (doubted && !dead && !state_.ledger.records().empty())
     return "the archive to show that it has the persisted versions";
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)

@@ -1,6 +1,7 @@
 """What becomes of the versions that a backup lacks, when the cluster goes on in it. See docs/backup.md."""
 
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 import pytest
@@ -26,11 +27,11 @@ def cluster(start: Start, archive: Path) -> Cluster:
     return cluster
 
 
-def restore(cluster: Cluster, archive: Path) -> None:
+def restore(cluster: Cluster, archive: Path, nodes: Iterable[int] = NODES) -> None:
     cluster.down()
     shutil.rmtree(archive)
     archive.with_name("backup").rename(archive)
-    for node in NODES:
+    for node in nodes:
         cluster.start_node(node)
     cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
 
@@ -81,4 +82,34 @@ def test_none_is_evicted_while_the_operator_decides(cluster: Cluster, archive: P
     cluster.run("recover", "--without-archive")
     put(cluster, "other", 1, 54 * MiB, "--timeout", "8s", code=None)
     cluster.run("recover", "--older-archive")
+    check(cluster, "r", 1, 16 * MiB)
+
+
+def test_no_node_retires_after_a_failover_while_it_is_away(start: Start, archive: Path) -> None:
+    backup, leaving = archive.with_name("backup"), (4, 5, 6)
+    cluster = start("--nodes", 7, "--capacity", "256MiB", "--archive", archive)
+    put(cluster, "early", 1, KiB)
+    cluster.run("persist", "early", 1)
+    cluster.down()
+    shutil.copytree(archive, backup)
+    cluster.up()
+    put(cluster, "r", 1, 16 * MiB)
+    cluster.run("persist", "r", 1)
+    restore(cluster, archive, range(7))
+    cluster.run("recover", "--without-archive")
+    archive.rename(backup)
+    leader = cluster.coordinator()
+    cluster.kill(leader)
+    cluster.wait_status("another coordinator", lambda now: now["coordinator"] not in (None, leader))
+    cluster.start_node(leader)
+    cluster.wait_serving()
+    retiring = cluster.spawn("retire", *leaving, "--config", cluster.dir / "cluster.toml", "--timeout", "5m")
+    words = [f"node {node} is retiring, and waits for the archive" for node in leaving]
+    words.append("log cannot be reached")
+    cluster.wait_status("the wait", lambda now: all(word in str(now) for word in words))
+    backup.rename(archive)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    cluster.run("recover", "--older-archive", "--timeout", "180s")
+    retiring.finish()
+    cluster.kill(*leaving)
     check(cluster, "r", 1, 16 * MiB)

@@ -60,9 +60,12 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true}})), "010109036a6f620262790701");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
-  EXPECT_EQ(hex(encode_stored(
-                ClusterRecord{5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}, true, 3, {{"r", "a"}}})),
-            "011c05010603776879040367617001090101780102070801030101720161");
+  EXPECT_EQ(hex(encode_stored(ClusterRecord{
+                5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}, true, 3, {{"r", "a"}}, true})),
+            "011d0501060377687904036761700109010178010207080103010172016101");
+  const auto unflagged = decode_stored<ClusterRecord>(
+      format::unhex("011c05010603776879040367617001090101780102070801030101720161"));
+  EXPECT_TRUE(unflagged.last_fences.size() == 1 && !unflagged.archive_behind);
   EXPECT_EQ(decode_stored<ClusterRecord>(format::unhex("01170501060377687904036761700109010178010207080103"))
                 .revocations_logged,
             3U);
