@@ -63,34 +63,10 @@ Status behind(std::uint64_t end) {
 }
 
 // Each recovery draws a new name, so only the versions tell a copy from before one from a stranger's archive.
-bool has_any_of(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
-                const archive::Patience& patience) {
-  const auto mark_of = [](const commit::Record& record) {
-    return std::tuple(record.txn, record.run, record.version, record.times.decided);
-  };
-  const auto marks = known | std::views::transform(mark_of);
-  const std::set wanted(marks.begin(), marks.end());
-  const auto is_wanted = [&](const commit::Record& record) { return wanted.contains(mark_of(record)); };
-  struct Found {};
-  std::uint64_t position = 0;
-  const auto look_at = [&](const archive::LogEntry& entry) {
-    const auto payload =
-        entry.incarnation == 0 ? commit::LogPayload{} : commit::parse_log_payload(entry.payload);
-    if (std::ranges::any_of(payload.records, is_wanted) || std::ranges::any_of(payload.copies, is_wanted))
-      throw Found();
-    ++position;
-  };
-  while (position <= last) {
-    try {
-      archive::scan_log(archive, position, patience, look_at, [&](std::uint64_t next) { position = next; });
-      break;
-    } catch (const Found&) {
-      return true;
-    } catch (const Corrupt&) {
-      ++position;
-    }
-  }
-  return false;
+bool is_ancestor(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
+                 const archive::Patience& patience) {
+  const auto shares = find_shared_versions(archive, known, last, patience);
+  return std::ranges::any_of(shares | std::views::values, std::identity());
 }
 
 // Nothing is freed until its prune is in the log, which takes room itself.
@@ -133,6 +109,37 @@ std::optional<std::uint64_t> find_damage(archive::Archive& archive, OldRecords& 
 
 }  // namespace
 
+std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
+                                                 const std::vector<commit::Record>& known, std::uint64_t last,
+                                                 const archive::Patience& patience) {
+  const auto mark_of = [](const commit::Record& record) {
+    return std::tuple(record.txn, record.run, record.version, record.times.decided);
+  };
+  const auto marks = known | std::views::transform(mark_of);
+  const std::set wanted(marks.begin(), marks.end());
+  std::map<Incarnation, bool> shares;
+  const auto note = [&](const commit::Record& record) {
+    shares[incarnation_of(record.txn)] |= wanted.contains(mark_of(record));
+  };
+  std::uint64_t position = 0;
+  const auto look_at = [&](const archive::LogEntry& entry) {
+    const auto payload =
+        entry.incarnation == 0 ? commit::LogPayload{} : commit::parse_log_payload(entry.payload);
+    std::ranges::for_each(payload.records, note);
+    std::ranges::for_each(payload.copies, note);
+    ++position;
+  };
+  while (position <= last) {
+    try {
+      archive::scan_log(archive, position, patience, look_at, [&](std::uint64_t next) { position = next; });
+      break;
+    } catch (const Corrupt&) {
+      ++position;
+    }
+  }
+  return shares;
+}
+
 void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience) {
   if (end <= 1 || archive.size_of(archive::log_name(end - 1), patience)) return;
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
@@ -170,7 +177,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                        ends_before(archive, latest, task.position, patience);
     if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
     if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation &&
-        !has_any_of(archive, task.payload.copies, latest.position, patience)) {
+        !is_ancestor(archive, task.payload.copies, latest.position, patience)) {
       fail(Errc::invalid,
            "the archive has no version that the catalog knows, so it may be another cluster's; correct its "
            "url, or go on in an empty one after `cairn init`");

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "archive/incarnations.hpp"
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
@@ -10,6 +12,7 @@
 #include "client/recover.hpp"
 #include "commit/founding.hpp"
 #include "commit/survivors.hpp"
+#include "node/log_tasks.hpp"
 #include "node/roll_call.hpp"
 #include "node/unreadable.hpp"
 #include "upgrade/pending.hpp"
@@ -56,6 +59,26 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       archive, 0, {.stop = stop},
       [](const archive::LogEntry& entry) { commit::Remains().take(entry.incarnation, entry.payload); },
       [](std::uint64_t) {});
+}
+
+/// Once a purge has taken the old catalog's head, only the versions tell its successor's log from a
+/// stranger's.
+void check_history(archive::Archive& archive, catalog::Catalog& catalog, Incarnation next,
+                   const std::stop_token& stop) {
+  auto old = attempt([&] { return commit::Ledger(catalog.peek(stop)); });
+  if (!old.ok()) return;
+  const archive::Patience patience{.stop = stop};
+  std::vector<commit::Record> logged;
+  std::ranges::copy_if(old.value().records() | std::views::values, std::back_inserter(logged),
+                       [](const commit::Record& record) { return record.published > 0; });
+  if (logged.empty() ||
+      owner_of_log(archive, {next, old.value().cluster().founding}, patience) == LogOwner::same)
+    return;
+  const auto shares = find_shared_versions(archive, logged, 0, patience);
+  if (shares.empty() || std::ranges::any_of(shares | std::views::values, std::identity())) return;
+  fail(Errc::refused,
+       "the archive has neither this cluster's name nor any of its versions, so it may be another cluster's; "
+       "correct its url, or to go on from that archive alone, move the nodes' folders aside");
 }
 
 /// The least of a few, since any may have been tried again.
@@ -142,6 +165,7 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
 
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
+  if (!archive_.names_cluster({.stop = stop})) check_history(*node_.archive, catalog_, next, stop);
   if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
   call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;

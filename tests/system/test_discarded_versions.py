@@ -144,3 +144,41 @@ def test_the_order_outlives_its_coordinator(start: Start, tmp_path: Path) -> Non
         cluster.start_node(node)
     order.finish()
     cluster.wait_status("the mend", lambda now: "has been mended" in str(now["problems"]))
+
+
+@pytest.mark.parametrize("successor", [False, True], ids=["a stranger's", "its successor's"])
+def test_a_recovery_knows_an_archive_by_its_versions_after_a_purge(start: Start, tmp_path: Path,
+                                                                   successor: bool) -> None:
+    archive, theirs = tmp_path / "archive", tmp_path / "theirs"
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    persist_own(cluster, 1)
+    cluster.down()
+    other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", theirs)
+    other.wipe(*NODES)
+    if successor:
+        shutil.rmtree(theirs)
+        shutil.copytree(archive, theirs)
+    rebuild(other)
+    persist_own(other, 7)
+    other.down()
+    for purged in list(theirs.glob("incarnations/0000000001*")):
+        purged.unlink()
+    archive.rename(tmp_path / "original")
+    theirs.rename(archive)
+    entries = {path.name for path in archive.glob("log/*")}
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("the halt", lambda now: "has been recovered" in str(now))
+    if successor:
+        cluster.run("recover", "--yes")
+        assert [entry["version"] for entry in cluster.json("ls", "r")] == [1, 7]
+        return
+    assert "another cluster's" in cluster.run("recover", "--yes", code=REFUSED).err
+    cluster.kill(*NODES)
+    assert {path.name for path in archive.glob("log/*")} == entries
+    archive.rename(theirs)
+    (tmp_path / "original").rename(archive)
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_healthy()
+    persist_own(cluster, 2)
