@@ -6,4 +6,4 @@
 - **Fix.** The task that carries the order has the catalog's 1,024 oldest logged versions. A log without the cluster's name must have one of them, with the same transaction and time of commit. Otherwise the order is refused and withdrawn.
 - **Test.** `test_another_clusters_archive_is_refused` in `test_discarded_versions.py`.
 - **Cost.** A backup from before a recovery is refused if it shares no version with the catalog. An empty archive serves as well then.
-  The archive of a cluster that was recovered from a copy of this one's shares versions, and still passes.
+  The archive of a cluster that was recovered from a copy of this one's shares versions, which took [another fix](older-archive-takes-a-twins.md).

@@ -9,14 +9,14 @@ constexpr std::size_t most_draining = 4;
 constexpr std::size_t most_small_draining = 8;
 constexpr std::size_t most_passed_over = 256;
 constexpr std::size_t most_published = 64;
-constexpr std::size_t most_compared = 1024;
+constexpr std::size_t most_compared = 256;
 
-/// Enough of the oldest logged versions to know them again in a backup's log.
+/// Enough of each incarnation's oldest logged versions to know them again in a backup's log.
 std::vector<Record> oldest_logged(const Ledger& ledger) {
   std::vector<Record> oldest;
+  std::map<Incarnation, std::size_t> counts;
   for (const auto& [txn, record] : ledger.records()) {
-    if (oldest.size() == most_compared) break;
-    if (record.published > 0)
+    if (record.published > 0 && ++counts[incarnation_of(txn)] <= most_compared)
       oldest.push_back({.txn = txn, .run = record.run, .version = record.version, .times = record.times});
   }
   return oldest;

@@ -63,10 +63,11 @@ Status behind(std::uint64_t end) {
 }
 
 // Each recovery draws a new name, so only the versions tell a copy from before one from a stranger's archive.
+// Those of its last incarnation to write any count: a cluster recovered from a copy has the earlier ones too.
 bool is_ancestor(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
                  const archive::Patience& patience) {
   const auto shares = find_shared_versions(archive, known, last, patience);
-  return std::ranges::any_of(shares | std::views::values, std::identity());
+  return !shares.empty() && shares.rbegin()->second;
 }
 
 // Nothing is freed until its prune is in the log, which takes room itself.
@@ -179,8 +180,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation &&
         !is_ancestor(archive, task.payload.copies, latest.position, patience)) {
       fail(Errc::invalid,
-           "the archive has no version that the catalog knows, so it may be another cluster's; correct its "
-           "url, or go on in an empty one after `cairn init`");
+           "the catalog knows no version that the archive's last cluster has written, so it may be another "
+           "cluster's; correct its url, or go on in an empty one after `cairn init`");
     }
     if (!older && !ours) {
       if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);

@@ -130,6 +130,37 @@ def test_another_clusters_archive_is_refused(start: Start, tmp_path: Path, versi
     cluster.run("persist", "r", 3)
 
 
+def test_the_archive_of_a_cluster_that_was_recovered_from_a_copy_is_refused(start: Start,
+                                                                            tmp_path: Path) -> None:
+    archive, theirs = tmp_path / "archive", tmp_path / "theirs"
+    cluster = recovered(start, archive)
+    rebuild(cluster)
+    other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", theirs)
+    other.wipe(*NODES)
+    shutil.rmtree(theirs)
+    archive.with_name("backup").rename(theirs)
+    rebuild(other)
+    persist_own(other, 2)
+    other.down()
+    entries = {path.name for path in theirs.glob("log/*")}
+    start_on(cluster, archive, theirs)
+    assert "another cluster's" in cluster.run("recover", "--older-archive", code=REFUSED).err
+    cluster.kill(*NODES)
+    assert {path.name for path in archive.glob("log/*")} == entries
+
+
+def test_a_backup_from_between_two_recoveries_is_taken(start: Start, tmp_path: Path) -> None:
+    archive, between = tmp_path / "archive", tmp_path / "between"
+    cluster = recovered(start, archive)
+    cluster.wipe(*NODES)
+    shutil.copytree(archive, between)
+    rebuild(cluster)
+    persist_own(cluster, 3)
+    start_on(cluster, archive, between)
+    cluster.run("recover", "--older-archive", "--timeout", "180s")
+    assert [entry["version"] for entry in cluster.json("ls", "r", "--archive", archive)] == [1, 2, 3]
+
+
 def test_the_order_outlives_its_coordinator(start: Start, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
     cluster = recovered(start, archive)
