@@ -34,6 +34,10 @@ constexpr Millis guard_period = 3s;
 constexpr Millis veto_wait = 10s;
 constexpr int veto_requests = 24;  ///< It waits for as many of the archive's round trips besides.
 constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
+constexpr std::string_view other_archive_advice =
+    "correct its url, or name an empty one and run `cairn init`, or to go on from that archive alone, move "
+    "the "
+    "nodes' folders aside";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
 catalog::Records first_records(catalog::Adopted adopted) {
@@ -61,24 +65,44 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       [](std::uint64_t) {});
 }
 
-/// Once a purge has taken the old catalog's head, only the versions tell its successor's log from a
-/// stranger's.
-void check_history(archive::Archive& archive, catalog::Catalog& catalog, Incarnation next,
-                   const std::stop_token& stop) {
+/// The new catalog would take it in, and the run would have two histories.
+void refuse_discarded(archive::Archive& archive, const commit::Ledger& old, Incarnation own,
+                      const archive::Patience& patience) {
+  commit::Remains log;
+  archive::scan_log(
+      archive, 0, patience,
+      [&](const archive::LogEntry& entry) { log.take(entry.incarnation, entry.payload); },
+      [&](std::uint64_t next) { log.skip(next); });
+  const std::set<TxnId> ended = log.settled().ended;
+  for (const commit::Record& record : log.archived) {
+    if (incarnation_of(record.txn) >= own || ended.contains(record.txn) ||
+        old.run(record.run).attempts.contains(record.version))
+      continue;
+    fail(Errc::refused, "the archive has {}, which this cluster has gone on without; {}", name_of(record),
+         other_archive_advice);
+  }
+}
+
+/// For a log that may not name the old catalog: one from before a recovery, or a successor's after a purge.
+/// Only the versions tell those from a stranger's.
+void check_history(Resources& node, catalog::Catalog& catalog, const std::stop_token& stop) {
   auto old = attempt([&] { return commit::Ledger(catalog.peek(stop)); });
-  if (!old.ok()) return;
+  if (!old.ok() || !old.value().cluster().founded) return;
   const archive::Patience patience{.stop = stop};
+  const ClusterName name{latest_incarnation(node.links()), old.value().cluster().founding};
+  if (owner_of_log(*node.archive, name, patience) == LogOwner::same) return;
   std::vector<commit::Record> logged;
   std::ranges::copy_if(old.value().records() | std::views::values, std::back_inserter(logged),
                        [](const commit::Record& record) { return record.published > 0; });
-  if (logged.empty() ||
-      owner_of_log(archive, {next, old.value().cluster().founding}, patience) == LogOwner::same)
-    return;
-  const auto shares = find_shared_versions(archive, logged, 0, patience);
-  if (shares.empty() || std::ranges::any_of(shares | std::views::values, std::identity())) return;
-  fail(Errc::refused,
-       "the archive has neither this cluster's name nor any of its versions, so it may be another cluster's; "
-       "correct its url, or to go on from that archive alone, move the nodes' folders aside");
+  const auto shares = find_shared_versions(*node.archive, logged, 0, patience);
+  if (!logged.empty() && !shares.empty() &&
+      std::ranges::none_of(shares | std::views::values, std::identity())) {
+    fail(Errc::refused,
+         "the archive has neither this cluster's name nor any of its versions, so it may be another "
+         "cluster's; {}",
+         other_archive_advice);
+  }
+  refuse_discarded(*node.archive, old.value(), name.incarnation, patience);
 }
 
 /// The least of a few, since any may have been tried again.
@@ -165,7 +189,7 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
 
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
-  if (!archive_.names_cluster({.stop = stop})) check_history(*node_.archive, catalog_, next, stop);
+  if (!archive_.names_cluster({.stop = stop})) check_history(node_, catalog_, stop);
   if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
   call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;

@@ -4,8 +4,8 @@ import shutil
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster
-from support import REFUSED, KiB, Start, copy_in_use, put
+from faults.cluster import Cluster, wait_for
+from support import REFUSED, KiB, Start, copy_in_use, members, put
 
 NODES = (0, 1, 2, 3)
 
@@ -213,3 +213,39 @@ def test_a_recovery_knows_an_archive_by_its_versions_after_a_purge(start: Start,
         cluster.start_node(node)
     cluster.wait_healthy()
     persist_own(cluster, 2)
+
+
+@pytest.mark.parametrize("given", ["a stranger's", "the discarded one", "the backup"])
+def test_a_lost_catalog_is_recovered_only_on_its_own_history(start: Start, tmp_path: Path, given: str) -> None:
+    archive = tmp_path / "archive"
+    if given == "a stranger's":
+        other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", tmp_path / given)
+        persist_own(other, 9)
+        other.down()
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    persist_own(cluster, 1)
+    cluster.down()
+    shutil.copytree(archive, tmp_path / "the backup")
+    cluster.up()
+    persist_own(cluster, 3)
+    cluster.wipe(*NODES)
+    archive.rename(tmp_path / "the discarded one")
+    shutil.copytree(tmp_path / "the backup", archive)
+    rebuild(cluster)
+    persist_own(cluster, 2)
+    wait_for("a full catalog", lambda: len(members(cluster)) == len(NODES))
+    wait_for("every folder to have the new name",
+             lambda: all((cluster.node_dir(node) / "cluster-name").exists() for node in NODES))
+    kept = cluster.coordinator()
+    cluster.kill(*NODES)
+    for node in set(NODES) - {kept}:
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    archive.rename(tmp_path / "original")
+    (tmp_path / given).rename(archive)
+    cluster.up()
+    if given == "the backup":
+        cluster.run("recover", "--yes")
+        assert [entry["version"] for entry in cluster.json("ls", "r")] == [1, 2]
+        return
+    why = "another cluster's" if given == "a stranger's" else "version 3"
+    assert why in cluster.run("recover", "--yes", code=REFUSED).err
