@@ -216,7 +216,7 @@ def test_a_recovery_knows_an_archive_by_its_versions_after_a_purge(start: Start,
 
 
 @pytest.mark.parametrize("given", ["a stranger's", "the discarded one", "the backup"])
-def test_a_lost_catalog_is_recovered_only_on_its_own_history(start: Start, tmp_path: Path, given: str) -> None:
+def test_a_lost_catalog_is_rebuilt_only_on_its_own_history(start: Start, tmp_path: Path, given: str) -> None:
     archive = tmp_path / "archive"
     if given == "a stranger's":
         other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", tmp_path / given)
