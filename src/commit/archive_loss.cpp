@@ -31,6 +31,34 @@ bool is_worth_keeping(const Ledger& ledger, const Record& record) {
   return !record.unfit && (whole == nullptr || whole->version < record.version);
 }
 
+bool has_unpersisted_heir(const Ledger& ledger, const Record& record) {
+  const auto [first, end] = ledger.run(record.run).heirs.equal_range(record.txn);
+  return std::any_of(first, end,
+                     [&](const auto& heir) { return ledger.at(heir.second).state == State::committed; });
+}
+
+// An heir may need only what is left of its base, and nothing looks at it until its own drain starts.
+std::vector<const Record*> bases_with_a_loss(const Ledger& ledger) {
+  std::vector<const Record*> bases;
+  if (ledger.losses().empty()) return bases;
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    const Record& heir = ledger.at(txn);
+    const Record* base = heir.base ? ledger.find(heir.base->txn) : nullptr;
+    if (base != nullptr && base->readable() && base->loss) bases.push_back(base);
+  }
+  return bases;
+}
+
+// Only a mend, which looks at every pack, can narrow a loss or judge it.
+ArchiveLoss widened(ArchiveLoss known, const std::optional<ArchiveLoss>& found) {
+  if (!found || (found->first >= known.first && found->last <= known.last)) return known;
+  if (known.outlook != Outlook::unreadable) known.outlook = Outlook::draining;
+  known.first = std::min(known.first, found->first);
+  known.last = std::max(known.last, found->last);
+  known.corrupt |= found->corrupt;
+  return known;
+}
+
 std::string explain_restart_point(const Record& record) {
   const char* advice = record.loss->outlook == Outlook::draining
                            ? ""
@@ -64,13 +92,19 @@ const Record* fallback_of(const Ledger& ledger, const std::string& run) {
 
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {
   Record record = state.ledger.at(txn);
-  const std::optional<ArchiveLoss> loss = loss_from(state.ledger, record, findings, mended);
-  // Only a mend, which looks at every pack, changes what is known of a loss.
-  if (loss == record.loss || (record.loss && !mended)) return;
+  std::optional<ArchiveLoss> loss = loss_from(state.ledger, record, findings, mended);
+  if (record.loss && !mended) loss = widened(*record.loss, loss);
+  if (loss == record.loss) return;
   record.loss = loss;
   ++record.revision;
   state.announce(record);
   state.events.emplace_back(event::LossChanged{record});
+}
+
+bool is_watched(const Ledger& ledger, const Record& record) {
+  if (record.state != State::persisted) return false;
+  return !record.loss || has_unpersisted_heir(ledger, record) ||
+         (record.loss->outlook != Outlook::unreadable && is_worth_keeping(ledger, record));
 }
 
 std::vector<const Record*> only_buffered(const Ledger& ledger) {
@@ -83,7 +117,9 @@ std::vector<const Record*> only_buffered(const Ledger& ledger) {
 
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
   std::map<std::string, std::pair<VersionId, VersionId>> spans;
-  for (const Record* record : only_buffered(ledger)) {
+  std::vector<const Record*> records = bases_with_a_loss(ledger);
+  std::ranges::copy(only_buffered(ledger), std::back_inserter(records));
+  for (const Record* record : records) {
     const ArchiveLoss& loss = *record->loss;
     if (loss.first > loss.last) continue;
     auto& [first, last] = spans.try_emplace(record->run, loss.first, loss.last).first->second;
@@ -101,7 +137,7 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
 
 // Only the nodes know how much they keep of what the archive has lost, and they hold writers back for it.
 Room with_kept(const CoordinatorState& state, Room room) {
-  if (state.ledger.at_risk().empty()) return room;
+  if (state.ledger.at_risk().empty() && bases_with_a_loss(state.ledger).empty()) return room;
   std::uint64_t pinned = 0;
   for (const NodeId node : state.roster.writable_nodes()) pinned += state.roster.facts(node).pinned_bytes;
   room.unpersisted = std::max(room.unpersisted, pinned - std::min(pinned, room.open));

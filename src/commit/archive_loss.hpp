@@ -13,6 +13,10 @@ void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& fin
 /// The transactions that no node may evict, since the buffer may have the only copy of their packs.
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
 
+/// Whether the archive is looked at for this version's sake before an eviction. One with a loss may lose
+/// more.
+bool is_watched(const Ledger& ledger, const Record& record);
+
 /// The versions that only the buffer may have, and that are worth keeping there.
 std::vector<const Record*> only_buffered(const Ledger& ledger);
 

@@ -21,6 +21,23 @@ constexpr Millis longest_lone_silence =
 constexpr unsigned most_tries = 6;
 constexpr Millis probe_after = 500ms;
 constexpr std::size_t most_probes = 8;
+// Each question about a pruned version walks its heirs, and a line of them can be very long.
+constexpr std::size_t most_walked = 32;
+
+// The run's next version need not be an heir, as after a job has gone back.
+std::vector<const Record*> nearest_heirs(const Ledger& ledger, const Record& base) {
+  std::vector<const Record*> nearest;
+  const auto& heirs = ledger.run(base.run).heirs;
+  std::vector<TxnId> line{base.txn};
+  for (std::size_t next = 0; next < line.size(); ++next) {
+    for (auto [entry, end] = heirs.equal_range(line[next]);
+         entry != end && line.size() + nearest.size() <= most_walked; ++entry) {
+      const Record& heir = ledger.at(entry->second);
+      is_watched(ledger, heir) ? nearest.push_back(&heir) : line.push_back(heir.txn);
+    }
+  }
+  return nearest;
+}
 
 }  // namespace
 
@@ -55,12 +72,17 @@ std::vector<Clearance::Subject> Clearance::subjects_for(TxnId txn) const {
   const Record* record = ledger.find(txn);
   if (record == nullptr) return {};
   if (record->archived()) return {{txn, false}};
+  std::vector<Subject> subjects;
+  if (is_watched(ledger, *record)) subjects.emplace_back(txn, false);
   const Ledger::Run& run = ledger.run(record->run);
   const auto next = run.readable.upper_bound(record->version);
-  if (next == run.readable.end() || !run.heirs.contains(txn)) return {};
-  std::vector<Subject> subjects;
-  for (const Record* heir : {&ledger.at(next->second), fallback_of(ledger, record->run)}) {
-    if (heir != nullptr && heir->archived() && heir->base && heir->version > record->version)
+  if (next == run.readable.end() || !run.heirs.contains(txn)) return subjects;
+  const Record* newest =
+      newest_fit(ledger, run, [](const Record& one) { return one.state == State::persisted; });
+  std::vector<const Record*> heirs = nearest_heirs(ledger, *record);
+  heirs.insert(heirs.end(), {&ledger.at(next->second), fallback_of(ledger, record->run), newest});
+  for (const Record* heir : heirs) {
+    if (heir != nullptr && heir->base && heir->version > record->version && is_watched(ledger, *heir))
       subjects.emplace_back(heir->txn, true);
   }
   return subjects;
@@ -83,6 +105,7 @@ Millis Clearance::time_for(TxnId txn) {
   Millis time = shortest_life;
   for (bool first = true; const Subject& subject : subjects_for(txn)) {
     Look& look = looks_[subject];
+    if (const auto& loss = state_.ledger.at(subject.first).loss; look.loss != loss) look = {.loss = loss};
     look.asked = state_.now;
     const bool unseen = (look.out_alone || archive_is_silent()) && is_stuck(look) && is_needed_for_room(txn);
     const Millis left = std::max(look.good_until - state_.now, unseen ? shortest_life : 0ms);
@@ -144,7 +167,8 @@ void Clearance::hear(const std::set<TxnId>& answered) {
 void Clearance::collect(bool may_record) {
   std::erase_if(looks_, [this](const auto& entry) {
     const auto& [subject, look] = entry;
-    return !state_.ledger.at(subject.first).archived() ||
+    const Record& record = state_.ledger.at(subject.first);
+    return record.loss != look.loss || !is_watched(state_.ledger, record) ||
            state_.now > std::max(look.asked + wanted_for, look.good_until);
   });
   bool any_runs = false;
@@ -191,6 +215,7 @@ void Clearance::collect(const Subject& subject, Look& look, bool may_record) {
   if (!look.findings->lacking.empty()) {
     if (!may_record) return;
     record_findings(state_, subject.first, *look.findings, false);
+    look.loss = state_.ledger.at(subject.first).loss;
   }
   const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
   look.good_until = state_.now + life;

@@ -40,7 +40,8 @@ class Clearance {
     std::optional<TaskResult> take_result();
   };
   struct Look {
-    std::optional<Tries> tries;  ///< While it is under way.
+    std::optional<ArchiveLoss> loss;  ///< The version's. The look counts only until that changes.
+    std::optional<Tries> tries;       ///< While it is under way.
     Status trouble;
     bool out_alone = false;                ///< It has been stuck while the archive answered others.
     std::optional<PackFindings> findings;  ///< Until they are recorded.

@@ -76,7 +76,10 @@ void PackAudit::tell_kept() {
   const Ledger& ledger = state_.ledger;
   // A later version that is persisted can end the need to keep one, and changes no revision.
   const bool due = !kept_.empty() && state_.now - kept_at_ >= kept_period;
-  if (std::exchange(kept_revisions_, ledger.revisions()) == ledger.revisions() && !due) return;
+  // Nor does the commit of an heir, which can begin it.
+  const std::uint64_t order = ledger.unpersisted().empty() ? 0 : ledger.unpersisted().rbegin()->first;
+  const bool committed = std::exchange(kept_order_, order) < order && !ledger.losses().empty();
+  if (std::exchange(kept_revisions_, ledger.revisions()) == ledger.revisions() && !due && !committed) return;
   kept_at_ = state_.now;
   std::vector<TxnId> kept = kept_in_buffer(ledger);
   if (kept == kept_) return;

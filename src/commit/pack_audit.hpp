@@ -99,6 +99,7 @@ class PackAudit {
 
   std::vector<TxnId> kept_;
   std::uint64_t kept_revisions_ = 0;
+  std::uint64_t kept_order_ = 0;  ///< Of the last unpersisted version at that time.
   Millis kept_at_{0};
 };
 

@@ -368,6 +368,28 @@ def test_a_base_that_is_draining_again_lends_only_what_is_left(cluster: Cluster,
             assert same
 
 
+def put_base(cluster: Cluster) -> list[Path]:
+    """Its heirs replace `data`, and borrow `fixed`. Returns its packs."""
+    cluster.run("put", "r", 1, block(cluster, "data", content("r", 1, 9 * MiB)),
+                block(cluster, "fixed", FIXED))
+    cluster.run("persist", "r", 1)
+    return packs(cluster)
+
+
+def test_a_version_with_a_loss_is_looked_at_for_more(cluster: Cluster) -> None:
+    lent = put_base(cluster)
+    put(cluster, "r", 2, 4 * MiB, "--base", 1)
+    cluster.run("persist", "r", 2)
+    own = [pack for pack in packs(cluster) if pack not in lent]
+    cluster.run("evict", "r", 1)
+    cluster.run("stage", "r", 2)
+    delete(lent)
+    assert "only the buffer has" in cluster.run("persist", "r", 2, code=1).err
+    delete(own)
+    push_out(cluster)
+    check(cluster, "r", 2, 4 * MiB)
+
+
 def test_an_heir_of_a_loss_is_never_persisted_and_holds_up_nothing(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     with drain_held(cluster):

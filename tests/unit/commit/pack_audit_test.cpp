@@ -103,6 +103,72 @@ TEST_F(LostPacks, ARestartPointIsLookedForBeforeWritersPushItOut) {
   EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
 }
 
+TEST_F(LostPacks, WhatIsLeftOfABaseIsKeptForAnHeirThatHasNotDrained) {
+  bool purged = false;
+  look = [&](const CheckTask& task) {
+    if (task.scope == Scope::borrowed) return TaskResult{failure(Errc::unavailable, "not yet")};
+    return purged ? TaskResult{.packs = {.lacking = {{txn_of(1)}}, .unreadable = true}} : TaskResult{};
+  };
+  serve(1);
+  rig.pass(1s);
+  Report heir = writer_of(1, 2);
+  heir.writing->options.base = 1;
+  heir.writing->options.allow_empty = true;
+  rig.report(0, heir);
+  rig.settle();
+  purged = true;
+  rig.ask(query::CheckArchived{txn_of(1), 7});
+  rig.pass(1500ms);
+  ASSERT_EQ(describe(record_of(1)).state, State::lost);
+  EXPECT_THAT(kept[3], IsEmpty());
+  rig.report(0, finished(heir));
+  rig.settle();
+  ASSERT_EQ(rig.verdicts[1].state, State::committed) << rig.verdicts[1].ending.message;
+  EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
+}
+
+TEST_F(LostPacks, ALossWidensWhenMoreVanishes) {
+  std::vector<format::PackId> lacking{{txn_of(1)}};
+  look = [&](const CheckTask& task) {
+    if (task.portion.root.segment.id.pack.txn != txn_of(3)) return TaskResult{};
+    return TaskResult{.packs = {lacking}};
+  };
+  serve(3);
+  rig.pass(2s);
+  EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
+  lacking.push_back({txn_of(3)});
+  for (int asks = 0; asks < 5; ++asks) {
+    const auto cleared = rig.ask(query::MayEvict{{txn_of(3)}}).cleared;
+    EXPECT_TRUE(cleared.empty() || cleared.at(txn_of(3)) == 0ms);
+    rig.pass(100ms);
+  }
+  EXPECT_THAT(kept[3], testing::Contains(txn_of(3)));
+}
+
+TEST_F(LostPacks, APrunedBasesHeirIsLookedAtBeyondAVersionWithNoBase) {
+  std::set<TxnId> looked_at;
+  look = [&](const CheckTask& task) {
+    if (task.is_look()) looked_at.insert(task.portion.root.segment.id.pack.txn);
+    return TaskResult{};
+  };
+  serve(6);
+  Ledger ledger(rig.catalog);
+  for (VersionId version = 1; version <= 6; ++version) {
+    Record record = ledger.at(txn_of(version));
+    if (version <= 2) record.state = State::pruned;
+    if (version == 3 || version == 6) record.base.reset();
+    if (version == 4) record.base = {2, txn_of(2)};
+    if (version == 5) record.base = {1, txn_of(1)};
+    ledger.save(record);
+  }
+  rig.store(ledger.take_changes());
+  rig.fail_over();
+  rig.pass(1s);
+  EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(1)}}).cleared, IsEmpty());
+  rig.settle();
+  EXPECT_THAT(looked_at, ElementsAre(txn_of(4), txn_of(5)));
+}
+
 TEST_F(LostPacks, AClientIsAnsweredOnlyByACheckThatBeganAfterItAsked) {
   int whole = 0;
   look = [&](const CheckTask& task) { return whole += task.scope == Scope::whole ? 1 : 0, TaskResult{}; };
