@@ -207,12 +207,12 @@ void Input::send_stream(Transaction& transaction, const Descriptor& stream,
 void Input::send_output(Transaction& transaction, const files::OnBytes& on_bytes) const {
   const CommandInput input;
   auto [output, its_end] = make_pipe();
-  const pid_t child =
-      start_child([&] { return start_shell(source_, input.given(), Descriptor(std::move(its_end))); });
+  const pid_t child = start_shell(source_, input.given(), Descriptor(std::move(its_end)));
+  note_child(child);
   send_stream(transaction, output, on_bytes);
   int status = 0;
   const bool waited = TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) >= 0;
-  forget_child();
+  note_child(0);
   if (!waited) fail_errno("cannot wait for " + source_);
   if (input.was_missed()) {
     fail(Errc::aborted,

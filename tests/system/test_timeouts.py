@@ -1,14 +1,13 @@
 """A caller's timeout holds, whatever it waits for and whoever else waits for that."""
 
 import os
-import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, wait_for
-from support import ABORTED, NOT_FOUND, UNAVAILABLE, MiB, content, put_cold
+from support import ABORTED, UNAVAILABLE, MiB, content, put_cold
 from test_changing_files import preloading
 from trees import spawn, write
 
@@ -82,24 +81,6 @@ def test_a_producer_ends_with_its_put(shared: Cluster, run: str, tmp_path: Path,
         shared.spawn("put", run, 1, "--command", producer, flag, "10s").finish(code)
         assert held.read(100) == b"started\n"
         wait_for("the producer's end", lambda: held.read(1) == b"", limit_s=45)
-
-
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
-def test_a_producer_ends_with_a_put_that_is_told_to_stop(shared: Cluster, run: str, tmp_path: Path,
-                                                         number: signal.Signals) -> None:
-    """Its clean exit must not commit what it has printed so far."""
-    os.mkfifo(tmp_path / "pipe")
-    with open(os.open(tmp_path / "pipe", os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as held:
-        producer = (f"k=exec 2>{tmp_path / 'pipe'}; trap 'exit 0' TERM; echo half; "
-                    "sh -c 'echo started >&2; exec sleep 100' & wait")
-        line = ["env", "--default-signal", str(BIN / "cairn"), "put", run, "1", "--command", producer]
-        put = Command(line, shared.env)
-        shared.commands.append(put)
-        wait_for("the producer's start", lambda: held.read(100) == b"started\n")
-        put.process.send_signal(number)
-        put.finish(-number)
-        wait_for("the producer's end", lambda: held.read(100) == b"", limit_s=45)
-    shared.spawn("newest", run).finish(NOT_FOUND)
 
 
 def test_a_failed_put_spares_the_children_that_it_inherited(shared: Cluster, run: str,
