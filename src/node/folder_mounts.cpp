@@ -173,7 +173,8 @@ void FolderMounts::recall(const archive::Patience& patience) {
 }
 
 void FolderMounts::demand_mounted(const archive::Patience& patience) {
-  if (memory().known.empty()) recall(patience);
+  read_archive(patience);
+  if (awaited()) compare_with(present_nodes(*node_.links().book().read()));
   // A failure would count as an outage of the archive, in which the coordinator serves.
   while (awaited() && sleep_for(period, patience.stop)) continue;
   check_stop(patience.stop);

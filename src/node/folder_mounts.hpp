@@ -35,8 +35,8 @@ class FolderMounts {
   void start();
   /// Tells every node what the archive remembers of it. Throws as the archive does.
   void recall(const archive::Patience& patience);
-  /// If this node's folder is bare, waits for the stop that follows, and throws. Old contents below the mount
-  /// points remember no mount, so a node that knows of none asks the archive first.
+  /// Asks the archive, since old contents below a mount point do not remember that mount. If this node's
+  /// folder is bare, it tells the others, waits for the stop that follows, and throws.
   void demand_mounted(const archive::Patience& patience);
   /// The mount that this node's folder lacks. The node must then not serve.
   std::optional<Mount> awaited() const;
