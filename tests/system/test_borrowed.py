@@ -2,7 +2,7 @@
 
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import KiB, Start, newest
+from support import KiB, Start, newest, node_statuses
 
 NODES = 9  # The last four are no members of the catalog, so it serves while they are paused.
 
@@ -45,7 +45,7 @@ def test_a_change_during_the_commit_is_named_and_saves_nothing(cluster: Cluster)
         return int(cluster.json("status")["nodes"][0]["used_bytes"])
 
     probe = connected_probe(cluster)
-    before = used()
+    before = int(node_statuses(cluster)[0]["used_bytes"])
     # The one segment is placed before the map shows the pause. At least two of these nodes get data.
     with cluster.paused(*range(5, NODES)):
         assert tell(probe, "start") == "done"

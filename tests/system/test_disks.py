@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from support import (FULL, LARGE, UNAVAILABLE, KiB, MiB, Start, begin_and_put, check, damage, drain_held,
-                     file_sizes, fill, job_of, largest, members, newest, put, put_cold, shard_files,
-                     start_put, used_bytes, wait_state)
+                     file_sizes, fill, job_of, largest, members, newest, node_statuses, put, put_cold,
+                     shard_files, start_put, used_bytes, wait_state, whole_status)
 
 
 def test_blank_nodes_are_rebuilt_unasked_one_after_another(cluster: Cluster) -> None:
@@ -271,15 +271,15 @@ def test_writes_go_around_a_node_that_is_out_of_space(start: Start, fault: str) 
         full.touch()
         for version in (2, 3):
             put(cluster, "r", version, LARGE, "--timeout", "30s")
-        status = cluster.status()
+        status = whole_status(cluster)
         assert "node 2 is out of space" in str(status["problems"]) and not status["healthy"]
 
         # It gets what it missed, and a part of what follows.
         full.unlink()
         cluster.wait_healthy()
-        before = cluster.status()["nodes"][2]["used_bytes"]
+        before = node_statuses(cluster)[2]["used_bytes"]
         put(cluster, "r", 4, LARGE)
-        assert cluster.status()["nodes"][2]["used_bytes"] > before
+        assert node_statuses(cluster)[2]["used_bytes"] > before
         cluster.wipe(0)
         for version in (1, 2, 3):
             check(cluster, "r", version, LARGE)
@@ -291,7 +291,7 @@ def test_a_disk_with_sectors_of_16_kib_works(start: Start) -> None:
         put(cluster, "r", 1, MiB)
         (restart_on_bad_disk(cluster, 2) / "sectors").touch()
         put(cluster, "r", 2, 3 * MiB + 1)
-        assert cluster.status()["nodes"][2]["serving"]
+        assert node_statuses(cluster)[2]["serving"]
         cluster.wait_healthy()
         cluster.wipe(0)
         check(cluster, "r", 1, MiB)

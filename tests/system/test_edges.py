@@ -6,8 +6,8 @@ import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, members, put, put_cold,
-                     shard_files, used_bytes)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, members, node_statuses, put,
+                     put_cold, shard_files, used_bytes)
 
 
 def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
@@ -64,10 +64,11 @@ def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
         for run in runs:
             put(cluster, run, 1, MiB)
         cluster.wait_healthy()
-        others: int = sum(node["used_bytes"] for node in cluster.status()["nodes"] if node["node"] != dead)
+        others: int = sum(node["used_bytes"] for node in node_statuses(cluster) if node["node"] != dead)
         cluster.wipe(dead)
         wait_for("stand-ins to get the dead node's shards", lambda: used_bytes(cluster) > others)
-        cluster.wait_status("the end of repair", lambda status: status["versions_awaiting_repair"] == 0)
+        cluster.wait_status("the end of repair", lambda status: status["coordinator"] is not None
+                            and status["versions_awaiting_repair"] == 0)
         cluster.down()
         for node in range(17):
             shutil.rmtree(cluster.node_dir(node) / "catalog", ignore_errors=True)

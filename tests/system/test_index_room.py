@@ -2,7 +2,7 @@
 
 import random
 
-from support import FULL, KiB, Start, check, drain_held, put, start_put
+from support import FULL, KiB, Start, check, drain_held, node_statuses, put, start_put
 
 
 def test_an_inherited_index_waits_for_the_drain_or_is_refused(start: Start) -> None:
@@ -20,6 +20,6 @@ def test_an_inherited_index_waits_for_the_drain_or_is_refused(start: Start) -> N
         assert heir.code == FULL and "not yet persisted" in heir.err
         waiting = start_put(cluster, "r", 12, KiB, "--base", 1)
         cluster.wait_status("the wait", lambda status: [v["waiting_for"] for v in status["open"]] == ["room"])
-        assert all(node["used_bytes"] < node["capacity_bytes"] for node in cluster.status()["nodes"])
+        assert all(node["used_bytes"] < node["capacity_bytes"] for node in node_statuses(cluster))
     waiting.finish()
     check(cluster, "r", 12, KiB)

@@ -41,6 +41,8 @@ class Hosts:
         self.point, self.device, self.archive = (tmp_path / name for name in ("point", "device", "archive"))
         self.cluster = cluster = start("--nodes", nodes, "--capacity", "256MiB", "--archive", self.archive)
         self.all = range(nodes)
+        if old_contents:  # A folder that has no map yet counts as new.
+            wait_for("the maps", lambda: all((cluster.node_dir(node) / "map").exists() for node in self.all))
         cluster.kill(*self.all)
         self.point.mkdir()
         self.device.mkdir()
@@ -121,10 +123,16 @@ def test_old_contents_below_the_mount_points_do_not_serve(start: Start, tmp_path
     put(cluster, "r", 1, 4 * MiB)
     cluster.kill(*hosts.all)
     (tmp_path / "away").rename(hosts.archive)
-    hosts.boot(*hosts.all, mounted=False)
+    # Three can elect, and then stop at once. So a fourth may start too late to be told, until they are back.
+    hosts.boot(0, 1, 2, mounted=False)
     cluster.run("newest", "r", "--timeout", "10s", code=UNAVAILABLE)
-    hosts.await_refusal(*hosts.all)
-    hosts.mount(*hosts.all)
+    hosts.await_refusal(0, 1, 2)
+    hosts.boot(3, mounted=False)
+    cluster.wait_status("its start", lambda status: status["nodes"][3]["reachable"])
+    cluster.run("newest", "r", "--timeout", "2s", code=UNAVAILABLE)
+    hosts.mount(0, 1, 2)
+    hosts.await_refusal(3)
+    hosts.mount(3)
     cluster.wait_healthy()
     check(cluster, "r", 1, 4 * MiB)
 

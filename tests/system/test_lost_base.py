@@ -46,7 +46,7 @@ def replace_three_disks_in_turn(cluster: Cluster) -> None:
         shutil.rmtree(cluster.node_dir(node) / "shards")
         cluster.up()
         cluster.wait_status("the repair", lambda now: all(one["serving"] for one in now["nodes"])
-                            and now["versions_awaiting_repair"] == 0)
+                            and now["coordinator"] is not None and now["versions_awaiting_repair"] == 0)
 
 
 def test_what_an_heir_borrows_from_a_lost_base_is_repaired(cluster: Cluster) -> None:

@@ -13,7 +13,7 @@ from faults.cluster import BIN, Cluster, wait_for
 from faults.sample import SAMPLES
 from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block, check, commit, content,
                      damage, drain_held, file_sizes, info, job_of, largest, put, put_cold, shard_files,
-                     start_put, succeed, wait_state)
+                     start_put, succeed, wait_state, whole_status)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -125,7 +125,7 @@ def test_a_lost_restart_point_shows_until_a_save_and_a_prune_end_it(cluster: Clu
     cluster.run("wait", "--timeout", "200ms", code=UNAVAILABLE)
     for version in 1, 2, 3:
         wait_state(cluster, "r", version, "lost")
-    assert cluster.status()["runs"][0]["newest_persisted"] is None
+    assert whole_status(cluster)["runs"][0]["newest_persisted"] is None
     assert "is not persisted" in cluster.run("persist", "r", 3, code=1).err
     assert "archive has lost" in put(cluster, "r", 4, MiB, "--base", 3, "--job", "job", code=REFUSED).err
     wait_for("the log to have it", lambda: newest_state_alone(cluster) == "lost")
@@ -138,7 +138,7 @@ def test_a_lost_restart_point_shows_until_a_save_and_a_prune_end_it(cluster: Clu
     cluster.wait_healthy()
     assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [1, 2, 3]
     wait_for("the prune to end", lambda: len({pack.parent for pack in packs(cluster)}) == 1)
-    assert cluster.status()["problems"] == []
+    assert whole_status(cluster)["problems"] == []
 
 
 @pytest.mark.parametrize("harm", ["all", "one", "truncated"])
@@ -448,7 +448,7 @@ def test_the_search_for_strays_spares_what_a_purged_heir_may_borrow(cluster: Clu
         stray.parent.mkdir(exist_ok=True)
         stray.touch()
         wait_for("the stray to go", lambda: not stray.exists())
-    assert "stray" not in str(cluster.status()["problems"])
+    assert "stray" not in str(whole_status(cluster)["problems"])
     assert lent and all(pack.exists() for pack in lent)
 
 
@@ -503,7 +503,7 @@ def test_a_node_retires_only_when_what_it_keeps_is_drained_again(start: Start) -
     put_persisted(cluster, 1)
     blocker = block_uploads(cluster)
     wait_state(cluster, "r", 1, "committed")
-    assert cluster.status()["unpersisted_versions"] == 1
+    assert whole_status(cluster)["unpersisted_versions"] == 1
     retire = cluster.spawn("retire", cluster.coordinator(), "--config", cluster.dir / "cluster.toml")
     cluster.wait_status("the wait", lambda now: "has lost" in str(now["changes"]) or not retire.running)
     assert retire.running
