@@ -3,7 +3,7 @@
 `restart` used to count rounds in each `Store`, and `peek` remembered one answer for each of 64 jobs. Both guessed whether a caller was late or was asking again.
 Now a run has one *pick* for each job, attempt and rank count, and **only a rank that names the current pick may replace it** (`src/commit/picks.cpp`).
 
-A process remembers what each of its ranks last got from `restart`, and names that in the next call. `peek` and commands name nothing. The first line that fits decides:
+A process remembers what each of its ranks last got from `restart`, and names that in the next call. `peek` and commands name nothing, nor does a process whose rank has since got another pick in another process. The first line that fits decides:
 
 1. A lone rank gets the newest fit version.
 2. A repeat of the same call gets the pick.
@@ -17,7 +17,7 @@ A process remembers what each of its ranks last got from `restart`, and names th
 Making a pick or a round needs a turn, as any order does, so a late copy of a call makes none. A commit drops the job's picks from before the version was begun.
 
 Each rank names its pick when it begins a version. Two different picks abort it, and so does one that was made after it was begun. `next` passes over such a version, so the
-second try is saved. A process with no pick has its rank's last. A rank with none goes with any, because one rank may restart for all.
+second try is saved. A process with no pick has its rank's last. So has one whose picks are all from lower attempts, if its rank has restarted under this one. A rank with none goes with any, because one rank may restart for all.
 
 The catalog counts each rank's restarts and restores (`src/commit/tries.cpp`). That tells a new process from a late one, and keeps a command that has not restored from joining one that has.
 

@@ -48,8 +48,9 @@ Picks::Picks(CoordinatorState& state, const OpenVersions& versions) : state_(sta
   }
 }
 
-Answer Picks::choose(const Call& call) {
-  const query::Asker& asker = call.asker;
+Answer Picks::choose(const Call& asked) {
+  const query::Asker asker = without_overtaken_pick(state_.ledger, asked.run, asked.asker);
+  const Call call{asked.lookups, asked.run, asker, asked.turn, asked.claims};
   check_job_token(asker.job);
   check_rank(asker.rank, asker.ranks);
   if (asker.ranks == 1) return call.lookups.found(call.lookups.newest(call.run, true));

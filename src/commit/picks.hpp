@@ -23,7 +23,7 @@ class Picks {
     bool claims = false;  ///< It is a restart, and not a peek.
   };
   /// Throws Refused where it cannot tell that the job's other ranks have the same version.
-  Answer choose(const Call& call);
+  Answer choose(const Call& asked);
 
   /// No prune takes a version while it is being read.
   void note(const query::Reading& reading);

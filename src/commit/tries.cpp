@@ -70,6 +70,13 @@ bool has_expired(const CoordinatorState& state, Millis date) {
   return state.now > std::chrono::days(1) && state.date() - date > std::chrono::weeks(1);
 }
 
+query::Asker without_overtaken_pick(const Ledger& ledger, const std::string& run, query::Asker asker) {
+  const RankCalls own = calls_of(tally_of(ledger, run, key_of(asker, Counted::restarts)), asker.rank);
+  if (asker.process != 0 && own.pick != 0 && own.process != asker.process && own.pick != asker.named)
+    asker.named = 0;
+  return asker;
+}
+
 Arrival arrival_of(const Ledger& ledger, const JobPick& pick, const query::Asker& asker) {
   const Ledger::Tally& tally = tally_of(ledger, pick.run, key_of(pick, Counted::restarts));
   if (asker.process == 0 || tally.ranks.empty()) return Arrival::other;
@@ -163,8 +170,10 @@ void forget_restores(Ledger& ledger, const Record& version) {
 }
 
 PickId pick_of(const Ledger& ledger, const Report& report) {
-  if (report.pick != 0) return report.pick;
-  return calls_of(tally_of(ledger, report.run, key_of(report, Counted::restarts)), report.writing->rank).pick;
+  if (report.pick != 0 && !report.pick_is_earlier) return report.pick;
+  const Ledger::Tally& tally = tally_of(ledger, report.run, key_of(report, Counted::restarts));
+  const PickId last = calls_of(tally, report.writing->rank).pick;
+  return last != 0 ? last : report.pick;
 }
 
 Status check_restored(const Ledger& ledger, const Report& report) {

@@ -14,6 +14,9 @@ struct Report;
 /// Whether a pick or a count of that CoordinatorState::date is too old to keep.
 bool has_expired(const CoordinatorState& state, Millis date);
 
+/// A process that comes back to a rank, which another has restarted since, is as new to it and names nothing.
+query::Asker without_overtaken_pick(const Ledger& ledger, const std::string& run, query::Asker asker);
+
 /// How a program's call of restart stands to the calls before it.
 enum class Arrival : std::uint8_t {
   repeated,  ///< This very call has had the pick.

@@ -31,6 +31,29 @@ def test_a_new_process_begins_a_try_that_the_others_must_join(shared: Cluster, r
         succeed(job.step("put", version=3, sizes={"state": 100}) + commit(job, 3))
 
 
+def test_a_higher_attempt_lets_ranks_save_in_other_workers_than_restarted_them(shared: Cluster,
+                                                                               run: str) -> None:
+    put(shared, run, 1, 100)
+    with job_of(shared, run, 3, "job") as job:
+        succeed(job.step("restart"))
+        job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
+        succeed(job.step("restart", attempt=1))
+        job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
+        succeed(job.step("begin", version=2, attempt=1))
+        succeed(job.step("put", version=2, attempt=1, sizes={"state": 100}) + commit(job, 2, attempt=1))
+
+
+@pytest.mark.parametrize("attempt", [0, 1])
+def test_a_higher_attempt_does_not_hide_a_rank_that_has_not_gone_back(shared: Cluster, run: str,
+                                                                      attempt: int) -> None:
+    put(shared, run, 1, 100)
+    with job_of(shared, run, 2, "job") as job:
+        succeed(job.step("restart") + job.step("restart", [1], attempt=attempt))
+        succeed(job.step("begin", [1], version=2, attempt=1))
+        errors = fail(job.step("begin", [0], version=2, attempt=1), "aborted")
+        assert "different calls of restart" in errors[0]
+
+
 @pytest.mark.parametrize("version", ["restart", "1"])
 def test_a_rank_that_has_not_restored_shares_no_version_with_one_that_has(
         shared: Cluster, run: str, tmp_path: Path, version: str) -> None:

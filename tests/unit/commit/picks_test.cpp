@@ -402,6 +402,38 @@ TEST(Restarts, StillBindAChildThatSavesAfterTheFirstCommit) {
   }
 }
 
+TEST(Restarts, OfRanksThatMoveBetweenWorkersGiveTheNewestFitVersionOrAnError) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Job job(3);
+    std::vector<std::vector<Job::Process>> workers(3, job.ranks);
+    std::vector<std::uint32_t> worker_of{0, 1, 2};
+    std::vector<std::uint32_t> order = worker_of;
+    std::uint32_t attempt = 0;
+    bool unfit = false;
+    for (int round = 0; round < 12; ++round) {
+      const bool marks = random() % 4 == 0;
+      if (marks) job.mark(2, unfit = !unfit);
+      if (random() % 8 == 0) job.change_coordinator();
+      std::ranges::shuffle(worker_of, random);
+      std::ranges::shuffle(order, random);
+      bool refused = false;
+      for (const std::uint32_t rank : order) {
+        Job::Process& process = workers[worker_of[rank]][rank];
+        job.ranks[rank] = process;
+        job.ranks[rank].attempt = attempt;
+        const auto given = job.restart(rank);
+        process = job.ranks[rank];
+        if (given) ASSERT_EQ(given, unfit ? 1 : 2);
+        refused |= !given;
+      }
+      ASSERT_TRUE(marks || !refused);
+      if (refused) ++attempt;
+    }
+  }
+}
+
 TEST(Restores, StayCountedWhenTheClockJumps) {
   for (const bool fails_over : {false, true}) {
     Job job(2);
