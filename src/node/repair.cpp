@@ -1,5 +1,7 @@
 #include "node/repair.hpp"
 
+#include <ranges>
+
 #include "base/interrupt.hpp"
 #include "client/read/open_index.hpp"
 #include "client/read/shard_fetch.hpp"
@@ -170,13 +172,28 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   const Boots boots = boots_of(node.links(), *map);
 
   commit::HoldingSet holdings;
+  const auto up = [&](NodeId other) { return boots.contains(other); };
+  // A staged copy has no parity, so a segment that has nothing else is reported with no holders. One is
+  // enough.
+  bool only_staged = false;
+  Survey copies(node.links(), map, up, wait, [&](const std::vector<Survey::Finding>& findings) {
+    for (const Survey::Finding& finding : findings) {
+      if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+      if (finding.copy && !std::exchange(only_staged, true)) holdings.add({finding.segment.placement});
+    }
+  });
+  const auto booted = boots | std::views::keys;
+  const std::vector<NodeId> up_nodes(booted.begin(), booted.end());
   const auto take_in = [&](const std::vector<Survey::Finding>& findings) {
     check_stop(stop);
     std::vector<Mending> all;
     for (const Survey::Finding& finding : findings) {
       if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
-      if (task.evictable && !finding.readable()) continue;
       const format::SegmentRef& segment = finding.segment;
+      if (task.evictable && !finding.readable()) {
+        if (!only_staged) copies.add(segment, false, up_nodes);
+        continue;
+      }
       Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
@@ -192,7 +209,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
     mend(node, repairs, reader, *map, all, stop);
     for (const Mending& mending : all) holdings.add(mending.holding);
   };
-  Survey survey(node.links(), map, [&](NodeId other) { return boots.contains(other); }, wait, take_in);
+  Survey survey(node.links(), map, up, wait, take_in);
   commit::SegmentShare share(portion);
   const auto surveyed = attempt([&] {
     visit_portion({.root = portion.root, .stretch = portion.stretch}, reader,
@@ -208,6 +225,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   });
   const bool gone = client::surely_gone(surveyed.code()) || surveyed.code() == Errc::lost;
   if (!surveyed.ok() && !(task.evictable && gone)) raise(surveyed.failure());
+  copies.settle();
   return holdings.joined();
 }
 
