@@ -21,3 +21,9 @@ A sum over the nodes then comes out short, and `room` is null, which would raise
   The set-up chooses the coordinator, and checks the ballots on the disks, since one stray failover would make it the other case.
 - `test_three_of_many_nodes_take_a_version_out_of_the_buffer` failed when a third node paused while two were lost. It now waits for `buffered`.
 - `test_the_whole_buffer_is_lost_twice` took one run's drain for proof that another's had ended. It now waits for both.
+
+**Left as they are.** These failed only when a node was paused for half a second or more in their midst. The product was right each time.
+A rule that excused it would also excuse the bug that they look for.
+- `test_many_readers_cause_one_fetch` and `test_the_nodes_fetch_beyond_the_readers_memory_and_each_byte_once`: more bytes are fetched, as readers go around a silent node.
+- `test_verify_reports_and_replaces_wrong_parity`: a shard that is missed cannot be rebuilt from wrong parity.
+- `test_a_late_rank_is_named_while_it_is_awaited_and_afterwards`: a failover leaves `last_rank` null.
