@@ -3,7 +3,8 @@
 import shutil
 
 from faults.cluster import Cluster
-from support import NOT_FOUND, UNAVAILABLE, KiB, MiB, block, content, drain_held, shard_files, start_put
+from support import (ABORTED, NOT_FOUND, UNAVAILABLE, KiB, MiB, block, content, drain_held, shard_files,
+                     start_put)
 
 
 def destroy(cluster: Cluster, key: str) -> None:
@@ -65,7 +66,10 @@ def test_a_later_recovery_judges_what_is_borrowed_from_a_lost_base(cluster: Clus
         cluster.run("verify", "r", 2, code=1)
         cluster.wait_status("the loss", lambda now: any("cannot be repaired" in one for one in now["problems"]
                                                         if "version 2" in one))
-        cluster.run(*replacement(cluster, 3, "new"), "--timeout", "5s", code=UNAVAILABLE)
+        # It waits for its base's repair, or is aborted once a look at the archive has found the base's loss.
+        heir = cluster.run(*replacement(cluster, 3, "new"), "--timeout", "5s", code=None)
+        assert heir.code in (UNAVAILABLE, ABORTED), heir.err
+        assert cluster.run("newest", "r").text.strip() == "2"
         assert recover(cluster) == [2]
         cluster.run(*replacement(cluster, 3, "new"), "--take-over", code=NOT_FOUND)
 
