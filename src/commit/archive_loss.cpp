@@ -115,6 +115,14 @@ std::vector<const Record*> only_buffered(const Ledger& ledger) {
   return records;
 }
 
+std::uint64_t bytes_to_drain_again(const Ledger& ledger) {
+  std::uint64_t bytes = 0;
+  for (const Record* record : only_buffered(ledger)) {
+    if (record->state == State::persisted) bytes += record->totals.stored_bytes;
+  }
+  return bytes;
+}
+
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
   std::map<std::string, std::pair<VersionId, VersionId>> spans;
   std::vector<const Record*> records = bases_with_a_loss(ledger);
@@ -147,6 +155,7 @@ Room with_kept(const CoordinatorState& state, Room room) {
 void describe_archive_losses(const Ledger& ledger, Health& health) {
   if (ledger.losses().empty()) return;
   health.unpersisted_versions += std::ranges::count(only_buffered(ledger), State::persisted, &Record::state);
+  health.drain_backlog_bytes += bytes_to_drain_again(ledger);
   for (const auto& [name, run] : ledger.runs()) {
     const Record* point = newest_fit(ledger, run, [](const Record&) { return true; });
     if (point != nullptr && point->loss && ++health.restart_points_lost <= most_named)

@@ -20,6 +20,9 @@ bool is_watched(const Ledger& ledger, const Record& record);
 /// The versions that only the buffer may have, and that are worth keeping there.
 std::vector<const Record*> only_buffered(const Ledger& ledger);
 
+/// The stored size of those among them that had been persisted. The archive may lack only a part of it.
+std::uint64_t bytes_to_drain_again(const Ledger& ledger);
+
 /// Counts what the buffer keeps for them as unpersisted.
 Room with_kept(const CoordinatorState& state, Room room);
 

@@ -119,6 +119,11 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
       state.wall,
       {room.limit, room.unpersisted, room.open, room.free()},
       {backlog - std::min(backlog, pace.sent_bytes), pace.bytes_per_s, pace.time_for(backlog), pace.stalled}};
+  // The pace says nothing of these.
+  if (const std::uint64_t again = bytes_to_drain_again(state.ledger); again > 0) {
+    activity.drain.left_bytes += again;
+    activity.drain.time_left.reset();
+  }
   add_runs(activity, state, versions, options, shown);
 
   for (const auto& [txn, version] : versions.all()) {

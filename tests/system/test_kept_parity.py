@@ -30,6 +30,9 @@ def test_wait_waits_only_for_what_is_kept_with_no_parity(start: Start, kept_as: 
     cluster.wait_serving()
     cluster.run("evict", "r", 1, code=REFUSED)
     wait_state(cluster, "r", 1, "committed")
+    status = cluster.wait_status("the loss to count", lambda now: now["unpersisted_versions"] == 1)
+    assert status["drain_backlog_bytes"] == status["drain"]["left_bytes"] > MiB // 2
+    assert status["drain"]["time_left_s"] is None
 
     if kept_as == "shards":
         cluster.wait_status("the claim", lambda now: now["survives"] and now["unpersisted_versions"] == 1)
