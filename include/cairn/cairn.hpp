@@ -27,6 +27,8 @@ template <class T>
 using IteratorKind = typename T::iterator_category;
 template <class T>
 using AdaptedRange = decltype(std::declval<T&>().base().begin(), std::declval<T&>().begin());
+template <class T>
+using Subrange = decltype(std::declval<T&>().advance(1).begin());
 }  // namespace detail
 
 struct StoreOptions {
@@ -92,7 +94,7 @@ class CAIRN_API Version {
       }
     } else {
       static_assert(!detail::has<detail::Pointee, T> && !detail::has<detail::IteratorKind, T> &&
-                        !detail::has<detail::AdaptedRange, T>,
+                        !detail::has<detail::AdaptedRange, T> && !detail::has<detail::Subrange, T>,
                     "this refers to other memory; pass its pointer and size");
     }
     if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});

@@ -33,6 +33,7 @@ compile() {
   g++ -std=c++20 -fsyntax-only -x c++ - "${flags[@]}" 2>&1 <<END
 #include <array>
 #include <complex>
+#include <list>
 #include <memory>
 #include <ranges>
 #include <span>
@@ -58,7 +59,7 @@ vector<double>|v.get("k", 0, &x, 8)
 valarray<double>|tx.put("k", &x, 8)
 shared_ptr<double[]>|tx.put("k", &x, 8)
 END
-for type in 'ranges::reverse_view<span<double>>' 'vector<double>::iterator'; do
+for type in 'ranges::reverse_view<span<double>>' 'vector<double>::iterator' 'ranges::subrange<list<double>::iterator>'; do
   [[ $(compile "$type" 'v.get("k", 0, x)') == *"this refers to other memory"* ]] || { echo "$type compiles" && exit 1; }
 done
 compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'

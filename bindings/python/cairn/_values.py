@@ -22,6 +22,7 @@ DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u
 
 _PLAIN_NUMBERS = frozenset({bool, int, float, complex})
 _FIRST_INEXACT_INTEGER = 2.0 ** 53
+_INTEGER_TYPE = re.compile(r"int\d|datetime|duration", re.IGNORECASE)
 
 
 def check_storable(values: object) -> None:
@@ -33,12 +34,14 @@ def check_storable(values: object) -> None:
 
 
 def _check_items(values: Any) -> None:
-    """Conversion drops the masks of the arrays in a list."""
+    """Conversion drops the masks of the arrays in a list, and the types of its tables."""
     nests = isinstance(values, Sequence) and not isinstance(values, (str, bytes, bytearray, memoryview))
     if nests and not _PLAIN_NUMBERS.issuperset(map(type, values)):
         for item in values:
             check_storable(item)
             _check_items(item)
+            if hasattr(item, "dtypes") or not isinstance(getattr(item, "dtype", DTYPES[0]), np.dtype):
+                exact_array(item)
 
 
 def _as_objects(values: object, converted: Values) -> Values:
@@ -55,8 +58,9 @@ def _check_columns(values: Any, floats: Values) -> None:
     else:
         columns = [(getattr(values, "dtype", None), floats)]
     for dtype, column in columns:
+        held = getattr(getattr(dtype, "categories", None), "dtype", dtype)
         # A missing integer has become a NaN, which fails the comparison too.
-        if re.match(r"(?i)u?int\d", str(dtype)) and not (np.abs(column) < _FIRST_INEXACT_INTEGER).all():
+        if _INTEGER_TYPE.search(str(held)) and not (np.abs(column) < _FIRST_INEXACT_INTEGER).all():
             raise Invalid(f"a column of {dtype} has values that are missing, or could be rounded to "
                           f"{floats.dtype}; put each column by itself, with none missing")
 
