@@ -41,6 +41,7 @@ class Hosts:
         self.point, self.device, self.archive = (tmp_path / name for name in ("point", "device", "archive"))
         self.cluster = cluster = start("--nodes", nodes, "--capacity", "256MiB", "--archive", self.archive)
         self.all = range(nodes)
+        self.var = f"mount --rbind {tmp_path} {tmp_path}"
         if old_contents:  # A folder that has no map yet counts as new.
             wait_for("the maps", lambda: all((cluster.node_dir(node) / "map").exists() for node in self.all))
         cluster.kill(*self.all)
@@ -50,10 +51,22 @@ class Hosts:
             cluster.node_dir(node).rename(self.device / f"node-{node}")
         self.edit('folder = "', f'folder = "{self.point}/')
         if old_contents:
+            # They have run on a file system above, such as /var, and remember that.
             shutil.copytree(self.device, self.point, dirs_exist_ok=True)
+            self.boot(*self.all, mounted=False, bare=self.var)
+            self.await_known(self.point)
+            cluster.kill(*self.all)
+            shutil.rmtree(self.device)
+            shutil.copytree(self.point, self.device)
         self.boot(*self.all, mounted=True)
-        cluster.wait_healthy()
-        files = [self.archive / "mounts", *(self.device / f"node-{node}/mounts" for node in self.all)]
+        self.await_known(self.device)
+        # Each entry has it in its folder, and as its mount point.
+        wait_for("the mount points to be archived", lambda: (
+            (self.archive / "mounts").read_bytes().count(bytes(self.point)) >= 2 * nodes))
+
+    def await_known(self, top: Path) -> None:
+        self.cluster.wait_healthy()
+        files = [self.archive / "mounts", *(top / f"node-{node}/mounts" for node in self.all)]
         folders = [f"{self.point}/node-{node}".encode() for node in self.all]
         wait_for("the mounts to be known", lambda: all(
             file.exists() and all(folder in file.read_bytes() for folder in folders) for file in files))
@@ -124,10 +137,10 @@ def test_old_contents_below_the_mount_points_do_not_serve(start: Start, tmp_path
     cluster.kill(*hosts.all)
     (tmp_path / "away").rename(hosts.archive)
     # Three can elect, and then stop at once. So a fourth may start too late to be told, until they are back.
-    hosts.boot(0, 1, 2, mounted=False)
+    hosts.boot(0, 1, 2, mounted=False, bare=hosts.var)
     cluster.run("newest", "r", "--timeout", "10s", code=UNAVAILABLE)
     hosts.await_refusal(0, 1, 2)
-    hosts.boot(3, mounted=False)
+    hosts.boot(3, mounted=False, bare=hosts.var)
     cluster.wait_status("its start", lambda status: status["nodes"][3]["reachable"])
     cluster.run("newest", "r", "--timeout", "2s", code=UNAVAILABLE)
     hosts.mount(0, 1, 2)
