@@ -13,7 +13,6 @@
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
-#include "files/neighbours.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
@@ -133,10 +132,11 @@ void check_target(Folder& target, const std::string& folder, const Wanted& wante
 }  // namespace
 
 void check_restore(const Run& run, const Version& version, const std::string& folder, const Member& me,
-                   const RestoreOptions& options) {
+                   const RestoreOptions& options, Neighbours& neighbours) {
   SavedTree tree = load_files(version, options);
   const Wanted wanted = select(tree, me);
-  if (me.idle()) return;
+  if (me.idle()) return neighbours.show_idle();
+  if (wanted.doubts_host) neighbours.await_idle(options.deadline);
   if (std::error_code error; !std::filesystem::is_directory(folder, error)) return check_may_create(folder);
   Folder target(folder);
   check_may_write(target);

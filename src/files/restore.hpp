@@ -3,6 +3,7 @@
 
 #include <cairn/cairn.hpp>
 
+#include "files/neighbours.hpp"
 #include "files/sharing.hpp"
 
 namespace cairn::files {
@@ -20,8 +21,9 @@ struct RestoreOptions {
 };
 
 /// Throws what `restore` would before it writes anything, as far as that shows now. It changes no file.
+/// `neighbours` must live until the other ranks have made this check.
 void check_restore(const Run& run, const Version& version, const std::string& folder, const Member& me,
-                   const RestoreOptions& options);
+                   const RestoreOptions& options, Neighbours& neighbours);
 
 /// Returns when the folder that this rank sees is complete, with the version that it holds: `version`, unless
 /// the first rank decides. Throws Invalid, having written nothing, if the keys cannot be files,

@@ -246,6 +246,20 @@ def test_hosts_whose_first_ranks_get_all_folders_restore(shared: Cluster, run: s
         assert [file.name for file in tmp_path.glob(f"new/{host}/part*")] == [f"part{host}"]
 
 
+def test_a_first_rank_hears_from_the_others_before_a_take_over(shared: Cluster, run: str,
+                                                               tmp_path: Path) -> None:
+    save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
+    live = "put", run, "next", "--command", "k=echo", "--job", "live"
+    shared.run(*live)
+    restore = "restore", "--take-over", run, 1
+    codes = under_mpirun(shared, "2", [0, 1, 0, 1], tmp_path / "new", *restore, "--deadline", "2s",
+                         absent=(2, 3))
+    assert codes == [UNAVAILABLE] * 2
+    shared.run(*live)
+    assert under_mpirun(shared, "3", [0, 1, 0, 1], tmp_path / "new", *restore) == [0] * 4
+    shared.run(*live, code=REFUSED)
+
+
 def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:
     job = write(tmp_path / "job", {"state/file": 1, "state/.cairn-incomplete-0/tree/other": 1})
     for args in (job,), (job / "state", "--exclude", ".*"):

@@ -12,7 +12,8 @@ namespace {
 
 /// A restore that cannot begin must fence nobody.
 void check_before_take_over(const Arguments& arguments, const Run& run, const files::Member& me,
-                            const files::RestoreOptions& options) {
+                            const files::RestoreOptions& options,
+                            std::optional<files::Neighbours>& neighbours) {
   client::RunHandle::of(run).context->session.require_cluster("taking a run over");
   const std::string word = *arguments.text("VERSION");
   // A job that finds no restart point starts afresh, and so takes the run.
@@ -20,7 +21,7 @@ void check_before_take_over(const Arguments& arguments, const Run& run, const fi
   if (!id) return;
   if (word == "restart") note_chosen(run, *id);
   files::check_restore(run, word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
-                       *arguments.text("DIR"), me, options);
+                       *arguments.text("DIR"), me, options, neighbours.emplace(me, run.name(), *id));
 }
 
 /// Nor must one that cannot begin in another rank's folder. Ranks may run in turn, so one that has not even
@@ -48,7 +49,8 @@ Version pick(const Arguments& arguments, const Run& run, const files::Member& me
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   client::RunHandle& handle = client::RunHandle::of(run);
-  if (me.participant.take_over) check_before_take_over(arguments, run, me, options);
+  std::optional<files::Neighbours> neighbours;
+  if (me.participant.take_over) check_before_take_over(arguments, run, me, options, neighbours);
   if (me.participant.take_over && several && me.per != files::Per::job)
     await_other_ranks(run, asker, options.deadline);
   if (word != "restart") {
