@@ -49,7 +49,7 @@ class Column(Lazy):
 @pytest.mark.parametrize("values, cause", [
     (Table(float64=[.5, 1.5], int64=[1, 2 ** 60 + 1]), "rounded"), (Column(np.array([1, np.nan])), "missing"),
     ([Table(float64=[.5], int64=[2 ** 60 + 1])], "rounded"),
-    (Table(**{"Sparse[int64, 0]": [2 ** 60 + 1]}), "rounded"),
+    (Table(Sparse_int64=[2 ** 60 + 1]), "rounded"),
     ([12345678901234567891, 1234567890123456789], "rounded"), ([[0.5], [2 ** 53 + 1]], "rounded"),
     ((np.array([2 ** 60 + 1]), np.array([0.5])), "rounded"),
     ([np.array(2 ** 53 + 1), 1.5], "rounded"), (deque([MASKED, MASKED]), "masked"),
