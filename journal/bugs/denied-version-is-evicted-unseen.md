@@ -12,3 +12,7 @@
 
 Such a version still goes unseen if nothing else on its disk can be evicted and the drain makes no room, or if more than 16 of them lie ahead of the next that can.
 The nodes then know no more than in [an outage](eviction-gives-up-on-its-look.md#what-cannot-be-fixed-outage-hides-a-purge). To keep it as if its loss were known would let one fault, a denied read, stop every commit that needs its room.
+The script is `only-room-is-a-denied-version`.
+
+**A regression, kept since the loss was worse.** A tester (a model) found it: `denied-version-stalls-writers-that-refuse`. The wait for the drain is in the nodes, where the coordinator's count of room does not see it.
+So `--when-full refuse` waited 35 s, against 5 before, and status named no problem. No fix was tried. The coordinator would have to count what is passed over as kept.
