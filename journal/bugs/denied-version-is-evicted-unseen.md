@@ -6,7 +6,7 @@
 - **Fix.** The coordinator names such versions in its answer, and nodes evict them last. While the drain moves, it does not clear them at all, since other room is coming.
   A node that passes one over asks about 16 more at once, so a put does not wait for their looks in series.
 - **Test.** `test_a_version_that_nobody_can_look_for_is_evicted_last` and `test_commits_go_on_while_no_pack_can_be_read` in `test_partial_outage.py`; `Room.WhatIsEvictedLast*`, `Room.OnlySixteenArePassedOver`, `Clearances.*OutAlone*`.
-- **Cost.** If no pack can be read while the log can, writers wait once for two rounds of looks and for the drain to count as stalled: about 20 s, against 5. A whole outage costs what it did.
+- **Cost.** If no pack can be read while the log can, writers wait for two rounds of looks and for the drain to count as stalled: about 20 s, against 5. A tester (a model) saw two waits of 10 to 16 s. A whole outage costs what it did.
 
 ## What is left
 

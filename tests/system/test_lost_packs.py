@@ -356,7 +356,8 @@ def test_a_base_that_is_draining_again_lends_only_what_is_left(cluster: Cluster,
     with drain_held(cluster):
         delete(lent)
         cluster.run("evict", "r", 2, code=REFUSED)
-        heir = start_put(cluster, "r", 3, MiB, "--base", 2, "--deadline", "5s",
+        deadline = ("--deadline", "5s") if borrowed == "gone" else ()  # Only that one waits in vain.
+        heir = start_put(cluster, "r", 3, MiB, "--base", 2, *deadline,
                          key="data" if borrowed == "replaced" else "more").finish(None)
         if borrowed == "gone":
             assert heir.code != 0 and "inherits" in heir.err
