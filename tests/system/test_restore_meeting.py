@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -258,6 +259,17 @@ def test_a_first_rank_hears_from_the_others_before_a_take_over(shared: Cluster, 
     shared.run(*live)
     assert under_mpirun(shared, "3", [0, 1, 0, 1], tmp_path / "new", *restore) == [0] * 4
     shared.run(*live, code=REFUSED)
+
+
+def test_a_commit_between_the_starts_of_a_hosts_ranks_stops_no_take_over(shared: Cluster, run: str,
+                                                                         tmp_path: Path) -> None:
+    save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
+    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, "restart"
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(under_mpirun, *restore, absent=(2, 3))
+        time.sleep(1)  # They have most likely chosen by then. If not, they must pass all the same.
+        assert under_mpirun(shared, "1", [0, 1], tmp_path / "saved", "save", run, 2) == [0, 0]
+        assert under_mpirun(*restore, absent=(0, 1)) + first.result() == [0] * 4
 
 
 def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -20,8 +20,9 @@ void check_before_take_over(const Arguments& arguments, const Run& run, const fi
   const auto id = word == "restart" ? run.newest_fit() : existing_version(run, word, "VERSION");
   if (!id) return;
   if (word == "restart") note_chosen(run, *id);
+  constexpr VersionId any_version = 0;  // The live job may commit between two ranks' starts.
   files::check_restore(run, word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
-                       *arguments.text("DIR"), me, options, neighbours.emplace(me, run.name(), *id));
+                       *arguments.text("DIR"), me, options, neighbours.emplace(me, run.name(), any_version));
 }
 
 /// Nor must one that cannot begin in another rank's folder. Ranks may run in turn, so one that has not even
