@@ -17,7 +17,7 @@ A process remembers what each of its ranks last got from `restart`, and names th
 Making a pick or a round needs a turn, as any order does, so a late copy of a call makes none. A commit drops the job's picks from before the version was begun.
 
 Each rank names its pick when it begins a version. Two different picks abort it, and so does one that was made after it was begun. `next` passes over such a version, so the
-second try is saved. A process with no pick has its rank's last. So has one whose picks are all from lower attempts, if its rank has restarted under this one. A rank with none goes with any, because one rank may restart for all.
+second try is saved. A process with no pick has its rank's last. A rank with none goes with any, because one rank may restart for all.
 
 The catalog counts each rank's restarts and restores (`src/commit/tries.cpp`). That tells a new process from a late one, and keeps a command that has not restored from joining one that has.
 

@@ -12,7 +12,6 @@ namespace {
 struct Rank {
   VersionId highest = 0;
   commit::PickId pick = 0;
-  std::uint32_t attempt = 0;  ///< The highest of its restarts.
 };
 
 struct Table {
@@ -55,15 +54,8 @@ commit::PickId BegunVersions::pick(const std::string& run, const Participant& me
   return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.pick; });
 }
 
-bool BegunVersions::pick_is_earlier(const std::string& run, const Participant& me) const {
-  return with_rank(cluster_, run, me, [&](const Rank& rank) { return rank.attempt < me.attempt; });
-}
-
 void BegunVersions::note_pick(const std::string& run, const Participant& me, commit::PickId pick) const {
-  with_rank(cluster_, run, me, [&](Rank& rank) {
-    rank.pick = pick;
-    rank.attempt = std::max(rank.attempt, me.attempt);
-  });
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.pick = pick; });
 }
 
 std::uint64_t BegunVersions::process() { return table().process; }

@@ -20,8 +20,6 @@ class BegunVersions {
   void note(const std::string& run, const Participant& me, VersionId version) const;
   /// 0 if it has not restarted.
   commit::PickId pick(const std::string& run, const Participant& me) const;
-  /// Whether all its restarts were under lower attempts.
-  bool pick_is_earlier(const std::string& run, const Participant& me) const;
   void note_pick(const std::string& run, const Participant& me, commit::PickId pick) const;
   /// Random, never 0, and another in a forked child.
   static std::uint64_t process();

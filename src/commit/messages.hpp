@@ -97,7 +97,6 @@ struct Report {
   /// Its process has its rank in MPI communicators with these ranks 0. A version's ranks must share one.
   std::set<std::uint64_t> roots;
   std::optional<Purpose> purpose;
-  bool pick_is_earlier = false;  ///< Its process has restarted its rank under lower attempts only.
 
   /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
   bool renew(const Date& heard) {

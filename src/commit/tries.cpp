@@ -170,10 +170,8 @@ void forget_restores(Ledger& ledger, const Record& version) {
 }
 
 PickId pick_of(const Ledger& ledger, const Report& report) {
-  if (report.pick != 0 && !report.pick_is_earlier) return report.pick;
-  const Ledger::Tally& tally = tally_of(ledger, report.run, key_of(report, Counted::restarts));
-  const PickId last = calls_of(tally, report.writing->rank).pick;
-  return last != 0 ? last : report.pick;
+  if (report.pick != 0) return report.pick;
+  return calls_of(tally_of(ledger, report.run, key_of(report, Counted::restarts)), report.writing->rank).pick;
 }
 
 Status check_restored(const Ledger& ledger, const Report& report) {

@@ -31,16 +31,16 @@ def test_a_new_process_begins_a_try_that_the_others_must_join(shared: Cluster, r
         succeed(job.step("put", version=3, sizes={"state": 100}) + commit(job, 3))
 
 
-def test_a_higher_attempt_lets_ranks_save_in_other_workers_than_restarted_them(shared: Cluster,
-                                                                               run: str) -> None:
+def test_a_higher_attempt_does_not_let_a_replaced_process_into_the_new_try(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 100)
     with job_of(shared, run, 3, "job") as job:
         succeed(job.step("restart"))
         job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
         succeed(job.step("restart", attempt=1))
         job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
-        succeed(job.step("begin", version=2, attempt=1))
-        succeed(job.step("put", version=2, attempt=1, sizes={"state": 100}) + commit(job, 2, attempt=1))
+        succeed(job.step("begin", [0], version=2, attempt=1))
+        errors = fail(job.step("begin", [1], version=2, attempt=1), "aborted")
+        assert "different calls of restart" in errors[0]
 
 
 @pytest.mark.parametrize("attempt", [0, 1])

@@ -49,8 +49,7 @@ commit::Report RunHandle::report_of(const Participant& me) const {
           .origin = origin_of(me),
           .pick = context->begun.pick(name, me),
           .brief = brief,
-          .roots = roots_of(me.job, me.rank),
-          .pick_is_earlier = context->begun.pick_is_earlier(name, me)};
+          .roots = roots_of(me.job, me.rank)};
 }
 
 std::shared_ptr<VersionReader> RunHandle::reader_of(const commit::Record& record, bool restarting) const {
