@@ -167,7 +167,9 @@ struct Answerer : Lookups {
 
   Answer operator()(const query::TakeOlderArchive&) {
     if (!plans.drain.take_older_archive())
-      fail(Errc::refused, "the cluster has not found its archive to be behind its catalog");
+      fail(Errc::refused,
+           "the cluster has not found its archive to be behind its catalog; "
+           "`cairn status` says if the log has been mended already");
     return {};
   }
 

@@ -120,7 +120,9 @@ std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
   const std::set wanted(marks.begin(), marks.end());
   std::map<Incarnation, bool> shares;
   const auto note = [&](const commit::Record& record) {
-    shares[incarnation_of(record.txn)] |= wanted.contains(mark_of(record));
+    // A recovery forgets a lost version whose ID has been written again.
+    const bool shared = wanted.contains(mark_of(record));
+    if (shared || record.state != State::lost) shares[incarnation_of(record.txn)] |= shared;
   };
   std::uint64_t position = 0;
   const auto look_at = [&](const archive::LogEntry& entry) {

@@ -65,6 +65,17 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       [](std::uint64_t) {});
 }
 
+/// Whether the old catalog has this record, or gives its ID to one that the new catalog will prefer.
+bool accounts_for(const commit::Ledger& old, const commit::Record& logged) {
+  const auto& attempts = old.run(logged.run).attempts;
+  const auto holders = attempts.find(logged.version);
+  return holders != attempts.end() && std::ranges::any_of(holders->second, [&](TxnId txn) {
+           const commit::Record& holder = old.at(txn);
+           return txn == logged.txn || (incarnation_of(txn) >= incarnation_of(logged.txn) &&
+                                        (holder.readable() || holder.state == State::pruned));
+         });
+}
+
 /// The new catalog would take it in, and the run would have two histories.
 void refuse_discarded(archive::Archive& archive, const commit::Ledger& old, Incarnation own,
                       const archive::Patience& patience) {
@@ -75,8 +86,7 @@ void refuse_discarded(archive::Archive& archive, const commit::Ledger& old, Inca
       [&](std::uint64_t next) { log.skip(next); });
   const std::set<TxnId> ended = log.settled().ended;
   for (const commit::Record& record : log.archived) {
-    if (incarnation_of(record.txn) >= own || ended.contains(record.txn) ||
-        old.run(record.run).attempts.contains(record.version))
+    if (incarnation_of(record.txn) >= own || ended.contains(record.txn) || accounts_for(old, record))
       continue;
     fail(Errc::refused, "the archive has {}, which this cluster has gone on without; {}", name_of(record),
          other_archive_advice);

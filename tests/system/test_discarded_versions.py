@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import REFUSED, KiB, Start, copy_in_use, members, put
+from support import REFUSED, KiB, Start, copy_in_use, members, put, shard_files, start_rank, wait_state
 
 NODES = (0, 1, 2, 3)
 
@@ -97,6 +97,17 @@ def recovered(start: Start, archive: Path) -> Cluster:
     put(cluster, "r", 2, KiB, "--job", "job")
     cluster.run("persist", "r", 2)
     return cluster
+
+
+def lose_catalog(cluster: Cluster) -> None:
+    """Stops the nodes, and leaves only the coordinator's copy."""
+    wait_for("a full catalog", lambda: len(members(cluster)) == len(NODES))
+    wait_for("every folder to have the new name",
+             lambda: all((cluster.node_dir(node) / "cluster-name").exists() for node in NODES))
+    kept = cluster.coordinator()
+    cluster.kill(*NODES)
+    for node in set(NODES) - {kept}:
+        shutil.rmtree(cluster.node_dir(node) / "catalog")
 
 
 def start_on(cluster: Cluster, archive: Path, other: Path) -> None:
@@ -215,7 +226,7 @@ def test_a_recovery_knows_an_archive_by_its_versions_after_a_purge(start: Start,
     persist_own(cluster, 2)
 
 
-@pytest.mark.parametrize("given", ["a stranger's", "the discarded one", "the backup"])
+@pytest.mark.parametrize("given", ["a stranger's", "the discarded one", "an open ID's", "the backup"])
 def test_a_lost_catalog_is_rebuilt_only_on_its_own_history(start: Start, tmp_path: Path, given: str) -> None:
     archive = tmp_path / "archive"
     if given == "a stranger's":
@@ -229,17 +240,15 @@ def test_a_lost_catalog_is_rebuilt_only_on_its_own_history(start: Start, tmp_pat
     cluster.up()
     persist_own(cluster, 3)
     cluster.wipe(*NODES)
-    archive.rename(tmp_path / "the discarded one")
+    archive.rename(tmp_path / (given if given == "an open ID's" else "the discarded one"))
     shutil.copytree(tmp_path / "the backup", archive)
     rebuild(cluster)
     persist_own(cluster, 2)
-    wait_for("a full catalog", lambda: len(members(cluster)) == len(NODES))
-    wait_for("every folder to have the new name",
-             lambda: all((cluster.node_dir(node) / "cluster-name").exists() for node in NODES))
-    kept = cluster.coordinator()
-    cluster.kill(*NODES)
-    for node in set(NODES) - {kept}:
-        shutil.rmtree(cluster.node_dir(node) / "catalog")
+    if given == "an open ID's":
+        writer = start_rank(cluster, "r", 3, 0, 2, size=KiB)
+        wait_state(cluster, "r", 3, "open")
+        writer.kill()
+    lose_catalog(cluster)
     archive.rename(tmp_path / "original")
     (tmp_path / given).rename(archive)
     cluster.up()
@@ -249,3 +258,31 @@ def test_a_lost_catalog_is_rebuilt_only_on_its_own_history(start: Start, tmp_pat
         return
     why = "another cluster's" if given == "a stranger's" else "version 3"
     assert why in cluster.run("recover", "--yes", code=REFUSED).err
+
+
+def test_a_backup_whose_last_version_was_lost_is_taken(start: Start, tmp_path: Path) -> None:
+    archive, backup, away = (tmp_path / name for name in ("archive", "backup", "away"))
+    cluster = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", archive)
+    persist_own(cluster, 1)
+    rebuild(cluster)
+    (archive / "data").rename(away)
+    (archive / "data").touch()  # Nothing can drain.
+    put(cluster, "r", 2, 300 * KiB, "--job", "job")
+    cluster.kill(*NODES)
+    (archive / "data").unlink()
+    away.rename(archive / "data")
+    for node in NODES:
+        for file in shard_files(cluster, node):
+            file.unlink()
+    cluster.up()
+    cluster.wait_status("the loss", lambda now: "accepts the loss" in str(now))
+    cluster.run("recover", "--yes")
+    wait_for("the loss to be logged", lambda: (2, "lost") in [
+        (entry["version"], entry["state"]) for entry in cluster.json("ls", "r", "--archive", archive)])
+    cluster.down()
+    shutil.copytree(archive, backup)
+    cluster.up()
+    persist_own(cluster, 2)
+    rebuild(cluster)
+    start_on(cluster, archive, backup)
+    cluster.run("recover", "--older-archive", "--timeout", "180s")

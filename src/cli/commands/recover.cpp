@@ -26,7 +26,9 @@ void take_older_archive(const Arguments& arguments) {
     return !log.gap;
   };
   if (!client::poll(timeout, taken))
-    fail(Errc::unavailable, "the archive's log is not mended yet; see `cairn status`, and run this again");
+    fail(Errc::unavailable,
+         "the archive's log is not mended yet; see `cairn status`, and run this again "
+         "as long as that shows a gap or an older archive");
 }
 
 /// Returns whether a flag asked for it.
@@ -97,7 +99,7 @@ Command recover_command() {
            {"--without-archive", "Let a cluster that has just started serve before the archive answers"},
            {"--accept-gap", "Let what a gap in the archive's log may hide count as absent"},
            json_parameter,
-           {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
+           {"--timeout TIME", "Exit 6 if it takes longer [no limit; 60s with --older-archive]"}},
           {"cairn recover --yes"},
           recover};
 }
