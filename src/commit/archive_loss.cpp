@@ -37,16 +37,34 @@ bool has_unpersisted_heir(const Ledger& ledger, const Record& record) {
                      [&](const auto& heir) { return ledger.at(heir.second).state == State::committed; });
 }
 
+/// The versions of a run from `first` to `last`.
+struct Span {
+  std::string run;
+  VersionId first;
+  VersionId last;
+};
+
+VersionId start_of_line(const Ledger& ledger, const Record& record) {
+  const Record* oldest = &record;
+  while (const Record* base = oldest->base ? ledger.find(oldest->base->txn) : nullptr) oldest = base;
+  return oldest->version;
+}
+
 // An heir may need only what is left of its base, and nothing looks at it until its own drain starts.
-std::vector<const Record*> bases_with_a_loss(const Ledger& ledger) {
-  std::vector<const Record*> bases;
-  if (ledger.losses().empty()) return bases;
+std::vector<Span> kept_for_waiting_heirs(const Ledger& ledger) {
+  std::vector<Span> spans;
+  if (ledger.losses().empty()) return spans;
   for (const auto& [order, txn] : ledger.unpersisted()) {
     const Record& heir = ledger.at(txn);
     const Record* base = heir.base ? ledger.find(heir.base->txn) : nullptr;
-    if (base != nullptr && base->readable() && base->loss) bases.push_back(base);
+    if (base == nullptr || !base->readable() || !base->loss) continue;
+    const ArchiveLoss& loss = *base->loss;
+    // If the base's index is among its lost packs, no look at it has seen what it borrows.
+    const bool unseen = loss.last == base->version && !heir.loss;
+    spans.push_back(
+        {base->run, std::min(loss.first, unseen ? start_of_line(ledger, *base) : loss.first), loss.last});
   }
-  return bases;
+  return spans;
 }
 
 // Only a mend, which looks at every pack, can narrow a loss or judge it.
@@ -125,14 +143,14 @@ std::uint64_t bytes_to_drain_again(const Ledger& ledger) {
 
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
   std::map<std::string, std::pair<VersionId, VersionId>> spans;
-  std::vector<const Record*> records = bases_with_a_loss(ledger);
-  std::ranges::copy(only_buffered(ledger), std::back_inserter(records));
-  for (const Record* record : records) {
-    const ArchiveLoss& loss = *record->loss;
-    if (loss.first > loss.last) continue;
-    auto& [first, last] = spans.try_emplace(record->run, loss.first, loss.last).first->second;
-    first = std::min(first, loss.first);
-    last = std::max(last, loss.last);
+  std::vector<Span> parts = kept_for_waiting_heirs(ledger);
+  for (const Record* record : only_buffered(ledger))
+    parts.push_back({record->run, record->loss->first, record->loss->last});
+  for (const Span& part : parts) {
+    if (part.first > part.last) continue;
+    auto& [first, last] = spans.try_emplace(part.run, part.first, part.last).first->second;
+    first = std::min(first, part.first);
+    last = std::max(last, part.last);
   }
   std::vector<TxnId> kept;
   for (const auto& [run, span] : spans) {
@@ -145,7 +163,7 @@ std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
 
 // Only the nodes know how much they keep of what the archive has lost, and they hold writers back for it.
 Room with_kept(const CoordinatorState& state, Room room) {
-  if (state.ledger.at_risk().empty() && bases_with_a_loss(state.ledger).empty()) return room;
+  if (state.ledger.at_risk().empty() && kept_for_waiting_heirs(state.ledger).empty()) return room;
   std::uint64_t pinned = 0;
   for (const NodeId node : state.roster.writable_nodes()) pinned += state.roster.facts(node).pinned_bytes;
   room.unpersisted = std::max(room.unpersisted, pinned - std::min(pinned, room.open));

@@ -33,7 +33,9 @@ std::vector<const Record*> nearest_heirs(const Ledger& ledger, const Record& bas
     for (auto [entry, end] = heirs.equal_range(line[next]);
          entry != end && line.size() + nearest.size() <= most_walked; ++entry) {
       const Record& heir = ledger.at(entry->second);
-      is_watched(ledger, heir) ? nearest.push_back(&heir) : line.push_back(heir.txn);
+      if (is_watched(ledger, heir)) nearest.push_back(&heir);
+      // One with a loss may lack its index, and then a look at it tells nothing of what its heirs borrow.
+      if (!heir.archived()) line.push_back(heir.txn);
     }
   }
   return nearest;

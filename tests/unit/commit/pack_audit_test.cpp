@@ -169,6 +169,60 @@ TEST_F(LostPacks, APrunedBasesHeirIsLookedAtBeyondAVersionWithNoBase) {
   EXPECT_THAT(looked_at, ElementsAre(txn_of(4), txn_of(5)));
 }
 
+TEST_F(LostPacks, APrunedBasesHeirIsLookedAtBehindOneThatLacksItsIndex) {
+  bool purged = false;
+  look = [&](const CheckTask& task) {
+    if (task.mends) return TaskResult{failure(Errc::unavailable, "not yet")};
+    if (!purged || !task.is_look()) return TaskResult{};
+    const TxnId txn = task.portion.root.segment.id.pack.txn;
+    if (txn == txn_of(2)) return TaskResult{.packs = {.lacking = {{txn}}, .unreadable = true}};
+    return TaskResult{.packs = {.lacking = {{txn_of(1)}}}};
+  };
+  serve(4);
+  Ledger ledger(rig.catalog);
+  Record first = ledger.at(txn_of(1));
+  first.state = State::pruned;
+  ledger.save(first);
+  Record last = ledger.at(txn_of(4));
+  last.base.reset();
+  ledger.save(last);
+  rig.store(ledger.take_changes());
+  rig.fail_over();
+  rig.pass(1s);
+  purged = true;
+  for (int asks = 0; asks < 10 && std::ranges::count(kept[3], txn_of(1)) == 0; ++asks) {
+    const auto cleared = rig.ask(query::MayEvict{{txn_of(1)}}).cleared;
+    EXPECT_TRUE(cleared.empty() || cleared.at(txn_of(1)) == 0ms);
+    rig.pass(100ms);
+  }
+  EXPECT_THAT(kept[3], testing::Contains(txn_of(1)));
+}
+
+TEST_F(LostPacks, WhatABaseWithNoIndexMayBorrowIsKeptForAnHeirThatHasNotDrained) {
+  bool purged = false;
+  look = [&](const CheckTask& task) {
+    if (task.scope == Scope::borrowed) return TaskResult{failure(Errc::unavailable, "not yet")};
+    const bool gone = purged && task.portion.root.segment.id.pack.txn == txn_of(2);
+    return gone ? TaskResult{.packs = {.lacking = {{txn_of(2)}}, .unreadable = true}} : TaskResult{};
+  };
+  serve(2);
+  rig.pass(1s);
+  Report heir = writer_of(1, 3);
+  heir.writing->options.base = 2;
+  heir.writing->options.allow_empty = true;
+  rig.report(0, heir);
+  rig.settle();
+  purged = true;
+  rig.ask(query::CheckArchived{txn_of(2), 7});
+  rig.pass(1500ms);
+  ASSERT_EQ(describe(record_of(2)).state, State::lost);
+  EXPECT_THAT(kept[3], IsEmpty());
+  rig.report(0, finished(heir));
+  rig.settle();
+  ASSERT_EQ(rig.verdicts[1].state, State::committed) << rig.verdicts[1].ending.message;
+  EXPECT_THAT(kept[3], ElementsAre(txn_of(1), txn_of(2)));
+}
+
 TEST_F(LostPacks, AClientIsAnsweredOnlyByACheckThatBeganAfterItAsked) {
   int whole = 0;
   look = [&](const CheckTask& task) { return whole += task.scope == Scope::whole ? 1 : 0, TaskResult{}; };
