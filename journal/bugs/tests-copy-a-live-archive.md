@@ -34,3 +34,5 @@ With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares
   With that member stopped it fails in the same way every time. The test now waits until the member has caught up.
 - `test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog` expected a lasting halt. But the lost commit had been made in a term that only the returning node remembered.
   Its state outranked the others', so it was elected, and rightly gave that version. The commit is now made in a term that all know. The assertions are the same.
+
+**A stopped archive** can hold a link in `.Uploads/` to a file that is gone, and `copytree` follows links. That failed `test_a_backup_whose_last_version_was_lost_is_taken` in one run of ten under load. All eight such copies now keep links as links.

@@ -401,7 +401,7 @@ def test_no_node_retires_until_an_older_archive_has_been_made_whole(start: Start
     put(cluster, "early", 1, 1000)
     cluster.run("persist", "early", 1)
     cluster.down()
-    shutil.copytree(archive, backup)
+    shutil.copytree(archive, backup, symlinks=True)
     cluster.up()
     put(cluster, "r", 1, 16 * MiB)
     cluster.run("persist", "r", 1)

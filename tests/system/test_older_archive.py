@@ -91,7 +91,7 @@ def test_no_node_retires_after_a_failover_while_it_is_away(start: Start, archive
     put(cluster, "early", 1, KiB)
     cluster.run("persist", "early", 1)
     cluster.down()
-    shutil.copytree(archive, backup)
+    shutil.copytree(archive, backup, symlinks=True)
     cluster.up()
     put(cluster, "r", 1, 16 * MiB)
     cluster.run("persist", "r", 1)
