@@ -272,6 +272,17 @@ def test_a_commit_between_the_starts_of_a_hosts_ranks_stops_no_take_over(shared:
         assert under_mpirun(*restore, absent=(0, 1)) + first.result() == [0] * 4
 
 
+def test_a_first_rank_finds_the_others_after_they_have_taken_the_run(shared: Cluster, run: str,
+                                                                     tmp_path: Path) -> None:
+    save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
+    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, 1
+    assert under_mpirun(*restore) == [0] * 4
+    with ThreadPoolExecutor() as pool:
+        others = pool.submit(under_mpirun, *restore, "--attempt", 1, absent=(0, 1))
+        time.sleep(1)  # They have most likely gone on by then. If not, they must pass all the same.
+        assert under_mpirun(*restore, "--attempt", 1, absent=(2, 3)) + others.result() == [0] * 4
+
+
 def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:
     job = write(tmp_path / "job", {"state/file": 1, "state/.cairn-incomplete-0/tree/other": 1})
     for args in (job,), (job / "state", "--exclude", ".*"):

@@ -44,13 +44,13 @@ void await_other_ranks(const Run& run, const commit::query::Asker& asker, Millis
 }
 
 Version pick(const Arguments& arguments, const Run& run, const files::Member& me,
-             const commit::query::Asker& asker, const files::RestoreOptions& options) {
+             const commit::query::Asker& asker, const files::RestoreOptions& options,
+             std::optional<files::Neighbours>& neighbours) {
   const std::string word = *arguments.text("VERSION");
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   client::RunHandle& handle = client::RunHandle::of(run);
-  std::optional<files::Neighbours> neighbours;
   if (me.participant.take_over) check_before_take_over(arguments, run, me, options, neighbours);
   if (me.participant.take_over && several && me.per != files::Per::job)
     await_other_ranks(run, asker, options.deadline);
@@ -93,7 +93,9 @@ void restore_from(const Run& run, const Arguments& arguments, const files::Membe
   };
   count(false);
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
-  auto picked = attempt([&] { return pick(arguments, run, me, asker, options); });
+  // It lasts to the end, since the host's first rank may make its check after this one has gone on.
+  std::optional<files::Neighbours> neighbours;
+  auto picked = attempt([&] { return pick(arguments, run, me, asker, options, neighbours); });
   // To start afresh is to go back too.
   const std::string word = *arguments.text("VERSION");
   if (!picked.ok() && picked.code() == Errc::not_found && (word == "restart" || word == "newest"))
