@@ -163,7 +163,8 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
     version.surveyed = true;
     version.repair_at = state.now + timing::task_retry;
   } else if (const Status trouble = version.repair->trouble(); trouble.code == Errc::lost) {
-    return {Errc::aborted, trouble.message};
+    if (lenders.empty()) return {Errc::aborted, trouble.message};
+    return {Errc::aborted, "data that it wrote or inherits is gone; write it whole, without a base"};
   } else if (trouble.code == Errc::corrupt && !lenders.empty()) {
     return failure(Errc::aborted, "it inherits data that is gone; write it whole, without a base: {}",
                    trouble.message);

@@ -68,7 +68,7 @@ def test_a_later_recovery_judges_what_is_borrowed_from_a_lost_base(cluster: Clus
                                                         if "version 2" in one))
         # It waits for its base's repair, or is aborted once a look at the archive has found the base's loss.
         heir = cluster.run(*replacement(cluster, 3, "new"), "--timeout", "5s", code=None)
-        assert heir.code in (UNAVAILABLE, ABORTED), heir.err
+        assert heir.code == UNAVAILABLE or (heir.code == ABORTED and "without a base" in heir.err), heir.err
         assert cluster.run("newest", "r").text.strip() == "2"
         assert recover(cluster) == [2]
         cluster.run(*replacement(cluster, 3, "new"), "--take-over", code=NOT_FOUND)
