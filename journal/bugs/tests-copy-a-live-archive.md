@@ -36,3 +36,5 @@ With 32,768 IDs, that could be a node of another test. `Cluster.kill` now spares
   Its state outranked the others', so it was elected, and rightly gave that version. The commit is now made in a term that all know. The assertions are the same.
 
 **A stopped archive** can hold a link in `.Uploads/` to a file that is gone, and `copytree` follows links. That failed `test_a_backup_whose_last_version_was_lost_is_taken` in one run of ten under load. All eight such copies now keep links as links.
+
+**Copies of one test that ran side by side** gave their launches one token, so their ranks met each other's through the host's abstract sockets. That failed 3 runs of 10. `under_mpirun` now gives each process its own.

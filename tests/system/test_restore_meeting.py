@@ -201,6 +201,7 @@ def test_no_rank_is_given_an_empty_folder(shared: Cluster, run: str, tmp_path: P
 def under_mpirun(cluster: Cluster, launch: str, hosts: list[int], folder: Path, *args: object,
                  absent: tuple[int, ...] = ()) -> list[int | None]:
     """The ranks' exit codes. Open MPI tells how many ranks a host has, but not which."""
+    launch += str(os.getpid())  # A job's ranks meet by its token, so the same test beside this needs another.
     started = []
     for number, host in enumerate(hosts):
         env = {"OMPI_COMM_WORLD_RANK": number, "OMPI_COMM_WORLD_SIZE": len(hosts), "PMIX_NAMESPACE": launch,
@@ -275,7 +276,7 @@ def test_a_commit_between_the_starts_of_a_hosts_ranks_stops_no_take_over(shared:
 def test_a_first_rank_finds_the_others_after_they_have_taken_the_run(shared: Cluster, run: str,
                                                                      tmp_path: Path) -> None:
     save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
-    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, 1
+    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, "restart"
     assert under_mpirun(*restore) == [0] * 4
     with ThreadPoolExecutor() as pool:
         others = pool.submit(under_mpirun, *restore, "--attempt", 1, absent=(0, 1))
