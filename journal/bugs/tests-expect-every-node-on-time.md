@@ -16,3 +16,6 @@ The old contents were also sometimes copied before the nodes had written their m
 
 **Also,** more tests [trusted one look at `cairn status`](tests-take-one-look-at-status.md), and now look again while a node is late.
 Five failed when nodes were paused for 1.6 s just as they asked. Two waits for the end of a repair would have ended on a status with no coordinator, whose count of repairs is 0.
+
+**`test_recover_does_not_go_on_from_an_old_copy`** failed once, as its misled node was not yet listening. The next node then recovered from the right archive, where the test expected a refusal.
+A start 0.7 s late repeats that. The test now waits for all nodes, and passes with that delay. Its assertions are the same.

@@ -146,6 +146,8 @@ def test_recover_does_not_go_on_from_an_old_copy(start: Start, tmp_path: Path,
     for node in range(4):
         shutil.rmtree(cluster.node_dir(node) / "catalog")
         cluster.start_node(node, config=config if node in misled else None)
+    # The command goes to the first node that listens.
+    cluster.wait_status("their start", lambda status: all(node["reachable"] for node in status["nodes"]))
     if 0 in misled:
         assert f"{right}, has entries" in cluster.run("recover", "--yes", code=REFUSED).err
         cluster.kill(*misled)
