@@ -9,7 +9,7 @@
 #include <latch>
 #include <random>
 
-#include "client/protocol.hpp"
+#include "client/cluster/protocol.hpp"
 #include "format/shard.hpp"
 #include "net/rpc.hpp"
 

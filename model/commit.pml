@@ -1,6 +1,6 @@
 /*
  * Commit against abort, across changes of coordinator: src/commit/{outbox,admission,open_versions,decision},
- * src/node/term.cpp and the conditional writes of src/catalog/guarded_catalog.cpp.
+ * src/node/hosts/term_host.cpp and the conditional writes of src/catalog/guarded_catalog.cpp.
  *
  * The catalog is a store that never forgets; guard.pml checks that. There are no clocks: a term may be
  * claimed, a version aborted and a request carried out at any moment, and a deposed coordinator runs on.

@@ -1,8 +1,8 @@
 // Versions with the lab's numbers of segments, packs and records, and next to none of its bytes.
-#include "client/context.hpp"
+#include "client/context/context.hpp"
+#include "client/segments/placement.hpp"
+#include "client/segments/shard_sender.hpp"
 #include "client/write/key_list.hpp"
-#include "client/write/placement.hpp"
-#include "client/write/shard_sender.hpp"
 #include "commands.hpp"
 #include "format/frame.hpp"
 #include "format/parity.hpp"
@@ -81,7 +81,7 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
 void write_shards(const std::filesystem::path& cluster, const ShardsOptions& options) {
   client::Context context(load_client_config(cluster / "client.toml"), {.timeout = patience});
   std::vector<std::optional<Home::Seat>> seats(options.ranks);
-  Crew(ranks_at_once).for_each(options.ranks, [&](std::size_t number, unsigned) {
+  ParallelFor(ranks_at_once).for_each(options.ranks, [&](std::size_t number, unsigned) {
     const auto rank = static_cast<std::uint32_t>(number);
     commit::Report report{.run = "shards", .job = "job"};
     report.writing = {1, 0, rank, options.ranks, {.deadline = patience}};
@@ -97,7 +97,7 @@ void write_shards(const std::filesystem::path& cluster, const ShardsOptions& opt
 void check_shards(const std::filesystem::path& cluster, const ShardsOptions& options) {
   const Version version = connect_to(cluster).run("shards").open(1);
   const std::uint64_t segments = segments_per_rank(options);
-  Crew(readers_at_once).for_each(options.ranks, [&](std::size_t rank, unsigned) {
+  ParallelFor(readers_at_once).for_each(options.ranks, [&](std::size_t rank, unsigned) {
     for (std::uint64_t read = 0; read < (options.all ? segments : 1); ++read) {
       const std::string key = key_of(rank, (mix(rank) % segments + read) % segments);
       if (text_of(version.get(key)) != key) fail(Errc::corrupt, "the block {} has wrong bytes", key);

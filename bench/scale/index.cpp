@@ -3,7 +3,7 @@
 #include "client/write/key_list.hpp"
 #include "format/frame.hpp"
 #include "mesh.hpp"
-#include "node/index/key_shelf.hpp"
+#include "node/index/key_spool.hpp"
 #include "node/index/ranges.hpp"
 #include "probes.hpp"
 
@@ -44,7 +44,7 @@ client::SortedKeys keys_of(const Mesh& mesh, std::uint32_t rank, std::uint32_t n
   return list.sort(rank, mix(rank + 1));
 }
 
-std::unique_ptr<format::Cursor> whole_list(const node::KeyShelf& shelf, std::uint64_t list) {
+std::unique_ptr<format::Cursor> whole_list(const node::KeySpool& shelf, std::uint64_t list) {
   format::RunBuilder all;
   for (std::optional<std::string> from = ""; from;) {
     protocol::KeyPage page = shelf.fetch({list, *from, "", 64 * KiB});
@@ -58,7 +58,7 @@ std::unique_ptr<format::Cursor> whole_list(const node::KeyShelf& shelf, std::uin
 }  // namespace
 
 void run_index(const std::filesystem::path& folder, const MeshOptions& options, std::uint32_t nodes) {
-  std::deque<node::KeyShelf> shelves;
+  std::deque<node::KeySpool> shelves;
   std::vector<protocol::MergeKeys> homes(std::min(nodes, options.ranks));
   for (std::size_t home = 0; home < homes.size(); ++home)
     shelves.emplace_back(folder, node::MemoryPlan{512 * MiB}.shelved_keys);

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "base/config.hpp"
-#include "client/read/open_index.hpp"
+#include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "mesh.hpp"

@@ -2,9 +2,9 @@
 // and decoded by the node that gets it. The network and the catalog take no time, and no socket is used.
 #include "commands.hpp"
 #include "commit/coordinator.hpp"
-#include "commit/founding.hpp"
+#include "commit/ledger/bootstrap.hpp"
+#include "commit/protocol/timing.hpp"
 #include "commit/relay.hpp"
-#include "commit/timing.hpp"
 #include "net/wire.hpp"
 #include "probes.hpp"
 
@@ -223,7 +223,7 @@ class Lab {
     if (!ticks && to_relay_[node].empty() && from_writers_[node].empty()) return;
     for (const std::string& bytes : std::exchange(to_relay_[node], {})) {
       relay_tally_.count(bytes);
-      relay.receive(serial::decode<Ruling>(bytes));
+      relay.receive(serial::decode<NodeUpdate>(bytes));
     }
     for (const std::string& bytes : std::exchange(from_writers_[node], {})) {
       relay_tally_.count(bytes);

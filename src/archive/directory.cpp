@@ -3,9 +3,9 @@
 #include <mutex>
 
 #include "archive/back_ends.hpp"
-#include "archive/effort.hpp"
 #include "archive/file_tree.hpp"
 #include "archive/names.hpp"
+#include "archive/retrier.hpp"
 #include "base/lru.hpp"
 
 namespace cairn::archive {
@@ -20,7 +20,7 @@ class DirectoryArchive final : public Archive {
 
   void put_stream(const std::string& name, const Content& content, const Patience& patience) override {
     check_name(name);
-    Effort effort(patience, &counters.bytes_sent);
+    Retrier effort(patience, &counters.bytes_sent);
     effort.persevere([&] {
       const FileTree tree = open_archive();
       sweep_when_due(tree);
@@ -39,11 +39,11 @@ class DirectoryArchive final : public Archive {
 
   void sync(const std::string& folder, const Patience& patience) override {
     check_prefix(folder);
-    Effort(patience).persevere([&] { open_archive().sync_folder(folder); });
+    Retrier(patience).persevere([&] { open_archive().sync_folder(folder); });
   }
 
   std::string exposure(const Patience& patience) override {
-    const bool exposed = Effort(patience).persevere([&] {
+    const bool exposed = Retrier(patience).persevere([&] {
       const FileTree tree = open_archive();
       return tree.open_to_all("") && (tree.open_to_all(packs_prefix) || tree.open_to_all(log_prefix));
     });
@@ -52,7 +52,7 @@ class DirectoryArchive final : public Archive {
   }
 
   void check_server(const Patience& patience) override {
-    Effort(patience).persevere([&] {
+    Retrier(patience).persevere([&] {
       // One that is not mounted yet says nothing of the nodes' rights.
       const auto tree = FileTree::open(root_);
       if (!tree || !has_log(*tree)) fail(Errc::unavailable, "{} has no archive", root_.string());
@@ -62,7 +62,7 @@ class DirectoryArchive final : public Archive {
 
   std::string create(const std::string& name, const std::string& bytes, const Patience& patience) override {
     check_name(name);
-    return Effort(patience).persevere([&] {
+    return Retrier(patience).persevere([&] {
       const FileTree tree = name == log_name(0) ? open_root() : open_archive();
       FileTree::Upload upload(tree);
       upload.write(bytes_of(bytes));
@@ -93,7 +93,7 @@ class DirectoryArchive final : public Archive {
 
   std::vector<std::string> list(const std::string& prefix, const Patience& patience) override {
     check_prefix(prefix);
-    auto names = Effort(patience).persevere([&] { return open_archive().list(prefix); });
+    auto names = Retrier(patience).persevere([&] { return open_archive().list(prefix); });
     std::erase_if(names, std::not_fn(is_name));
     return names;
   }
@@ -101,12 +101,12 @@ class DirectoryArchive final : public Archive {
   std::vector<std::string> list_folders(const std::string& folder, const Patience& patience) override {
     check_prefix(folder);
     return folders_below(folder,
-                         Effort(patience).persevere([&] { return open_archive().list(folder, false); }));
+                         Retrier(patience).persevere([&] { return open_archive().list(folder, false); }));
   }
 
   void remove_all(const std::vector<std::string>& names, const Patience& patience) override {
     std::ranges::for_each(names, check_name);
-    Effort(patience).persevere([&] { open_archive().remove(names); });
+    Retrier(patience).persevere([&] { open_archive().remove(names); });
   }
 
  private:
@@ -146,7 +146,7 @@ class DirectoryArchive final : public Archive {
   auto with_object(const std::string& name, const Patience& patience, const Use& use)
       -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
     check_name(name);
-    return Effort(patience).persevere([&]() -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
+    return Retrier(patience).persevere([&]() -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
       const FileTree tree = open_root();
       if (const auto object = tree.find(name)) return use(*object);
       check_is_archive(tree);

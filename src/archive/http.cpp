@@ -67,7 +67,7 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
 
-  HttpReply run(Effort& effort) {
+  HttpReply run(Retrier& effort) {
     const CURLcode code = transfer(effort);
     if (failure_) std::rethrow_exception(failure_);
     if (code != CURLE_OK && !enough_) {
@@ -90,7 +90,7 @@ class Exchange {
   bool sends() const { return request_.method == "PUT" || request_.method == "POST"; }
 
   /// The multi interface lets a stall or a stop end the wait at once.
-  CURLcode transfer(Effort& effort) {
+  CURLcode transfer(Retrier& effort) {
     const std::stop_callback wake(effort.stop(), [this] { curl_multi_wakeup(multi_); });
     for (curl_off_t counted = 0;;) {
       int count = 0;
@@ -215,7 +215,7 @@ std::unique_ptr<HttpClient::Connection> HttpClient::take_connection() {
   return connection;
 }
 
-HttpReply HttpClient::send(const HttpRequest& request, Effort& effort) {
+HttpReply HttpClient::send(const HttpRequest& request, Retrier& effort) {
   auto connection = take_connection();
   if (!connection->easy || !connection->multi) fail(Errc::unavailable, "libcurl is out of resources");
   CURL* easy = connection->easy.get();

@@ -4,7 +4,7 @@
 #include <functional>
 #include <mutex>
 
-#include "archive/effort.hpp"
+#include "archive/retrier.hpp"
 #include "archive/sigv4.hpp"
 
 namespace cairn::archive {
@@ -48,7 +48,7 @@ class HttpClient {
 
   /// One try. Throws Refused if the server's certificate is not trusted, and Unavailable unless a reply
   /// came that is surely whole.
-  HttpReply send(const HttpRequest& request, Effort& effort);
+  HttpReply send(const HttpRequest& request, Retrier& effort);
 
  private:
   struct Connection;

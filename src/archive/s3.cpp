@@ -122,7 +122,7 @@ class S3Archive final : public Archive {
   void put_stream(const std::string& name, const Content& content, const Patience& patience) override {
     check_name(name);
     const std::uint64_t size = content.size;
-    Effort effort(patience, &counters.bytes_sent);
+    Retrier effort(patience, &counters.bytes_sent);
     const Content body = effort.untimed(content);
     bool uploaded = false;  // A confirmation that fails is not worth another upload.
     bool unchecked = false;
@@ -148,7 +148,7 @@ class S3Archive final : public Archive {
 
   bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) override {
     check_name(name);
-    Effort effort(patience);
+    Retrier effort(patience);
     return effort.persevere([&] {
       const S3Request request{
           .method = "HEAD", .name = name, .headers = {{"x-amz-checksum-mode", "ENABLED"}}};
@@ -185,7 +185,7 @@ class S3Archive final : public Archive {
 
   std::optional<std::string> get(const std::string& name, const Patience& patience) override {
     check_name(name);
-    Effort effort(patience);
+    Retrier effort(patience);
     return effort.persevere([&] { return try_get(name, effort); });
   }
 
@@ -197,13 +197,13 @@ class S3Archive final : public Archive {
       if (size) check_range(name, *size, range.offset, range.length);
       return size.has_value();
     }
-    Effort effort(patience);
+    Retrier effort(patience);
     return effort.persevere([&] { return try_get_range(name, range, effort); });
   }
 
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
     check_name(name);
-    Effort effort(patience);
+    Retrier effort(patience);
     return effort.persevere([&] { return try_size_of(name, effort); });
   }
 
@@ -231,7 +231,7 @@ class S3Archive final : public Archive {
   void remove_all(const std::vector<std::string>& names, const Patience& patience) override {
     std::ranges::for_each(names, check_name);
     std::set<std::string> left(names.begin(), names.end());
-    Effort effort(patience);
+    Retrier effort(patience);
     if (left.size() > 1) effort.persevere([&] { try_remove_batch(left, effort); });
     for (const std::string& name : left) remove_one(name, patience);
   }
@@ -239,7 +239,7 @@ class S3Archive final : public Archive {
  private:
   /// Takes those out of `names` that the server says it has deleted. Not every server takes a batch, and a
   /// single request shows why a name was left.
-  void try_remove_batch(std::set<std::string>& names, Effort& effort) {
+  void try_remove_batch(std::set<std::string>& names, Retrier& effort) {
     pugi::xml_document document;
     pugi::xml_node list = document.append_child("Delete");
     for (const std::string& name : names)
@@ -258,7 +258,7 @@ class S3Archive final : public Archive {
 
   void remove_one(const std::string& name, const Patience& patience) {
     const S3Request request{.method = "DELETE", .name = name};
-    Effort effort(patience);
+    Retrier effort(patience);
     effort.persevere([&] {
       const HttpReply reply = bucket_.send(request, effort);
       const bool removed = reply.status == 204 || (reply.status == 200 && reply.body.empty());
@@ -270,7 +270,7 @@ class S3Archive final : public Archive {
                      bool looks) {
     check_name(name);
     check_server(patience);
-    Effort effort(patience);
+    Retrier effort(patience);
     return effort.persevere([&] {
       // Every write follows a look, which also guards against a server that has changed since its check.
       if (auto held = std::exchange(looks, true) ? try_get(name, effort) : std::nullopt)
@@ -284,7 +284,7 @@ class S3Archive final : public Archive {
   void probe(const std::string& name, const Patience& patience) {
     const std::string first = "abcdefghijklmnopqrstuvwxyz";
     put(name, {Buffer::copy_of(bytes_of(first))}, patience);
-    Effort effort(patience);
+    Retrier effort(patience);
     effort.persevere([&] {
       std::array<std::byte, 5> part{};
       RangeReceiver receiver(7, part);
@@ -317,7 +317,7 @@ class S3Archive final : public Archive {
     std::uint32_t crc = 0;
     const S3Request request =
         with_trailing_crc({.method = "PUT", .name = name, .body = content_of_text(name)}, crc);
-    Effort effort(patience);
+    Retrier effort(patience);
     auto repeated = attempt([&] {
       return effort.persevere([&] {
         const HttpReply reply = bucket_.send(request, effort);
@@ -330,7 +330,7 @@ class S3Archive final : public Archive {
   }
 
   /// Returns false if the server said that the name exists.
-  bool try_create(const std::string& name, const std::string& bytes, Effort& effort) {
+  bool try_create(const std::string& name, const std::string& bytes, Retrier& effort) {
     const Content body = content_of_text(bytes);
     const S3Request request{.method = "PUT", .name = name, .headers = {{"if-none-match", "*"}}, .body = body};
     const HttpReply reply = send_signed(request, effort);
@@ -340,7 +340,7 @@ class S3Archive final : public Archive {
 
   /// Returns when the server has checked these bytes and stored them. Only a server that repeats a trailer's
   /// CRC32C has checked it.
-  void upload(const std::string& name, const Content& body, Effort& effort, bool& unchecked) {
+  void upload(const std::string& name, const Content& body, Retrier& effort, bool& unchecked) {
     S3Request request{.method = "PUT", .name = name, .body = body};
     const bool trailer = checks_trailers_ && !unchecked;
     if (trailer) {
@@ -371,7 +371,7 @@ class S3Archive final : public Archive {
 
   /// Every server checks a signed SHA-256. Object Lock demands a checksum besides, and an old server may
   /// reject one.
-  HttpReply send_signed(const S3Request& request, Effort& effort) {
+  HttpReply send_signed(const S3Request& request, Retrier& effort) {
     if (takes_crc_) {
       HttpReply reply = bucket_.send(with_digests(request, true), effort);
       if (!may_reject_crc(reply)) return reply;
@@ -381,7 +381,7 @@ class S3Archive final : public Archive {
     return reply;
   }
 
-  std::optional<std::string> try_get(const std::string& name, Effort& effort) {
+  std::optional<std::string> try_get(const std::string& name, Retrier& effort) {
     const S3Request request{.method = "GET", .name = name};
     HttpReply reply = bucket_.send(request, effort);
     if (is_absent(reply)) return std::nullopt;
@@ -391,7 +391,7 @@ class S3Archive final : public Archive {
   }
 
   /// Returns false if the object is absent.
-  bool try_get_range(const std::string& name, const Range& range, Effort& effort) {
+  bool try_get_range(const std::string& name, const Range& range, Retrier& effort) {
     RangeReceiver receiver(range);
     const S3Request request{
         .method = "GET",
@@ -411,7 +411,7 @@ class S3Archive final : public Archive {
     fail(Errc::unavailable, "the archive did not send the range of {} that was asked for", name);
   }
 
-  std::optional<std::uint64_t> try_size_of(const std::string& name, Effort& effort) {
+  std::optional<std::uint64_t> try_size_of(const std::string& name, Retrier& effort) {
     const auto head = extent_of(bucket_.send({.method = "HEAD", .name = name}, effort));
     if (head && head->object_size) return head->object_size;
 
@@ -437,14 +437,14 @@ class S3Archive final : public Archive {
     if (!deep) request.query["delimiter"] = "/";
     Listing names;
     for (bool more = true; more;) {
-      Effort effort(patience);
+      Retrier effort(patience);
       more = effort.persevere([&] { return try_list_page(request, names, effort); });
     }
     return names;
   }
 
   /// Adds one page to `names`. If another follows, points `request` at it and returns true.
-  bool try_list_page(S3Request& request, Listing& names, Effort& effort) {
+  bool try_list_page(S3Request& request, Listing& names, Retrier& effort) {
     const HttpReply reply = bucket_.send(request, effort);
     pugi::xml_document document;
     const bool parsed = reply.status == 200 && document.load_buffer(reply.body.data(), reply.body.size());

@@ -66,7 +66,7 @@ S3Bucket::S3Bucket(const ArchiveConfig& config)
       prefix_(settings_->prefix),
       http_(settings_->ca_file, settings_->loopback) {}
 
-HttpReply S3Bucket::send(const S3Request& request, Effort& effort) {
+HttpReply S3Bucket::send(const S3Request& request, Retrier& effort) {
   // The region, the keys and the time may each need one correction.
   for (int corrections = 0;; ++corrections) {
     const auto used = settings();
@@ -77,7 +77,7 @@ HttpReply S3Bucket::send(const S3Request& request, Effort& effort) {
 }
 
 HttpReply S3Bucket::send_with(const S3Settings& settings, std::chrono::seconds lead, const S3Request& request,
-                              Effort& effort) {
+                              Retrier& effort) {
   RequestHead head{request.method, path_of(settings, request), request.query, request.headers};
   if (!head.headers.contains(payload_hash_header)) head.headers[payload_hash_header] = Sha256().hex();
   // The body may be long in coming, and a signature lasts 15 minutes.

@@ -27,13 +27,13 @@ class S3Bucket {
   const std::string& prefix() const { return prefix_; }
   /// One try, made again at once if the reply names the right region or time, or the keys have been renewed
   /// in their file. Throws as HttpClient::send does.
-  HttpReply send(const S3Request& request, Effort& effort);
+  HttpReply send(const S3Request& request, Retrier& effort);
   /// For a reply that is not the expected one: throws Refused if trying again cannot help, else Unavailable.
   [[noreturn]] void reject(const S3Request& request, const HttpReply& reply);
 
  private:
   HttpReply send_with(const S3Settings& settings, std::chrono::seconds lead, const S3Request& request,
-                      Effort& effort);
+                      Retrier& effort);
   /// Returns whether there are now other settings than those that got this reply.
   bool correct(const S3Settings& used, const HttpReply& reply);
   bool correct_time(std::chrono::seconds used, const HttpReply& reply);

@@ -71,7 +71,8 @@ void Pool::stop() {
 void Pool::work() {
   std::unique_lock lock(mutex_);
   for (;;) {
-    const bool rested = !wake_.wait_for(lock, Staff::rest, [this] { return stopped_ || !jobs_.empty(); });
+    const bool rested =
+        !wake_.wait_for(lock, PoolThreads::rest, [this] { return stopped_ || !jobs_.empty(); });
     if (!rested && !stopped_) {
       std::function<void()> job = jobs_.pop();
       ++busy_;

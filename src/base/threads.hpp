@@ -10,7 +10,7 @@
 
 #include "base/clock.hpp"
 #include "base/fair_queue.hpp"
-#include "base/staff.hpp"
+#include "base/pool_threads.hpp"
 
 namespace cairn {
 
@@ -52,7 +52,7 @@ class Pool {
   FairQueue<std::function<void()>> jobs_;
   std::size_t busy_ = 0;
   bool stopped_ = false;
-  Staff staff_;
+  PoolThreads staff_;
 };
 
 }  // namespace cairn

@@ -5,8 +5,8 @@
 #include <cstring>
 #include <set>
 
-#include "cli/output.hpp"
-#include "cli/writing.hpp"
+#include "cli/common/output.hpp"
+#include "cli/write/writing.hpp"
 
 namespace cairn::cli {
 namespace {

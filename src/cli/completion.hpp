@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
 
 namespace cairn::cli {
 

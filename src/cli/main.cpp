@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
 #include "cli/completion.hpp"
-#include "cli/output.hpp"
-#include "cli/target.hpp"
 
 namespace cairn::cli {
 namespace {

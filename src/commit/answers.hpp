@@ -1,13 +1,13 @@
 #pragma once
 
-#include "commit/drain_plan.hpp"
-#include "commit/open_versions.hpp"
-#include "commit/picks.hpp"
-#include "commit/queries.hpp"
-#include "commit/repair_plan.hpp"
-#include "commit/stray_plan.hpp"
-#include "commit/sweep_plan.hpp"
-#include "commit/turnover.hpp"
+#include "commit/drain/drain_plan.hpp"
+#include "commit/membership_changes.hpp"
+#include "commit/protocol/queries.hpp"
+#include "commit/prune/stray_plan.hpp"
+#include "commit/prune/sweep_plan.hpp"
+#include "commit/repair/repair_plan.hpp"
+#include "commit/versions/open_versions.hpp"
+#include "commit/versions/picks.hpp"
 
 namespace cairn::commit {
 
@@ -17,7 +17,7 @@ struct Plans {
   const RepairPlan& repair;
   const SweepPlan& sweep;
   const StrayPlan& strays;
-  const Turnover& turnover;
+  const MembershipChanges& turnover;
   Picks& picks;
 };
 

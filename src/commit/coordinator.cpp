@@ -4,11 +4,11 @@
 #include <ranges>
 
 #include "commit/answers.hpp"
-#include "commit/decision.hpp"
-#include "commit/open_losses.hpp"
-#include "commit/retention.hpp"
-#include "commit/room.hpp"
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/prune/retention.hpp"
+#include "commit/repair/decision.hpp"
+#include "commit/room/room.hpp"
+#include "commit/versions/open_losses.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -27,18 +27,18 @@ Coordinator::Coordinator(const Settings& settings, Ledger ledger)
 
 void Coordinator::receive(Batch batch) {
   const Millis last_up = batch.node < state_.roster.size() ? state_.roster.last_up(batch.node) : 0ms;
-  const Roster::Arrival arrival = state_.roster.arrive(batch, state_.now);
-  if (arrival == Roster::Arrival::ignore) return;
+  const NodeSessions::Arrival arrival = state_.roster.arrive(batch, state_.now);
+  if (arrival == NodeSessions::Arrival::ignore) return;
   const NodeId node = batch.node;
   // A node that is still being told other things would only get the same fates many times.
-  const bool wants_fates =
-      arrival == Roster::Arrival::new_session || (state_.roster.idle(node) && !listed_up_to_.contains(node));
-  if (arrival == Roster::Arrival::new_session) {
+  const bool wants_fates = arrival == NodeSessions::Arrival::new_session ||
+                           (state_.roster.idle(node) && !listed_up_to_.contains(node));
+  if (arrival == NodeSessions::Arrival::new_session) {
     lose_touch(node);
     listed_up_to_[node] = 0;
   }
   batch.more ? void(behind_.insert(node)) : void(behind_.erase(node));
-  if (batch.facts) drain_.hear(node, *batch.facts, arrival == Roster::Arrival::new_session);
+  if (batch.facts) drain_.hear(node, *batch.facts, arrival == NodeSessions::Arrival::new_session);
   state_.need_not_compare |= batch.was_served;
   if (batch.facts) halting_.compare(node, batch.facts->noted);
   if (batch.facts && wants_fates && deciding()) {
@@ -130,7 +130,7 @@ void Coordinator::list_unpersisted() {
       ++entry;
       continue;
     }
-    Ruling& ruling = state_.roster.ruling(node);
+    NodeUpdate& ruling = state_.roster.ruling(node);
     auto next = unpersisted.upper_bound(order);
     for (; next != unpersisted.end() && left > 0; ++next, --left) {
       order = next->first;

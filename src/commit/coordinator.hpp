@@ -2,14 +2,14 @@
 // socket, file, thread or clock.
 #pragma once
 
-#include "commit/admission.hpp"
-#include "commit/attendance.hpp"
-#include "commit/drain_plan.hpp"
-#include "commit/halting.hpp"
-#include "commit/picks.hpp"
-#include "commit/stray_plan.hpp"
-#include "commit/sweep_plan.hpp"
-#include "commit/turnover.hpp"
+#include "commit/core/halting.hpp"
+#include "commit/drain/drain_plan.hpp"
+#include "commit/membership_changes.hpp"
+#include "commit/prune/stray_plan.hpp"
+#include "commit/prune/sweep_plan.hpp"
+#include "commit/versions/admission.hpp"
+#include "commit/versions/open_copies.hpp"
+#include "commit/versions/picks.hpp"
 
 namespace cairn::commit {
 
@@ -32,7 +32,7 @@ class Coordinator {
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();
-  Outbox& outbox() { return outbox_; }
+  ReplyGate& outbox() { return outbox_; }
   std::size_t parties() const { return state_.parties.size(); }
 
  private:
@@ -47,15 +47,15 @@ class Coordinator {
   CoordinatorState state_;
   OpenVersions versions_;
   Admission admission_;
-  Attendance attendance_{state_, versions_};
+  OpenCopies attendance_{state_, versions_};
   Picks picks_{state_, versions_};
   DrainPlan drain_;
   RepairPlan repair_;
-  Turnover turnover_{state_, versions_, repair_, drain_};
+  MembershipChanges turnover_{state_, versions_, repair_, drain_};
   SweepPlan sweep_{state_};
   StrayPlan strays_{state_};
   Halting halting_{state_};
-  Outbox outbox_;
+  ReplyGate outbox_;
 
   bool serving_ = false;
   bool admitting_ = false;       ///< It serves, and no longer waits for the archive.

@@ -1,10 +1,10 @@
 #include "commit/overview.hpp"
-#include "commit/archive_loss.hpp"
+#include "commit/room/archive_loss.hpp"
 
 #include <ranges>
 
-#include "commit/room.hpp"
-#include "commit/waiting.hpp"
+#include "commit/room/room.hpp"
+#include "commit/versions/waiting.hpp"
 
 namespace cairn::commit {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <cairn/status.hpp>
 
-#include "commit/drain_plan.hpp"
-#include "commit/open_versions.hpp"
-#include "commit/repair_plan.hpp"
+#include "commit/drain/drain_plan.hpp"
+#include "commit/repair/repair_plan.hpp"
+#include "commit/versions/open_versions.hpp"
 
 namespace cairn::commit {
 

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "commit/doubts.hpp"
-#include "commit/holding_set.hpp"
-#include "commit/timing.hpp"
-#include "commit/validate.hpp"
+#include "commit/ledger/absence_check.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/protocol/validate.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -47,7 +47,7 @@ void Relay::restart_session() {
   effects_.cancel_all_tasks = true;
 }
 
-void Relay::receive(Ruling ruling) {
+void Relay::receive(NodeUpdate ruling) {
   if (ruling.term != term_ || ruling.mark.boot != mark_.boot || ruling.mark.session != mark_.session) return;
   if (ruling.restart_session || ruling.mark.number > rulings_) return restart_session();
   if (ruling.mark.number < rulings_) return;
@@ -99,7 +99,7 @@ void Relay::receive(Ruling ruling) {
   if (ruling.kept) effects_.kept = std::move(ruling.kept);
 }
 
-void Relay::keep_copies(const Ruling& ruling) {
+void Relay::keep_copies(const NodeUpdate& ruling) {
   for (const auto& [txn, news] : ruling.copies) {
     OpenCopy& copy = copies_[txn];
     copy.ranks.insert(news.ranks);
@@ -107,7 +107,7 @@ void Relay::keep_copies(const Ruling& ruling) {
     if (news.waited) copy.waited = news.waited;
     if (news.empty()) copies_.erase(txn);
   }
-  for (const Testimony& testimony : ruling.committed) copies_.erase(testimony.record.txn);
+  for (const NodeInventory& testimony : ruling.committed) copies_.erase(testimony.record.txn);
   for (const Fate& fate : ruling.fates) copies_.erase(fate.txn);
 }
 

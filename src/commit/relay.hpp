@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "commit/messages.hpp"
-#include "commit/send_window.hpp"
+#include "commit/protocol/messages.hpp"
+#include "commit/protocol/send_window.hpp"
 
 namespace cairn::commit {
 
@@ -22,7 +22,7 @@ class Relay {
     std::vector<std::pair<TaskId, Task>> started;
     std::vector<TaskId> cancelled;  ///< May name tasks that have just been started.
     std::vector<TaskId> released;   ///< These too.
-    std::vector<Testimony> committed;
+    std::vector<NodeInventory> committed;
     std::vector<Fate> fates;     ///< Come after `committed`.
     std::vector<TxnId> doubted;  ///< These too.
     std::optional<std::uint64_t> bequeathed_bytes;
@@ -33,7 +33,7 @@ class Relay {
 
   /// Follows a coordinator, if its term is later than any so far.
   void follow(Term term);
-  void receive(Ruling ruling);
+  void receive(NodeUpdate ruling);
 
   void receive(PeerId peer, ReportNotice notice);
   void disconnected(PeerId peer);
@@ -83,7 +83,7 @@ class Relay {
   /// Cuts a long list of unsettled transactions down to those whose turn it is.
   void take_turn(NodeFacts& facts);
   void pass_on(PartyId party, Batch& batch);
-  void keep_copies(const Ruling& ruling);
+  void keep_copies(const NodeUpdate& ruling);
   void notify(PartyId party, Entry& entry);
   /// Whether the newer report can wait: the rank only got on with its work, well within its room.
   static bool routine(const Entry& entry, const Report& newer);

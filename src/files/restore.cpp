@@ -16,7 +16,7 @@
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
-#include "files/staging.hpp"
+#include "files/temp_tree.hpp"
 
 namespace cairn::files {
 namespace {
@@ -88,7 +88,7 @@ SavedTree load_files(const Version& version, const RestoreOptions& options) {
 }
 
 /// A sync can take minutes, in which the waiting ranks must not give up.
-void while_pulsing(Staging& staging, const std::function<void()>& sync) {
+void while_pulsing(TempTree& staging, const std::function<void()>& sync) {
   const std::jthread pulses = start_thread([&](const std::stop_token& stop) {
     while (sleep_for(10ms, stop)) staging.pulse();
   });
@@ -174,7 +174,7 @@ Version restore(const Run& run, Version version, const std::string& folder, cons
     check_target(target, folder, wanted, options, version.id());
     open_target();
   };
-  Staging staging(meeting_of(run, version, target, me, options), share_count, version.id(), prepare);
+  TempTree staging(meeting_of(run, version, target, me, options), share_count, version.id(), prepare);
   if (staging.version() != version.id()) {
     version = run.open(staging.version());
     tree = load_files(version, options);

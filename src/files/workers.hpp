@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "base/crew.hpp"
+#include "base/parallel_for.hpp"
 #include "files/folder.hpp"
 
 namespace cairn::files {
@@ -29,7 +29,7 @@ class Workers {
   }
 
  private:
-  Crew crew_;
+  ParallelFor crew_;
   std::vector<Folder> folders_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "commit/events.hpp"
+#include "commit/protocol/events.hpp"
 
 namespace cairn::monitor {
 

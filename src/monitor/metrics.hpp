@@ -3,9 +3,9 @@
 
 #include <memory>
 
-#include "client/protocol.hpp"
-#include "commit/events.hpp"
-#include "commit/queries.hpp"
+#include "client/cluster/protocol.hpp"
+#include "commit/protocol/events.hpp"
+#include "commit/protocol/queries.hpp"
 
 namespace cairn::monitor {
 

@@ -1,6 +1,6 @@
 #include "monitor/site.hpp"
 
-#include "client/status.hpp"
+#include "client/cluster/status.hpp"
 #include "monitor/json.hpp"
 #include "monitor/page.hpp"
 

@@ -2,7 +2,7 @@
 // and shows only the runs that the credential may read.
 #pragma once
 
-#include "client/session.hpp"
+#include "client/cluster/session.hpp"
 #include "monitor/http_server.hpp"
 #include "monitor/metrics.hpp"
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/budget.hpp"
-#include "net/conduct.hpp"
+#include "net/client_health.hpp"
 #include "net/connection.hpp"
 #include "net/distances.hpp"
 #include "net/paced_replies.hpp"

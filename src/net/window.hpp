@@ -14,8 +14,8 @@
 
 #include "base/fair_queue.hpp"
 #include "base/priority.hpp"
+#include "net/background_pause.hpp"
 #include "net/flight_limit.hpp"
-#include "net/lull.hpp"
 
 namespace cairn::net {
 
@@ -111,7 +111,7 @@ class Window : public std::enable_shared_from_this<Window> {
   std::array<Line, classes> lines_;
   std::size_t background_credit_ = 0;
   const Shape shape_;
-  Lull lull_;
+  BackgroundPause lull_;
   FlightLimit limit_;
   bool granting_ = false;
 };

@@ -4,23 +4,23 @@
 
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "monitor/log.hpp"
 #include "monitor/site.hpp"
-#include "node/archive_check.hpp"
-#include "node/archive_watch.hpp"
-#include "node/folder_check.hpp"
-#include "node/folder_mounts.hpp"
-#include "node/gate.hpp"
+#include "node/auth/authorizer.hpp"
 #include "node/host_limits.hpp"
-#include "node/missing_disks.hpp"
+#include "node/hosts/coordinator_host.hpp"
+#include "node/identity/archive_check.hpp"
+#include "node/identity/folder_check.hpp"
 #include "node/network_threads.hpp"
-#include "node/office.hpp"
-#include "node/recovery.hpp"
-#include "node/repair.hpp"
-#include "node/shard_check.hpp"
-#include "node/shared_reads.hpp"
-#include "node/stager.hpp"
+#include "node/recovery/folder_mounts.hpp"
+#include "node/recovery/missing_disks.hpp"
+#include "node/recovery/recovery.hpp"
+#include "node/shards/shard_check.hpp"
+#include "node/staging/shared_reads.hpp"
+#include "node/staging/stager.hpp"
+#include "node/tasks/archive_watch.hpp"
+#include "node/tasks/repair.hpp"
 #include "upgrade/import.hpp"
 
 namespace cairn::node {
@@ -87,7 +87,7 @@ class Node {
              },
          .body_budget_bytes = node_.memory.incoming_shards,
          .inflow = node_.links().inflow(),
-         .admit = std::bind_front(&Gate::admit, &gate_),
+         .admit = std::bind_front(&Authorizer::admit, &gate_),
          .short_of_memory = [this] { return shards_.short_of_memory() || stager_.short_of_memory(); },
          .name = name_in(node_.book.configured(), node_.self, node_.config.name),
          .head_budget_bytes = node_.memory.message_heads,
@@ -128,9 +128,9 @@ class Node {
     page_ = monitor::page_url(node_.config, node_.self);
     if (page_.empty()) return;
     try {
-      site_.emplace(
-          node_.config, node_.self, node_.session, office_.metrics(),
-          monitor::Site::Hooks{std::bind_front(&Gate::authenticate, &gate_), [this] { return report(); }});
+      site_.emplace(node_.config, node_.self, node_.session, office_.metrics(),
+                    monitor::Site::Hooks{std::bind_front(&Authorizer::authenticate, &gate_),
+                                         [this] { return report(); }});
     } catch (const IoError& error) {
       page_.clear();
       spdlog::error("{}; set this node's http_port", error.what());
@@ -213,24 +213,24 @@ class Node {
   ArchiveCheck archive_check_{*node_.archive};
   net::Router router_;
   net::Network server_{node_.config.secret, network_threads(node_.config, node_.self), node_.config.tls};
-  Gate gate_{node_, router_};
+  Authorizer gate_{node_, router_};
   OwnArchive own_archive_{node_, router_};
   ArchiveWatch archive_watch_{node_, own_archive_, router_};
-  Registry registry_{node_, router_};
+  MapStore registry_{node_, router_};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
-  Housekeeper housekeeper_{node_, catalog_, router_};
+  OutcomeHandler housekeeper_{node_, catalog_, router_};
   ShardService shards_{node_, housekeeper_, router_};
   Stager stager_{node_, shards_, archive_watch_, router_};
   SharedReads shared_reads_{node_, router_};
-  KeyShelf shelf_{node_.own().folder, node_.memory.shelved_keys};
+  KeySpool shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
   TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_,
                     [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};
   RelayHost relay_{node_,     shelf_,  tasks_,  housekeeper_,
                    registry_, stalls_, router_, [this] { return office_.problem(); }};
-  Office office_{node_, own_archive_, catalog_, relay_, registry_, router_};
+  CoordinatorHost office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.
   FolderMounts mounts_{node_, own_archive_, relay_, router_};

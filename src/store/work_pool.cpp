@@ -36,8 +36,8 @@ void WorkPool::finish() {
 void WorkPool::work() {
   pthread_setname_np(pthread_self(), "cairn-disk");
   for (;;) {
-    const timespec end{.tv_sec =
-                           std::time(nullptr) + std::chrono::ceil<std::chrono::seconds>(Staff::rest).count()};
+    const timespec end{.tv_sec = std::time(nullptr) +
+                                 std::chrono::ceil<std::chrono::seconds>(PoolThreads::rest).count()};
     const bool posted = sem_timedwait(&posted_, &end) == 0;
     std::unique_lock lock(mutex_);
     if (!posted && !finishing_ && staff_.leaves(true)) return;

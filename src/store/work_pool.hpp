@@ -5,7 +5,7 @@
 #include <functional>
 #include <mutex>
 
-#include "base/staff.hpp"
+#include "base/pool_threads.hpp"
 #include "store/priority_queue.hpp"
 
 namespace cairn::store {
@@ -34,7 +34,7 @@ class WorkPool {
   PriorityQueue<std::function<void()>> jobs_;
   std::size_t unfinished_ = 0;
   bool finishing_ = false;
-  Staff staff_;
+  PoolThreads staff_;
 };
 
 }  // namespace cairn::store

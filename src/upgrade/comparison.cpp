@@ -75,7 +75,7 @@ void Comparison::run(KeyValues& records, catalog::Catalog& catalog, const Testim
     if (merged_so_far.insert(member.digest).second)
       merge.add(fetch_records(node, pending.end.term, stop), member.last_write, members);
   }
-  for (const commit::Testimony& testimony : testimonies()) {
+  for (const commit::NodeInventory& testimony : testimonies()) {
     if (testimony.incarnation == pending.incarnation) merge.add(testimony.record);
   }
   const Term last = (base ? members.at(*base).last_write : pending.last_write).first;

@@ -4,8 +4,8 @@
 
 #include "base/threads.hpp"
 #include "catalog/catalog.hpp"
-#include "client/links.hpp"
-#include "commit/records.hpp"
+#include "client/cluster/links.hpp"
+#include "commit/protocol/records.hpp"
 #include "upgrade/pending.hpp"
 #include "upgrade/summary.hpp"
 
@@ -15,7 +15,7 @@ namespace cairn::upgrade {
 class Comparison {
  public:
   /// The committed versions that nodes have noted. They speak for a diverged member that is dead.
-  using Testimonies = std::function<std::vector<commit::Testimony>()>;
+  using Testimonies = std::function<std::vector<commit::NodeInventory>()>;
 
   Comparison(std::filesystem::path node_folder, client::Links& links, net::Router& router);
   void stop() { reader_.stop(); }

@@ -5,7 +5,7 @@
 #include "base/limits.hpp"
 #include "base/membership.hpp"
 #include "catalog/sqlite_store.hpp"
-#include "commit/records.hpp"
+#include "commit/protocol/records.hpp"
 #include "upgrade/pending.hpp"
 
 namespace cairn::upgrade {

@@ -5,7 +5,7 @@
 // cut short can be repeated.
 #pragma once
 
-#include "commit/ledger.hpp"
+#include "commit/ledger/ledger.hpp"
 #include "upgrade/summary.hpp"
 
 namespace cairn::upgrade {

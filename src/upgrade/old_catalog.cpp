@@ -5,7 +5,7 @@
 #include <boost/crc.hpp>
 
 #include "base/file.hpp"
-#include "commit/ledger.hpp"
+#include "commit/ledger/ledger.hpp"
 
 namespace cairn::upgrade {
 namespace {
@@ -21,7 +21,7 @@ struct Envelope {
   std::uint32_t checksum = 0;
   std::string contents;
 };
-struct Roster {
+struct NodeSessions {
   Incarnation incarnation = 0;
   bool established = false;
   std::uint32_t attempt = 0;
@@ -31,10 +31,10 @@ struct Roster {
 };
 struct Disk {
   std::uint64_t token = 0;
-  Roster roster;
+  NodeSessions roster;
 };
 struct Memory {
-  Roster roster;
+  NodeSessions roster;
   std::uint64_t floor = 0;
   Disk disk;
 };

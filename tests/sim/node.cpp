@@ -1,6 +1,6 @@
 #include "sim/node.hpp"
 
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "sim/job.hpp"
 #include "sim/tasks.hpp"
 
@@ -20,8 +20,8 @@ void Node::start() {
   running_.emplace(world_, *this);
   const commit::ClusterMap& kept = *world_.tiers.disks[id].map;
   book().learn(kept.members, kept.edition());
-  catalog.start({[this] { return book().read(); }, std::bind_front(&Office::hold, &office()),
-                 std::bind_front(&Office::vacate, &office())});
+  catalog.start({[this] { return book().read(); }, std::bind_front(&CoordinatorHost::hold, &office()),
+                 std::bind_front(&CoordinatorHost::vacate, &office())});
   world_.schedule.after(process, world_.random.between(0ms, 50ms), [this, now = world_.now()] { tick(now); });
 }
 
@@ -57,7 +57,7 @@ void Node::note(const commit::ClusterMap& map) {
   book().learn(map.members, map.edition());
 }
 
-void Node::receive(commit::Ruling ruling) {
+void Node::receive(commit::NodeUpdate ruling) {
   running_->relay.receive(std::move(ruling));
   note(relay().map());
   carry_out();
@@ -127,7 +127,7 @@ void Node::carry_out() {
   for (const commit::TaskId task : effects.cancelled) {
     if (const auto known = run.cancelled.extract(task)) *known.mapped() = true;
   }
-  for (commit::Testimony& testimony : effects.committed) {
+  for (commit::NodeInventory& testimony : effects.committed) {
     world_.oracle.shown(testimony.incarnation, testimony.record);
     world_.tiers.disks[id].testimonies[testimony.record.txn] = std::move(testimony);
   }

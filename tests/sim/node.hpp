@@ -1,4 +1,4 @@
-// A buffer node around the real Relay. Stands for node::RelayHost, Housekeeper and Registry.
+// A buffer node around the real Relay. Stands for node::RelayHost, OutcomeHandler and MapStore.
 #pragma once
 
 #include "commit/relay.hpp"
@@ -17,7 +17,7 @@ class Node {
   void crash(bool loudly);
 
   void follow(const Announcement& announcement);
-  void receive(commit::Ruling ruling);
+  void receive(commit::NodeUpdate ruling);
   /// A connection is one rank's stay at this home.
   void receive(Rank& rank, std::uint64_t stay, commit::ReportNotice notice);
   void receive(commit::PartyId party, Keys keys);
@@ -32,7 +32,7 @@ class Node {
   AddressBook& book() { return running_->book; }
   /// Keeps the map on its disk, if it is news.
   void note(const commit::ClusterMap& map);
-  Office& office() { return running_->office; }
+  CoordinatorHost& office() { return running_->office; }
 
   const NodeId id;
   Process process{.alive = false};
@@ -48,7 +48,7 @@ class Node {
 
     AddressBook book;
     commit::Relay relay;
-    Office office;
+    CoordinatorHost office;
     NodeId coordinator = 0;
     std::map<commit::PartyId, Keys> shelf;
     std::map<commit::Relay::PeerId, std::pair<Rank*, std::uint64_t>> peers;

@@ -1,19 +1,19 @@
 #include "sim/office.hpp"
 
-#include "commit/founding.hpp"
-#include "commit/timing.hpp"
+#include "commit/ledger/bootstrap.hpp"
+#include "commit/protocol/timing.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {
 
-void Office::later(Millis delay, Schedule::Action action) {
+void CoordinatorHost::later(Millis delay, Schedule::Action action) {
   world_.schedule.after(node_.process, delay, [this, holds = holds_, action = std::move(action)] {
     if (holds == holds_) action();
   });
 }
 
 // A coordinator announces itself once. This is for a node that missed that.
-void Office::tick() {
+void CoordinatorHost::tick() {
   if (held_ || node_.relay().silence() < commit::timing::coordinator_silence) return;
   const std::vector<NodeId> present = present_nodes(*node_.book().read());
   const auto leader = node_.catalog.status().leader;
@@ -27,19 +27,19 @@ void Office::tick() {
   });
 }
 
-bool Office::hand_over() {
+bool CoordinatorHost::hand_over() {
   bool resigned = false;
   node_.catalog.feed([&](catalog::Proposer& proposer) { resigned = proposer.hand_over(); });
   if (resigned) ++world_.counts["handovers"];
   return resigned;
 }
 
-bool Office::step_down() {
+bool CoordinatorHost::step_down() {
   node_.catalog.feed([](catalog::Proposer& proposer) { proposer.withdraw(); });
   return hand_over();
 }
 
-void Office::hold(const catalog::Claim& claim) {
+void CoordinatorHost::hold(const catalog::Claim& claim) {
   held_.emplace(Held{claim});
   const bool cold_start = !claim.witnessed || !node_.relay().was_served();
   node_.catalog.load([this, cold_start](const catalog::Records& records) {
@@ -48,13 +48,13 @@ void Office::hold(const catalog::Claim& claim) {
   });
 }
 
-void Office::vacate() {
+void CoordinatorHost::vacate() {
   if (coordinator() != nullptr) ++world_.counts["terms ended on a live node"];
   held_.reset();
   ++holds_;
 }
 
-void Office::found() {
+void CoordinatorHost::found() {
   commit::Ledger& ledger = *held_->ledger;
   if (ledger.cluster().founding == 0) {
     ledger.save(commit::ClusterRecord{world_.random.next() | 1});
@@ -90,7 +90,7 @@ void Office::found() {
   flush(ledger.take_changes(), [this] { serve(false); });
 }
 
-void Office::serve(bool cold_start) {
+void CoordinatorHost::serve(bool cold_start) {
   ++world_.counts["terms"];
   const Plan& plan = world_.plan;
   const Term term = held_->claim.term;
@@ -111,11 +111,11 @@ void Office::serve(bool cold_start) {
   pass(world_.now());
 }
 
-void Office::resign(const char* why) {
+void CoordinatorHost::resign(const char* why) {
   node_.catalog.feed([why](catalog::Proposer& proposer) { proposer.resign(why); });
 }
 
-void Office::receive(commit::Batch batch, std::uint32_t life) {
+void CoordinatorHost::receive(commit::Batch batch, std::uint32_t life) {
   if (coordinator() == nullptr) return;
   commit::SessionMark& link = held_->links[batch.node];
   if (link.boot != batch.mark.boot || link.session <= batch.mark.session) link = batch.mark;
@@ -124,13 +124,13 @@ void Office::receive(commit::Batch batch, std::uint32_t life) {
   step_soon();
 }
 
-void Office::disconnected(NodeId from, BootId boot) {
+void CoordinatorHost::disconnected(NodeId from, BootId boot) {
   if (coordinator() == nullptr || held_->links[from].boot != boot) return;
   held_->coordinator->disconnected(from, held_->links[from]);
   step_soon();
 }
 
-void Office::ask(commit::Ask question, Process& asker, Reply reply) {
+void CoordinatorHost::ask(commit::Ask question, Process& asker, Reply reply) {
   if (coordinator() != nullptr) {
     held_->askers[++held_->last_ticket] = {&asker, std::move(reply)};
     held_->coordinator->ask(held_->last_ticket, std::move(question));
@@ -143,7 +143,7 @@ void Office::ask(commit::Ask question, Process& asker, Reply reply) {
                        [&to, question, &asker, reply] { to.office().ask(question, asker, reply); });
 }
 
-void Office::pass(Millis last) {
+void CoordinatorHost::pass(Millis last) {
   held_->clock += std::min(world_.now() - last, commit::timing::longest_tick);
   held_->coordinator->pass(world_.now() - last);
   step_soon();
@@ -151,11 +151,11 @@ void Office::pass(Millis last) {
 }
 
 // Several events may come before one step.
-void Office::step_soon() {
+void CoordinatorHost::step_soon() {
   if (!std::exchange(held_->step_due, true)) later(world_.random.between(0ms, 12ms), [this] { step(); });
 }
 
-void Office::step() {
+void CoordinatorHost::step() {
   held_->step_due = false;
   commit::Coordinator& coordinator = *held_->coordinator;
   const Incarnation incarnation = held_->claim.incarnation;
@@ -186,7 +186,7 @@ void Office::step() {
   }
 }
 
-void Office::flush(std::vector<catalog::Change> changes, Schedule::Action done) {
+void CoordinatorHost::flush(std::vector<catalog::Change> changes, Schedule::Action done) {
   const auto cut = changes.begin() + std::min(changes.size(), world_.plan.atomic_changes);
   std::vector<catalog::Change> rest(cut, changes.end());
   changes.erase(cut, changes.end());

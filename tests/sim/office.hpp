@@ -1,5 +1,5 @@
-// How a node finds the coordinator, or hosts the real one. Stands for node::Office, node::TermHost and
-// node::found_catalog.
+// How a node finds the coordinator, or hosts the real one. Stands for node::CoordinatorHost, node::TermHost
+// and node::found_catalog.
 #pragma once
 
 #include "commit/coordinator.hpp"
@@ -9,12 +9,12 @@ namespace cairn::sim {
 
 using Announcement = commit::Announce;
 
-class Office {
+class CoordinatorHost {
  public:
   /// With the incarnation that answered.
   using Reply = std::function<void(const commit::Answer&, Incarnation)>;
 
-  Office(World& world, Node& node) : world_(world), node_(node) {}
+  CoordinatorHost(World& world, Node& node) : world_(world), node_(node) {}
 
   void tick();
   /// The catalog has given this node a term, or ended it.

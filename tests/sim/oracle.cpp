@@ -1,6 +1,6 @@
 #include "sim/oracle.hpp"
 
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "sim/world.hpp"
 
 namespace cairn::sim {
@@ -294,9 +294,9 @@ void Oracle::recovering() const {
   demand(beyond_one_failure, "P6: the catalog needs a recovery, though it had one bad disk at a time");
 }
 
-void Oracle::founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies) {
+void Oracle::founding(Incarnation incarnation, const std::vector<commit::NodeInventory>& testimonies) {
   std::set<TxnId>& attested = books_[incarnation].attested = {};
-  for (const commit::Testimony& testimony : testimonies) attested.insert(testimony.record.txn);
+  for (const commit::NodeInventory& testimony : testimonies) attested.insert(testimony.record.txn);
 }
 
 void Oracle::take_founding(Book& book, Incarnation incarnation) {

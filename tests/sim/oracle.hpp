@@ -5,7 +5,7 @@
 #include <set>
 
 #include "catalog/records.hpp"
-#include "commit/queries.hpp"
+#include "commit/protocol/queries.hpp"
 #include "sim/tiers.hpp"
 
 namespace cairn::sim {
@@ -23,7 +23,7 @@ class Oracle {
   void acknowledged(Incarnation incarnation, const std::vector<catalog::Change>& changes);
   void published(Incarnation incarnation, const commit::LogPayload& payload);
   void recovering() const;
-  void founding(Incarnation incarnation, const std::vector<commit::Testimony>& testimonies);
+  void founding(Incarnation incarnation, const std::vector<commit::NodeInventory>& testimonies);
 
   /// A sweep deletes the segment from the archive.
   void deleting(SegmentNumber number);

@@ -1,6 +1,6 @@
 #include "sim/rank.hpp"
 
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {

@@ -1,8 +1,8 @@
 #include "sim/tasks.hpp"
 
-#include "commit/drain_share.hpp"
-#include "commit/holding_set.hpp"
-#include "commit/segment_share.hpp"
+#include "commit/protocol/drain_share.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "commit/protocol/segment_share.hpp"
 #include "format/slot_table.hpp"
 #include "sim/flight.hpp"
 #include "sim/node.hpp"

@@ -1,6 +1,6 @@
 #include "sim/tiers.hpp"
 
-#include "commit/stripes.hpp"
+#include "commit/protocol/stripes.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "catalog/diagnosis.hpp"
-#include "commit/messages.hpp"
+#include "commit/protocol/messages.hpp"
 #include "sim/schedule.hpp"
 
 namespace cairn::sim {
@@ -63,7 +63,7 @@ struct Disk {
   };
 
   std::map<TxnId, Held> txns;
-  std::map<TxnId, commit::Testimony> testimonies;
+  std::map<TxnId, commit::NodeInventory> testimonies;
   std::uint64_t damage = 0;
   std::uint64_t committed_damage = 0;
   bool failed = false;

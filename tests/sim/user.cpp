@@ -1,6 +1,6 @@
 #include "sim/user.hpp"
 
-#include "commit/survivors.hpp"
+#include "commit/ledger/survivors.hpp"
 #include "sim/node.hpp"
 #include "sim/rank.hpp"
 
@@ -12,7 +12,7 @@ using commit::Answer;
 
 struct Question {
   commit::Query query;
-  Office::Reply reply;
+  CoordinatorHost::Reply reply;
   Millis give_up;
   std::function<NodeId()> next_node;
   bool answered = false;
@@ -80,13 +80,13 @@ void ask_for_status(World& world, const commit::Record& newest) {
 
 }  // namespace
 
-void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply) {
+void ask(World& world, Process& asker, const commit::Query& query, const CoordinatorHost::Reply& reply) {
   const auto any = [&world] { return world.any_node().id; };
   repeat(world, asker,
          std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience, any}));
 }
 
-void ask(World& world, Rank& rank, const commit::Query& query, const Office::Reply& reply) {
+void ask(World& world, Rank& rank, const commit::Query& query, const CoordinatorHost::Reply& reply) {
   const auto next = [&rank, search = NodeSearch(), last = std::optional<NodeId>()]() mutable {
     return last.emplace(last ? rank.next_in(search, *last) : rank.home());
   };

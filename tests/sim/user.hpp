@@ -8,9 +8,9 @@ namespace cairn::sim {
 class Rank;
 
 /// Asks any node, again and again, and replies once unless the client's patience runs out.
-void ask(World& world, Process& asker, const commit::Query& query, const Office::Reply& reply);
+void ask(World& world, Process& asker, const commit::Query& query, const CoordinatorHost::Reply& reply);
 /// The same for a rank, which starts at its home and goes on as a Session does.
-void ask(World& world, Rank& rank, const commit::Query& query, const Office::Reply& reply);
+void ask(World& world, Rank& rank, const commit::Query& query, const CoordinatorHost::Reply& reply);
 
 /// Makes one query, mark or abort at random, and checks the answer.
 void browse(World& world);

@@ -1,7 +1,7 @@
 // array_writer RUN VERSION c|fortran BOX...  commits the array "field", with cells that do not compress.
 #include <cairn/cairn.hpp>
 
-#include "cli/region_text.hpp"
+#include "cli/common/region_text.hpp"
 #include "format/array/region.hpp"
 
 using namespace cairn;

@@ -10,9 +10,9 @@ from faults.cluster import BIN
 from faults.planted import Edit
 from faults.relink import relink
 
-COORDINATOR, HALTING = "commit/coordinator.cpp", "commit/halting.cpp"
+COORDINATOR, HALTING = "commit/coordinator.cpp", "commit/core/halting.cpp"
 EVERY_PAST = "commit_test Halting.ACatalogThatLacks*"
-FOLDERS = "node/folder_check.cpp"
+FOLDERS = "node/identity/folder_check.cpp"
 
 # The edit, and then a program and its test. That of `cairn` is in test_wrong_disks.py.
 RULES: dict[str, tuple[Edit, str]] = {
@@ -33,12 +33,12 @@ RULES: dict[str, tuple[Edit, str]] = {
                                      "commit_test Halting.AColdStartWaitsForAQuorum*"),
     "a-cold-start-awaits-the-archive": ((COORDINATOR, "timing::cold_archive_check", "3s"),
                                         "commit_test Halting.AColdStartWaitsForASlow*"),
-    "the-later-incarnation-holds-an-id": (("commit/founding.cpp", "State::lost, incarnation_of(txn),",
+    "the-later-incarnation-holds-an-id": (("commit/ledger/bootstrap.cpp", "State::lost, incarnation_of(txn),",
                                            "State::lost,"), "commit_test PurgedLog.APrunedAttempt*"),
     "an-outvoted-member-deletes-nothing": (
         ("upgrade/merge.cpp", "if (!is_outvoted(", "if (true || is_outvoted("),
         "upgrade_test Merge.NoWrongBit*"),
-    "a-wrong-archive-halts-nothing": (("node/log_tasks.cpp", "== LogOwner::other", "== LogOwner::none"),
+    "a-wrong-archive-halts-nothing": (("node/tasks/log_tasks.cpp", "== LogOwner::other", "== LogOwner::none"),
                                       "node_test Publishing.AnotherClusters*"),
     "a-failed-read-is-not-damage": (("catalog/sqlite.cpp", "error != 0)", "false)"),
                                     "cairn test_a_failed_read_of_the_catalog_is_not_damage[-1-4]"),

@@ -10,7 +10,7 @@
 
 #include "archive/http.hpp"
 #include "base/budget.hpp"
-#include "net/conduct.hpp"
+#include "net/client_health.hpp"
 
 namespace cairn::object_service {
 namespace {

@@ -40,7 +40,7 @@ void call_control(const std::string& endpoint, const archive::S3Request& request
                              .access_key = credentials.access_key,
                              .secret_key = credentials.secret_key,
                              .tls = Tls::off});
-  archive::Effort effort({});
+  archive::Retrier effort({});
   const archive::HttpReply reply = control.send(request, effort);
   if (reply.status != 200) control.reject(request, reply);
   fmt::print("{}", reply.body);

@@ -8,8 +8,8 @@
 
 #include <map>
 
-#include "base/crew.hpp"
 #include "base/limits.hpp"
+#include "base/parallel_for.hpp"
 #include "files/syncer.hpp"
 
 namespace {
@@ -84,7 +84,7 @@ int main(int argc, char** argv) try {
   const Instant began = Clock::now();
   fs::create_directory(copy);
   files::Syncer syncer{files::Folder(copy)};
-  Crew(std::clamp(std::thread::hardware_concurrency(), 4U, 16U))
+  ParallelFor(std::clamp(std::thread::hardware_concurrency(), 4U, 16U))
       .for_each(jobs.size(), [&](std::size_t job, unsigned) {
         write(jobs[job]);
         syncer.wrote_files(jobs[job].pieces.size());

@@ -1,9 +1,9 @@
 #include <openssl/crypto.h>
 
 #include "classes.hpp"
-#include "client/at_exit.hpp"
-#include "client/communicators.hpp"
-#include "client/launcher.hpp"
+#include "client/context/at_exit.hpp"
+#include "client/launch/communicators.hpp"
+#include "client/launch/launcher.hpp"
 
 PYBIND11_MODULE(_native, module) {
   using namespace cairn::python;

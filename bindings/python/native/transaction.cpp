@@ -4,8 +4,8 @@
 
 #include "base/turns.hpp"
 #include "classes.hpp"
-#include "client/array/cell_map.hpp"
-#include "client/at_exit.hpp"
+#include "client/cells/cell_map.hpp"
+#include "client/context/at_exit.hpp"
 #include "view.hpp"
 
 namespace cairn::python {

@@ -2,7 +2,7 @@
 #include <span>
 
 #include "classes.hpp"
-#include "client/array/cell_map.hpp"
+#include "client/cells/cell_map.hpp"
 #include "view.hpp"
 
 namespace cairn::python {

@@ -1,4 +1,4 @@
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
 #include "base/ids.hpp"
 #include "base/units.hpp"
 #include "cli/bench/report.hpp"

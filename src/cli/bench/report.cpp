@@ -1,8 +1,8 @@
 #include "cli/bench/report.hpp"
 
 #include "base/units.hpp"
-#include "cli/json.hpp"
-#include "cli/output.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
 
 namespace cairn::cli::bench {
 namespace {

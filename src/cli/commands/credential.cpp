@@ -3,12 +3,12 @@
 #include "base/file.hpp"
 #include "base/text.hpp"
 #include "base/units.hpp"
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
-#include "client/credential_protocol.hpp"
-#include "client/session.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
+#include "client/cluster/credential_protocol.hpp"
+#include "client/cluster/session.hpp"
 
 namespace cairn::cli {
 namespace {

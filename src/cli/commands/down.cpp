@@ -1,6 +1,6 @@
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
+#include "cli/common/waiting.hpp"
 #include "cli/local/folder.hpp"
-#include "cli/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include <unistd.h>
 
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 #include "files/by_path.hpp"
 
 namespace cairn::cli {

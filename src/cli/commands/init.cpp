@@ -2,8 +2,8 @@
 #include <boost/algorithm/string/split.hpp>
 #include <set>
 
-#include "cli/output.hpp"
-#include "cli/setup.hpp"
+#include "cli/admin/setup.hpp"
+#include "cli/common/output.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,9 +1,9 @@
 #include "base/units.hpp"
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/region_text.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/region_text.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,5 +1,5 @@
-#include "cli/output.hpp"
-#include "cli/target.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
 
 namespace cairn::cli {
 namespace {

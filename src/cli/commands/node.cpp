@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/file.hpp"
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
 #include "monitor/log.hpp"
 
 namespace cairn::cli {

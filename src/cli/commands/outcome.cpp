@@ -1,7 +1,7 @@
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,6 +1,6 @@
 #include "base/units.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,9 +1,9 @@
 #include <set>
 
 #include "base/limits.hpp"
-#include "cli/input.hpp"
-#include "cli/writing.hpp"
-#include "commit/validate.hpp"
+#include "cli/write/input.hpp"
+#include "cli/write/writing.hpp"
+#include "commit/protocol/validate.hpp"
 #include "files/by_path.hpp"
 
 namespace cairn::cli {

@@ -1,10 +1,10 @@
 #include <fmt/ranges.h>
 
 #include "base/text.hpp"
-#include "cli/output.hpp"
-#include "cli/region_text.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/region_text.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 #include "format/array/cell_type.hpp"
 #include "format/array/region.hpp"
 

@@ -1,9 +1,9 @@
-#include "client/recover.hpp"
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
-#include "client/poll.hpp"
+#include "client/cluster/recover.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
+#include "client/cluster/poll.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,5 +1,5 @@
-#include "cli/members.hpp"
-#include "cli/output.hpp"
+#include "cli/admin/members.hpp"
+#include "cli/common/output.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,11 +1,11 @@
 #include "files/restore.hpp"
 
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/writing.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/write/writing.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/launcher.hpp"
-#include "client/poll.hpp"
+#include "client/cluster/poll.hpp"
+#include "client/launch/launcher.hpp"
 
 namespace cairn::cli {
 namespace {

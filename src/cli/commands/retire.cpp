@@ -1,7 +1,7 @@
 #include "base/units.hpp"
-#include "cli/members.hpp"
-#include "cli/output.hpp"
-#include "cli/waiting.hpp"
+#include "cli/admin/members.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,10 +1,10 @@
 #include "files/save.hpp"
 
 #include "base/limits.hpp"
-#include "cli/output.hpp"
-#include "cli/writing.hpp"
+#include "cli/common/output.hpp"
+#include "cli/write/writing.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/poll.hpp"
+#include "client/cluster/poll.hpp"
 
 namespace cairn::cli {
 namespace {

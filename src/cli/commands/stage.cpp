@@ -1,5 +1,5 @@
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include "base/text.hpp"
-#include "cli/json.hpp"
-#include "cli/status_text.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/admin/status_text.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -6,11 +6,11 @@
 
 #include "base/membership.hpp"
 #include "base/units.hpp"
+#include "cli/admin/members.hpp"
+#include "cli/admin/setup.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/waiting.hpp"
 #include "cli/local/resize.hpp"
-#include "cli/members.hpp"
-#include "cli/output.hpp"
-#include "cli/setup.hpp"
-#include "cli/waiting.hpp"
 #include "upgrade/old_catalog.hpp"
 
 namespace cairn::cli {

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "cli/members.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/admin/members.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "base/threads.hpp"
 #include "base/units.hpp"
-#include "cli/json.hpp"
-#include "cli/output.hpp"
-#include "cli/target.hpp"
-#include "cli/waiting.hpp"
+#include "cli/common/json.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
 
 namespace cairn::cli {
 namespace {

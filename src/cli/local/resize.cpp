@@ -1,7 +1,7 @@
 #include "cli/local/resize.hpp"
 
+#include "cli/admin/members.hpp"
 #include "cli/local/settings.hpp"
-#include "cli/members.hpp"
 
 namespace cairn::cli::local {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/config_table.hpp"
 #include "base/membership.hpp"
 #include "base/units.hpp"
-#include "cli/setup.hpp"
+#include "cli/admin/setup.hpp"
 
 namespace cairn::cli::local {
 namespace {

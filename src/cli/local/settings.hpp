@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/config.hpp"
-#include "cli/command.hpp"
+#include "cli/common/command.hpp"
 #include "cli/local/folder.hpp"
 #include "cli/local/ports.hpp"
 

@@ -1,7 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/text.hpp"
-#include "client/array/array_reader.hpp"
+#include "client/read/array_reader.hpp"
 
 namespace cairn {
 namespace {

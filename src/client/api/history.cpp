@@ -4,8 +4,8 @@
 
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/array/array_reader.hpp"
-#include "commit/validate.hpp"
+#include "client/read/array_reader.hpp"
+#include "commit/protocol/validate.hpp"
 #include "format/array/cell_type.hpp"
 
 namespace cairn {
@@ -60,7 +60,7 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
   const Box cell{at, Point(at.size(), 1)};
   format::region_of(cell);
   commit::check_array_name(array);
-  Crew crew(versions_at_once);
+  ParallelFor crew(versions_at_once);
   std::vector<Sample> history;
   Fit fit;
   commit::query::Versions next{name(), first == 0 ? std::nullopt : std::optional(first - 1)};

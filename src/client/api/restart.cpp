@@ -1,8 +1,8 @@
 // The calls of a Run that find its restart point.
 #include "client/api/run_handle.hpp"
-#include "client/poll.hpp"
+#include "client/cluster/poll.hpp"
 #include "client/read/version_reader.hpp"
-#include "commit/validate.hpp"
+#include "commit/protocol/validate.hpp"
 
 namespace cairn {
 namespace {

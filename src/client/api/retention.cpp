@@ -1,4 +1,4 @@
-#include "commit/retention.hpp"
+#include "commit/prune/retention.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/tiers/tiers.hpp"
 

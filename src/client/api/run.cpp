@@ -1,6 +1,6 @@
 #include "base/text.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/poll.hpp"
+#include "client/cluster/poll.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"

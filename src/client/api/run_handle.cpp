@@ -1,7 +1,7 @@
 #include "client/api/run_handle.hpp"
 
-#include "client/communicators.hpp"
-#include "client/launcher.hpp"
+#include "client/launch/communicators.hpp"
+#include "client/launch/launcher.hpp"
 #include "client/read/version_reader.hpp"
 
 namespace cairn::client {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/lru.hpp"
-#include "client/context.hpp"
+#include "client/context/context.hpp"
 
 namespace cairn::client {
 

@@ -2,9 +2,9 @@
 
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/recover.hpp"
-#include "client/status.hpp"
-#include "commit/validate.hpp"
+#include "client/cluster/recover.hpp"
+#include "client/cluster/status.hpp"
+#include "commit/protocol/validate.hpp"
 
 namespace cairn {
 namespace {

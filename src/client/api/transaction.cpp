@@ -1,8 +1,8 @@
 #include "base/text.hpp"
-#include "client/read/expectation.hpp"
+#include "client/cells/expectation.hpp"
 #include "client/tree/tree.hpp"
 #include "client/write/writer.hpp"
-#include "commit/validate.hpp"
+#include "commit/protocol/validate.hpp"
 #include "format/array/box_key.hpp"
 
 namespace cairn {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "client/c/handles.hpp"
-#include "client/communicators.hpp"
-#include "client/launcher.hpp"
+#include "client/launch/communicators.hpp"
+#include "client/launch/launcher.hpp"
 
 namespace cairn::c {
 namespace {

@@ -1,6 +1,6 @@
-#include "client/array/cell_map.hpp"
 #include "client/c/handles.hpp"
 #include "client/c/section.hpp"
+#include "client/cells/cell_map.hpp"
 
 using namespace cairn;
 using namespace cairn::c;

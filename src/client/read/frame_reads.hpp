@@ -1,10 +1,10 @@
 // Turns reads of blocks into few, large reads of segments, and keeps several under way.
 #pragma once
 
-#include "base/crew.hpp"
-#include "client/array/cell_map.hpp"
-#include "client/read/page_cache.hpp"
-#include "client/read/segment_reader.hpp"
+#include "base/parallel_for.hpp"
+#include "client/cells/cell_map.hpp"
+#include "client/segments/page_cache.hpp"
+#include "client/segments/segment_reader.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
@@ -17,7 +17,7 @@ class FrameReads {
   struct Setup {
     SegmentReader& reader;
     FrameCache& recent;
-    Crew& crew;
+    ParallelFor& crew;
     Staging staging = Staging::if_large;
     std::size_t window_bytes = 0;  ///< About this much is outstanding at most.
   };

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/text.hpp"
-#include "client/read/expectation.hpp"
-#include "client/read/open_index.hpp"
-#include "commit/validate.hpp"
+#include "client/cells/expectation.hpp"
+#include "client/segments/open_index.hpp"
+#include "commit/protocol/validate.hpp"
 #include "format/frame.hpp"
 
 namespace cairn::client {

@@ -1,7 +1,7 @@
 // Reads one committed version by key.
 #pragma once
 
-#include "client/context.hpp"
+#include "client/context/context.hpp"
 #include "client/read/frame_reads.hpp"
 
 namespace cairn::client {

@@ -1,6 +1,6 @@
 #include "client/tiers/census.hpp"
 
-#include "client/read/open_index.hpp"
+#include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
@@ -89,7 +89,7 @@ Census::Census(Context& context) : context_(context) {
 std::vector<bool> Census::buffered(std::vector<commit::Record>& records) {
   for (const commit::Record& record : records) owners_.note(record);
   std::vector<std::uint8_t> answers(records.size());
-  Crew(versions_at_once).for_each(records.size(), [&](std::size_t item, unsigned) {
+  ParallelFor(versions_at_once).for_each(records.size(), [&](std::size_t item, unsigned) {
     commit::Record& record = records[item];
     answers[item] = holds_version(record) ? 1 : 0;
     check_interrupt();  // An interrupted survey has no answer.

@@ -1,8 +1,8 @@
 // What the buffer holds, as the nodes answer at one moment.
 #pragma once
 
-#include "client/context.hpp"
-#include "client/tiers/survey.hpp"
+#include "client/context/context.hpp"
+#include "client/segments/survey.hpp"
 
 namespace cairn::client {
 

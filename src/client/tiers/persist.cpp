@@ -1,5 +1,5 @@
 // Finds out whether the archive has a version now, which its record alone cannot say.
-#include "client/poll.hpp"
+#include "client/cluster/poll.hpp"
 #include "client/tiers/tiers.hpp"
 
 namespace cairn::client {

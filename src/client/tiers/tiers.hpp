@@ -1,7 +1,7 @@
 // Orders and checks that span all the nodes holding a version.
 #pragma once
 
-#include "client/context.hpp"
+#include "client/context/context.hpp"
 
 namespace cairn::client {
 

@@ -1,8 +1,8 @@
 // Checks every copy of a version's segments.
+#include "client/cluster/verify_protocol.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
 #include "client/tiers/walk.hpp"
-#include "client/verify_protocol.hpp"
 
 namespace cairn::client {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/tiers/walk.hpp"
 
-#include "client/read/open_index.hpp"
+#include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/interrupt.hpp"
-#include "client/context.hpp"
-#include "client/read/segment_reader.hpp"
+#include "client/context/context.hpp"
+#include "client/segments/segment_reader.hpp"
 
 namespace cairn::client {
 

@@ -4,8 +4,8 @@
 
 #include "base/result.hpp"
 #include "base/text.hpp"
-#include "client/array/cell_map.hpp"
-#include "client/read/expectation.hpp"
+#include "client/cells/cell_map.hpp"
+#include "client/cells/expectation.hpp"
 #include "client/tree/saved_tree.hpp"
 
 namespace cairn::files {

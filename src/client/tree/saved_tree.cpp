@@ -4,8 +4,8 @@
 #include <charconv>
 #include <deque>
 
-#include "base/crew.hpp"
 #include "base/limits.hpp"
+#include "base/parallel_for.hpp"
 #include "base/serial.hpp"
 #include "base/text.hpp"
 
@@ -139,7 +139,7 @@ bool holds_tree(const Version& version) { return version.stored().stat(list_key(
 SavedTree load_tree(const Version& version) {
   std::optional<Blocks> blocks;
   std::vector<List> lists;
-  Crew(2).for_each(2, [&](std::size_t job, unsigned) {
+  ParallelFor(2).for_each(2, [&](std::size_t job, unsigned) {
     if (job == 0) lists = read_lists(version.stored());
     if (job == 1) blocks.emplace(version.stored());
   });

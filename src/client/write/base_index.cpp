@@ -2,8 +2,8 @@
 
 #include "base/serial.hpp"
 #include "base/text.hpp"
-#include "client/read/open_index.hpp"
 #include "client/read/version_reader.hpp"
+#include "client/segments/open_index.hpp"
 #include "client/tree/tree.hpp"
 #include "format/entry.hpp"
 

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "client/context.hpp"
-#include "client/read/segment_reader.hpp"
+#include "client/context/context.hpp"
+#include "client/segments/segment_reader.hpp"
 
 namespace cairn::client {
 

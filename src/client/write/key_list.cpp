@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
-#include "client/write/key_chunks.hpp"
+#include "client/segments/key_chunks.hpp"
 #include "format/array/box_key.hpp"
 
 namespace cairn::client {

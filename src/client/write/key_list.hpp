@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "client/protocol.hpp"
+#include "client/cluster/protocol.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {

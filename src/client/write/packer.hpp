@@ -1,9 +1,9 @@
 // Cuts one rank's blocks into frames, and fills segments with them.
 #pragma once
 
-#include "client/context.hpp"
+#include "client/context/context.hpp"
+#include "client/segments/segment_writer.hpp"
 #include "client/write/key_list.hpp"
-#include "client/write/segment_writer.hpp"
 #include "format/frame.hpp"
 
 namespace cairn::client {

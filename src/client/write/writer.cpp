@@ -4,11 +4,11 @@
 
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
-#include "client/at_exit.hpp"
-#include "client/read/expectation.hpp"
-#include "client/read/open_index.hpp"
+#include "client/cells/expectation.hpp"
+#include "client/context/at_exit.hpp"
+#include "client/segments/open_index.hpp"
 #include "client/write/tree_changes.hpp"
-#include "commit/validate.hpp"
+#include "commit/protocol/validate.hpp"
 #include "format/array/box_key.hpp"
 
 namespace cairn::client {
@@ -90,7 +90,7 @@ void Writer::fail_put(std::string_view key) {
 void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow) {
   check_open();
   check_no_stream();
-  Intake::check(key, layout, bytes.size());
+  PutQueue::check(key, layout, bytes.size());
   if (borrow) borrows_ = true;
   try {
     borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
@@ -126,10 +126,10 @@ void Writer::count_put(std::uint64_t bytes) {
   stats_.bytes += bytes;
 }
 
-void Writer::put_stream(std::string_view key, const Intake::Source& source, const Layout& layout) {
+void Writer::put_stream(std::string_view key, const PutQueue::Source& source, const Layout& layout) {
   check_open();
   check_no_stream();
-  Intake::check(key, layout, std::nullopt);
+  PutQueue::check(key, layout, std::nullopt);
   const auto counted = [&](void* into, std::size_t capacity) {
     const std::size_t got = source(into, capacity);
     count_put(got);
@@ -137,7 +137,7 @@ void Writer::put_stream(std::string_view key, const Intake::Source& source, cons
   };
   streaming_ = true;
   try {
-    Intake::check(key, layout, intake_.stream(key, counted, layout));
+    PutQueue::check(key, layout, intake_.stream(key, counted, layout));
     streaming_ = false;
   } catch (...) {
     streaming_ = false;

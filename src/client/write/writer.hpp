@@ -1,9 +1,9 @@
 // One rank's part in one version. Its own thread packs what is put, sends it, and learns the outcome.
 #pragma once
 
-#include "client/context.hpp"
+#include "client/context/context.hpp"
 #include "client/write/base_index.hpp"
-#include "client/write/intake.hpp"
+#include "client/write/put_queue.hpp"
 
 namespace cairn::client {
 
@@ -20,7 +20,7 @@ class Writer {
   VersionId version() const { return version_; }
   std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
-  void put_stream(std::string_view key, const Intake::Source& source, const Layout& layout);
+  void put_stream(std::string_view key, const PutQueue::Source& source, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);
   /// Null if there is none. Throws once commit has been called.
   BaseIndex* base();
@@ -73,7 +73,7 @@ class Writer {
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
-  Intake intake_;
+  PutQueue intake_;
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;

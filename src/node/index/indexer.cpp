@@ -1,7 +1,7 @@
 #include "node/index/indexer.hpp"
 
-#include "client/read/open_index.hpp"
-#include "commit/holding_set.hpp"
+#include "client/segments/open_index.hpp"
+#include "commit/protocol/holding_set.hpp"
 #include "node/index/inheritance.hpp"
 #include "node/index/merge.hpp"
 #include "node/index/ranges.hpp"
@@ -15,7 +15,7 @@ using client::Lane;
 constexpr Millis patience = 2s;
 }  // namespace
 
-Indexer::Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::Router& router)
+Indexer::Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::Router& router)
     : node_(node), holdings_of_(std::move(holdings_of)) {
   serve_on<MergeKeys>(ranges_, router, [this, &shelf](const MergeKeys& request) {
     MergedKeys merged = shelf.merge(request, node_.stop());

@@ -1,9 +1,9 @@
 // Merges the writers' sorted keys into a version's index: on their homes first, then by key range.
 #pragma once
 
-#include "client/write/memory_pool.hpp"
-#include "node/index/key_shelf.hpp"
-#include "node/resources.hpp"
+#include "client/segments/memory_pool.hpp"
+#include "node/common/resources.hpp"
+#include "node/index/key_spool.hpp"
 
 namespace cairn::node {
 
@@ -12,7 +12,7 @@ class Indexer {
   /// See Relay::holdings_of.
   using HoldingsOf = std::function<std::vector<commit::Holding>(const std::vector<commit::PartyId>&)>;
 
-  Indexer(Resources& node, KeyShelf& shelf, HoldingsOf holdings_of, net::Router& router);
+  Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::Router& router);
 
   /// Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
   commit::TaskResult build(const commit::BuildTask& task, const std::stop_token& stop);

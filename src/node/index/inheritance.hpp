@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "client/read/segment_reader.hpp"
-#include "node/peer_protocol.hpp"
+#include "client/segments/segment_reader.hpp"
+#include "node/common/peer_protocol.hpp"
 
 namespace cairn::node {
 

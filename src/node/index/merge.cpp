@@ -1,7 +1,7 @@
 #include "node/index/merge.hpp"
 
 #include "base/text.hpp"
-#include "client/read/open_index.hpp"
+#include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
 #include "format/overlay.hpp"
 #include "node/index/inheritance.hpp"

@@ -1,8 +1,8 @@
 // Builds the index of one range of keys: the writers' entries over the base's, with the arrays' trees.
 #pragma once
 
+#include "node/common/resources.hpp"
 #include "node/index/page_writer.hpp"
-#include "node/resources.hpp"
 
 namespace cairn::node {
 

@@ -1,9 +1,9 @@
 // Stores an index's pages as segments of their version.
 #pragma once
 
-#include "client/write/segment_writer.hpp"
+#include "client/segments/segment_writer.hpp"
 #include "format/frame.hpp"
-#include "node/peer_protocol.hpp"
+#include "node/common/peer_protocol.hpp"
 
 namespace cairn::node {
 

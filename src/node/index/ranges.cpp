@@ -1,7 +1,7 @@
 #include "node/index/ranges.hpp"
 
-#include "client/read/open_index.hpp"
-#include "commit/nonces.hpp"
+#include "client/segments/open_index.hpp"
+#include "commit/protocol/nonces.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {

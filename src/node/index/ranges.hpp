@@ -1,10 +1,10 @@
 // Cuts a version's keys into ranges that nodes can merge side by side, and fetches a range's keys.
 #pragma once
 
-#include "client/read/segment_reader.hpp"
-#include "commit/holding_set.hpp"
-#include "node/peer_protocol.hpp"
-#include "node/resources.hpp"
+#include "client/segments/segment_reader.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "node/common/peer_protocol.hpp"
+#include "node/common/resources.hpp"
 
 namespace cairn::node {
 

@@ -2,16 +2,16 @@
 #include <gmock/gmock.h>
 
 #include "api.hpp"
-#include "client/credential_protocol.hpp"
-#include "client/read/open_index.hpp"
-#include "client/verify_protocol.hpp"
-#include "client/write/shard_sender.hpp"
-#include "commit/nonces.hpp"
+#include "client/cluster/credential_protocol.hpp"
+#include "client/cluster/verify_protocol.hpp"
+#include "client/segments/open_index.hpp"
+#include "client/segments/shard_sender.hpp"
+#include "commit/protocol/nonces.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "format/parity.hpp"
 #include "format/shard.hpp"
-#include "node/peer_protocol.hpp"
+#include "node/common/peer_protocol.hpp"
 #include "unit/net/support.hpp"
 
 namespace cairn {

@@ -16,7 +16,7 @@ class Service : public testing::Test {
  protected:
   /// Sends the head as it is, signed only if the caller has signed it.
   HttpReply send(const RequestHead& head) {
-    Effort effort(patient);
+    Retrier effort(patient);
     return HttpClient("", true).send({head.method, service.config.endpoint + target_of(head), head.headers},
                                      effort);
   }

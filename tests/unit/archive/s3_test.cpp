@@ -365,7 +365,7 @@ TEST(RealS3, ChecksTheCrcAndRepeatsIt) {
   S3Bucket bucket(minio.config);
   const Content body = content_of(one_part("123456789"));
   const auto put_with = [&](std::uint32_t crc) {
-    Effort effort(patient);
+    Retrier effort(patient);
     return bucket.send(
         {.method = "PUT",
          .name = "a",

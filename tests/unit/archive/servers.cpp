@@ -175,7 +175,7 @@ Minio::Minio(bool tls, const std::string& region) {
   ArchiveConfig own = config;
   if (!region.empty()) own.region = region;
   S3Bucket bucket(own);
-  Effort effort(patient);
+  Retrier effort(patient);
   effort.persevere([&] {
     const S3Request request{.method = "PUT"};
     const HttpReply reply = bucket.send(request, effort);

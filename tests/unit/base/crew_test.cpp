@@ -1,4 +1,4 @@
-#include "base/crew.hpp"
+#include "base/parallel_for.hpp"
 
 #include <gtest/gtest.h>
 
@@ -9,8 +9,8 @@
 namespace cairn {
 namespace {
 
-TEST(Crew, WorksOnEachItemOnceWithNoMemberInTwoPlaces) {
-  Crew crew(4);
+TEST(ParallelFor, WorksOnEachItemOnceWithNoMemberInTwoPlaces) {
+  ParallelFor crew(4);
   for (std::size_t count = 0; count < 200; ++count) {
     std::vector<int> visits(count);
     std::array<std::atomic<bool>, 4> busy{};
@@ -24,8 +24,8 @@ TEST(Crew, WorksOnEachItemOnceWithNoMemberInTwoPlaces) {
   }
 }
 
-TEST(Crew, ThrowsWhatAnotherThreadThrew) {
-  Crew crew(2);
+TEST(ParallelFor, ThrowsWhatAnotherThreadThrew) {
+  ParallelFor crew(2);
   std::latch both(2);
   const auto work = [&](std::size_t, unsigned member) {
     both.arrive_and_wait();
@@ -34,13 +34,13 @@ TEST(Crew, ThrowsWhatAnotherThreadThrew) {
   EXPECT_THROW(crew.for_each(2, work), std::range_error);
 }
 
-TEST(Crew, BeginsNoItemAfterAFailure) {
+TEST(ParallelFor, BeginsNoItemAfterAFailure) {
   std::atomic<unsigned> begun = 0;
   const auto work = [&](std::size_t, unsigned) {
     ++begun;
     throw std::range_error("a timeout");
   };
-  EXPECT_THROW(Crew(4).for_each(100, work), std::range_error);
+  EXPECT_THROW(ParallelFor(4).for_each(100, work), std::range_error);
   EXPECT_LE(begun, 4U);
 }
 

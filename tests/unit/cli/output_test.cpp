@@ -1,8 +1,8 @@
-#include "cli/output.hpp"
+#include "cli/common/output.hpp"
 
 #include <gtest/gtest.h>
 
-#include "cli/json.hpp"
+#include "cli/common/json.hpp"
 
 namespace cairn::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/array/cell_map.hpp"
+#include "client/cells/cell_map.hpp"
 
 #include <gtest/gtest.h>
 

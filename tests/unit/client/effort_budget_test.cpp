@@ -1,4 +1,4 @@
-#include "client/write/effort_budget.hpp"
+#include "client/segments/effort_budget.hpp"
 
 #include <gtest/gtest.h>
 

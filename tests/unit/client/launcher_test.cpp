@@ -1,4 +1,4 @@
-#include "client/launcher.hpp"
+#include "client/launch/launcher.hpp"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

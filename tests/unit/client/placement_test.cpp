@@ -1,10 +1,10 @@
-#include "client/write/placement.hpp"
+#include "client/segments/placement.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "commit/groups.hpp"
+#include "commit/ledger/groups.hpp"
 
 namespace cairn::client {
 namespace {

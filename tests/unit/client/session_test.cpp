@@ -1,7 +1,7 @@
 // A process whose map is out of date: the nodes that it shows as up have retired since.
-#include "client/session.hpp"
+#include "client/cluster/session.hpp"
 
-#include "client/write/home.hpp"
+#include "client/cluster/home.hpp"
 #include "unit/commit/rig.hpp"
 #include "unit/net/support.hpp"
 

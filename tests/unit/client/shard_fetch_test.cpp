@@ -1,5 +1,5 @@
 // Reads of one segment from nodes that each fail in a chosen way.
-#include "client/read/shard_fetch.hpp"
+#include "client/segments/shard_fetch.hpp"
 
 #include "format/frame.hpp"
 #include "format/parity.hpp"

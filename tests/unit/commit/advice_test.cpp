@@ -1,8 +1,8 @@
-#include "commit/advice.hpp"
+#include "commit/room/advice.hpp"
 
 #include <gtest/gtest.h>
 
-#include "commit/room.hpp"
+#include "commit/room/room.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "commit/decision.hpp"
-#include "commit/holding_set.hpp"
-#include "commit/lookups.hpp"
+#include "commit/ledger/lookups.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "commit/repair/decision.hpp"
 #include "rig.hpp"
 
 namespace cairn::commit {
@@ -199,7 +199,7 @@ TEST(Counts, JoinedHoldingsHaveTheSpareShardsOfTheirWorstSegment) {
     return static_cast<std::uint16_t>(bits & bits >> 16 & bits >> 32 & bits >> 48);
   };
   for (int trial = 0; trial < 2000; ++trial) {
-    Roster roster(Membership(16), 1, 0, {group});
+    NodeSessions roster(Membership(16), 1, 0, {group});
     const std::uint16_t down = few_slots();
     for (NodeId node = 0; node < 16; ++node) {
       if ((down >> node & 1) == 0) roster.arrive({node, 1, {mix(node + 1)}, NodeFacts{}}, 0ms);

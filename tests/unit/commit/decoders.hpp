@@ -90,7 +90,7 @@ inline bool probe_messages(const std::vector<std::string>& messages) {
         rig.coordinator->receive(std::move(batch));
       });
     } else {
-      feed(decoded<Ruling>(message.substr(1)), [&](Ruling ruling) {
+      feed(decoded<NodeUpdate>(message.substr(1)), [&](NodeUpdate ruling) {
         Relay& relay = rig.relays[node];
         relay.follow(relay.term() + 1);
         if (kind < 128)

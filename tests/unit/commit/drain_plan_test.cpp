@@ -1,7 +1,7 @@
 // When a share of the drain that has failed is tried again.
 #include <gtest/gtest.h>
 
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

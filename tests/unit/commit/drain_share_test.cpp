@@ -1,4 +1,4 @@
-#include "commit/drain_share.hpp"
+#include "commit/protocol/drain_share.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "commit/groups.hpp"
+#include "commit/ledger/groups.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "commit/stripes.hpp"
+#include "commit/protocol/stripes.hpp"
 
 namespace cairn::commit {
 namespace {

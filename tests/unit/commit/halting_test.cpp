@@ -1,4 +1,4 @@
-#include "commit/halting.hpp"
+#include "commit/core/halting.hpp"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 using Records = std::map<std::string, std::string>;
-using Notes = std::map<TxnId, Testimony>;
+using Notes = std::map<TxnId, NodeInventory>;
 
 struct Moment {
   Records catalog;
@@ -21,7 +21,7 @@ std::vector<Moment> history() {
   Rig rig;
   Notes notes;
   rig.watch = [&](NodeId, const Relay::Effects& effects) {
-    for (const Testimony& note : effects.committed) notes[note.record.txn] = note;
+    for (const NodeInventory& note : effects.committed) notes[note.record.txn] = note;
   };
   std::vector<Moment> moments;
   const auto keep = [&] {

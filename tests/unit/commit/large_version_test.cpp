@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "commit/party_table.hpp"
-#include "commit/timing.hpp"
+#include "commit/core/party_table.hpp"
+#include "commit/protocol/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

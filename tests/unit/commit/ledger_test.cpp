@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "commit/ledger.hpp"
+#include "commit/ledger/ledger.hpp"
 
 namespace cairn::commit {
 namespace {

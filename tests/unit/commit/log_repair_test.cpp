@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "commit/archived_catalog.hpp"
+#include "commit/ledger/archived_catalog.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -1,4 +1,4 @@
-#include "commit/nonces.hpp"
+#include "commit/protocol/nonces.hpp"
 
 #include <gmock/gmock.h>
 

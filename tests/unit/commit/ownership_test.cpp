@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "commit/history.hpp"
+#include "commit/ledger/branch_check.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

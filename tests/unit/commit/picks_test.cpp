@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "commit/timing.hpp"
+#include "commit/protocol/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -458,18 +458,18 @@ TEST_F(Protocol, ANodeThatSpeaksButHearsNothingCountsAsDown) {
   EXPECT_TRUE(relays[0].map().up(3));
 }
 
-TEST(Outbox, HoldsRulingsUntilEarlierChangesAreDurable) {
-  Outbox outbox;
+TEST(ReplyGate, HoldsRulingsUntilEarlierChangesAreDurable) {
+  ReplyGate outbox;
   outbox.add({{"key", "value"}});
-  outbox.add(NodeId{0}, Ruling{});
+  outbox.add(NodeId{0}, NodeUpdate{});
   ASSERT_TRUE(outbox.begin_flush());
   EXPECT_TRUE(outbox.release().rulings.empty());
   outbox.end_flush();
   EXPECT_EQ(outbox.release().rulings.size(), 1);
 }
 
-TEST(Outbox, AnAnswerNeedsAFlushThatBeganAfterItsQuestion) {
-  Outbox outbox;
+TEST(ReplyGate, AnAnswerNeedsAFlushThatBeganAfterItsQuestion) {
+  ReplyGate outbox;
   outbox.want_confirmation();
   ASSERT_TRUE(outbox.begin_flush());
   outbox.add(Ticket{1}, Answer{});

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "commit/segment_share.hpp"
-#include "commit/timing.hpp"
+#include "commit/protocol/segment_share.hpp"
+#include "commit/protocol/timing.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "commit/coordinator.hpp"
-#include "commit/founding.hpp"
-#include "commit/groups.hpp"
+#include "commit/ledger/bootstrap.hpp"
+#include "commit/ledger/groups.hpp"
 #include "commit/relay.hpp"
 
 namespace cairn::commit {

@@ -1,7 +1,7 @@
 // The fullest node stays short of its capacity while nodes come and go.
 #include <gtest/gtest.h>
 
-#include "commit/room.hpp"
+#include "commit/room/room.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -48,7 +48,7 @@ inline Batch sample_batch() {
   return {1, 2, {3, 4, 5}, NodeFacts{GiB, 1, 2, false, {sample_txn}}, {writer_of(2, 2, 0, 2)}, {{1, result}}};
 }
 
-inline Ruling sample_ruling() {
+inline NodeUpdate sample_ruling() {
   return {.term = 1,
           .mark = {2, 3, 4},
           .serving = true,

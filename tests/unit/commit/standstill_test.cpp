@@ -1,7 +1,7 @@
 // A version that waits for the store goes on while something moves, and ends when nothing does.
 #include <gmock/gmock.h>
 
-#include "commit/room.hpp"
+#include "commit/room/room.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {

@@ -1,8 +1,8 @@
-#include "commit/survivors.hpp"
+#include "commit/ledger/survivors.hpp"
 
 #include <gtest/gtest.h>
 
-#include "commit/founding.hpp"
+#include "commit/ledger/bootstrap.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::commit {

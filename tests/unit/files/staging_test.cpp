@@ -1,5 +1,5 @@
 // A rank that waits for another host, on a file system that shows that host's work only when asked to.
-#include "files/staging.hpp"
+#include "files/temp_tree.hpp"
 
 #include <gmock/gmock.h>
 
@@ -32,7 +32,7 @@ class StaleNames : public testing::Test {
   const fs::path target = fs::canonical(fs::temp_directory_path()) / ("cairn-staging-" + random_token(8));
   const Meeting meeting{made(target), "job", "run", 0, 2, 5s};
   fs::path own;
-  std::optional<Staging> staging;
+  std::optional<TempTree> staging;
   test::Spy spy;
 };
 

@@ -1,4 +1,4 @@
-#include "net/lull.hpp"
+#include "net/background_pause.hpp"
 
 #include <gtest/gtest.h>
 
@@ -17,7 +17,7 @@ struct Lulls : testing::Test {
     for (const Instant end = now + length; now < end; lull.renew()) lull.pass(true, now += 10ms);
   }
 
-  Lull lull{1s};
+  BackgroundPause lull{1s};
   Instant now = Instant{} + 1h;
 };
 

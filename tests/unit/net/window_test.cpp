@@ -55,7 +55,7 @@ TEST(Distances, AConnectionThatNeverSawAnEmptyLinkIsJudgedByItsClientsLeastTrip)
   EXPECT_EQ(distances.least(near, 40ms, now + tuning::distance_memory), 40ms);
 }
 
-TEST(Lull, ALoneWriteDoesNotHoldBackgroundWorkOffAnIdleLink) {
+TEST(BackgroundPause, ALoneWriteDoesNotHoldBackgroundWorkOffAnIdleLink) {
   const auto window = std::make_shared<Window>(Window::Shape{1000, 0, std::chrono::hours(1)});
   int granted = 0;
   for (int round = 0; round < 3; ++round) {

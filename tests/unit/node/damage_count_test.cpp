@@ -1,4 +1,4 @@
-#include "node/damage_count.hpp"
+#include "node/shards/damage_count.hpp"
 
 #include <gtest/gtest.h>
 

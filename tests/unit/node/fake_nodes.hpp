@@ -1,7 +1,7 @@
 // Servers on loopback that answer only the calls that a test gives them.
 #pragma once
 
-#include "client/links.hpp"
+#include "client/cluster/links.hpp"
 #include "unit/net/support.hpp"
 
 namespace cairn::node::test {

@@ -4,8 +4,8 @@
 
 #include "base/limits.hpp"
 #include "base/recent_bytes.hpp"
-#include "node/fetch_cache.hpp"
-#include "node/transfer_window.hpp"
+#include "node/common/transfer_window.hpp"
+#include "node/staging/fetch_cache.hpp"
 
 namespace cairn::node {
 namespace {

@@ -1,5 +1,5 @@
 #include "client/tiers/census.hpp"
-#include "node/shard_service.hpp"
+#include "node/shards/shard_service.hpp"
 #include "unit/node/fake_nodes.hpp"
 
 namespace cairn::node {

@@ -1,8 +1,8 @@
-#include "node/index/key_shelf.hpp"
+#include "node/index/key_spool.hpp"
 
 #include <gtest/gtest.h>
 
-#include "client/write/key_chunks.hpp"
+#include "client/segments/key_chunks.hpp"
 
 namespace cairn::node {
 namespace {
@@ -28,7 +28,7 @@ protocol::PutKeys message_of(commit::PartyId writer) {
   return message;
 }
 
-Entries fetch_all(const KeyShelf& shelf, protocol::FetchKeys request) {
+Entries fetch_all(const KeySpool& shelf, protocol::FetchKeys request) {
   Entries found;
   for (;;) {
     const protocol::KeyPage page = shelf.fetch(request);
@@ -44,7 +44,7 @@ struct Setting {
   std::size_t memory_bytes;
 };
 
-TEST(KeyShelf, MergesTheSameEntriesWhereverTheyAreKept) {
+TEST(KeySpool, MergesTheSameEntriesWhereverTheyAreKept) {
   Entries expected;
   for (const commit::PartyId writer : {0, 1, 2})
     std::ranges::copy(entries_of(writer), std::back_inserter(expected));
@@ -55,7 +55,7 @@ TEST(KeyShelf, MergesTheSameEntriesWhereverTheyAreKept) {
   const std::string temporary = testing::TempDir();
   for (const auto& [folder, memory_bytes] :
        {Setting{temporary, GiB}, {temporary, 70 * KiB}, {temporary, 0}, {temporary + "/no-such-folder", 0}}) {
-    KeyShelf shelf(folder, memory_bytes);
+    KeySpool shelf(folder, memory_bytes);
     for (const commit::PartyId writer : {0, 1, 2}) shelf.put(message_of(writer));
     const std::uint64_t list = shelf.merge({{0, 1, 2}}, {}).list;
     for (const std::uint64_t page_bytes : {1, 5000, 1'000'000})
@@ -63,8 +63,8 @@ TEST(KeyShelf, MergesTheSameEntriesWhereverTheyAreKept) {
   }
 }
 
-TEST(KeyShelf, AWriterMayStartAgainButNotSkip) {
-  KeyShelf shelf(testing::TempDir(), 0);
+TEST(KeySpool, AWriterMayStartAgainButNotSkip) {
+  KeySpool shelf(testing::TempDir(), 0);
   const protocol::PutKeys all = message_of(1);
   ASSERT_GT(all.chunks.size(), 3);
   shelf.put({1, 0, all.total_chunks, {all.chunks[0], all.chunks[1]}});
@@ -76,8 +76,8 @@ TEST(KeyShelf, AWriterMayStartAgainButNotSkip) {
   EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{1}}, {}).list, "", "", MiB}) == entries_of(1));
 }
 
-TEST(KeyShelf, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
-  KeyShelf shelf(testing::TempDir(), 0);
+TEST(KeySpool, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
+  KeySpool shelf(testing::TempDir(), 0);
   for (const commit::PartyId writer : {0, 1}) shelf.put(message_of(writer));
   const std::uint64_t first = shelf.merge({{0, 1}}, {}).list;
   const std::uint64_t second = shelf.merge({{1, 0}}, {}).list;
@@ -87,7 +87,7 @@ TEST(KeyShelf, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
   EXPECT_THROW(shelf.fetch({second}), Unavailable);
 }
 
-TEST(KeyShelf, SamplesOfLongKeysFitInAMessageAndCoverTheList) {
+TEST(KeySpool, SamplesOfLongKeysFitInAMessageAndCoverTheList) {
   constexpr std::size_t keys = 2500;
   const std::string stem(limits::key_bytes - 4, 'k');
   protocol::PutKeys message;
@@ -95,7 +95,7 @@ TEST(KeyShelf, SamplesOfLongKeysFitInAMessageAndCoverTheList) {
   for (std::size_t key = 0; key < keys; ++key) chunks.add(fmt::format("{}{:04}", stem, key), "value");
   chunks.finish();
   message.total_chunks = message.chunks.size();
-  KeyShelf shelf(testing::TempDir(), GiB);
+  KeySpool shelf(testing::TempDir(), GiB);
   shelf.put(message);
 
   const protocol::MergedKeys merged = shelf.merge({{0}, 1}, {});

@@ -1,11 +1,11 @@
-#include "node/log_tasks.hpp"
+#include "node/tasks/log_tasks.hpp"
 
 #include <gmock/gmock.h>
 
 #include "archive/incarnations.hpp"
 #include "archive/log_format.hpp"
 #include "archive/names.hpp"
-#include "client/read/record_copies.hpp"
+#include "client/cluster/record_copies.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::node {

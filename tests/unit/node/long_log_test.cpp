@@ -1,4 +1,4 @@
-#include "node/log_tasks.hpp"
+#include "node/tasks/log_tasks.hpp"
 
 #include <gtest/gtest.h>
 

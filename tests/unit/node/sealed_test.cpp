@@ -1,10 +1,10 @@
-#include "node/sealed.hpp"
+#include "node/common/sealed.hpp"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 
-#include "commit/cluster_map.hpp"
+#include "commit/protocol/cluster_map.hpp"
 
 namespace cairn::node {
 namespace {

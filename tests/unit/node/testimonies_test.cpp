@@ -1,6 +1,6 @@
-#include "node/testimonies.hpp"
+#include "node/shards/inventories.hpp"
 
-#include "node/resources.hpp"
+#include "node/common/resources.hpp"
 #include "unit/node/fake_nodes.hpp"
 
 namespace cairn::node {
@@ -28,16 +28,16 @@ class Testimonies : public testing::Test {
     });
   }
 
-  std::array<std::map<TxnId, commit::Testimony>, 2> known;
+  std::array<std::map<TxnId, commit::NodeInventory>, 2> known;
   std::atomic<int> pages_left = INT_MAX;
   std::atomic<Errc> failure = Errc::unavailable;
   test::FakeNodes cluster{3, std::bind_front(&Testimonies::serve, this)};
 };
 
 TEST_F(Testimonies, MoreThanAMessageHoldsAreEachGatheredOnceForAnIncarnation) {
-  const std::vector<commit::Testimony> all = gather_testimonies(cluster.links);
+  const std::vector<commit::NodeInventory> all = gather_testimonies(cluster.links);
   EXPECT_GT(serial::encode(all).size(), limits::message_head_bytes);
-  EXPECT_EQ(std::ranges::count(all, 1U, &commit::Testimony::incarnation), count);
+  EXPECT_EQ(std::ranges::count(all, 1U, &commit::NodeInventory::incarnation), count);
   EXPECT_EQ(all.size(), count + 1);
 }
 

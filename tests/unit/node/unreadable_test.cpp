@@ -1,5 +1,5 @@
 // What `cairn recover` concludes from nodes that hold, lack or do not answer.
-#include "node/unreadable.hpp"
+#include "node/recovery/unreadable.hpp"
 
 #include "unit/node/fake_nodes.hpp"
 

@@ -65,7 +65,7 @@ TEST_F(Put, ALonePutCostsOneWriteAndOneSync) {
 }
 
 TEST_F(Put, WritesGoOnDuringASyncUnseenAndShareTheNext) {
-  Gate gate(*disk, Op::sync);
+  Authorizer gate(*disk, Op::sync);
   std::vector<std::future<Errc>> puts;
   for (std::uint32_t number = 0; number < 100; ++number) {
     puts.push_back(start_put(store, shard(1, number), 10));
@@ -81,7 +81,7 @@ TEST_F(Put, WritesGoOnDuringASyncUnseenAndShareTheNext) {
 }
 
 TEST_F(Put, AShardPutManyTimesIsStoredOnce) {
-  Gate gate(*disk, Op::sync);
+  Authorizer gate(*disk, Op::sync);
   auto first = start_put(store, shard(1, 0), 10);
   auto second = start_put(store, shard(1, 0), 10);
   EXPECT_EQ(second.wait_for(0s), std::future_status::timeout);
@@ -107,7 +107,7 @@ TEST_F(Put, CallbacksAndFreedRecordsMayCallTheStore) {
 
 TEST_F(Put, ASmallReadPassesStalledWrites) {
   fill(store, 1, 1, 1000);
-  Gate gate(*disk, Op::write);
+  Authorizer gate(*disk, Op::write);
   for (std::uint32_t number = 0; number < 40; ++number) start_put(store, shard(2, number), filling(MiB));
   constexpr int writes = Throttle::usual_bytes / MiB;
   ASSERT_TRUE(gate.await(writes));
@@ -116,7 +116,7 @@ TEST_F(Put, ASmallReadPassesStalledWrites) {
 }
 
 TEST_F(Put, BesideAWriteOnlyAFullOneStarts) {
-  Gate gate(*disk, Op::write);
+  Authorizer gate(*disk, Op::write);
   std::vector<std::future<Errc>> puts;
   puts.reserve(7);
   // One goes alone, four fill a write, and two wait for the end of those.
@@ -146,7 +146,7 @@ TEST_F(Put, DropDeletesOneTransactionEvenInMidWrite) {
   fill(store, 1, 5, 300 * KiB);
   fill(store, 2, 1, 10);
   ASSERT_EQ(put(store, staged(1, 0), 10), Errc::ok);
-  Gate gate(*disk, Op::sync);
+  Authorizer gate(*disk, Op::sync);
   auto in_flight = start_put(store, shard(1, 9), 10);
   ASSERT_TRUE(gate.await(1));
   std::jthread dropping([&] { store.drop(TxnId{1}); });

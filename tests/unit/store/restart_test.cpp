@@ -113,7 +113,7 @@ TEST_F(Restart, RecordsInsideAShardAreNotShards) {
 
 TEST_F(Restart, SyncsWhatACrashLeftBeforeVouchingForIt) {
   ShardStore crashed = open_store(disk);
-  Gate gate(*disk, Op::sync);
+  Authorizer gate(*disk, Op::sync);
   start_put(crashed, shard(1, 0), 10);
   ASSERT_TRUE(gate.await(1));
   const auto left = disk->after_crash();
@@ -163,7 +163,7 @@ TEST_F(Restart, RefusesANewerFormat) {
 TEST_F(Restart, ManyTransactionsNeedFewDescriptors) {
   {
     ShardStore store = open_store(disk);
-    Gate gate(*disk, Op::sync);
+    Authorizer gate(*disk, Op::sync);
     std::vector<std::future<Errc>> puts;
     for (std::uint64_t txn = 1; txn <= 1000; ++txn) puts.push_back(start_put(store, shard(txn, 0), 10));
     ASSERT_TRUE(eventually([&] { return disk->count(Op::write) >= Tuning().unsynced_files; }));
@@ -197,7 +197,7 @@ TEST_F(Damage, TheGoodCopyWinsIfThePowerFailsBeforeTheBadOneIsStruckOut) {
   write_sealed_files(1);
   flip(*disk, 0, 3 * page_bytes);
   ShardStore store = open_sealing();
-  Gate gate(*disk, Op::truncate);
+  Authorizer gate(*disk, Op::truncate);
   EXPECT_EQ(read(store, shard(1, 1), 0, 1).code(), Errc::corrupt);
   fill(store, 1, 2, two_pages);
   ShardStore restarted = open_store(disk->durable_part());
@@ -231,7 +231,7 @@ TEST_F(Damage, TheScrubTakesUnevictableShardsFirst) {
   std::mutex mutex;
   std::string order;
   ShardStore store = open_sealing(GiB);
-  Gate gate(*disk, Op::read);
+  Authorizer gate(*disk, Op::read);
   fill(store, 1, 1, 10);
   ASSERT_TRUE(gate.await(1));
   for (const std::uint64_t txn : {2, 3, 4}) fill(store, txn, 1, 10);

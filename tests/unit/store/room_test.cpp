@@ -135,7 +135,7 @@ TEST_F(Room, AWriterTakesStagedCopiesBeforeOldShardsOnlyOnceTheyAreIdle) {
 
 TEST_F(Room, AReadThatLosesToEvictionIsNotDamage) {
   fill(store, 1, 1, eighth);
-  Gate gate(*disk, Op::open);
+  Authorizer gate(*disk, Op::open);
   auto reading = std::async(std::launch::async, [&] { return read(store, shard(1, 0), 0, eighth).code(); });
   ASSERT_TRUE(gate.await(1));
   store.drop(TxnId{1});
@@ -213,7 +213,7 @@ TEST_F(Room, AQuotaEvictsThenRefusesThenLifts) {
 TEST_F(Room, AWriteThatFailedJustBeforeADeletionIsTriedAgain) {
   disk->set_limit(512 * KiB, true);
   fill(store, 1, 4, eighth);
-  Gate gate(*disk, Op::truncate);
+  Authorizer gate(*disk, Op::truncate);
   auto putting = start_put(store, shard(2, 0), eighth);
   ASSERT_TRUE(gate.await(1));
   store.drop(TxnId{1});
@@ -225,7 +225,7 @@ TEST_F(Room, AWriteOutwaitsASlowEvictionUnderAQuota) {
   disk->set_limit(512 * KiB, true);
   fill(store, 1, 4, eighth);
   store.allow_eviction(TxnId{1}, 0);
-  Gate gate(*disk, Op::remove);
+  Authorizer gate(*disk, Op::remove);
   auto putting = start_put(store, shard(2, 0), eighth);
   EXPECT_EQ(putting.wait_for(1s), std::future_status::timeout);
   // The free space does not show the quota. A try after each look at it would leave a file each time.
@@ -318,7 +318,7 @@ TEST_F(Recycling, GivesUpItsSlackBeforeAPutIsRefused) {
 }
 
 TEST_F(Recycling, AReadThatItOvertakesGetsNotFound) {
-  Gate gate(*disk, Op::read);
+  Authorizer gate(*disk, Op::read);
   auto reading =
       std::async(std::launch::async, [&] { return read(store, shard(1, 0), 0, length, false).code(); });
   ASSERT_TRUE(gate.await(1));

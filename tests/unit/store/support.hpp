@@ -112,9 +112,9 @@ inline TxnUsage usage_of(const ShardStore& store, std::uint64_t txn) {
 }
 
 /// Holds back every operation of one kind until it is opened, or goes out of scope.
-class Gate {
+class Authorizer {
  public:
-  Gate(FakeDisk& disk, Op held) {
+  Authorizer(FakeDisk& disk, Op held) {
     disk.set_hook([held, arrived = arrived_, opened = opened_.get_future().share()](Op op, const auto&) {
       if (op != held) return 0;
       ++*arrived;

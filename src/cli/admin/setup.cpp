@@ -1,0 +1,93 @@
+#include "cli/admin/setup.hpp"
+
+#include "archive/log.hpp"
+#include "base/file.hpp"
+#include "base/ids.hpp"
+#include "base/units.hpp"
+#include "cli/common/waiting.hpp"
+
+namespace cairn::cli {
+namespace {
+
+bool is_url(const std::string& archive) { return archive.find("://") != std::string::npos; }
+
+}  // namespace
+
+std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
+  own.insert(own.end(),
+             {{"--archive-endpoint URL", "For s3://, the server [$AWS_ENDPOINT_URL, or Amazon's]"},
+              {"--archive-region NAME", "For s3://, the region [$AWS_REGION]"},
+              {"--tls WHEN", "on: between hosts; always; or off, for a trusted network [on]"},
+              {"--archive-tls WHEN", "off allows an http:// endpoint on another host [as --tls]"},
+              {"--lease TIME", "How long a writer may be silent [10s]"},
+              {"--replace-after TIME", "How long a node may be dead before it is replaced [30s]"}});
+  return own;
+}
+
+ClusterConfig new_cluster(const Arguments& arguments) {
+  ClusterConfig config{.secret = random_token(32), .name = random_token(8)};
+  config.lease = arguments.duration("--lease", shortest_lease).value_or(config.lease);
+  config.replace_after =
+      arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);
+
+  config.tls = parse_tls(arguments.text("--tls").value_or("on"));
+
+  ArchiveConfig& archive = config.archive;
+  archive.tls = arguments.has("--archive-tls") ? parse_tls(*arguments.text("--archive-tls")) : config.tls;
+  archive.url = arguments.text("--archive").value_or("");
+  archive.endpoint = arguments.text("--archive-endpoint").value_or("");
+  archive.region = arguments.text("--archive-region").value_or("");
+  if (arguments.has("--archive") && !archive.url.starts_with("s3://")) {
+    if (archive.url.empty() || is_url(archive.url)) {
+      fail(Errc::invalid, "--archive must be s3://BUCKET/PREFIX or a directory, not '{}'", archive.url);
+    }
+    archive.url = std::filesystem::absolute(archive.url);
+  }
+  if (!is_url(archive.url) && !(archive.endpoint.empty() && archive.region.empty())) {
+    fail(Errc::invalid, "--archive-endpoint and --archive-region need --archive s3://BUCKET/PREFIX");
+  }
+  return config;
+}
+
+std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes) {
+  if (nodes < limits::min_nodes || nodes > limits::nodes) {
+    fail(Errc::invalid, "a cluster has {} to {} nodes, not {}", limits::min_nodes, limits::nodes, nodes);
+  }
+  if (total_bytes / nodes < limits::min_node_capacity_bytes) {
+    fail(Errc::invalid, "--capacity must be at least {} for {} nodes",
+         format_size(nodes * limits::min_node_capacity_bytes), nodes);
+  }
+  return total_bytes / nodes;
+}
+
+void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node) {
+  const auto own = [number](std::string_view flag, const std::filesystem::path& path) {
+    if (!path.is_absolute())
+      fail(Errc::invalid, "{} is a path on a node's host, so it must start with /", flag);
+    return path / fmt::format("node-{}", number);
+  };
+  if (const auto folder = arguments.text("--folder")) node.folder = own("--folder", *folder);
+  if (arguments.has("--folder") || arguments.has("--disk")) node.disks.clear();
+  for (const std::string& disk : arguments.all("--disk")) node.disks.push_back(own("--disk", disk));
+}
+
+bool prepare_archive(const ArchiveConfig& archive, Millis patience) {
+  if (!is_url(archive.url)) make_folder(archive.url);
+  const Progress progress("preparing the archive");
+  return archive::initialise_log(*archive::open(archive), {.without_progress = patience});
+}
+
+void write_configs(const std::filesystem::path& folder, const ClusterConfig& config) {
+  write_file_durably(folder / "client.toml", to_toml(config.for_clients()));
+  write_file_durably(folder / "cluster.toml", to_toml(config));
+}
+
+void make_folder(const std::filesystem::path& folder) {
+  try {
+    create_private_folder(folder);
+  } catch (const IoError& error) {
+    raise({Errc::invalid, error.what()});
+  }
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,53 @@
+// The store, run and version that a command's arguments name.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "cli/common/command.hpp"
+
+namespace cairn::cli {
+
+inline const Parameter run_parameter{"RUN", "The run's name"};
+inline const Parameter version_parameter{"VERSION",
+                                         "An ID, newest, or restart for the newest that is not unfit"};
+inline const Parameter json_parameter{"--json", "Print JSON"};
+inline const Parameter archive_parameter{
+    "--archive URL", "Read with no cluster: s3://BUCKET/PREFIX, a directory, or a file with an [archive]"};
+
+/// A process that is `alone`, rather than one rank of many, may use several cores.
+Store connect(const Arguments& arguments, bool alone = true);
+
+struct Target {
+  Run run;
+  VersionId version;
+  bool named = true;  ///< By its ID.
+
+  /// "version 7 of supernova", safe for a terminal.
+  std::string label() const;
+  /// For its bytes. If it is unfit, this tells the user who named it, and throws Refused otherwise.
+  Version open() const;
+};
+
+/// Tells the store that this command's job has read the version, so that its later saves may continue it.
+/// Outside a batch job only a token can show that, if the user or a launcher gave one.
+void note_start(const Run& run, VersionId version, bool restores = false, const std::string& token = "");
+
+/// Runs a command. Exit code 3 tells a script to start afresh, so if a version that the command has chosen as
+/// the newest is pruned meanwhile, NotFound becomes Unavailable.
+void run_minding_prunes(const std::function<void()>& command);
+/// For a version that was chosen by other means than those below.
+void note_chosen(const Run& run, VersionId version);
+
+/// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
+Target find_target(const Arguments& arguments);
+/// From an ID, newest or restart. `what` names the word in a message. Empty if the run surely has no such
+/// newest.
+std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what);
+/// The same, but it throws NotFound instead.
+VersionId existing_version(const Run& run, const std::string& word, std::string_view what);
+/// The run's newest version, or its newest fit one. Throws NotFound likewise.
+VersionId find_newest(const Run& run, bool fit);
+/// Throws NotFound for a run with no committed version, and says whether the run exists at all.
+[[noreturn]] void fail_no_version(const Run& run);
+
+}  // namespace cairn::cli

@@ -1,0 +1,93 @@
+#include "client/cluster/bare_archive.hpp"
+
+#include "archive/log.hpp"
+#include "archive/reading.hpp"
+#include "client/cluster/archived_frames.hpp"
+#include "client/cluster/record_copies.hpp"
+
+namespace cairn::client {
+namespace {
+
+// A reader that has been idle may be waiting for an entry that a purge has since taken.
+constexpr Millis longest_unproved = 10s;
+
+}  // namespace
+
+BareArchive::BareArchive(const ArchiveConfig& config)
+    : url_(config.url), archive_(archive::open_for_reading(config)) {}
+
+archive::Patience BareArchive::patience(Millis timeout) const {
+  return {std::max<Millis>(timeout, 1s), stopping_.get_token()};
+}
+
+commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
+  commit::ArchivedCatalog::check_answerable(query);
+  catch_up(std::holds_alternative<commit::query::Newest>(query), patience(timeout));
+  look_beyond_log(patience(timeout));
+  const std::lock_guard lock(mutex_);
+  if (!catalog_) catalog_.emplace(remains_);
+  return catalog_->answer(query);
+}
+
+// The lock is never held during a request, so no caller waits for another's timeout.
+void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
+  std::unique_lock lock(mutex_);
+  std::uint64_t position = remains_.log_position;
+  prove_end |= Clock::now() - proved_end_ >= longest_unproved;
+  lock.unlock();
+  // One request shows that nothing is new, unless an entry has gone missing. That takes several to rule out.
+  if (position > 0 && !prove_end && !archive::read_log(*archive_, position, patience)) return;
+
+  const auto take = [&](const archive::LogEntry& entry) {
+    const std::lock_guard taking(mutex_);
+    if (position++ != remains_.log_position) return;
+    remains_.take(entry.incarnation, entry.payload);
+    catalog_.reset();
+  };
+  const auto skip = [&](std::uint64_t next) {
+    const std::lock_guard taking(mutex_);
+    position = next;
+    if (next <= remains_.log_position) return;
+    remains_.skip(next);
+    catalog_.reset();
+  };
+  const Instant began = Clock::now();
+  if (archive::scan_log(*archive_, position, patience, take, skip) == 0)
+    fail(Errc::refused, "{} is not an archive, as it has no log; check the bucket and the prefix", url_);
+  lock.lock();
+  proved_end_ = began;
+}
+
+// It takes a listing of the archive's folders, so it is done at first, and then only for a new gap.
+void BareArchive::look_beyond_log(const archive::Patience& patience) {
+  const auto gap_end = [this] { return remains_.gap ? remains_.gap->next : 0; };
+  std::unique_lock lock(mutex_);
+  if (looked_for_ && *looked_for_ >= gap_end()) return;
+  const commit::Settled settled = remains_.settled();
+  lock.unlock();
+  commit::Unlogged found = find_unlogged(*archive_, settled, patience);
+  // A cluster may have persisted them meanwhile.
+  if (!found.records.empty()) catch_up(true, patience);
+  lock.lock();
+  remains_.take_unlogged(std::move(found));
+  looked_for_ = gap_end();
+  catalog_.reset();
+}
+
+Status BareArchive::check_log(Millis timeout) {
+  catch_up(true, patience(timeout));
+  look_beyond_log(patience(timeout));
+  const std::lock_guard lock(mutex_);
+  return remains_.gap ? Status{Errc::corrupt, remains_.gap->describe()} : Status{};
+}
+
+std::future<Result<Buffer>> BareArchive::start(const format::FrameRef& range, Millis timeout) {
+  const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+  auto future = promise->get_future();
+  fetches_.run([this, promise, range, timeout] {
+    promise->set_value(attempt([&] { return download(*archive_, range, patience(timeout)); }));
+  });
+  return future;
+}
+
+}  // namespace cairn::client

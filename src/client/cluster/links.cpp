@@ -1,0 +1,189 @@
+#include "client/cluster/links.hpp"
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "base/units.hpp"
+
+namespace cairn::client {
+
+Links::Links(net::Network& network, const std::vector<Address>& nodes, std::string_view cluster)
+    : network_(network),
+      book_(membership_of(nodes)),
+      node_check_(std::make_shared<NodeCheck>(book_.configured(), cluster)) {}
+
+std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
+  if (lane == Lane::single) return connect(node, {});
+  const std::lock_guard lock(mutex_);
+  auto& link = channels_[{node, lane}];
+  if (link) return link;
+  const net::ChannelHooks hooks =
+      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); }});
+  link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
+                                 : network_.connect(address(node), hooks);
+  return link;
+}
+
+std::shared_ptr<net::Channel> Links::connect(NodeId node, net::ChannelHooks hooks) {
+  return network_.connect(address(node), hooks_for(node, std::move(hooks)));
+}
+
+net::ChannelHooks Links::hooks_for(NodeId node, net::ChannelHooks hooks) {
+  hooks.check_node = std::bind_front(&NodeCheck::require, node_check_, node);
+  hooks.heeds_refusal = std::bind_front(&Links::heeds_refusal, this, node);
+  hooks.on_connected = [this, node, then = std::move(hooks.on_connected)] {
+    {
+      const std::lock_guard lock(mutex_);
+      handshakes_[node] = {};
+    }
+    if (then) then();
+  };
+  hooks.on_broken = [this, node, then = std::move(hooks.on_broken)](const Status& why) {
+    {
+      const std::lock_guard lock(mutex_);
+      // A refusal that was not heeded comes here too, as Unavailable.
+      if (Status& last = handshakes_[node]; last.message != why.message) last = why;
+    }
+    if (then) then(why);
+  };
+  return hooks;
+}
+
+bool Links::heeds_refusal(NodeId node, const Status& why) {
+  std::vector<NodeId> untried = present_nodes(*book_.read());
+  {
+    const std::lock_guard lock(mutex_);
+    handshakes_[node] = why;
+    if (std::ranges::any_of(std::views::values(handshakes_), &Status::ok)) return false;
+    std::erase_if(untried, [this](NodeId other) { return handshakes_.contains(other); });
+  }
+  for (const NodeId other : untried) channel(other, Lane::small)->open();
+  return !refusal().ok();
+}
+
+Status Links::refusal() const {
+  const std::vector<NodeId> nodes = present_nodes(*book_.read());
+  const std::lock_guard lock(mutex_);
+  std::vector<const Status*> refusals;
+  for (const NodeId node : nodes) {
+    const auto last = handshakes_.find(node);
+    if (last == handshakes_.end() || last->second.ok()) return {};
+    if (last->second.code == Errc::refused) refusals.push_back(&last->second);
+  }
+  return 2 * refusals.size() > nodes.size() ? *refusals.front() : Status{};
+}
+
+std::function<void()> Links::hold(std::shared_ptr<net::Window::Turn> turn) {
+  struct Held {
+    std::shared_ptr<net::Window::Turn> turn;
+    std::atomic_flag ended;
+  };
+  auto end = [held = std::make_shared<Held>(std::move(turn))] {
+    if (!held->ended.test_and_set()) held->turn.reset();
+  };
+  network_.schedule(net::tuning::turn_patience, end);
+  return end;
+}
+
+void Links::poll_inflow() {
+  if (polling_.test_and_set()) return;
+  network_.schedule(net::tuning::lull_poll, [this] {
+    polling_.clear();
+    if (inflow_->poll()) poll_inflow();
+  });
+}
+
+void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
+                  const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since) {
+  network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {
+    if (pending.expired()) return;
+    const Millis silent = link->silence();
+    if (silent < silence) return watch(node, link, ticket, pending, silence, bulk_since);
+    // A full link loses packets, and a reply that is given up comes all the same, so asking others would only
+    // add to the queue. The silence may last as long as replies take, or as this one had been on its way
+    // before.
+    if (bulk_since) {
+      const Millis on_its_way = std::chrono::floor<Millis>(Clock::now() - *bulk_since) - silent;
+      const Millis allowed = std::min(std::max(on_its_way, bulk_replies_.usual()), net::tuning::patience);
+      if (silent < allowed) return watch(node, link, ticket, pending, allowed, bulk_since);
+      if (silent < net::tuning::patience && bulk_replies_.many_late(silence_grace / 2))
+        return watch(node, link, ticket, pending, silent + silence_grace, bulk_since);
+    }
+    suspect(node);
+    {
+      const std::lock_guard lock(mutex_);
+      handshakes_.try_emplace(node, Status{Errc::unavailable, "it is silent"});
+    }
+    link->abandon(ticket, "silent for " + format_duration(silence));
+  });
+}
+
+std::shared_ptr<const commit::ClusterMap> Links::map() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void Links::adopt(commit::ClusterMap news) {
+  const std::lock_guard lock(mutex_);
+  if (news.stamp <= map_->stamp) return;
+  commit::ClusterMap map = *map_;
+  if (!map.update(std::move(news))) return;
+  if (map.stamp.groups != map_->stamp.groups) book_.learn(map.members, map.edition());
+  std::erase_if(suspected_until_, [&](const auto& entry) {
+    return map.up(entry.first) && !map_->up(entry.first) && !map_->nodes.empty();
+  });
+  map_ = std::make_shared<commit::ClusterMap>(std::move(map));
+}
+
+void Links::suspect(NodeId node, Millis time) {
+  const std::lock_guard lock(mutex_);
+  suspected_until_[node] = std::max(suspected_until_[node], after(time));
+}
+
+bool Links::usable(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto suspected = suspected_until_.find(node);
+  if (suspected != suspected_until_.end() && Clock::now() < suspected->second) return false;
+  return map_->nodes.empty() ? node < size() && !book_.at(node).retired() : map_->up(node);
+}
+
+NodeId Links::next_usable(NodeId node) const {
+  std::vector<NodeId> nodes = present_nodes(*book_.read());
+  std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, node));
+  const auto next = std::ranges::find_if(nodes, [&](NodeId other) { return other != node && usable(other); });
+  return next == nodes.end() ? nodes.front() : *next;
+}
+
+NodeId Links::next_in(NodeSearch& search, NodeId failed) {
+  const auto members = book_.read();
+  std::set<NodeId> greeted;
+  std::vector<NodeId> untried;
+  // With no map, the file is all that it has, and that may list many hosts that have gone.
+  if (map()->nodes.empty()) {
+    const std::lock_guard lock(mutex_);
+    for (const NodeId node : present_nodes(*members)) {
+      const auto last = handshakes_.find(node);
+      if (last == handshakes_.end()) untried.push_back(node);
+      if (last != handshakes_.end() && last->second.ok()) greeted.insert(node);
+    }
+  }
+  // Each silent one would cost a longer wait than the last, so from the third on many are dialled at once.
+  if (greeted.empty() && search.moves() > 0) {
+    std::ranges::shuffle(untried, std::mt19937_64(random_u64()));
+    untried.resize(std::min<std::size_t>(untried.size(), 4U << std::min(search.moves(), 8U)));
+    for (const NodeId node : untried) channel(node, Lane::small)->open();
+  }
+  greeted.erase(failed);
+  const auto likely = [&](NodeId node) {
+    return usable(node) && (greeted.empty() || greeted.contains(node));
+  };
+  return search.next(failed, *members, likely, random_u64());
+}
+
+NodeId Links::any_node() const {
+  const std::vector<NodeId> nodes = present_nodes(*book_.read());
+  return nodes.empty() ? 0 : nodes[random_u64() % nodes.size()];
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,152 @@
+// A process's connections to the buffer nodes, and what it believes about them.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/interrupt.hpp"
+#include "base/node_search.hpp"
+#include "client/cluster/reply_times.hpp"
+#include "commit/protocol/cluster_map.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::client {
+
+/// Each has its own connection, so that a small message never waits behind a checkpoint's bytes.
+/// A call on `single` has one that ends with it.
+enum class Lane : std::uint8_t { small, bulk_read, bulk_write, single };
+
+/// How long a node may give no sign of life before its work goes to another.
+constexpr Millis silence_grace = 500ms;
+
+struct Wait {
+  Millis timeout = std::chrono::hours(1);
+  Millis silence = silence_grace;
+};
+
+/// Safe on many threads. The network must stop before this is destroyed.
+class Links {
+ public:
+  Links(net::Network& network, const std::vector<Address>& nodes, std::string_view cluster = {});
+
+  net::Network& network() const { return network_; }
+  /// One more than the highest node number. It only grows.
+  std::uint32_t size() const { return book_.read()->size(); }
+  /// The configuration's nodes, and those that maps have shown since.
+  AddressBook& book() { return book_; }
+  /// These throw Unavailable for a node that is not yet known here.
+  Address address(NodeId node) const { return book_.at(node).address; }
+  std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
+  /// A channel that is the caller's alone.
+  std::shared_ptr<net::Channel> connect(NodeId node, net::ChannelHooks hooks);
+  /// A node that refuses a handshake may be the one with the wrong configuration, or a stranger on its port,
+  /// and counts as down. This is Refused once all have been tried, most have refused, and none has accepted.
+  Status refusal() const;
+  const NodeCheck& node_check() const { return *node_check_; }
+
+  /// Fails with Unavailable once the node has been silent for `wait.silence`, or for longer in a bulk read
+  /// on a link that seems full.
+  template <class Request>
+  void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
+            std::vector<Buffer> body = {}, Buffer reply_place = {}) {
+    const auto link = channel(node, lane);
+    const auto pending = std::make_shared<Done>();
+    const auto bulk_since = lane == Lane::bulk_read && std::is_same_v<net::ReplyOf<Request>, Buffer>
+                                ? std::optional(bulk_replies_.began(node))
+                                : std::nullopt;
+    const auto ticket = net::call(
+        *link, request, wait.timeout,
+        [this, node, bulk_since, pending, done = std::move(done)](auto result) {
+          if (bulk_since) bulk_replies_.ended(node, *bulk_since, result.ok());
+          done(std::move(result));
+        },
+        std::move(body), std::move(reply_place));
+    watch(node, link, ticket, pending, wait.silence, bulk_since);
+  }
+
+  template <class Request>
+  std::future<Result<net::ReplyOf<Request>>> start(NodeId node, Lane lane, const Request& request,
+                                                   Wait wait = {}, std::vector<Buffer> body = {},
+                                                   Buffer reply_place = {}) {
+    auto promise = std::make_shared<std::promise<Result<net::ReplyOf<Request>>>>();
+    call(
+        node, lane, request, wait, [promise](auto result) { promise->set_value(std::move(result)); },
+        std::move(body), std::move(reply_place));
+    return promise->get_future();
+  }
+
+  /// The same for a reply of `bytes` that is background work, which first takes a turn on our own link.
+  template <class Request>
+  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
+                                   const Buffer& reply_place = {}) {
+    auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+    channel(node, Lane::bulk_read);
+    inflow_->acquire(bytes, Priority::background, [=, this](std::shared_ptr<net::Window::Turn> turn) {
+      const auto end_turn = hold(std::move(turn));
+      call(
+          node, Lane::bulk_read, request, wait,
+          [=](Result<Buffer> result) {
+            end_turn();
+            promise->set_value(std::move(result));
+          },
+          {}, reply_place);
+    });
+    poll_inflow();
+    return promise->get_future();
+  }
+  /// A node's server shares it, so that checkpoints pass its drain and repair.
+  const std::shared_ptr<net::Window>& inflow() const { return inflow_; }
+
+  const ReplyTimes& bulk_replies() const { return bulk_replies_; }
+
+  /// Sends the request to every node at once, and returns the results by node. A retired one gives NotFound.
+  template <class Request>
+  std::vector<Result<net::ReplyOf<Request>>> ask_all(const Request& request, Wait wait) {
+    const auto members = book_.read();
+    std::map<NodeId, std::future<Result<net::ReplyOf<Request>>>> calls;
+    for (const NodeId node : present_nodes(*members)) calls[node] = start(node, Lane::small, request, wait);
+    std::vector<Result<net::ReplyOf<Request>>> results(members->size(),
+                                                       Status{Errc::not_found, "it has retired"});
+    for (auto& [node, call] : calls) results[node] = await(call);
+    return results;
+  }
+
+  /// The newest map seen. It has no nodes until one has come.
+  std::shared_ptr<const commit::ClusterMap> map() const;
+  void adopt(commit::ClusterMap news);
+
+  /// Steers work away from a node for a while.
+  void suspect(NodeId node, Millis time = 2s);
+  /// Not down by the map, and not suspected. Only a hint: the others are tried when these are not enough.
+  bool usable(NodeId node) const;
+  /// The first usable node after `node`, or simply the next that has not retired.
+  NodeId next_usable(NodeId node) const;
+  /// Where that search goes after `failed`.
+  NodeId next_in(NodeSearch& search, NodeId failed);
+  /// A random one that has not retired.
+  NodeId any_node() const;
+
+ private:
+  net::ChannelHooks hooks_for(NodeId node, net::ChannelHooks hooks);
+  bool heeds_refusal(NodeId node, const Status& why);
+  /// Keeps the turn until the function is called, or for a short while if the other node is slow.
+  std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
+  void poll_inflow();
+  void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
+             const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since);
+
+  net::Network& network_;
+  AddressBook book_;
+  const std::shared_ptr<NodeCheck> node_check_;
+  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
+      net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
+  std::atomic_flag polling_;
+  ReplyTimes bulk_replies_;
+  mutable std::mutex mutex_;
+  std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
+  std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
+  std::map<NodeId, Instant> suspected_until_;
+  std::map<NodeId, Status> handshakes_;  ///< How the last with each node went.
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,168 @@
+// The calls that a buffer node serves, apart from the commit protocol's.
+#pragma once
+
+#include <cairn/status.hpp>
+
+#include "base/priority.hpp"
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::protocol {
+
+struct Stored {
+  /// Zero if the node took nothing, as it is full until the drain has caught up. That is no failure of the
+  /// node, so the writer waits for it.
+  BootId boot = 0;
+  Millis room_wait{0};  ///< For how long meanwhile the node waited to be allowed to evict.
+};
+
+/// The body is a shard's header and bytes. The reply comes when they are durable.
+struct PutShard {
+  static constexpr std::uint16_t type = 10;
+  using Reply = Stored;
+  Priority priority = Priority::checkpoint;
+};
+
+/// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.
+struct ReadShard {
+  static constexpr std::uint16_t type = 11;
+  using Reply = Buffer;
+  format::ShardId id;
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+  Priority priority = Priority::checkpoint;
+  bool verify = false;
+  bool may_redirect = false;
+  bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
+};
+
+/// Reads whole frames of an evicted segment through its owner node.
+struct ReadArchived {
+  static constexpr std::uint16_t type = 12;
+  using Reply = Buffer;
+  format::FrameRef range;
+  bool bulk = false;  ///< The rest of the segment will be wanted too, so stage it if there is room.
+  Millis patience{0};
+  bool may_redirect = false;
+  Priority priority = Priority::checkpoint;
+};
+
+/// Reads whole frames through a node's memory, for bytes that many ranks want.
+struct ReadShared {
+  static constexpr std::uint16_t type = 13;
+  using Reply = Buffer;
+  format::FrameRef range;
+  Millis patience{0};
+  Priority priority = Priority::small_read;
+};
+
+/// Checks the archive's own copy of a segment.
+struct VerifyArchived {
+  static constexpr std::uint16_t type = 14;
+  using Reply = Done;
+  format::SegmentRef segment;
+  Millis patience = 20s;
+};
+
+/// Checks that the archive's log has no gap. The segment is one that the caller may read.
+struct VerifyLog {
+  static constexpr std::uint16_t type = 29;
+  using Reply = Done;
+  format::SegmentRef segment;
+  Millis patience = 20s;
+};
+
+/// Has the owner node keep a copy of the segment on its disk.
+struct StageSegment {
+  static constexpr std::uint16_t type = 15;
+  using Reply = bool;  ///< Whether it lacked the copy.
+  format::SegmentRef segment;
+  Millis patience = 20s;
+  bool read_ahead = false;  ///< Only a hint, which the node ignores unless it is sure of the room.
+};
+
+/// Drops a version from the node, which first makes sure that it is persisted.
+struct Evict {
+  static constexpr std::uint16_t type = 16;
+  using Reply = Done;
+  TxnId txn = TxnId::none;
+};
+
+struct KeyChunk {
+  std::string first_key;
+  std::string run;  ///< As one frame.
+};
+
+/// Some of a writer's sorted index entries, for its home to hold until the version is decided.
+struct PutKeys {
+  static constexpr std::uint16_t type = 17;
+  using Reply = Done;
+  commit::PartyId party = 0;
+  std::uint32_t first_chunk = 0;
+  std::uint32_t total_chunks = 0;
+  std::vector<KeyChunk> chunks;
+};
+
+struct Held {
+  TxnId txn = TxnId::none;
+  std::uint64_t shard_bytes = 0;
+  std::uint64_t staged_bytes = 0;
+  bool trimmed = false;
+  std::uint64_t shard_sum = 0;  ///< These two are the node's parts of those in commit::Totals.
+  std::uint64_t staged_sum = 0;
+};
+
+struct HeldPage {
+  std::vector<Held> held;
+  std::optional<TxnId> next;  ///< Where to go on, unless this is the last page.
+};
+
+struct ListHeld {
+  static constexpr std::uint16_t type = 18;
+  using Reply = HeldPage;
+  TxnId from = TxnId::none;
+};
+
+struct NodeReport {
+  NodeStatus status;
+  bool in_touch = false;  ///< With a coordinator.
+  bool catalog_full_strength = false;
+  std::vector<std::string> problems;  ///< That do not keep it from serving.
+  std::string notice;                 ///< One that does not make the cluster unhealthy either.
+};
+
+struct GetStatus {
+  static constexpr std::uint16_t type = 19;
+  using Reply = NodeReport;
+};
+
+struct Recovered {
+  RecoverReport report;  ///< Without `lost`, which would name a run once for each version.
+  std::map<std::string, std::set<VersionId>> lost;
+};
+
+struct Recover {
+  static constexpr std::uint16_t type = 20;
+  using Reply = Recovered;
+  enum class Try : std::uint8_t {
+    probe,  ///< Only asks whether this node would take it.
+    first,
+    again,  ///< Never replaces the catalog, and fails with Aborted if none serves.
+  };
+  Try which = Try::probe;
+  std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
+  bool disks_gone = false;   ///< What failed or unreadable disks may have counts as lost.
+};
+
+/// Asks which of these the node holds. They are all of one transaction.
+struct FindShards {
+  static constexpr std::uint16_t type = 21;
+  /// Places in the list.
+  struct Reply {
+    std::vector<std::uint32_t> held;
+    std::vector<std::uint32_t>
+        doubtful;  ///< It may have them, but their disk has failed or cannot read them.
+  };
+  std::vector<format::ShardId> shards;
+};
+
+}  // namespace cairn::protocol

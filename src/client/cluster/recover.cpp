@@ -1,0 +1,82 @@
+#include "client/cluster/recover.hpp"
+
+#include "base/interrupt.hpp"
+#include "client/cluster/protocol.hpp"
+
+namespace cairn::client {
+
+namespace {
+
+// Two recoveries at once would fight, so every client tries the nodes in the same order.
+NodeId first_to_answer(Links& links, Retry& retry) {
+  for (NodeId node = 0;; node = (node + 1) % links.size()) {
+    if (links.book().at(node).retired()) continue;
+    const auto reply = await(links.start(node, Lane::small, protocol::Recover{}, {10s, 2s}));
+    if (reply.ok()) return node;
+    retry.again(reply.failure());
+  }
+}
+
+Incarnation require_disks(Links& links, Retry& retry, bool gone) {
+  for (;;) {
+    auto reply =
+        await(links.start(first_to_answer(links, retry), Lane::small, RequireDisks{gone}, {30s, 2s}));
+    if (reply.ok()) return reply.value().incarnation;
+    retry.again(reply.failure());
+  }
+}
+
+}  // namespace
+
+void report_new_catalog(const commit::Health& health, RecoverReport& report) {
+  report.rebuilt_catalog = true;
+  report.log_gap = health.log.founded_over_gap;
+  report.unknown =
+      "the new catalog has what the running nodes and the archive know. Later versions, pins, unfit "
+      "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
+      "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
+      "`cairn retain` and `cairn credential list`";
+  if (!health.log.left_behind.empty()) report.unknown += ". Not taken in: " + health.log.left_behind;
+}
+
+RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped,
+                      bool disks_gone) {
+  session.require_cluster("recovering");
+  Links& links = session.links;
+  Retry retry(patience);
+  const Incarnation before = require_disks(links, retry, disks_gone);
+  // The old catalog may serve between two tries, so only the first may replace it.
+  for (Status first;;) {
+    using Try = protocol::Recover::Try;
+    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped, disks_gone};
+    // A try ends with its connection, so each has its own.
+    auto reply =
+        await(links.start(first_to_answer(links, retry), Lane::single, request, {Millis::max(), 2s}));
+    if (reply.code() == Errc::aborted)
+      fail(Errc::unavailable, "the recovery has not finished, and it is safe to run it again: {}",
+           first.message);
+    if (!reply.ok()) {
+      if (first.ok()) first = reply.failure();
+      retry.again(reply.failure());
+      continue;
+    }
+    auto [report, lost] = std::move(reply.value());
+    for (const auto& [run, versions] : lost) {
+      for (const VersionId version : versions) report.lost.emplace_back(run, version);
+    }
+    // The node of an earlier try may have died with its report.
+    if (!first.ok() && !report.rebuilt_catalog) {
+      const commit::Health health = session.ask(commit::query::Health{}, patience).health;
+      if (links.map()->stamp.term >> 32 > before) {
+        report_new_catalog(health, report);
+      } else {
+        report.unknown =
+            "a try was cut short, and may have given up versions that are not listed; check each run with "
+            "`cairn ls`";
+      }
+    }
+    return report;
+  }
+}
+
+}  // namespace cairn::client

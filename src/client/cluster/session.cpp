@@ -1,0 +1,81 @@
+#include "client/cluster/session.hpp"
+
+#include "base/interrupt.hpp"
+#include "base/units.hpp"
+
+namespace cairn::client {
+
+Millis Retry::silence() const {
+  return std::min(silence_grace * (1 + tries_ / 2), std::max(left(), silence_grace));
+}
+
+void Retry::again(const Status& failure) {
+  if (failure.code != Errc::unavailable) raise(failure);
+  if (left() == 0ms) {
+    fail(Errc::unavailable, "no answer from the store within {}: {}; `cairn status` shows what is down",
+         format_duration(patience_.timeout), failure.message);
+  }
+  sleep_for(std::min({left(), 5ms * tries_++, 200ms}), patience_.stop);
+  check_stop(patience_.stop);
+}
+
+Session::Session(const ClientConfig& config, unsigned threads)
+    : network(config.secret, threads, config.tls),
+      links(network, config.nodes, config.cluster),
+      archive(config.archive ? std::make_unique<BareArchive>(*config.archive) : nullptr),
+      contact_(links.any_node()) {}
+
+void Session::require_cluster(std::string_view deed) const {
+  owner.check();
+  if (archive) commit::refuse_without_cluster(deed);
+}
+
+void Session::leave_contact(NodeId failed) {
+  const std::lock_guard lock(search_mutex_);
+  if (contact_ == failed) move_contact(failed, links.next_in(search_, failed));
+}
+
+void Session::await_map(const commit::MapStamp& stamp, const Patience& patience) const {
+  for (Retry retry(patience); stamp.outdates(links.map()->stamp);)
+    retry.again({Errc::unavailable, "the latest map of the cluster has not come"});
+}
+
+commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
+  owner.check();
+  if (archive) return archive->ask(query, patience.timeout);
+  const bool checked = seen && !std::holds_alternative<commit::query::Health>(query);
+  const std::vector<commit::HighWater> marks = checked ? seen->marks() : std::vector<commit::HighWater>();
+  commit::Turn turn;
+  for (Retry retry(patience);;) {
+    const NodeId node = contact();
+    const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
+    auto reply = await(links.start(node, Lane::small,
+                                   commit::Ask{query, links.map()->stamp, false, caller, marks, turn}, wait));
+    if (!reply.ok()) {
+      leave_contact(node);
+      retry.again(reply.failure());
+      continue;
+    }
+    {
+      const std::lock_guard lock(search_mutex_);
+      search_.end();
+    }
+    commit::Answer& answer = reply.value();
+    if (answer.map) links.adopt(std::move(*answer.map));
+    if (seen && answer.high_water) seen->replace(marks, *answer.high_water);
+    if (answer.again_with) {
+      // A pause would only let others overtake it again.
+      if (turn.number != 0 && retry.left() == 0ms)
+        retry.again({Errc::unavailable, "other orders keep overtaking this one"});
+      turn = *answer.again_with;
+      continue;
+    }
+    if (!answer.status.ok()) raise(answer.status);
+    for (const commit::Record& record : answer.records) {
+      if (record.state != State::finished) commit::check(record);
+    }
+    return std::move(answer);
+  }
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,63 @@
+#include "client/context/begun_versions.hpp"
+
+#include <atomic>
+#include <mutex>
+
+#include "base/fork.hpp"
+#include "base/serial.hpp"
+
+namespace cairn::client {
+namespace {
+
+struct Rank {
+  VersionId highest = 0;
+  commit::PickId pick = 0;
+};
+
+struct Table {
+  OwningProcess owner;
+  const std::uint64_t process = random_u64() | 1;
+  std::mutex mutex;
+  /// By cluster, run, job, rank and rank count.
+  std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, Rank> ranks;
+};
+
+/// Never destroyed, and a child leaves its parent's alone, whose lock may be held.
+Table& table() {
+  static constinit std::atomic<Table*> current = nullptr;
+  Table* known = current;
+  if (known != nullptr && known->owner.is_current()) return *known;
+  auto fresh = std::make_unique<Table>();
+  return current.compare_exchange_strong(known, fresh.get()) ? *fresh.release() : *known;
+}
+
+template <class Use>
+auto with_rank(const std::string& cluster, const std::string& run, const Participant& me, const Use& use) {
+  Table& all = table();
+  const std::lock_guard lock(all.mutex);
+  return use(all.ranks[{cluster, run, me.job, me.rank, me.ranks}]);
+}
+
+}  // namespace
+
+BegunVersions::BegunVersions(const ClientConfig& config) : cluster_(serial::encode(config.nodes)) {}
+
+VersionId BegunVersions::highest(const std::string& run, const Participant& me) const {
+  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.highest; });
+}
+
+void BegunVersions::note(const std::string& run, const Participant& me, VersionId version) const {
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.highest = std::max(rank.highest, version); });
+}
+
+commit::PickId BegunVersions::pick(const std::string& run, const Participant& me) const {
+  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.pick; });
+}
+
+void BegunVersions::note_pick(const std::string& run, const Participant& me, commit::PickId pick) const {
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.pick = pick; });
+}
+
+std::uint64_t BegunVersions::process() { return table().process; }
+
+}  // namespace cairn::client

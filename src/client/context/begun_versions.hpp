@@ -1,0 +1,31 @@
+// The highest ID that each rank in this process has begun, and what its last restart gave it. These outlive a
+// Store, so that a rank which connects anew is still in step with the others. A forked child starts with
+// none.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include "base/config.hpp"
+#include "commit/protocol/records.hpp"
+
+namespace cairn::client {
+
+/// A view of one cluster's.
+class BegunVersions {
+ public:
+  explicit BegunVersions(const ClientConfig& config);
+
+  /// 0 if it has begun none.
+  VersionId highest(const std::string& run, const Participant& me) const;
+  void note(const std::string& run, const Participant& me, VersionId version) const;
+  /// 0 if it has not restarted.
+  commit::PickId pick(const std::string& run, const Participant& me) const;
+  void note_pick(const std::string& run, const Participant& me, commit::PickId pick) const;
+  /// Random, never 0, and another in a forked child.
+  static std::uint64_t process();
+
+ private:
+  std::string cluster_;
+};
+
+}  // namespace cairn::client

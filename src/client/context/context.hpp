@@ -1,0 +1,59 @@
+// What the handles of one Store share.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "base/parallel_for.hpp"
+#include "base/turns.hpp"
+#include "client/cluster/home.hpp"
+#include "client/context/begun_versions.hpp"
+#include "client/segments/effort_budget.hpp"
+#include "client/segments/memory_pool.hpp"
+#include "client/segments/page_cache.hpp"
+
+namespace cairn::client {
+
+class Writer;
+
+class Context : public std::enable_shared_from_this<Context> {
+ public:
+  Context(const ClientConfig& config, const StoreOptions& options);
+  ~Context();
+
+  Patience patience() const { return {options.timeout}; }
+  commit::Answer ask(const commit::Query& query) { return session.ask(query, patience()); }
+  /// Keeps the writer until it has ended, though its handles may go sooner.
+  void keep(std::shared_ptr<Writer> writer);
+  /// Lets the commits end that nobody waits for. The destructor does so, and else the program's exit.
+  void finish_commits();
+  /// Threads of a lone rank must not be given one ID, so each holds this while it begins a version.
+  Turns& lone_begin(const std::string& run);
+
+  /// The highest version of the run that has been opened through this Store. A save may continue it.
+  std::optional<VersionId> highest_opened(const std::string& run);
+  void note_opened(const std::string& run, VersionId version);
+  void forget_opened(const std::string& run);
+
+  const StoreOptions options;
+  const std::string token = random_token(12);
+  const BegunVersions begun;
+  Session session;
+  Home home{session};
+  ParallelFor crew;
+  EffortBudget effort_budget;
+  const std::size_t batch_bytes;  ///< Copies go to the packing thread in batches of this size.
+  MemoryPool segment_memory;      ///< For segments being filled or sent.
+  MemoryPool intake_memory;       ///< For copies that wait to be packed.
+  const std::size_t shard_bytes;
+  PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
+  FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};
+
+ private:
+  std::once_flag noted_for_exit_;
+  std::mutex mutex_;
+  std::vector<std::shared_ptr<Writer>> writers_;
+  std::map<std::string, Turns> lone_begins_;
+  std::map<std::string, std::optional<VersionId>> opened_;
+};
+
+}  // namespace cairn::client

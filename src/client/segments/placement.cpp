@@ -1,0 +1,70 @@
+#include "client/segments/placement.hpp"
+
+#include <algorithm>
+
+#include "format/pack_numbers.hpp"
+
+namespace cairn::client {
+namespace {
+
+// Thinner shards would cost more in messages and padding than they save in parity.
+constexpr std::uint32_t smallest_shard_bytes = 16 * KiB;
+constexpr std::uint32_t fewest_slots = limits::parity_shards + 1;
+// A writer that changes groups opens more connections, so the other must be clearly emptier.
+constexpr double fill_margin_percent = 1.5;
+
+double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
+  double sum = 0;
+  for (const commit::Slot& slot : group) sum += slot.empty() ? 100 : map.nodes.at(slot.front()).fill;
+  return group.empty() ? 100 : sum / static_cast<double>(group.size());
+}
+
+}  // namespace
+
+std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map) {
+  for (std::size_t tried = 0; tried < map.groups.size(); ++tried, ++spread_) {
+    const commit::Group& group = map.groups[spread_ % map.groups.size()];
+    for (const bool heed_suspicion : {true, false}) {
+      commit::StripeChoice choice(map, group,
+                                  [&](NodeId node) { return !heed_suspicion || links_.usable(node); });
+      if (choice.width() > 0) return choice;
+    }
+  }
+  return std::nullopt;
+}
+
+void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t random) {
+  const auto fill = [&](std::uint64_t group) {
+    return mean_fill(map, map.groups[group % map.groups.size()]);
+  };
+  if (map.groups.size() > 1 && fill(random >> 1) + fill_margin_percent < fill(spread_)) spread_ = random >> 1;
+}
+
+std::uint32_t Placer::data_shards() {
+  const auto choice = open_slots(*links_.map());
+  return choice ? choice->width() - limits::parity_shards : 0;
+}
+
+std::optional<format::Placement> Placer::place(const format::SegmentId& id, std::uint32_t length) {
+  const auto map = links_.map();
+  const std::uint64_t random = mix(format::hash_of(id));
+  if (id.offset > 0 || format::ordinal_of(id.pack) > 0) consider_another_group(*map, random);
+  const auto choice = open_slots(*map);
+  if (!choice) return std::nullopt;
+
+  const std::uint32_t width =
+      std::clamp(length / smallest_shard_bytes + limits::parity_shards, fewest_slots, choice->width());
+  return format::Placement{static_cast<std::uint16_t>(spread_ % map->groups.size()),
+                           choice->draw(width, random)};
+}
+
+bool Placer::in_use(const format::SegmentRef& segment) const {
+  const auto map = links_.map();
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    const auto holders = map->holders(segment, index);
+    if (holders.empty() || !map->takes_new_segments(holders.front())) return false;
+  }
+  return true;
+}
+
+}  // namespace cairn::client

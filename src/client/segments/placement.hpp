@@ -1,0 +1,29 @@
+// Chooses the nodes for a writer's segments.
+#pragma once
+
+#include "client/cluster/links.hpp"
+#include "commit/protocol/stripes.hpp"
+
+namespace cairn::client {
+
+class Placer {
+ public:
+  /// Writers with consecutive `spread` start in different groups.
+  Placer(Links& links, std::uint64_t spread) : links_(links), spread_(spread) {}
+
+  /// How many data shards a large segment would get now. 0 if too few nodes are up.
+  std::uint32_t data_shards();
+  /// Empty if too few nodes are up.
+  std::optional<format::Placement> place(const format::SegmentId& id, std::uint32_t length);
+  /// Whether all its nodes still take new segments.
+  bool in_use(const format::SegmentRef& segment) const;
+
+ private:
+  std::optional<commit::StripeChoice> open_slots(const commit::ClusterMap& map);
+  void consider_another_group(const commit::ClusterMap& map, std::uint64_t random);
+
+  Links& links_;
+  std::uint64_t spread_;  ///< Modulo the number of groups, the group in use.
+};
+
+}  // namespace cairn::client

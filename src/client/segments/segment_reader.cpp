@@ -1,0 +1,233 @@
+#include "client/segments/segment_reader.hpp"
+
+#include <algorithm>
+
+#include "base/interrupt.hpp"
+#include "format/frame.hpp"
+
+namespace cairn::client {
+namespace {
+
+using Sharing = ReadMode::Sharing;
+
+// An empty buffer is a redirect, and passes.
+Result<Buffer> checked(Result<Buffer> read, const format::FrameRef& range) {
+  if (!read.ok() || read.value().empty()) return read;
+  return attempt([&] {
+    if (read.value().size() != range.length) fail(Errc::corrupt, "a node sent a range of the wrong length");
+    format::check_frames(read.value(), range.segment.id, range.offset);
+    return read.value();
+  });
+}
+
+bool has_bytes(Result<Buffer>& read) { return read.ok() && !read.value().empty(); }
+
+/// Why the version of which the coordinator has these records can no longer be read, if that is so.
+Status ending_of(const std::vector<commit::Record>& records) {
+  if (records.empty()) return {Errc::lost, "this version was lost, and the store has since been recovered"};
+  const commit::Record& record = records.front();
+  if (record.ending.ok() && record.state == State::pruned)
+    return failure(Errc::not_found, "{} was pruned while it was being read", commit::name_of(record));
+  return record.ending;
+}
+
+}  // namespace
+
+NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
+  const std::uint64_t hash = format::hash_of(segment);
+  const auto map = links.map();
+  std::vector<std::tuple<bool, bool, std::uint64_t, NodeId>> ranking;
+  ranking.reserve(links.size());
+  for (NodeId node = 0; node < links.size(); ++node)
+    ranking.emplace_back(!links.usable(node), map->avoided(node), mix(hash + node), node);
+  const auto chosen = ranking.begin() + skip % links.size();
+  std::ranges::nth_element(ranking, chosen);
+  return std::get<NodeId>(*chosen);
+}
+
+SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
+  Pending pending{range, mode};
+  const bool may_redirect = mode.sharing == Sharing::if_hot;
+  if (session_.archive) {
+    pending.from_node = session_.archive->start(range, patience_.timeout);
+  } else if (mode.sharing == Sharing::always) {
+    start_shared(pending);
+  } else if (evicted(range.segment.id.pack.txn)) {
+    start_archived(pending);
+  } else {
+    pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
+  }
+  return pending;
+}
+
+void SegmentReader::start_archived(Pending& pending) {
+  const ReadMode& mode = pending.mode;
+  pending.from_node =
+      session_.links.start(owner_of(session_.links, pending.range.segment.id), lane_for(mode.priority),
+                           protocol::ReadArchived{pending.range, mode.stage, patience_.timeout,
+                                                  mode.sharing == Sharing::if_hot, mode.priority});
+}
+
+bool SegmentReader::finds_evicted(Pending& pending) {
+  if (!pending.from_buffer) return false;
+  const bool lacking = pending.buffered.emplace(pending.from_buffer->finish()).code() == Errc::not_found;
+  if (!lacking || pending.from_buffer->found_any()) return false;
+  set_evicted(pending.range.segment.id.pack.txn, true);
+  return true;
+}
+
+void SegmentReader::redirect(Pending& pending) {
+  if (!pending.from_buffer || !evicted(pending.range.segment.id.pack.txn)) return;
+  pending.from_buffer.reset();
+  pending.buffered.reset();
+  start_archived(pending);
+}
+
+void SegmentReader::read_ahead(const format::SegmentRef& segment) {
+  if (!evicted(segment.id.pack.txn)) return;
+  session_.links.call(owner_of(session_.links, segment.id), Lane::bulk_read,
+                      protocol::StageSegment{segment, patience_.timeout, true}, {},
+                      [](const Result<bool>&) {});
+}
+
+bool SegmentReader::evicted(TxnId txn) {
+  const std::lock_guard lock(mutex_);
+  return evicted_.contains(txn);
+}
+
+void SegmentReader::set_evicted(TxnId txn, bool evicted) {
+  const std::lock_guard lock(mutex_);
+  evicted ? void(evicted_.insert(txn)) : void(evicted_.erase(txn));
+}
+
+void SegmentReader::start_shared(Pending& pending) {
+  pending.mode.sharing = Sharing::always;
+  pending.node = session_.contact();
+  pending.from_node = session_.links.start(
+      pending.node, lane_for(pending.mode.priority),
+      protocol::ReadShared{pending.range, std::min<Millis>(patience_.timeout, 1s), pending.mode.priority});
+}
+
+Result<Buffer> SegmentReader::first_try(Pending& pending) {
+  Result<Buffer> read = pending.buffered      ? std::move(*pending.buffered)
+                        : pending.from_buffer ? pending.from_buffer->finish()
+                                              : await(pending.from_node);
+  if (read.ok() && read.value().empty()) {
+    start_shared(pending);
+    read = await(pending.from_node);
+  }
+  if (!read.ok() && pending.mode.sharing == Sharing::always) session_.leave_contact(pending.node);
+  return checked(std::move(read), pending.range);
+}
+
+Result<Buffer> SegmentReader::try_buffer(const Pending& read, Millis silence) {
+  const auto fetch = [&](bool verify) {
+    return checked(
+        ShardFetch(session_.links, read.range, {read.mode.priority, verify, false, silence}).finish(),
+        read.range);
+  };
+  Result<Buffer> plain = fetch(false);
+  return plain.code() == Errc::corrupt ? fetch(true) : plain;
+}
+
+Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retry, std::uint32_t round) {
+  const bool may_redirect = round == 0 && read.mode.sharing == Sharing::if_hot;
+  const protocol::ReadArchived request{read.range, read.mode.stage, retry.left(), may_redirect,
+                                       read.mode.priority};
+  const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
+  Result<Buffer> got =
+      await(session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}));
+  if (!got.ok()) return got;
+  if (got.value().empty()) {
+    Pending shared{read.range, read.mode};
+    start_shared(shared);
+    got = first_try(shared);
+  } else {
+    got = checked(std::move(got), read.range);
+  }
+  // The owner has checked what it sent, so only its own word shows damage in the archive.
+  if (got.code() != Errc::corrupt) return got;
+  return failure(Errc::unavailable, "the bytes from node {} are damaged on their way", owner);
+}
+
+Buffer SegmentReader::finish(Pending pending) {
+  if (session_.archive) {
+    Result<Buffer> read = await(pending.from_node);
+    if (surely_gone(read.code())) raise(explain_absence(pending.range.segment.id.pack.txn, read.failure()));
+    return std::move(read.value());
+  }
+  Retry retry(patience_);
+  const Instant began = Clock::now();
+  Result<Buffer> first = first_try(pending);
+  if (has_bytes(first)) return first.value();
+  // The first try may have waited behind others on a full link. The retries' own replies must not add time.
+  if (const ReplyTimes& replies = session_.links.bulk_replies();
+      replies.last() > began && replies.usual() > silence_grace)
+    retry.renew();
+  const bool buffer_lacks_it =
+      pending.from_buffer && pending.mode.sharing != Sharing::always && first.code() == Errc::not_found;
+
+  const TxnId txn = pending.range.segment.id.pack.txn;
+  bool absent_before = false;
+  for (std::uint32_t round = 0;; ++round) {
+    Result<Buffer> buffered = round == 0 && buffer_lacks_it ? first : try_buffer(pending, retry.silence());
+    if (has_bytes(buffered)) {
+      set_evicted(txn, false);
+      return buffered.value();
+    }
+    Result<Buffer> archived = try_archive(pending, retry, round);
+    if (has_bytes(archived)) {
+      if (buffer_lacks_it && !pending.from_buffer->found_any()) set_evicted(txn, true);
+      return archived.value();
+    }
+    if (surely_gone(buffered.code()) && surely_gone(archived.code())) {
+      // The question brings a fresh map, so only a second absence counts.
+      const Status meaning = explain_absence(txn, archived.failure());
+      if (std::exchange(absent_before, true)) raise(meaning);
+      continue;
+    }
+    Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
+    if (why.code != Errc::refused && archived.code() == Errc::refused)
+      why.message += "; and from the archive: " + archived.failure().message;
+    retry.again({why.code == Errc::refused ? Errc::refused : Errc::unavailable, why.message});
+    auto asked = attempt(
+        [&] { return session_.ask(commit::query::ByTxn{version_or(txn)}, {0ms, patience_.stop}).records; });
+    if (asked.code() == Errc::refused) raise(asked.failure());  // The credential has ended.
+    // What a silent node may still hold of a version that has ended is not worth waiting for.
+    if (asked.ok() && surely_gone(archived.code())) {
+      if (const Status ending = ending_of(asked.value()); !ending.ok()) raise(ending);
+    }
+  }
+}
+
+Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
+  const auto records_of = [this](TxnId whose) {
+    return session_.ask(commit::query::ByTxn{whose}, patience_).records;
+  };
+  // A base is pruned or lost no later than the last heir that needs it, so the heir is asked about second.
+  const std::vector<commit::Record> owner = records_of(txn);
+  const std::vector<commit::Record> read = version_or(txn) == txn ? owner : records_of(version_);
+  if (Status ending = ending_of(read); !ending.ok()) return ending;
+  const commit::Record& record = read.front();
+  // A recovery keeps an heir whose base's record was purged.
+  if (owner.empty() || owner.front().state == State::persisted || owner.front().state == State::pruned) {
+    if (!session_.archive && record.archived()) {
+      // The cluster then looks for itself. All who fail in the same way ask for the same check.
+      const bool reads = from_archive.code == Errc::corrupt;
+      const commit::query::CheckArchived check{record.txn, reads ? 1U : 0U, reads};
+      (void)attempt([&] { return session_.ask(check, {0ms, patience_.stop}); });
+    }
+    return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
+                   from_archive.message);
+  }
+  if (record.state == State::open || record.state == State::finished) {
+    return failure(Errc::lost, "{} lost more shards than its parity covers while it was open; write it again",
+                   commit::name_of(record));
+  }
+  return failure(Errc::lost,
+                 "{} lost more shards than its parity covers before it was persisted; "
+                 "`cairn recover` accepts the loss",
+                 commit::name_of(record));
+}
+
+}  // namespace cairn::client

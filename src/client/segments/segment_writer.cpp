@@ -1,0 +1,69 @@
+#include "client/segments/segment_writer.hpp"
+
+#include "format/pack_numbers.hpp"
+#include "format/shard.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::size_t pack_target_bytes = 32 * MiB;
+static_assert(pack_target_bytes + limits::segment_bytes <= limits::pack_bytes);
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
+    : memory_(memory),
+      setup_(std::move(setup)),
+      placer_(links, setup_.spread),
+      sender_(std::make_shared<ShardSender>(links,
+                                            ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
+                                            setup_.gauge, setup_.failed)),
+      id_{{setup_.txn, setup_.rank, setup_.nonce, format::pack_number(setup_.rank, 0)}} {
+  require(setup_.nonce != 0, "a writer of segments has been given a nonce");
+}
+
+template <class Step>
+auto SegmentWriter::await_nodes(const Step& step) {
+  for (Retry retry(setup_.patience);;) {
+    if (const auto result = step()) return result;
+    ++setup_.gauge->progress;
+    retry.again({Errc::unavailable, "fewer than three buffer nodes are up"});
+  }
+}
+
+std::uint32_t SegmentWriter::data_shards() {
+  return await_nodes([this] { return placer_.data_shards(); });
+}
+
+format::SegmentBuilder& SegmentWriter::open(std::size_t capacity) {
+  const std::size_t parity = capacity / data_shards() * limits::parity_shards;
+  piece_ = memory_.take(capacity + parity, account_, setup_.patience.stop);
+  return open_.emplace(id_);
+}
+
+format::SegmentRef SegmentWriter::seal() {
+  const std::uint32_t length = open_.value().size();
+  const auto place = [&] { return *await_nodes([&] { return placer_.place(id_, length); }); };
+  format::SegmentRef segment{id_, length, place()};
+  // Room is granted on the nodes that are in use by then, which may be others than before the wait.
+  for (;;) {
+    setup_.await_room(totals_.footprint + format::footprint_of(segment));
+    if (placer_.in_use(segment)) break;
+    segment.placement = place();
+  }
+  totals_ += {.stored_bytes = length,
+              .footprint = format::footprint_of(segment),
+              .shard_sum = format::shard_sum_of(segment),
+              .staged_sum = format::hash_of(format::ShardId{id_, format::staged_copy})};
+  sender_->send(segment, std::move(*open_).cut(segment), std::move(piece_));
+  open_.reset();
+
+  id_.offset += length;
+  if (id_.offset >= pack_target_bytes) {
+    id_.pack.number = format::pack_number(setup_.rank, format::ordinal_of(id_.pack) + 1);
+    id_.offset = 0;
+  }
+  return segment;
+}
+
+}  // namespace cairn::client

@@ -1,0 +1,60 @@
+// Names, places and sends the segments of one writer: a rank, or a node that builds part of an index.
+#pragma once
+
+#include "client/segments/placement.hpp"
+#include "client/segments/shard_sender.hpp"
+#include "format/segment_builder.hpp"
+
+namespace cairn::client {
+
+class SegmentWriter {
+ public:
+  /// Waits until the writer may have used that much room in all.
+  using AwaitRoom = std::function<void(std::uint64_t footprint)>;
+
+  struct Setup {
+    TxnId txn = TxnId::none;
+    std::uint32_t rank = 0;
+    std::uint32_t nonce = 0;  ///< No other writer of the transaction may have it with the same rank.
+    Patience patience;
+    Millis room_wait{0};
+    AwaitRoom await_room = [](std::uint64_t) {};
+    std::shared_ptr<Gauge> gauge = std::make_shared<Gauge>();
+    std::function<void()> failed;  ///< Called on a network thread when a segment cannot be stored.
+    /// Picks the first placement group. Keeping it from version to version keeps the connections too.
+    std::uint64_t spread = random_u64() >> 1;
+  };
+
+  SegmentWriter(Links& links, MemoryPool& memory, Setup setup);
+  ~SegmentWriter() { sender_->close(); }
+
+  /// How many data shards the next segment would get.
+  std::uint32_t data_shards();
+  /// Starts a segment, once there is memory for `capacity` bytes of it.
+  format::SegmentBuilder& open(std::size_t capacity);
+  /// Sends the open segment, without waiting for it to be stored.
+  format::SegmentRef seal();
+
+  const commit::Totals& totals() const { return totals_; }
+  std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
+  Instant::duration room_wait() const { return sender_->room_wait(); }
+  Status close() { return sender_->close(); }
+
+ private:
+  /// Repeats `step` until it returns something, which it cannot while too few nodes are up.
+  template <class Step>
+  auto await_nodes(const Step& step);
+
+  MemoryPool& memory_;
+  const MemoryPool::Account account_ = MemoryPool::open_account();
+  const Setup setup_;
+  Placer placer_;
+  const std::shared_ptr<ShardSender> sender_;
+
+  format::SegmentId id_;
+  MemoryPool::Piece piece_;
+  std::optional<format::SegmentBuilder> open_;
+  commit::Totals totals_;
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,89 @@
+// One try at reading a range of a segment from the buffer, with parity standing in for what is missing.
+#pragma once
+
+#include "client/cluster/links.hpp"
+#include "client/cluster/protocol.hpp"
+
+namespace cairn::client {
+
+struct FetchOptions {
+  Priority priority = Priority::checkpoint;
+  /// For when the frames were wrong. All nodes check their whole shards, damage on the way shows, and every
+  /// set of shards is tried.
+  bool verify = false;
+  bool may_redirect = false;
+  Millis silence = silence_grace;
+};
+
+constexpr Lane lane_for(Priority priority) {
+  return priority == Priority::small_read ? Lane::small : Lane::bulk_read;
+}
+
+/// Whether a failed read proves that the place has no good copy, so that asking again is of no use.
+constexpr bool surely_gone(Errc code) { return code == Errc::not_found || code == Errc::corrupt; }
+
+/// What a node replies to a ReadShard `with_checksum`.
+Buffer append_checksum(const Buffer& bytes);
+
+class ShardFetch {
+ public:
+  /// Sends the first requests.
+  ShardFetch(Links& links, const format::FrameRef& range, const FetchOptions& options);
+
+  /// The bytes, unchecked unless it verifies; none if a node redirected the read. Fails with NotFound if the
+  /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
+  /// otherwise with Unavailable.
+  Result<Buffer> finish();
+  /// Whether any node had a shard of the segment.
+  bool found_any() const;
+
+ private:
+  /// Bytes within a shard.
+  struct Span {
+    std::uint32_t begin = 0;
+    std::uint32_t end = 0;
+
+    bool empty() const { return begin == end; }
+    bool covers(const Span& other) const { return begin <= other.begin && other.end <= end; }
+    Span with(const Span& other) const;
+  };
+  struct Shard {
+    Span wanted;
+    Span asked;
+    std::size_t holder = 0;  ///< Which of the slot's nodes is being tried.
+    bool avoided = false;    ///< Its node is thought to be down, so it is a last resort.
+    std::future<Result<Buffer>> reply;
+    Buffer bytes;
+    Status failure;
+    bool left_out = false;  ///< Of the set that is being tried.
+
+    bool out() const { return avoided || left_out || !failure.ok(); }
+  };
+
+  /// The span that must be rebuilt from other shards.
+  Span missing() const;
+  /// Asks for whatever is still needed. False if that cannot be enough.
+  bool plan();
+  void ask(std::uint32_t index, Span span);
+  /// Waits for the replies, unless one is far later than the rest. Returns whether it gave that one up.
+  bool avoid_straggler();
+  /// Waits for all replies. Returns whether none was a failure.
+  bool collect();
+  Buffer assemble() const;
+  /// The bytes from some set of shards whose frames pass, or none.
+  Buffer search();
+  /// Makes the avoided shards a last resort. False if there are none.
+  bool stop_avoiding();
+  Status explain() const;
+
+  Links& links_;
+  const format::FrameRef range_;
+  const FetchOptions options_;
+  const std::shared_ptr<const commit::ClusterMap> map_;
+  std::vector<Shard> shards_;
+  Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
+  bool redirected_ = false;
+  bool hedged_ = false;  ///< Only one straggler is given up, so a busy cluster is not read twice.
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,196 @@
+#include "client/segments/shard_sender.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr Millis tick_period = 50ms;
+// A full node is probably about to learn that it may evict.
+constexpr Millis full_grace = 1s;
+constexpr Millis slow_grace = 1s;
+constexpr Millis slow_penalty = 5s;
+
+}  // namespace
+
+format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes) {
+  const Buffer header = Buffer::allocate(format::shard_header_bytes);
+  format::write_shard_header(id, bytes, header.span());
+  return {header, bytes};
+}
+
+ShardSender::ShardSender(Links& links, Limits limits, std::shared_ptr<Gauge> gauge,
+                         std::function<void()> failed)
+    : links_(links), limits_(limits), gauge_(std::move(gauge)), failed_(std::move(failed)) {}
+
+void ShardSender::send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
+                       MemoryPool::Piece memory) {
+  const auto flight = std::make_shared<Flight>(Flight{.segment = segment, .memory = std::move(memory)});
+  for (format::ShardRecord& record : records) flight->shards.push_back({std::move(record)});
+  flight->began = flight->last_synced = Clock::now();
+
+  const std::lock_guard lock(mutex_);
+  if (!failure_.ok()) raise(failure_);
+  flights_.push_back(flight);
+  for (std::uint32_t index = 0; index < flight->shards.size(); ++index) put(flight, index);
+  if (!std::exchange(ticking_, true)) {
+    links_.network().schedule(tick_period, [self = shared_from_this()] { self->tick(); });
+  }
+}
+
+std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  settled_.wait(lock, stop, [this] { return flights_.empty() || !failure_.ok(); });
+  if (!failure_.ok()) raise(failure_);
+  check_stop(stop);
+  return holdings_.joined();
+}
+
+Instant::duration ShardSender::room_wait() const {
+  const std::lock_guard lock(mutex_);
+  return room_wait_;
+}
+
+Status ShardSender::close() {
+  const std::lock_guard lock(mutex_);
+  failed_ = nullptr;
+  while (!flights_.empty()) end(FlightPtr(flights_.front()));
+  return failure_;
+}
+
+void ShardSender::put(const FlightPtr& flight, std::uint32_t index) {
+  Shard& shard = flight->shards[index];
+  const auto map = links_.map();
+  const auto holders = map->holders(flight->segment, index);
+  if (holders.empty()) {
+    shard.failure = {Errc::unavailable, "the node that had its slot has retired"};
+    return;
+  }
+  shard.node = holders.front();
+  shard.channel = links_.channel(shard.node, Lane::bulk_write);
+  shard.ticket = net::call(
+      *shard.channel, protocol::PutShard{}, Wait{}.timeout,
+      [self = shared_from_this(), flight, index](Result<protocol::Stored> result) {
+        self->answered(flight, index, std::move(result));
+      },
+      shard.record);
+}
+
+void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<protocol::Stored> result) {
+  const std::lock_guard lock(mutex_);
+  if (flight->over) return;
+  Shard& shard = flight->shards[index];
+  shard.channel.reset();
+  shard.awaits_drain = result.ok() && result.value().boot == 0;
+  if (shard.awaits_drain) {
+    shard.failure = {Errc::buffer_full, "it is full of data that is not yet persisted"};
+    return;
+  }
+  shard.failure = result.ok() ? Status{} : result.failure();
+  if (result.ok()) {
+    shard.synced_by = result.value().boot;
+    shard.record.clear();
+    ++flight->synced;
+    flight->last_synced = Clock::now();
+    ++gauge_->progress;
+    // Many shards wait at once, and each moment counts only once.
+    if (const Instant::duration waited = result.value().room_wait; waited > 0ms)
+      room_wait_ += std::min(waited, flight->last_synced - std::exchange(waited_until_, flight->last_synced));
+  } else if (shard.failure.code == Errc::corrupt && !format::is_unchanged(shard.record)) {
+    if (failure_.ok()) failure_ = {Errc::invalid, "borrowed memory was changed before the commit had ended"};
+  } else if (shard.failure.code == Errc::invalid) {
+    // The node has other bytes under this name. Left out, it would still be counted as holding the shard.
+    if (failure_.ok()) failure_ = shard.failure;
+  } else if (shard.failure.code != Errc::aborted) {
+    links_.suspect(shard.node);
+  }
+  settle_if_ready(flight);
+}
+
+bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
+  const auto waited = Clock::now() - flight.last_synced;
+  const auto map = links_.map();
+  if (!map->up(shard.node) || (map->avoided(shard.node) && !shard.failure.ok())) return true;
+  // Repair would find no room there either.
+  if (shard.awaits_drain) return false;
+  if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
+  if (!shard.failure.ok()) return true;
+  if (shard.silent()) {
+    links_.suspect(shard.node);
+    return true;
+  }
+  if (waited < slow_grace + (flight.last_synced - flight.began)) return false;
+  links_.suspect(shard.node, slow_penalty);
+  return true;
+}
+
+void ShardSender::settle_if_ready(const FlightPtr& flight) {
+  if (flight->synced + 1 < flight->shards.size()) return;
+  commit::Holding holding{flight->segment.placement};
+  for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
+    const Shard& shard = flight->shards[index];
+    if (shard.synced_by) {
+      holding.holders.push_back(
+          {static_cast<std::uint8_t>(flight->segment.slot_of(index)), shard.node, *shard.synced_by});
+    } else if (!may_leave_out(*flight, shard)) {
+      return;
+    }
+  }
+  holdings_.add(holding);
+  end(flight);
+}
+
+void ShardSender::end(const FlightPtr& flight) {
+  flight->over = true;
+  for (const Shard& shard : flight->shards) {
+    if (shard.channel) shard.channel->cancel(shard.ticket);
+  }
+  flight->shards.clear();
+  flight->memory.reset();
+  flights_.remove(flight);
+  settled_.notify_all();
+}
+
+bool ShardSender::held_up(const Flight& flight) {
+  Status worst;
+  std::uint32_t stuck = 0;
+  for (const Shard& shard : flight.shards) {
+    Status trouble = shard.failure;
+    if (shard.silent()) trouble = {Errc::unavailable, "it is silent"};
+    if (trouble.ok()) continue;
+    stuck += shard.awaits_drain ? 2 : 1;
+    if (worst.code == Errc::buffer_full) continue;
+    worst = failure(trouble.code == Errc::buffer_full ? Errc::buffer_full : Errc::unavailable,
+                    "too few nodes took a segment's shards; node {}: {}", shard.node, trouble.message);
+  }
+  if (stuck < 2) return false;
+  const Millis limit =
+      std::max(worst.code == Errc::buffer_full ? limits_.full : limits_.unavailable, full_grace);
+  if (std::chrono::floor<Millis>(Clock::now() - flight.last_synced) > limit && failure_.ok())
+    failure_ = worst;
+  return true;
+}
+
+void ShardSender::tick() {
+  const std::lock_guard lock(mutex_);
+  bool held = false;
+  bool queued = false;
+  for (const FlightPtr& flight : std::vector(flights_.begin(), flights_.end())) {
+    settle_if_ready(flight);
+    if (flight->over) continue;
+    held |= held_up(*flight);
+    queued |= Clock::now() - flight->last_synced > 2 * tick_period;
+    for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
+      const Shard& shard = flight->shards[index];
+      if (!shard.synced_by && !shard.channel) put(flight, index);
+    }
+  }
+  gauge_->held = held;
+  gauge_->queued = queued;
+  if (!failure_.ok()) {
+    if (const auto failed = std::exchange(failed_, nullptr)) failed();
+    settled_.notify_all();
+  }
+  ticking_ = !flights_.empty() && failure_.ok();
+  if (ticking_) links_.network().schedule(tick_period, [self = shared_from_this()] { self->tick(); });
+}
+
+}  // namespace cairn::client

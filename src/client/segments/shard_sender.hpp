@@ -1,0 +1,84 @@
+// Sends segments' shards to their nodes. It tries for all k+2, and settles for k+1 when the last node is
+// dead, silent or far slower than the rest.
+#pragma once
+
+#include <list>
+
+#include "client/cluster/home.hpp"
+#include "client/cluster/protocol.hpp"
+#include "client/segments/memory_pool.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "format/shard.hpp"
+
+namespace cairn::client {
+
+/// A shard's header and bytes, as the body of a PutShard.
+format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes);
+
+class ShardSender : public std::enable_shared_from_this<ShardSender> {
+ public:
+  struct Limits {
+    Millis unavailable{0};  ///< How long a segment may wait for nodes that are down.
+    Millis full{0};         ///< And for nodes that are full.
+  };
+
+  /// `failed` is called once, on a network thread, if a segment cannot be stored.
+  ShardSender(Links& links, Limits limits, std::shared_ptr<Gauge> gauge, std::function<void()> failed);
+
+  /// `memory` is kept until the segment is settled.
+  void send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
+            MemoryPool::Piece memory);
+  /// Waits until every segment is settled, and says who holds them.
+  std::vector<commit::Holding> finish(const std::stop_token& stop);
+  /// For how long nodes held its shards back before they could evict.
+  Instant::duration room_wait() const;
+  /// Gives up what is in flight. Returns why a segment could not be stored, if one could not.
+  Status close();
+
+ private:
+  struct Shard {
+    format::ShardRecord record;
+    NodeId node = 0;
+    std::shared_ptr<net::Channel> channel;  ///< While a call is under way.
+    std::uint64_t ticket = 0;
+    std::optional<BootId> synced_by;
+    Status failure;
+    bool awaits_drain = false;
+
+    bool silent() const { return channel && channel->silence() >= silence_grace; }
+  };
+  struct Flight {
+    format::SegmentRef segment;
+    std::vector<Shard> shards;
+    MemoryPool::Piece memory;
+    std::uint32_t synced = 0;
+    Instant began;
+    Instant last_synced;
+    bool over = false;
+  };
+  using FlightPtr = std::shared_ptr<Flight>;
+
+  void put(const FlightPtr& flight, std::uint32_t index);
+  void answered(const FlightPtr& flight, std::uint32_t index, Result<protocol::Stored> result);
+  bool may_leave_out(const Flight& flight, const Shard& shard);
+  void settle_if_ready(const FlightPtr& flight);
+  void end(const FlightPtr& flight);
+  bool held_up(const Flight& flight);
+  void tick();
+
+  Links& links_;
+  const Limits limits_;
+  const std::shared_ptr<Gauge> gauge_;
+  std::function<void()> failed_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any settled_;
+  std::list<FlightPtr> flights_;
+  commit::HoldingSet holdings_;
+  Status failure_;
+  Instant::duration room_wait_{0};
+  Instant waited_until_;
+  bool ticking_ = false;
+};
+
+}  // namespace cairn::client

@@ -1,0 +1,96 @@
+#include "client/context/context.hpp"
+
+#include "base/domains.hpp"
+#include "client/context/at_exit.hpp"
+#include "client/write/writer.hpp"
+
+namespace cairn::client {
+namespace {
+
+// Enough segments to keep the links busy while the next is filled. Any further memory holds copies.
+constexpr std::size_t segments_in_flight = 5;
+constexpr std::size_t largest_shard_bytes = 512 * KiB;
+
+unsigned crew_size(const StoreOptions& options) {
+  return std::clamp<std::size_t>(options.threads, 1, options.memory_bytes / limits::min_client_memory_bytes);
+}
+
+// What is held back is for the library's code, the gaps between buffers, and each thread's codec and frames.
+std::size_t pooled_bytes(const StoreOptions& options) {
+  return options.memory_bytes - std::min(options.memory_bytes / 4, 16 * MiB) -
+         (crew_size(options) - 1) * 2 * MiB;
+}
+
+// One batch is filled while another is packed.
+std::size_t segment_share(const StoreOptions& options, std::size_t batch_bytes) {
+  return std::min(pooled_bytes(options) - 2 * batch_bytes,
+                  segments_in_flight * widest_stripe * largest_shard_bytes);
+}
+
+}  // namespace
+
+Context::Context(const ClientConfig& config, const StoreOptions& given)
+    : options(given),
+      begun(config),
+      session(config, 1),
+      crew(crew_size(options)),
+      batch_bytes(std::max(1 * MiB, crew.helping() * limits::frame_bytes)),
+      segment_memory(segment_share(options, batch_bytes)),
+      intake_memory(pooled_bytes(options) - segment_share(options, batch_bytes)),
+      shard_bytes(
+          round_up(segment_share(options, batch_bytes) / segments_in_flight / widest_stripe, page_bytes)) {
+  session.seen.emplace();
+}
+
+Context::~Context() {
+  finish_commits();
+  writers_.clear();
+  session.network.stop();
+  Buffer::release_spare_memory();
+}
+
+void Context::keep(std::shared_ptr<Writer> writer) {
+  std::call_once(noted_for_exit_, [this] { finish_commits_at_exit(weak_from_this()); });
+  const std::lock_guard lock(mutex_);
+  std::erase_if(writers_, [](const auto& kept) {
+    if (!kept->ready(0ms)) return false;
+    if (kept.use_count() == 1) kept->finish_unawaited();
+    return !kept->unawaited();
+  });
+  writers_.push_back(std::move(writer));
+}
+
+void Context::finish_commits() {
+  std::vector<std::shared_ptr<Writer>> writers;
+  {
+    const std::lock_guard lock(mutex_);
+    writers = writers_;
+  }
+  // Those must stop reading at once.
+  std::ranges::partition(writers, &Writer::borrows);
+  for (const auto& writer : writers) writer->finish_unawaited();
+}
+
+Turns& Context::lone_begin(const std::string& run) {
+  const std::lock_guard lock(mutex_);
+  return lone_begins_
+      .try_emplace(run, "a signal handler called begin_next while the program was in that call")
+      .first->second;
+}
+
+std::optional<VersionId> Context::highest_opened(const std::string& run) {
+  const std::lock_guard lock(mutex_);
+  return opened_[run];
+}
+
+void Context::note_opened(const std::string& run, VersionId version) {
+  const std::lock_guard lock(mutex_);
+  opened_[run] = std::max(opened_[run].value_or(0), version);
+}
+
+void Context::forget_opened(const std::string& run) {
+  const std::lock_guard lock(mutex_);
+  opened_.erase(run);
+}
+
+}  // namespace cairn::client

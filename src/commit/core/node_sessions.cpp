@@ -1,0 +1,277 @@
+#include "commit/core/node_sessions.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "commit/protocol/timing.hpp"
+
+namespace cairn::commit {
+
+NodeSessions::NodeSessions(const Membership& members, Term term, NodeId self, std::vector<Group> groups,
+                           std::uint64_t founding)
+    : nodes_(members.size()),
+      map_{.stamp = {term}, .coordinator = self, .groups = std::move(groups), .founding = founding} {
+  map_.set_members(members);
+}
+
+NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
+  if (batch.node >= nodes_.size() || batch.term != map_.stamp.term) return Arrival::ignore;
+  Node& node = nodes_[batch.node];
+  const SessionMark& mark = batch.mark;
+  const bool same_boot = mark.boot == node.mark.boot;
+  const bool same_session = same_boot && mark.session == node.mark.session;
+  if (same_boot && mark.session < node.mark.session) return Arrival::ignore;
+  if (same_session && mark.number <= node.mark.number) return Arrival::ignore;
+
+  const bool starts = mark.number == 0 && batch.facts;
+  if (!starts && !(same_session && node.connected && mark.number == node.mark.number + 1)) {
+    node.broken = mark;
+    return Arrival::ignore;
+  }
+  if (starts) {
+    node.connected = true;
+    node.rulings = 0;
+    node.map = {.groups = batch.groups};
+    node.draft.reset();
+    node.queue = {};
+    ++upheavals_;
+  }
+  node.mark = mark;
+  node.heard = now;
+  node.queue.heard(batch.rulings);
+  if (batch.more) ruling(batch.node);
+  if (std::exchange(node.heeded, batch.rulings) != batch.rulings || starts) node.unheeded = {};
+  if (batch.facts) {
+    const bool open_damage = batch.facts->open_damage() != node.facts.open_damage();
+    if (open_damage || batch.facts->damage != node.facts.damage) ++upheavals_;
+    if (open_damage) ++damages_;
+    if (batch.facts->pinned_bytes > node.facts.pinned_bytes) last_stored_ = now;
+    if (batch.facts->owed_bytes < node.facts.owed_bytes) last_mended_ = now;
+    node.facts = *batch.facts;
+    ruling(batch.node);
+    refresh(batch.node);
+  }
+  if (map_.up(batch.node)) node.last_up = now;
+  return starts ? Arrival::new_session : Arrival::next;
+}
+
+bool NodeSessions::disconnect(NodeId id, const SessionMark& mark) {
+  if (id >= nodes_.size()) return false;
+  Node& node = nodes_[id];
+  if (!node.connected || node.mark.boot != mark.boot || node.mark.session != mark.session) return false;
+  node.connected = false;
+  refresh(id);
+  return true;
+}
+
+std::vector<NodeId> NodeSessions::expire(Millis now, Millis flowing) {
+  std::vector<NodeId> silent;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    // A node that speaks but hears nothing would take tasks and never do them.
+    node.unheeded += flowing;
+    const bool lost = now - node.heard > timing::node_silence || node.unheeded > timing::out_of_touch;
+    if (lost && disconnect(id, node.mark)) silent.push_back(id);
+  }
+  return silent;
+}
+
+void NodeSessions::refresh(NodeId id) {
+  const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed && !map_.members[id].retired() &&
+                  id != set_aside_;
+  if (std::exchange(map_.nodes[id].up, up) == up) return;
+  ++map_.stamp.serial;
+  ++upheavals_;
+}
+
+// Only one, and only if the others make a stripe. Where storage that many share stalls, waiting is all that
+// helps.
+void NodeSessions::set_stalled_node_aside() {
+  const auto stalled = [this](NodeId id) { return nodes_[id].connected && nodes_[id].facts.disk_stalled; };
+  std::optional<NodeId> chosen = set_aside_ && stalled(*set_aside_) ? set_aside_ : std::nullopt;
+  for (NodeId id = 0; !chosen && id < nodes_.size(); ++id) {
+    if (map_.up(id) && stalled(id)) chosen = id;
+  }
+  if (chosen) {
+    std::vector<NodeId> others = taking_nodes();
+    std::erase(others, *chosen);
+    if (map_.domains.sizes(others).size() <= limits::parity_shards) chosen.reset();
+  }
+  const std::optional<NodeId> before = std::exchange(set_aside_, chosen);
+  if (before) refresh(*before);
+  if (chosen) refresh(*chosen);
+}
+
+// If too few would be left for a stripe, full nodes are not avoided, and writers wait as in any full buffer.
+void NodeSessions::avoid_nodes() {
+  std::vector<NodeId> used = taking_nodes();
+  std::erase_if(used, [this](NodeId id) { return nodes_[id].facts.out_of_space; });
+  if (map_.domains.sizes(used).size() <= limits::parity_shards) used = taking_nodes();
+  const std::uint64_t least = best_use(sized(used), map_.domains).node_bytes;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const bool avoided = map_.takes_shards(id) &&
+                         (!std::ranges::binary_search(used, id) || nodes_[id].facts.capacity_bytes < least);
+    if (std::exchange(map_.nodes[id].avoided, avoided) != avoided) ++map_.stamp.serial;
+  }
+}
+
+void NodeSessions::choose_nodes() {
+  set_stalled_node_aside();
+  avoid_nodes();
+}
+
+std::vector<NodeId> NodeSessions::up_nodes() const {
+  std::vector<NodeId> up;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (map_.up(id)) up.push_back(id);
+  }
+  return up;
+}
+
+std::vector<NodeId> NodeSessions::taking_nodes() const {
+  std::vector<NodeId> nodes = up_nodes();
+  std::erase_if(nodes, [this](NodeId id) { return !map_.takes_shards(id); });
+  return nodes;
+}
+
+std::vector<NodeId> NodeSessions::writable_nodes() const {
+  std::vector<NodeId> nodes = up_nodes();
+  std::erase_if(nodes, [this](NodeId id) { return !map_.takes_new_segments(id); });
+  return nodes;
+}
+
+void NodeSessions::set_members(const Membership& members) {
+  nodes_.resize(members.size());
+  map_.set_members(members);
+  for (NodeId id = 0; id < nodes_.size(); ++id) refresh(id);
+  avoid_nodes();
+  ++upheavals_;
+}
+
+void NodeSessions::set_groups(std::vector<Group> groups) {
+  map_.set_groups(std::move(groups));
+  ++upheavals_;
+}
+
+std::vector<SizedNode> NodeSessions::sized(const std::vector<NodeId>& nodes) const {
+  std::vector<SizedNode> sizes;
+  sizes.reserve(nodes.size());
+  for (const NodeId id : nodes) sizes.push_back({id, nodes_[id].facts.capacity_bytes});
+  return sizes;
+}
+
+std::uint64_t NodeSessions::capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const {
+  std::uint64_t largest = 0;
+  for (const Node& node : nodes_) largest = std::max(largest, node.facts.capacity_bytes);
+  std::vector<SizedNode> sizes = sized(nodes);
+  for (SizedNode& node : sizes) {
+    if (impaired(node.id)) node.bytes = largest;
+  }
+  return best_use(std::move(sizes), domains).bytes;
+}
+
+std::uint64_t NodeSessions::live_capacity() const {
+  std::vector<NodeId> nodes = writable_nodes();
+  // A successor brings no room of its own while the node that it replaces is counted.
+  std::erase_if(nodes, [this](NodeId id) {
+    const auto predecessor = map_.members[id].replaces;
+    return predecessor && map_.takes_shards(*predecessor);
+  });
+  return even_use(sized(nodes), map_.domains).bytes;
+}
+
+bool NodeSessions::any_impaired() const {
+  return std::ranges::any_of(active_nodes(map_.members), [this](NodeId id) { return impaired(id); });
+}
+
+std::uint64_t NodeSessions::least_free() const {
+  std::uint64_t least = UINT64_MAX;
+  for (const NodeId id : writable_nodes()) {
+    const NodeFacts& facts = nodes_[id].facts;
+    least = std::min(least, facts.capacity_bytes - std::min(facts.due_bytes(), facts.capacity_bytes));
+  }
+  return least;
+}
+
+std::uint64_t NodeSessions::unevenness() const {
+  const std::vector<NodeId> nodes = writable_nodes();
+  const NodeUse use = even_use(sized(nodes), map_.domains);
+  if (use.node_bytes == 0) return 0;
+  const double fullest = 1 - static_cast<double>(least_free()) / static_cast<double>(use.node_bytes);
+  double pinned = 0;
+  for (const NodeId id : nodes)
+    pinned += static_cast<double>(std::min(nodes_[id].facts.due_bytes(), nodes_[id].facts.capacity_bytes));
+  return static_cast<std::uint64_t>(
+      std::clamp(std::round(fullest * static_cast<double>(live_capacity()) - pinned), 0.0, 0x1p62));
+}
+
+std::uint16_t NodeSessions::live_slots(const Holding& holding) const {
+  if (holding.placement.group >= map_.groups.size()) return 0;
+  const Group& group = map_.groups[holding.placement.group];
+  std::uint16_t slots = 0;
+  for (const Holder& holder : holding.holders) {
+    if (holder.slot < group.size() && !group[holder.slot].empty() &&
+        group[holder.slot].front() == holder.node && map_.up(holder.node) &&
+        nodes_[holder.node].mark.boot == holder.boot) {
+      slots |= 1U << holder.slot;
+    }
+  }
+  return slots;
+}
+
+NodeUpdate& NodeSessions::ruling(NodeId node) {
+  auto& draft = nodes_[node].draft;
+  return draft ? *draft : draft.emplace();
+}
+
+void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared,
+                        Millis now) {
+  // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
+  // out less often.
+  const Millis fill_period = 250ms * std::max<Millis::rep>(1, std::ssize(nodes_) / 64);
+  if (map_.groups.size() > 1 && now - fills_shared_ >= fill_period) {
+    fills_shared_ = now;
+    bool changed = false;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      const NodeFacts& facts = nodes_[id].facts;
+      const std::uint8_t fill =
+          std::min<std::uint64_t>(100, facts.due_bytes() / (facts.capacity_bytes / 100 + 1));
+      changed |= std::exchange(map_.nodes[id].fill, fill) != fill;
+    }
+    if (changed) ++map_.stamp.serial;
+  }
+  const bool news = std::exchange(was_serving_, serving) != serving;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    if (const auto broken = std::exchange(node.broken, {})) {
+      outbox.add(id, {.term = map_.stamp.term, .mark = *broken, .restart_session = true});
+    }
+    if (!node.connected) {
+      node.draft.reset();
+      node.queue = {};
+      continue;
+    }
+    // Until every node has had time to report, the map would show too few.
+    if (serving && node.map != map_.stamp) {
+      ruling(id).map = map_.news_for(node.map);
+      node.map = map_.stamp;
+    }
+    if (node.draft || news) {
+      NodeUpdate& ready = ruling(id);
+      ready.serving = serving;
+      ready.halted = halted;
+      ready.uncompared = uncompared;
+      node.queue.push(std::move(ready));
+      node.draft.reset();
+    }
+    while (std::optional<NodeUpdate> next = node.queue.pop()) {
+      next->term = map_.stamp.term;
+      next->clock = now;
+      next->mark = {node.mark.boot, node.mark.session, node.rulings++};
+      next->batches = node.mark.number + 1;
+      outbox.add(id, std::move(*next));
+    }
+  }
+}
+
+}  // namespace cairn::commit

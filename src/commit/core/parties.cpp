@@ -1,0 +1,142 @@
+#include "commit/core/parties.hpp"
+
+#include "commit/protocol/timing.hpp"
+
+namespace cairn::commit {
+
+namespace {
+
+bool same_party(const Report& a, const Report& b) {
+  const auto seat = [](const Writing& w) { return std::tuple(w.version, w.attempt, w.rank, w.ranks); };
+  return a.run == b.run && a.job == b.job && a.writing.has_value() == b.writing.has_value() &&
+         (!a.writing || seat(*a.writing) == seat(*b.writing));
+}
+
+}  // namespace
+
+bool Parties::turn_away(NodeId home, const Report& report, Millis now) {
+  if (now - ended_since_ > 2 * timing::report_life) {
+    ended_before_ = std::exchange(ended_, {});
+    ended_since_ = now;
+  }
+  const Ended* ended = ended_.find(report.party);
+  if (ended == nullptr) ended = ended_before_.find(report.party);
+  const bool asks = !report.admitted && !report.gone;
+  if (ended != nullptr && ended->refusal && asks) {
+    // Its caller may have had the refusal by now, so it stands whatever has changed.
+    const Ended kept = *ended;
+    *ended_.find_or_add(report.party).first.value = kept;
+    roster_.ruling(home).verdicts.emplace_back(report.party,
+                                               Verdict{.state = State::aborted, .ending = *kept.refusal});
+    return true;
+  }
+  const bool old =
+      report.date.term != roster_.map().stamp.term || now - report.date.clock > timing::report_life;
+  // A party whose lease has lapsed may come back with the same serial.
+  if (!(asks && old) && (ended == nullptr || report.serial >= ended->serial)) return false;
+  roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
+  return true;
+}
+
+Party* Parties::update(NodeId home, Report report, Millis now) {
+  if (find(report.party) == nullptr && turn_away(home, report, now)) return nullptr;
+  const auto [slot, fresh] = parties_.find_or_add(report.party);
+  Party& party = *slot.value;
+  if (!fresh && (!same_party(report, party.report) || report.serial < party.report.serial)) {
+    roster_.ruling(home).dismissed.emplace_back(report.party, report.serial);
+    return nullptr;
+  }
+  if (fresh) party.arrived = now;
+  if (!fresh && party.home != home)
+    roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
+  if (party.home != home || party.standing != Standing::present) party.told.reset();
+  if (!fresh) --at_home_.at(party.home);
+  ++at_home_.at(home);
+  party.home = slot.home = home;
+  party.report = std::move(report);
+  set_standing(party, party.report.gone ? Standing::gone : Standing::present, now);
+  return &party;
+}
+
+Party* Parties::find(PartyId id) { return parties_.find(id); }
+
+std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
+  std::vector<PartyId> orphans;
+  for (auto slot = parties_.slots().begin(); orphans.size() < at_home_.at(home); ++slot) {
+    if (slot->value && slot->home == home) orphans.push_back(slot->id);
+  }
+  for (const PartyId id : orphans) {
+    Party& party = *find(id);
+    if (party.standing == Standing::present) set_standing(party, Standing::orphaned, now);
+  }
+  return orphans;
+}
+
+std::vector<PartyId> Parties::take_lapsed(Millis now) {
+  std::vector<PartyId> lapsed;
+  for (const auto& [id, when] : lapses_) {
+    if (when <= now) lapsed.push_back(id);
+  }
+  for (const PartyId id : lapsed) {
+    set_standing(*find(id), Standing::gone, now);
+    lapses_.erase(id);
+  }
+  return lapsed;
+}
+
+void Parties::admit(Party& party, TxnId txn) {
+  party.txn = txn;
+  if (!std::exchange(party.admitted, true)) tally(party, 1);
+}
+
+std::size_t Parties::count(const std::string& run, const std::string& job, Standing standing) const {
+  const auto found = jobs_.find({run, job});
+  return found == jobs_.end() ? 0 : found->second[static_cast<std::size_t>(standing)];
+}
+
+void Parties::tell(Party& party, const Verdict& verdict) {
+  if (party.told != verdict && party.standing != Standing::orphaned) {
+    roster_.ruling(party.home).verdicts.emplace_back(party.report.party, verdict);
+    if (!verdict.final()) party.told = verdict;
+  }
+  refused_ |= verdict.refusal();
+  if (verdict.final()) forget(party, verdict.refusal() ? std::optional(verdict.ending) : std::nullopt);
+}
+
+void Parties::dismiss(Party& party) {
+  if (party.report.gone)
+    roster_.ruling(party.home).dismissed.emplace_back(party.report.party, party.report.serial);
+  forget(party);
+}
+
+void Parties::tally(const Party& party, int change) {
+  if (!party.admitted) return;
+  const auto job = jobs_.try_emplace({party.report.run, party.report.job}).first;
+  job->second[static_cast<std::size_t>(party.standing)] += change;
+  if (job->second == Counts{}) jobs_.erase(job);
+}
+
+void Parties::set_standing(Party& party, Standing standing, Millis now) {
+  if (party.standing == standing) return;
+  tally(party, -1);
+  party.standing = standing;
+  tally(party, 1);
+  if (standing == Standing::present) {
+    lapses_.erase(party.report.party);
+  } else {
+    lapses_[party.report.party] = now + (standing == Standing::gone ? timing::return_grace : lease_);
+  }
+}
+
+void Parties::forget(Party& party, std::optional<Status> refusal) {
+  const PartyId id = party.report.party;
+  Ended& ended = *ended_.find_or_add(id).first.value;
+  ended.serial = party.report.serial;
+  if (refusal) ended.refusal = std::move(refusal);
+  tally(party, -1);
+  lapses_.erase(id);
+  --at_home_.at(party.home);
+  parties_.erase(id);
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,83 @@
+// The writers and claims that the coordinator knows of, and where each was last seen.
+//
+// A former home may pass on a copy of a report long after its party has ended. So a party that is new here,
+// and has never been admitted, needs a recent date of this term, and ended parties are remembered for longer.
+#pragma once
+
+#include <array>
+
+#include "commit/core/node_sessions.hpp"
+#include "commit/core/party_table.hpp"
+
+namespace cairn::commit {
+
+enum class Standing : std::uint8_t {
+  present,
+  orphaned,  ///< Its home is out of touch. It has a lease's time to find another.
+  gone,      ///< Its home lost it. It has a short grace to turn up elsewhere.
+};
+
+struct Party {
+  Report report;
+  NodeId home = 0;
+  Standing standing = Standing::present;
+  Millis arrived{0};
+  bool admitted = false;
+  bool unread = false;  ///< Its report came before the coordinator was serving.
+  TxnId txn = TxnId::none;
+  std::optional<Verdict> told;
+};
+
+class Parties {
+ public:
+  Parties(NodeSessions& roster, Millis lease) : roster_(roster), lease_(lease) {}
+
+  /// Takes in a report. Null if it is out of date, or its party has been refused.
+  Party* update(NodeId home, Report report, Millis now);
+  Party* find(PartyId id);
+  std::size_t size() const { return parties_.size(); }
+  /// Orphans the parties of a home, and returns them.
+  std::vector<PartyId> orphan_all_at(NodeId home, Millis now);
+  /// Returns those whose time to come back has run out, each once.
+  std::vector<PartyId> take_lapsed(Millis now);
+
+  /// From now on it counts as a writer of its job.
+  void admit(Party& party, TxnId txn);
+  /// How many admitted parties of the job have that standing.
+  std::size_t count(const std::string& run, const std::string& job, Standing standing) const;
+
+  /// Sends a verdict that is news. After a final one the party is forgotten.
+  void tell(Party& party, const Verdict& verdict);
+  /// Forgets it without a verdict.
+  void dismiss(Party& party);
+  /// Whether a party has been told of a refusal since the last call.
+  bool take_refused() { return std::exchange(refused_, false); }
+
+ private:
+  using Counts = std::array<std::size_t, 3>;
+
+  struct Ended {
+    std::uint64_t serial = 0;
+    std::optional<Status> refusal;
+  };
+
+  /// Answers a report of an unknown party, unless it may bring that party in.
+  bool turn_away(NodeId home, const Report& report, Millis now);
+  void tally(const Party& party, int change);
+  void set_standing(Party& party, Standing standing, Millis now);
+  void forget(Party& party, std::optional<Status> refusal = {});
+
+  NodeSessions& roster_;
+  Millis lease_;
+  PartyTable<Party> parties_;
+  std::vector<std::uint32_t> at_home_ =
+      std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
+  std::map<PartyId, Millis> lapses_;
+  std::map<std::pair<std::string, std::string>, Counts> jobs_;
+  PartyTable<Ended> ended_;  ///< Since `ended_since_`.
+  PartyTable<Ended> ended_before_;
+  Millis ended_since_{0};
+  bool refused_ = false;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,74 @@
+// What the coordinator's duties share.
+#pragma once
+
+#include <random>
+
+#include "commit/core/parties.hpp"
+#include "commit/core/replay_guard.hpp"
+#include "commit/core/task_scheduler.hpp"
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/events.hpp"
+
+namespace cairn::commit {
+
+struct Settings {
+  NodeId self = 0;
+  Term term = 0;
+  Incarnation incarnation = 0;
+  std::optional<NodeId> predecessor;  ///< The coordinator before, which is probably down.
+  bool cold_start = false;            ///< Compare the catalog with the archive before serving.
+  Millis lease{0};
+  Millis replace_after{0};
+  std::uint64_t seed = 0;
+  std::size_t bundle_records = 64;
+};
+
+struct CoordinatorState {
+  CoordinatorState(const Settings& given, Ledger records)
+      : settings(given),
+        ledger(std::move(records)),
+        roster(ledger.members(), given.term, given.self, ledger.groups(), ledger.cluster().founding),
+        tasks(roster),
+        parties(roster, given.lease),
+        orders(mix(given.seed)),
+        random(given.seed) {}
+
+  /// A halted catalog may be wrong about anything, so it decides nothing and has nothing deleted.
+  bool halted() const { return !ledger.cluster().halted.empty(); }
+  /// Stores why the catalog is halted, or that it is not.
+  void set_halted(std::string reason) {
+    ClusterRecord cluster = ledger.cluster();
+    cluster.halted = std::move(reason);
+    ledger.save(cluster);
+  }
+
+  /// Saves a record that has left the open state or changed since. A new state is an event.
+  void change(const Record& record);
+  /// The same, and tells every node.
+  void announce(const Record& record);
+  /// What a node may do with a transaction's shards, if that is settled.
+  std::optional<Fate> fate_of(TxnId txn) const;
+
+  /// How long ago a moment of VersionTimes was, or 0 if that is unknown.
+  Millis since(Millis moment) const { return moment > 0ms ? std::max(0ms, wall - moment) : 0ms; }
+
+  /// Since 1970, for records that expire. No change to the host's clock in this term moves it.
+  Millis date() const { return took_office.value_or(0ms) + now; }
+
+  const Settings settings;
+  bool uncompared = settings.cold_start;  ///< See doubts.hpp.
+  bool need_not_compare = false;          ///< The operator has said so, or a node has stayed up since it was.
+  Millis wall{0};                         ///< Since 1970. It is only shown to users, and decides nothing.
+  Millis now{0};                          ///< Since taking office, its own pauses apart.
+  std::optional<Millis> took_office;      ///< By `wall`.
+  std::optional<Millis> last_persisted;   ///< When a version was, in this term.
+  Ledger ledger;
+  NodeSessions roster;
+  TaskScheduler tasks;
+  Parties parties;
+  ReplayGuard orders;
+  std::mt19937_64 random;
+  std::vector<Event> events;  ///< Since the last step.
+};
+
+}  // namespace cairn::commit

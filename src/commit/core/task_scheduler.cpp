@@ -1,0 +1,138 @@
+#include "commit/core/task_scheduler.hpp"
+
+#include "commit/protocol/timing.hpp"
+#include "format/slot_table.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Each stretch also reads a few pages to find its place, so they are not made finer than this.
+constexpr std::uint64_t least_stretch_segments = 256;
+constexpr std::uint64_t most_stretches_per_node = 32;
+// One fills the links while the other starts or ends.
+constexpr std::size_t portions_at_once = 2;
+// Nodes repair at uneven rates, so even a small table is dealt in rounds, and the faster ones take more.
+constexpr std::uint64_t least_round_bytes = 20 * MiB;
+constexpr std::uint64_t most_rounds = 8;
+
+std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
+  return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
+}
+
+}  // namespace
+
+TaskScheduler::Running::~Running() {
+  const Entry& entry = board_.tasks_.at(id_);
+  if (!entry.result) board_.roster_.ruling(entry.node).cancelled.push_back(id_);
+  board_.tasks_.erase(id_);
+}
+
+void TaskScheduler::Running::release() {
+  const Entry& entry = board_.tasks_.at(id_);
+  if (!entry.result) board_.roster_.ruling(entry.node).released.push_back(id_);
+}
+
+TaskScheduler::Handle TaskScheduler::start(Task task, std::optional<NodeId> preferred) {
+  for (std::uint32_t tried = 0; !preferred || !roster_.map().up(*preferred); ++tried) {
+    if (tried == roster_.size()) return nullptr;
+    preferred = last_node_ = (last_node_ + 1) % roster_.size();
+  }
+  tasks_[++last_id_] = {*preferred};
+  roster_.ruling(*preferred).started.emplace_back(last_id_, std::move(task));
+  return std::make_unique<Running>(*this, last_id_);
+}
+
+void TaskScheduler::finish(NodeId node, TaskId id, TaskResult result) {
+  const auto found = tasks_.find(id);
+  if (found == tasks_.end() || found->second.node != node || found->second.result) return;
+  found->second.result = std::move(result);
+}
+
+void TaskScheduler::fail_all_on(NodeId node) {
+  for (auto& [id, entry] : tasks_) {
+    if (entry.node != node || entry.result) continue;
+    entry.result = {.status = failure(Errc::unavailable, "node {} went out of touch", node),
+                    .abandoned = true};
+  }
+}
+
+std::uint64_t segments_of(const Record& record) {
+  return std::max(record.totals.segments, record.totals.stored_bytes / limits::segment_bytes);
+}
+
+std::uint32_t stretches_in(const Record& record) {
+  const std::uint64_t segments = std::max(segments_of(record), record.totals.bytes / limits::segment_bytes);
+  return static_cast<std::uint32_t>(1 + segments / format::small_table_segments);
+}
+
+Spread::Spread(const format::FrameRef& root, std::uint64_t segments, std::size_t nodes, MakeTask make)
+    : root_(root), make_(std::move(make)), in_stretches_(segments > format::small_table_segments) {
+  nodes = std::max<std::size_t>(nodes, 1);
+  portions_ = in_stretches_ ? stretches_for(segments, nodes) : nodes;
+  lanes_.resize(std::min<std::size_t>(portions_, nodes * portions_at_once));
+}
+
+// Every portion of a small version reads the whole segment table, so it is not cut finely.
+Spread::Spread(const Record& record, std::size_t nodes, MakeTask make)
+    : Spread(record.root, segments_of(record),
+             std::min(nodes, 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 16),
+             std::move(make)) {}
+
+Spread::Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make)
+    : Spread(record, nodes.size(), std::move(make)) {
+  if (nodes.empty()) return;
+  if (!in_stretches_) {
+    portions_ *=
+        std::clamp<std::uint64_t>(record.totals.stored_bytes / portions_ / least_round_bytes, 1, most_rounds);
+    lanes_.resize(std::min(std::size_t{portions_}, lanes_.size() * portions_at_once));
+  }
+  // Small versions must not all start at one node.
+  std::size_t next = mix(number_of(record.txn)) % nodes.size();
+  for (Lane& lane : lanes_) lane.node = nodes[next++ % nodes.size()];
+}
+
+Portion Spread::portion(std::uint32_t number) const {
+  return in_stretches_ ? Portion{.root = root_, .stretch = {number, portions_}}
+                       : Portion{root_, number, portions_};
+}
+
+void Spread::collect(Lane& lane, Millis now) {
+  const TaskResult& result = *lane.task->result();
+  lane.trouble = result.status;
+  lane.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
+  if (result.status.ok()) {
+    ++done_;
+    holdings_.add(result.holdings);
+    findings_.add(result.packs);
+    lane.portion.reset();
+  }
+  lane.task.reset();
+}
+
+bool Spread::advance(TaskScheduler& board, Millis now, Millis rest) {
+  for (Lane& lane : lanes_) {
+    if (lane.task && lane.task->result()) collect(lane, now);
+    if (!lane.portion && !all_started()) lane.portion = dealt_++;
+    const bool first_try = lane.trouble.ok();
+    if (!lane.portion || lane.task || (!first_try && now < lane.retry_at + rest)) continue;
+    lane.task = board.start(make_(portion(*lane.portion)), first_try ? lane.node : std::nullopt);
+    if (lane.task && !lane.node) lane.node = lane.task->node();
+  }
+  return done_ == portions_;
+}
+
+void Spread::release() {
+  for (const Lane& lane : lanes_) {
+    if (lane.task) lane.task->release();
+  }
+}
+
+Status Spread::trouble() const {
+  Status worst;
+  for (const Lane& lane : lanes_) {
+    if (!lane.trouble.ok() && worst.code != Errc::lost) worst = lane.trouble;
+  }
+  return worst;
+}
+
+}  // namespace cairn::commit

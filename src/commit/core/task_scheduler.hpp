@@ -1,0 +1,114 @@
+// Work that the coordinator hands to nodes.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "commit/core/node_sessions.hpp"
+#include "commit/protocol/holding_set.hpp"
+
+namespace cairn::commit {
+
+class TaskScheduler {
+ public:
+  /// A task under way. Dropping it cancels the task.
+  class Running {
+   public:
+    Running(TaskScheduler& board, TaskId id) : board_(board), id_(id) {}
+    ~Running();
+    Running(const Running&) = delete;
+    Running& operator=(const Running&) = delete;
+
+    /// Unavailable if its node went out of touch.
+    const std::optional<TaskResult>& result() const { return board_.tasks_.at(id_).result; }
+    NodeId node() const { return board_.tasks_.at(id_).node; }
+    /// Lets a held task go on.
+    void release();
+
+   private:
+    TaskScheduler& board_;
+    TaskId id_;
+  };
+  using Handle = std::unique_ptr<Running>;
+
+  explicit TaskScheduler(NodeSessions& roster) : roster_(roster) {}
+
+  /// Runs it on `preferred` if that is up, or else on each node in turn. Null if none is up.
+  Handle start(Task task, std::optional<NodeId> preferred = {});
+  void finish(NodeId node, TaskId id, TaskResult result);
+  void fail_all_on(NodeId node);
+
+ private:
+  struct Entry {
+    NodeId node = 0;
+    std::optional<TaskResult> result;
+  };
+
+  NodeSessions& roster_;
+  std::map<TaskId, Entry> tasks_;
+  TaskId last_id_ = 0;
+  NodeId last_node_ = 0;
+};
+
+/// A drain, repair, check or sweep of one version, cut into portions for many nodes. A portion that fails is
+/// tried again elsewhere until the Spread is dropped.
+///
+/// A small version has one portion for each node that works on it. A large one has many stretches for each,
+/// and a node gets another whenever it ends one. So a failure costs one stretch, and all share a dead node's.
+class Spread {
+ public:
+  using MakeTask = std::function<Task(const Portion&)>;
+
+  /// For that many nodes, and a table of about that many segments.
+  Spread(const format::FrameRef& root, std::uint64_t segments, std::size_t nodes, MakeTask make);
+  /// For as many of the nodes as the version's size makes worthwhile.
+  Spread(const Record& record, std::size_t nodes, MakeTask make);
+  /// For a repair. Tries each portion on one of `nodes` first, and has several for each.
+  Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make);
+
+  /// Starts and collects portions. One that has failed waits for `rest` longer than usual. Returns whether
+  /// all have succeeded.
+  bool advance(TaskScheduler& board, Millis now, Millis rest = 0ms);
+  void release();
+  bool all_started() const { return dealt_ == portions_; }
+  /// Whether three quarters of the last portions have succeeded.
+  bool mostly_done() const { return (portions_ - done_) * std::size_t{4} <= lanes_.size(); }
+  /// The latest failure of a portion that has not succeeded since; Lost before any other.
+  Status trouble() const;
+  /// Whether that is the latest failure of any such portion.
+  bool has_failed_with(Errc code) const {
+    return std::ranges::any_of(lanes_, [code](const Lane& lane) { return lane.trouble.code == code; });
+  }
+  std::vector<Holding> holdings() const { return holdings_.joined(); }
+  const PackFindings& findings() const { return findings_; }
+
+ private:
+  /// Runs one portion after another.
+  struct Lane {
+    std::optional<std::uint32_t> portion;
+    TaskScheduler::Handle task;
+    std::optional<NodeId> node;  ///< Where each is tried first.
+    Status trouble;
+    Millis retry_at{0};
+  };
+
+  Portion portion(std::uint32_t number) const;
+  void collect(Lane& lane, Millis now);
+
+  format::FrameRef root_;
+  MakeTask make_;
+  bool in_stretches_;
+  std::uint32_t portions_;
+  std::vector<Lane> lanes_;
+  std::uint32_t dealt_ = 0;
+  std::uint32_t done_ = 0;
+  HoldingSet holdings_;
+  PackFindings findings_;
+};
+
+/// In its own table. For a version of release 0.3.0 or earlier, there may be more.
+std::uint64_t segments_of(const Record& record);
+/// For one node that goes through all that the version has and borrows, a stretch at a time.
+std::uint32_t stretches_in(const Record& record);
+
+}  // namespace cairn::commit

@@ -1,0 +1,314 @@
+#include "commit/drain/drain_plan.hpp"
+
+#include "commit/protocol/timing.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_draining = 4;
+constexpr std::size_t most_small_draining = 8;
+constexpr std::size_t most_passed_over = 256;
+constexpr std::size_t most_published = 64;
+constexpr std::size_t most_compared = 256;
+
+/// Enough of each incarnation's oldest logged versions to know them again in a backup's log.
+std::vector<Record> oldest_logged(const Ledger& ledger) {
+  std::vector<Record> oldest;
+  std::map<Incarnation, std::size_t> counts;
+  for (const auto& [txn, record] : ledger.records()) {
+    if (record.published > 0 && ++counts[incarnation_of(txn)] <= most_compared)
+      oldest.push_back({.txn = txn, .run = record.run, .version = record.version, .times = record.times});
+  }
+  return oldest;
+}
+
+}  // namespace
+
+void DrainPlan::collect() {
+  if (!publishing_ || !publishing_->result()) return;
+  const TaskResult result = *publishing_->result();
+  reached_log_ = result.status.ok() ? std::optional(publishing_->node()) : std::nullopt;
+  publishing_.reset();
+  finish_publishing(result);
+}
+
+void DrainPlan::advance(bool repairing) {
+  clearance_.collect((checked_ || behind_) && !state_.halted());
+  if (state_.halted()) return draining_.clear();
+  if (!begun_) {
+    begun_.emplace();
+    for (const auto& [order, txn] : state_.ledger.unpersisted()) begun_->insert(txn);
+  }
+  if (checked_) {
+    drain_data(repairing);
+    if (!takes_older_) log_repair_.advance();  // So that the mend's copies come in later entries.
+    pack_audit_.advance();
+    check_borrowed();
+  }
+  pack_audit_.tell_kept();
+  if (!publishing_ && state_.now >= publish_at_) start_publishing();
+}
+
+void DrainPlan::hear(NodeId node, const NodeFacts& facts, bool new_session) {
+  meter_.hear(node, facts, new_session);
+  clearance_.hear(facts.evicting.answered);
+  if (new_session) pack_audit_.tell_kept(node);
+}
+
+std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& query) {
+  if (!checked_ && !trouble_.ok()) return trouble_;
+  // The gap may have held the version's entry.
+  if (log_repair_.has_gap()) return Status{Errc::unavailable, "the archive's log has a gap"};
+  return pack_audit_.outcome(query);
+}
+
+Answer DrainPlan::clear(const query::MayEvict& query) {
+  const bool room_is_coming = !state_.ledger.unpersisted().empty() && !pace().stalled;
+  Answer answer;
+  for (const TxnId txn : query.txns) {
+    if (pack_audit_.keeps(txn)) {
+      answer.cleared[txn] = 0ms;
+      continue;
+    }
+    const Millis time = clearance_.time_for(txn);
+    const bool last = clearance_.is_out_alone(txn);
+    if (last) answer.records.push_back(state_.ledger.at(txn));
+    if (time > 0ms && !(last && room_is_coming)) answer.cleared[txn] = time;
+  }
+  clearance_.start_looks();
+  return answer;
+}
+
+bool DrainPlan::take_older_archive() {
+  if (takes_older_ && trouble_.code == Errc::invalid) {
+    takes_older_ = false;
+    trouble_.code = Errc::refused;
+    raise(trouble_);
+  }
+  if (takes_older_) return true;
+  if (!behind_ && !checked_ && trouble_.code != Errc::refused && !state_.halted())
+    fail(Errc::unavailable, "the cluster has not yet read its archive");
+  if (behind_) log_repair_.take_older_log();
+  return takes_older_ = behind_;
+}
+
+void DrainPlan::drain_data(bool repairing) {
+  const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
+  std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
+  std::erase_if(drained_, settled);
+  std::erase_if(unwhole_, settled);
+  std::erase_if(*begun_, settled);
+  std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
+
+  // A large version starts when the one before nears its end, but is held while that one fills the archive's
+  // link. So the link stays full, and the version that frees room first has it alone. Small ones cost only
+  // round trips, so they go side by side in a lane of their own.
+  struct Lane {
+    std::size_t places;
+    bool open = true;
+    bool holds = false;
+    std::uint64_t bytes = 0;
+  };
+  // An archive that takes uploads only to reject them would keep the links full, just when the buffer has the
+  // only copy.
+  const Millis rest = repairing && meter_.wasteful() ? timing::drain_gives_way : 0ms;
+  Lane large{most_draining};
+  Lane small{most_small_draining};
+  std::size_t passed_over = 0;
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+    if (drained_.contains(txn)) continue;
+    const Record& record = state_.ledger.at(txn);
+    const bool is_small = record.totals.stored_bytes <= small_drain_bytes;
+    Lane& lane = is_small ? small : large;
+    if (!draining_.contains(txn)) {
+      lane.open &= lane.places > 0;
+      if (!lane.open && ++passed_over > most_passed_over) break;
+      if (!lane.open) continue;
+      start_draining(record, lane.holds);
+    }
+    Spread& spread = draining_.at(txn);
+    if (!lane.holds && held_.erase(txn) > 0) spread.release();
+    if (spread.advance(state_.tasks, state_.now, is_small ? 0ms : rest)) {
+      draining_.erase(txn);
+      drained_.insert(txn);
+      meter_.settle(record.totals.stored_bytes);
+    } else if (spread.trouble().code != Errc::lost) {
+      lane.places -= lane.places > 0 ? 1 : 0;
+      if (is_small) continue;
+      lane.bytes += record.totals.stored_bytes;
+      const bool well = spread.trouble().ok();
+      const bool ending = spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes));
+      lane.open &= !held_.contains(txn) && (!well || ending);
+      lane.holds |= well && meter_.link_is_full();
+    }
+  }
+}
+
+void DrainPlan::start_draining(const Record& record, bool held) {
+  if (held) held_.insert(record.txn);
+  const auto make =
+      [this, txn = record.txn, fresh = begun_->insert(record.txn).second, doubted = false,
+       tried = std::set<std::pair<std::uint32_t, std::uint32_t>>()](const Portion& portion) mutable {
+        const bool first_try = fresh && tried.emplace(portion.stretch.number, portion.part).second;
+        const auto spread = draining_.find(txn);
+        doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
+        return DrainTask{{.root = portion.root, .stretch = portion.stretch},
+                         portion.part,
+                         portion.parts,
+                         held_.contains(txn),
+                         first_try || doubted,
+                         state_.ledger.cluster().log_position};
+      };
+  draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
+}
+
+// The check runs beside the version's own uploads, once all before it in its run are in the archive.
+void DrainPlan::check_borrowed() {
+  unchecked_.clear();
+  std::set<std::string_view> held_up;
+  std::size_t left = draining_.size() + drained_.size();
+  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
+    if (left == 0) break;
+    const Record& record = state_.ledger.at(txn);
+    const bool drained = drained_.contains(txn);
+    if (drained || draining_.contains(txn)) {
+      --left;
+      const bool checked = !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
+      if (drained && !checked) unchecked_.insert(txn);
+    }
+    if (!drained) held_up.insert(record.run);
+  }
+}
+
+void DrainPlan::start_publishing() {
+  const Ledger& ledger = state_.ledger;
+  published_.clear();
+  for (const TxnId txn : ledger.unpublished()) {
+    if (checked_ && published_.size() < most_published) published_.push_back(ledger.at(txn));
+  }
+  LogPayload payload{ledger.cluster().founding};
+  std::set<std::string_view> held_up;
+  std::set<TxnId> drained;
+  std::size_t seen = 0;
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    if (archive_failed_ || seen == drained_.size() || published_.size() == most_published) break;
+    const Record& record = ledger.at(txn);
+    seen += drained_.count(txn);
+    if (!drained_.contains(txn) || unchecked_.contains(txn)) held_up.insert(record.run);
+    if (held_up.contains(record.run)) continue;
+    published_.emplace_back(record).state = State::persisted;
+    published_.back().times.persisted = state_.wall;
+    drained.insert(txn);
+    if (record.revision > 1) payload.marked_early.push_back(txn);
+  }
+  appending_ = !published_.empty() || (checked_ && log_repair_.wants_entry()) || takes_older_;
+  if (!appending_ && checked_ && !archive_failed_) return;
+  for (Record& record : published_) record.published = record.revision;
+  payload.records = published_;
+  log_repair_.fill(payload);
+  if (takes_older_) payload.copies = oldest_logged(ledger);
+  publishing_ =
+      state_.tasks.start(PublishTask{state_.settings.incarnation, ledger.cluster().log_position,
+                                     std::move(payload), appending_, std::move(drained), takes_older_},
+                         trouble_.ok() ? std::optional(state_.settings.self) : reached_log_);
+}
+
+void DrainPlan::finish_publishing(const TaskResult& result) {
+  // To read the log does not end the trouble of a version that could not enter it.
+  if (!result.status.ok() || !archive_failed_ || drained_.empty()) trouble_ = result.status;
+  archive_failed_ |= !result.status.ok() && !result.abandoned;
+  behind_ = !result.status.ok() && (behind_ || result.behind);
+  if (!result.status.ok()) {
+    publish_at_ = state_.now + timing::task_retry;
+    return;
+  }
+  if (result.superseded) return state_.set_halted(std::string(superseded_message));
+  for (const Record& met : result.met) {
+    const Record* known = state_.ledger.find(met.txn);
+    // A catalog that has gone back may have made another mark under the same revision.
+    if (known == nullptr || known->revision < met.revision ||
+        (known->revision == met.revision && (known->unfit != met.unfit || known->pinned != met.pinned))) {
+      return state_.set_halted(
+          fmt::format("the catalog is behind the archive, which has {}; run `cairn recover`", name_of(met)));
+    }
+  }
+  for (const CredentialId id : result.revoked) {
+    if (const auto& grants = state_.ledger.grants(); !grants.contains(id) || !grants.at(id).revoked)
+      return state_.set_halted(
+          "the catalog is behind the archive, which has a revocation; run `cairn recover`");
+  }
+  for (const auto& [run, job] : result.fences) {
+    if (!state_.ledger.run(run).fenced.contains(job))
+      return state_.set_halted("the catalog is behind the archive, which has a fence; run `cairn recover`");
+  }
+  const auto pass_entries = [&] {
+    if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
+      cluster.log_position = result.position;
+      state_.ledger.save(cluster);
+    }
+  };
+  if (result.gap) log_repair_.take_older_log();
+  if (result.unfinished) return pass_entries();
+  checked_ = true;
+  archive_failed_ = false;
+  if (!result.unwhole.empty()) {
+    for (const TxnId txn : result.unwhole) {
+      drained_.erase(txn);
+      unwhole_.insert(txn);
+      pack_audit_.doubt_borrowed(txn);
+    }
+    return pass_entries();
+  }
+  if (appending_) takes_older_ = false;
+  for (const Record& sent : published_) {
+    Record record = state_.ledger.at(sent.txn);
+    if (record.state == State::committed) {
+      record.state = State::persisted;
+      state_.last_persisted = state_.now;
+      pack_audit_.found_whole(record.txn);
+    }
+    record.times.persisted = sent.times.persisted;
+    record.published = sent.revision;
+    state_.announce(record);
+  }
+  pass_entries();
+  if (appending_) log_repair_.appended();
+}
+
+DrainPace DrainPlan::pace() const {
+  DrainPace pace = meter_.pace();
+  const auto stored = [this](TxnId txn) {
+    const Record& record = state_.ledger.at(txn);
+    return record.state == State::committed ? record.totals.stored_bytes : 0;
+  };
+  std::uint64_t draining = 0;
+  for (const auto& [txn, spread] : draining_) draining += stored(txn);
+  pace.sent_bytes = std::min(pace.sent_bytes, draining);
+  for (const TxnId txn : drained_) pace.sent_bytes += stored(txn);
+  pace.stalled |= !trouble_.ok() && !state_.ledger.unpersisted().empty();
+  if (pace.stalled) pace.bytes_per_s = 0;
+  return pace;
+}
+
+void DrainPlan::describe(Health& health) const {
+  health.unpersisted_versions = state_.ledger.unpersisted().size();
+  health.drain_backlog_bytes = state_.ledger.unpersisted_totals().stored_bytes;
+  if (!trouble_.ok()) health.problems.push_back("the archive's log cannot be reached: " + trouble_.message);
+  log_repair_.describe(health);
+  health.log.behind = behind_;
+  for (const TxnId txn : unwhole_) {
+    health.problems.push_back(
+        fmt::format("the archive lacked a pack of {} after its drain, which is repeated",
+                    name_of(state_.ledger.at(txn))));
+  }
+  pack_audit_.describe(health);
+  for (const auto& [txn, spread] : draining_) {
+    if (const Status trouble = spread.trouble(); !trouble.ok()) {
+      health.problems.push_back(
+          fmt::format("{} cannot drain to the archive yet, and is being retried; its last failure: {}",
+                      name_of(state_.ledger.at(txn)), trouble.message));
+    }
+  }
+}
+
+}  // namespace cairn::commit

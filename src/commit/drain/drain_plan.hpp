@@ -1,0 +1,70 @@
+// Moves committed versions to the archive: data first, in commit order, then the manifest into the log.
+#pragma once
+
+#include "commit/core/drain_meter.hpp"
+#include "commit/core/state.hpp"
+#include "commit/drain/eviction_leases.hpp"
+#include "commit/drain/log_repair.hpp"
+#include "commit/drain/pack_audit.hpp"
+
+namespace cairn::commit {
+
+class DrainPlan {
+ public:
+  explicit DrainPlan(CoordinatorState& state)
+      : state_(state), log_repair_(state), pack_audit_(state), clearance_(state) {}
+
+  /// Records what has reached the archive's log. Call it before room is shared out.
+  void collect();
+  /// Starts drains and publications. Call it after commits are decided, and also before serving.
+  void advance(bool repairing);
+  void hear(NodeId node, const NodeFacts& facts, bool new_session);
+  void pass(Millis elapsed) { meter_.pass(elapsed, !state_.ledger.unpersisted().empty()); }
+  DrainPace pace() const;
+  /// Whether this term has read the log to its end, or has tried and failed.
+  bool tried_archive() const { return checked_ || archive_failed_; }
+  bool checked() const { return checked_; }
+  bool may_be_behind() const { return behind_ || !tried_archive(); }  ///< The archive, as an older copy is.
+  /// See PackAudit::outcome.
+  std::optional<Status> check_archived(const query::CheckArchived& query);
+  /// See Answer::cleared. The answer's records are of those that are to be evicted last.
+  Answer clear(const query::MayEvict& query);
+  PackAudit& pack_audit() { return pack_audit_; }
+  /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
+  bool take_older_archive();
+  void describe(Health& health) const;
+
+ private:
+  void drain_data(bool repairing);
+  void start_draining(const Record& record, bool held);
+  void check_borrowed();
+  void start_publishing();
+  void finish_publishing(const TaskResult& result);
+
+  CoordinatorState& state_;
+  std::map<TxnId, Spread> draining_;
+  std::set<TxnId> held_;  ///< Those of them that may not upload yet.
+  std::set<TxnId> drained_;
+  /// The unpersisted versions of which some packs may be in the archive. Empty before the first advance.
+  std::optional<std::set<TxnId>> begun_;
+  std::set<TxnId> unchecked_;  ///< Those of them whose borrowed packs have yet to be checked.
+  DrainMeter meter_;
+
+  LogRepair log_repair_;
+  PackAudit pack_audit_;
+  EvictionLeases clearance_;
+  TaskScheduler::Handle publishing_;
+  bool appending_ = false;         ///< That task does not only read.
+  std::vector<Record> published_;  ///< What that task carries.
+  Millis publish_at_{0};
+  bool checked_ = false;
+  bool archive_failed_ = false;
+  Status trouble_;
+  bool behind_ = false;  ///< Since the last success, a node has found its archive behind the catalog.
+  bool takes_older_ = false;
+  std::set<TxnId> unwhole_;  ///< The publisher lacked a pack of each, so they are drained again.
+  /// It publishes next. In a fixed turn, the entry could fall to a node with the wrong archive every time.
+  std::optional<NodeId> reached_log_;
+};
+
+}  // namespace cairn::commit

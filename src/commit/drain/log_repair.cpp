@@ -1,0 +1,131 @@
+#include "commit/drain/log_repair.hpp"
+
+#include <ranges>
+
+namespace cairn::commit {
+namespace {
+
+constexpr Millis shortest_rest = 10s;
+// An audit lists the log, so a long one is listed less often.
+constexpr Millis rest_per_entry = 10ms;
+// An idle cluster appends an empty entry this often, so that a purge never takes the whole log.
+constexpr Millis longest_idle = 6h;
+constexpr Millis mention_mending_for = 24h;
+
+constexpr std::size_t copy_bytes_per_entry = 256 * KiB;
+constexpr std::size_t most_unswept = 1024;
+constexpr Millis count_period = 200ms;
+
+std::set<CredentialId> revoked_in(const Ledger& ledger) {
+  std::set<CredentialId> ids;
+  for (const auto& [id, grant] : ledger.grants()) {
+    if (grant.revoked) ids.insert(id);
+  }
+  return ids;
+}
+
+std::optional<std::uint64_t> known_gap(const ClusterRecord& cluster) {
+  if (!cluster.log_lacks_records) return std::nullopt;
+  return std::max<std::uint64_t>(cluster.log_start, 1);
+}
+
+}  // namespace
+
+void LogRepair::take_older_log() {
+  ClusterRecord cluster = state_.ledger.cluster();
+  cluster.log_lacks_records = true;
+  state_.ledger.save(cluster);
+  review_.restart();
+  renew_ = true;  // Nodes look for packs only in an archive that names the cluster.
+  gap_.reset();
+  copy_under_way_ = false;
+}
+
+void LogRepair::advance() {
+  review_.advance();
+  if (audit_ && audit_->result()) collect(*std::exchange(audit_, nullptr)->result());
+  fences_.advance();
+  renew_ |= state_.now - appended_at_ >= longest_idle;
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  if (const auto position = known_gap(cluster); position && !gap_)
+    gap_ = Gap{.position = *position, .copy_start = cluster.log_position};
+  if (state_.now >= count_at_) {
+    count_at_ = state_.now + count_period;
+    revocations_ = revoked_in(state_.ledger).size();
+  }
+  if (audit_ || gap_ || wants_entry() || state_.now < audit_at_) return;
+  audit_ =
+      state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
+}
+
+void LogRepair::collect(const TaskResult& audit) {
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  const auto entries = static_cast<std::int64_t>(cluster.log_position - cluster.log_start);
+  audit_at_ = state_.now + std::max(shortest_rest, entries * rest_per_entry);
+  if (audit.status.code == Errc::unavailable) audit_at_ = state_.now + shortest_rest;
+  // An append sets the head right, or else shows what is wrong.
+  renew_ |= audit.lacks_head || (!audit.status.ok() && audit.status.code != Errc::unavailable);
+  if (audit.status.ok()) exposure_ = audit.exposure;
+  if (!audit.gap) return;
+  gap_ = Gap{.position = *audit.gap, .copy_start = cluster.log_position};
+}
+
+void LogRepair::fill(LogPayload& payload) {
+  for (const TxnId txn : state_.ledger.unswept() | std::views::take(most_unswept))
+    payload.unswept.push_back(txn);
+  if (const ClusterRecord& cluster = state_.ledger.cluster(); !cluster.founded_over_gap.empty())
+    payload.doubted_gap = cluster.gap_in_doubt ? cluster.founded_over_gap : "";
+  if (gap_ || has_revocations()) payload.revoked = revoked_in(state_.ledger);
+  revocations_sent_ = payload.revoked.size();
+  if (gap_ && std::exchange(gap_->fences_due, false)) fences_.repeat_all();
+  copy_under_way_ = fences_.fill(payload) && copies();
+  if (copy_under_way_) copy_records(payload);
+}
+
+// A record that changes after its turn is published in the ordinary way.
+void LogRepair::copy_records(LogPayload& payload) {
+  const auto& records = state_.ledger.records();
+  std::size_t bytes = 0;
+  for (const auto& [txn, record] : std::ranges::subrange(records.upper_bound(gap_->copied), records.end())) {
+    if (record.published == 0) continue;
+    payload.copies.emplace_back(record).published = record.revision;
+    bytes += encode_stored(record).size();
+    gap_->sent = txn;
+    if (bytes >= copy_bytes_per_entry) return;
+  }
+  gap_->sent.reset();
+  payload.whole_from = gap_->copy_start;
+}
+
+void LogRepair::appended() {
+  renew_ = false;
+  appended_at_ = state_.now;
+  fences_.appended();
+  ClusterRecord cluster = state_.ledger.cluster();
+  if (revocations_sent_ > cluster.revocations_logged) {
+    cluster.revocations_logged = revocations_sent_;
+    state_.ledger.save(cluster);
+  }
+  if (!std::exchange(copy_under_way_, false)) return;
+  if (gap_->sent) return void(gap_->copied = *gap_->sent);
+  cluster.log_lacks_records = false;
+  cluster.log_start = gap_->copy_start;
+  cluster.log_mended = state_.wall;
+  state_.ledger.save(cluster);
+  gap_.reset();
+  audit_at_ = state_.now + shortest_rest;
+}
+
+void LogRepair::describe(Health& health) const {
+  const ClusterRecord& cluster = state_.ledger.cluster();
+  health.log = {cluster.log_start, cluster.log_position, gap_ ? gap_->position : known_gap(cluster),
+                cluster.founded_over_gap};
+  if (cluster.log_mended && state_.since(*cluster.log_mended) < mention_mending_for) {
+    health.problems.emplace_back(
+        "a gap in the archive's log has been mended; whatever deleted its entries may have deleted the data "
+        "of old versions too, which `cairn verify` shows");
+  }
+  if (!exposure_.empty()) health.problems.push_back(exposure_);
+}
+
+}  // namespace cairn::commit

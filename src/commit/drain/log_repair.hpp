@@ -1,0 +1,59 @@
+// Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
+// appended again, so that nothing before that copy is needed. It also sees that the log has every revocation
+// and fence.
+#pragma once
+
+#include "commit/core/state.hpp"
+#include "commit/drain/archive_review.hpp"
+#include "commit/drain/fence_log.hpp"
+
+namespace cairn::commit {
+
+class LogRepair {
+ public:
+  explicit LogRepair(CoordinatorState& state) : state_(state), review_(state) {}
+
+  /// Starts and collects audits. Call it only once the catalog has been compared with the log.
+  void advance();
+  /// The log that the cluster goes on in is an older copy, or a new one.
+  void take_older_log();
+  /// Whether an entry should be appended even if no version has changed.
+  bool wants_entry() const { return renew_ || copies() || has_revocations() || fences_.wants_entry(); }
+  bool has_gap() const { return gap_.has_value(); }
+  /// Adds what the next entry must repeat of earlier ones.
+  void fill(LogPayload& payload);
+  /// The entry that was last filled is in the log.
+  void appended();
+  void describe(Health& health) const;
+
+ private:
+  // The copy says which versions are persisted, and ends the gap that keeps the cluster unhealthy.
+  bool copies() const { return gap_ && !review_.pending(); }
+  bool has_revocations() const { return revocations_ > state_.ledger.cluster().revocations_logged; }
+  void collect(const TaskResult& audit);
+  void copy_records(LogPayload& payload);
+
+  struct Gap {
+    std::uint64_t position = 0;
+    std::uint64_t copy_start = 0;  ///< No part of the copy is before this position.
+    TxnId copied = TxnId::none;    ///< The records up to this one are in the log again.
+    std::optional<TxnId> sent;     ///< The same if the entry under way arrives. Empty if it is the last.
+    bool fences_due = true;
+  };
+
+  CoordinatorState& state_;
+  ArchiveReview review_;
+  FenceLog fences_{state_};
+  TaskScheduler::Handle audit_;
+  Millis audit_at_{0};
+  std::string exposure_;
+  bool renew_ = false;
+  Millis appended_at_{0};
+  Millis count_at_{0};
+  std::size_t revocations_ = 0;
+  std::size_t revocations_sent_ = 0;  ///< In the entry that was last filled.
+  std::optional<Gap> gap_;
+  bool copy_under_way_ = false;  ///< The entry that was last filled is part of the gap's copy.
+};
+
+}  // namespace cairn::commit

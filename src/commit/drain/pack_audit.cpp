@@ -1,0 +1,351 @@
+#include "commit/drain/pack_audit.hpp"
+
+#include <ranges>
+
+#include "archive/archive.hpp"
+#include "commit/room/archive_loss.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Of each kind. Those that keep failing give their places to others, up to `most_tried`.
+constexpr std::size_t most_running = 8;
+constexpr std::size_t most_tried = 32;
+
+constexpr Millis usual_rest = 10s;
+constexpr Millis rest_after_loss = 1s;
+// So the samples cost the archive at most 100 requests a second, however large the versions are.
+constexpr Millis rest_per_request = 10ms;
+constexpr std::size_t runs_per_round = 16;
+constexpr std::size_t versions_per_round = 16;
+constexpr std::uint64_t packs_per_sample = 1024;
+constexpr std::uint64_t usual_pack_bytes = 32 * MiB;
+constexpr std::size_t most_suspects = 16;
+constexpr std::uint64_t looks_per_buffer = 16;
+// A node that is down holds up a mend's verdict, and each try looks for every pack.
+constexpr Millis mend_rest_with_node_down = 5s;
+
+// A client may poll as seldom as it saves.
+constexpr Millis request_life = 1h;
+constexpr Millis kept_period = 1s;
+
+bool is_persisted(const Record& record) { return record.state == State::persisted; }
+
+// About. Each rank ends with a pack that is not full.
+std::uint64_t packs_of(const Record& record) {
+  return std::max(record.totals.bytes, record.totals.stored_bytes) / usual_pack_bytes + record.ranks;
+}
+
+std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
+
+}  // namespace
+
+Portion sample_of(const Record& record, std::uint64_t random) {
+  const std::uint64_t samples = samples_in(record);
+  return {record.root, static_cast<std::uint32_t>(random % samples), static_cast<std::uint32_t>(samples)};
+}
+
+PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {}
+
+void PackAudit::advance() {
+  const Ledger& ledger = state_.ledger;
+  std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
+  collect();
+  check_fallbacks();
+  review_losses();
+  sample_next_evicted();
+  for (const TxnId txn : ledger.at_risk()) {
+    if (!has_place(Scope::whole, true)) break;
+    const Record& record = ledger.at(txn);
+    if (is_persisted(record) && record.draining_again() && !running_.contains(txn)) start_whole(record);
+  }
+  for (auto next = wanted_.begin(); next != wanted_.end();) {
+    const Record& record = ledger.at(*next++);
+    const auto running = running_.find(record.txn);
+    if (!is_persisted(record)) {
+      wanted_.erase(record.txn);
+    } else if (has_place(Scope::whole, record.loss.has_value()) &&
+               (running == running_.end() || running->second.scope == Scope::sample)) {
+      start_whole(record);
+    }
+  }
+  start_samples();
+}
+
+void PackAudit::tell_kept() {
+  const Ledger& ledger = state_.ledger;
+  // A later version that is persisted can end the need to keep one, and changes no revision.
+  const bool due = !kept_.empty() && state_.now - kept_at_ >= kept_period;
+  // Nor does the commit of an heir, which can begin it.
+  const std::uint64_t order = ledger.unpersisted().empty() ? 0 : ledger.unpersisted().rbegin()->first;
+  const bool committed = std::exchange(kept_order_, order) < order && !ledger.losses().empty();
+  if (std::exchange(kept_revisions_, ledger.revisions()) == ledger.revisions() && !due && !committed) return;
+  kept_at_ = state_.now;
+  std::vector<TxnId> kept = kept_in_buffer(ledger);
+  if (kept == kept_) return;
+  kept_ = std::move(kept);
+  for (NodeId node = 0; node < state_.roster.size(); ++node) tell_kept(node);
+}
+
+bool PackAudit::checked_borrowed(const Record& record) {
+  if (!record.base || record.loss || borrowed_checked_.contains(record.txn)) return true;
+  if (!running_.contains(record.txn) && has_place(Scope::borrowed, false)) {
+    const Record* base = state_.ledger.find(record.base->txn);
+    start(record, {.scope = Scope::borrowed, .reads = base != nullptr && base->loss && base->loss->corrupt});
+  }
+  return false;
+}
+
+bool PackAudit::knows_fallback(const std::string& run) {
+  const Record* fallback = fallback_of(state_.ledger, run);
+  if (fallback == nullptr || fallback->loss || just_whole_.contains(fallback->txn)) return true;
+  doubts_.try_emplace(run, Doubt{state_.random()});
+  return false;
+}
+
+void PackAudit::check_fallbacks() {
+  just_whole_.clear();
+  const auto settle = [this](const std::string& run, Doubt& doubt) {
+    if (state_.now < doubt.due) return false;
+    if (const Record* fallback = fallback_of(state_.ledger, run); fallback != nullptr && !fallback->loss) {
+      const std::optional<Status> checked = outcome({fallback->txn, doubt.call});
+      if (!checked) return false;
+      doubt.due = state_.now + rest_after_loss;
+      if (!checked->ok() && !archive::in_cold_storage(*checked)) return false;
+      just_whole_.insert(fallback->txn);
+    }
+    checked_runs_.insert(run);
+    return true;
+  };
+  for (auto entry = doubts_.begin(); entry != doubts_.end();)
+    entry = settle(entry->first, entry->second) ? doubts_.erase(entry) : std::next(entry);
+}
+
+std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
+  const auto [entry, fresh] = requests_.try_emplace({query.txn, query.call}, Request{query.reads});
+  entry->second.asked = state_.now;
+  if (fresh) wanted_.insert(query.txn);
+  const std::optional<Status> outcome = entry->second.outcome;
+  if (outcome) requests_.erase(entry);
+  return outcome;
+}
+
+void PackAudit::describe(Health& health) const {
+  describe_archive_losses(state_.ledger, health);
+  for (const auto& [txn, check] : running_) {
+    if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
+      health.problems.push_back(fmt::format(
+          "{} cannot be {} yet, and is being retried; its last failure: {}", name_of(state_.ledger.at(txn)),
+          check.mends ? "drained again" : "checked for what it borrows", trouble.message));
+    }
+  }
+}
+
+std::ranges::subrange<PackAudit::Requests::iterator> PackAudit::requests_for(TxnId txn) {
+  return {requests_.lower_bound({txn, 0}), requests_.upper_bound({txn, UINT64_MAX})};
+}
+
+bool PackAudit::has_place(Scope scope, bool mends) const {
+  std::size_t tried = 0;
+  std::size_t well = 0;
+  for (const auto& [txn, check] : running_) {
+    if (check.scope != scope || check.mends != mends) continue;
+    ++tried;
+    well += check.spread.trouble().ok() ? 1 : 0;
+  }
+  return well < most_running && tried < most_tried;
+}
+
+void PackAudit::start(const Record& record, CheckTask task) {
+  if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
+  const bool sample = task.scope == Scope::sample;
+  const Portion slice = sample_of(record, state_.random());
+  // Every portion of a small table reads all of it, so only uploads are cut finely.
+  const std::size_t nodes = state_.roster.up_nodes().size();
+  const std::size_t parts =
+      task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
+  const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
+                                          record.base ? record.totals.bytes / limits::segment_bytes : 0);
+  Spread spread(record.root, sample ? 0 : segments, sample ? 1 : parts, [=](const Portion& portion) {
+    CheckTask part = task;
+    part.portion = sample ? slice : portion;
+    return part;
+  });
+  running_.erase(record.txn);
+  running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread)})
+      .first->second.spread.advance(state_.tasks, state_.now);
+}
+
+void PackAudit::start_whole(const Record& record) {
+  // An archive that has no log, or an older one, takes packs too, and yet could not give the version. So a
+  // mend waits until the log has taken the loss.
+  if (record.loss && record.published < record.revision) return;
+  CheckTask task{.mends = record.loss.has_value()};
+  // It may borrow the wrong bytes that another version was found with.
+  for (const auto& [order, txn] : state_.ledger.losses()) {
+    const Record& other = state_.ledger.at(txn);
+    const bool shares = record.base && other.run == record.run && other.loss->first <= record.version;
+    task.reads |= other.loss->corrupt && (txn == record.txn || (shares && !suspects_.contains(record.run)));
+  }
+  for (auto& [key, request] : requests_for(record.txn)) {
+    task.reads |= request.reads && !request.outcome;
+    request.started = true;
+  }
+  wanted_.erase(record.txn);
+  start(record, std::move(task));
+}
+
+void PackAudit::start_samples() {
+  const auto is_sample = [](const auto& entry) { return entry.second.scope == Scope::sample; };
+  if (!to_sample_.empty() || std::ranges::any_of(running_, is_sample)) {
+    sampled_at_ = state_.now;
+  } else if (state_.now - sampled_at_ >=
+             std::max(least_rest_, static_cast<std::int64_t>(sample_requests_) * rest_per_request)) {
+    sampled_at_ = state_.now;
+    least_rest_ = usual_rest;
+    sample_requests_ = 0;
+    std::erase_if(requests_,
+                  [&](const auto& entry) { return state_.now - entry.second.asked > request_life; });
+    choose_samples();
+  }
+  for (; !to_sample_.empty() && has_place(Scope::sample, false); to_sample_.pop_front()) {
+    const Record& record = state_.ledger.at(to_sample_.front());
+    if (!is_persisted(record) || running_.contains(record.txn)) continue;
+    // A sample reads only the suspects, so without them it cannot tell that wrong bytes have been put right.
+    if (record.loss && record.loss->corrupt && !suspects_.contains(record.run)) {
+      wanted_.insert(record.txn);
+    } else {
+      start(record, {.scope = Scope::sample});
+    }
+  }
+}
+
+// What the buffer has of a lost version changes as nodes come and go.
+void PackAudit::review_losses() {
+  const NodeSessions& roster = state_.roster;
+  if (upheavals_ == roster.upheavals() || !roster.map().down_nodes().empty()) return;
+  upheavals_ = roster.upheavals();
+  for (const Record* record : only_buffered(state_.ledger)) {
+    if (!record->draining_again()) wanted_.insert(record->txn);
+  }
+}
+
+// Nodes evict the oldest first, and cannot look in an outage. So the restart points that will go next are
+// looked for ahead, as fast as the buffer fills.
+void PackAudit::sample_next_evicted() {
+  const Ledger& ledger = state_.ledger;
+  std::uint64_t pinned = 0;
+  for (NodeId node = 0; node < state_.roster.size(); ++node) pinned += state_.roster.facts(node).pinned_bytes;
+  written_bytes_ += pinned - std::min(pinned, std::exchange(pinned_bytes_, pinned));
+  if (written_bytes_ == 0) return;
+  const std::uint64_t capacity = state_.roster.full_capacity();
+  if (written_bytes_ < capacity / looks_per_buffer) return;
+  written_bytes_ = 0;
+
+  std::map<std::uint64_t, const Record*> by_order;
+  for (const auto& [txn, record] : ledger.records()) {
+    if (record.state == State::persisted || record.state == State::pruned) by_order[record.order] = &record;
+  }
+  std::deque<TxnId> next;
+  std::uint64_t later = pinned;
+  for (const Record* record : by_order | std::views::values | std::views::reverse) {
+    if (later >= capacity) break;
+    later += record->totals.footprint;
+    if (later < capacity / 2 || !record->archived() || fallback_of(ledger, record->run) != record) continue;
+    next.push_back(record->txn);
+    if (next.size() > runs_per_round) next.pop_front();
+  }
+  for (const TxnId txn : next) {
+    std::erase(to_sample_, txn);
+    to_sample_.push_front(txn);
+  }
+}
+
+// Restart points come first. A purge by age takes the oldest first, so that does not wait for its turn.
+void PackAudit::choose_samples() {
+  const Ledger& ledger = state_.ledger;
+  const auto choose = [this](const Record* record) {
+    if (record != nullptr && std::ranges::count(to_sample_, record->txn) == 0)
+      to_sample_.push_back(record->txn);
+  };
+  const auto choose_restart_point = [&](const std::string& run) {
+    choose(newest_fit(ledger, ledger.run(run), is_persisted));
+  };
+  auto whole = ledger.records() | std::views::values | std::views::filter(&Record::archived);
+  const auto [oldest, newest] = std::ranges::minmax_element(whole, {}, &Record::order);
+  if (!whole.empty()) choose_restart_point((*newest).run);
+
+  auto run = ledger.runs().upper_bound(sampled_run_);
+  for (std::size_t left = runs_per_round; run != ledger.runs().end() && left > 0; ++run, --left)
+    choose_restart_point(sampled_run_ = run->first);
+  if (run == ledger.runs().end()) sampled_run_.clear();
+
+  if (!whole.empty()) choose(&*oldest);
+  auto next = ledger.records().upper_bound(sampled_up_to_);
+  for (std::size_t left = versions_per_round; next != ledger.records().end() && left > 0; ++next) {
+    sampled_up_to_ = next->first;
+    if (!is_persisted(next->second)) continue;
+    choose(&next->second);
+    --left;
+  }
+  if (next == ledger.records().end()) sampled_up_to_ = TxnId::none;
+}
+
+void PackAudit::collect() {
+  if (running_.empty()) return;
+  const Millis rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
+  for (auto entry = running_.begin(); entry != running_.end();) {
+    auto& [txn, check] = *entry;
+    const Record& record = state_.ledger.at(txn);
+    bool ended = !record.readable();
+    if (!ended && check.spread.advance(state_.tasks, state_.now, check.mends ? rest : 0ms)) {
+      conclude(record, check);
+      ended = true;
+    } else if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
+      // A client asks again for as long as it cares, and the samples wait for their next round.
+      if (check.scope == Scope::whole) answer(txn, trouble);
+      if (check.scope == Scope::sample && !archive::in_cold_storage(trouble)) to_sample_.clear();
+      ended |= check.scope != Scope::borrowed && !(check.mends && record.draining_again());
+    }
+    entry = ended ? running_.erase(entry) : std::next(entry);
+  }
+}
+
+void PackAudit::conclude(const Record& record, const Check& check) {
+  const PackFindings& findings = check.spread.findings();
+  if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
+    std::set<format::PackId>& suspects = suspects_[record.run];
+    if (suspects.size() > 3 * most_suspects) suspects.clear();
+    std::ranges::copy(findings.lacking | std::views::take(most_suspects),
+                      std::inserter(suspects, suspects.end()));
+  }
+  if (!findings.lacking.empty() && !record.loss) {
+    least_rest_ = rest_after_loss;
+    const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
+    if (point != nullptr && point != &record && point->base && !point->loss)
+      to_sample_.push_front(point->txn);
+  } else if (findings.lacking.empty() && check.mends) {
+    suspects_.erase(record.run);
+  }
+  switch (check.scope) {
+    case Scope::sample:
+      sample_requests_ += findings.requests;
+      // Someone may have put the packs back.
+      if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);
+      break;
+    case Scope::borrowed:
+      borrowed_checked_.insert(record.txn);
+      break;
+    default:
+      answer(record.txn, {});
+  }
+  record_findings(state_, record.txn, findings, check.mends);
+}
+
+void PackAudit::answer(TxnId txn, const Status& status) {
+  for (auto& [key, request] : requests_for(txn)) {
+    if (request.started && !request.outcome) request.outcome = status;
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,106 @@
+// Has nodes check that the archive holds the packs that versions need, and upload again those that it lacks.
+// It samples persisted versions in the background, and checks all of a version for the drain or a client.
+#pragma once
+
+#include <deque>
+
+#include "commit/core/state.hpp"
+#include "commit/protocol/queries.hpp"
+
+namespace cairn::commit {
+
+/// About a thousand of the version's packs, chosen by that number, or all if it has no more.
+Portion sample_of(const Record& record, std::uint64_t random);
+
+class PackAudit {
+ public:
+  explicit PackAudit(CoordinatorState& state);
+
+  /// Starts and collects checks. Call it only once the catalog has been compared with the log.
+  void advance();
+  /// Tells the nodes if what they must keep has changed. Call it in every step.
+  void tell_kept();
+  /// Tells a node that has begun a session.
+  void tell_kept(NodeId node) { state_.roster.ruling(node).kept = kept_; }
+  const std::vector<TxnId>& kept() const { return kept_; }
+  bool keeps(TxnId txn) const { return std::ranges::count(kept_, txn) > 0; }
+
+  /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
+  /// Call it in every step, once the earlier versions of its lineage are in the archive.
+  bool checked_borrowed(const Record& record);
+  /// The publisher has found a pack of that version lacking, which may be a borrowed one.
+  void doubt_borrowed(TxnId txn) { borrowed_checked_.erase(txn); }
+  /// The publisher has just found all of it.
+  void found_whole(TxnId txn) { just_whole_.insert(txn); }
+  /// Whether the run's fallback has just been found whole, or is known not to be. If not, it is checked, and
+  /// take_checked_runs then gives the run.
+  bool knows_fallback(const std::string& run);
+  std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
+  /// How a check ended that began after the first such query, or empty if it has not yet.
+  std::optional<Status> outcome(const query::CheckArchived& query);
+  void describe(Health& health) const;
+
+ private:
+  using Scope = CheckTask::Scope;
+
+  struct Check {
+    Scope scope;
+    bool mends;
+    Spread spread;
+  };
+  struct Request {
+    bool reads = false;
+    bool started = false;
+    std::optional<Status> outcome;
+    Millis asked{0};
+  };
+  struct Doubt {
+    std::uint64_t call = 0;
+    Millis due{0};
+  };
+  using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
+
+  std::ranges::subrange<Requests::iterator> requests_for(TxnId txn);
+  /// Whether another check like this may start.
+  bool has_place(Scope scope, bool mends) const;
+  void start(const Record& record, CheckTask task);
+  void start_whole(const Record& record);
+  void start_samples();
+  void choose_samples();
+  void sample_next_evicted();
+  void review_losses();
+  void collect();
+  void check_fallbacks();
+  void conclude(const Record& record, const Check& check);
+  void answer(TxnId txn, const Status& status);
+
+  CoordinatorState& state_;
+  std::map<TxnId, Check> running_;
+  std::set<TxnId> borrowed_checked_;
+  Requests requests_;
+  std::set<TxnId> wanted_;  ///< They need a whole check that has yet to start.
+  /// By run, the packs that were last found lacking. Other versions may borrow them, so samples include them.
+  std::map<std::string, std::set<format::PackId>> suspects_;
+
+  std::map<std::string, Doubt> doubts_;  ///< Runs whose rule waits for a check.
+  std::set<TxnId> just_whole_;
+  std::set<std::string> checked_runs_;
+
+  std::deque<TxnId> to_sample_;
+  std::string sampled_run_;            ///< Runs take turns,
+  TxnId sampled_up_to_ = TxnId::none;  ///< and so do versions.
+  Millis sampled_at_{0};               ///< When the last sample ended.
+  Millis least_rest_{0};
+  std::uint64_t sample_requests_ = 0;  ///< To the archive, in this round.
+  std::uint64_t pinned_bytes_ = 0;     ///< On all nodes, when last seen.
+  std::uint64_t written_bytes_ =
+      0;                         ///< By how much that has risen since the last look at what is evicted next.
+  std::uint64_t upheavals_ = 0;  ///< When the losses were last reviewed.
+
+  std::vector<TxnId> kept_;
+  std::uint64_t kept_revisions_ = 0;
+  std::uint64_t kept_order_ = 0;  ///< Of the last unpersisted version at that time.
+  Millis kept_at_{0};
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,53 @@
+#include "commit/ledger/absence_check.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+template <class Question>
+constexpr bool asks_for_newest = among<Question, query::Newest, query::Restart, query::Peek, query::Versions>;
+
+// Where a gap may hide a newer version, the recovery has marked the newest unfit.
+bool may_hide(const Ledger& ledger, const query::Open& query) {
+  const Ledger::Run& run = ledger.run(query.run);
+  if (run.attempts.contains(query.version)) return false;
+  if (run.readable.empty()) return true;
+  const Record& newest = ledger.at(run.readable.rbegin()->second);
+  return query.version < newest.version || newest.unfit;
+}
+
+}  // namespace
+
+bool awaits_archive(const Query& query) {
+  return std::visit(
+      []<class Question>(const Question&) {
+        return asks_for_newest<Question> ||
+               among<Question, query::NextId, query::Runs, query::Mark, query::Lose, query::Abort,
+                     query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
+      },
+      query);
+}
+
+void check_gap(const Ledger& ledger, const Query& query) {
+  if (!ledger.cluster().gap_in_doubt) return;
+  const auto doubt = [&](std::string_view absent, const std::string& run) {
+    fail(Errc::lost,
+         "run {} has no {} that is known, but when the cluster was recovered, {}; `cairn recover "
+         "--accept-gap` "
+         "agrees that all that it may hide is gone",
+         quote(run), absent, ledger.cluster().founded_over_gap);
+  };
+  const auto check = [&]<class Question>(const Question& question) {
+    if constexpr (among<Question, query::Open>) {
+      if (may_hide(ledger, question)) doubt(fmt::format("version {}", question.version), question.run);
+    } else if constexpr (among<Question, query::Versions>) {
+      if (ledger.run(question.run).attempts.empty()) doubt("version", question.run);
+    } else if constexpr (asks_for_newest<Question>) {
+      if (ledger.run(question.run).readable.empty()) doubt("version", question.run);
+    }
+  };
+  std::visit(check, query);
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,395 @@
+#include "commit/ledger/bootstrap.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+#include <set>
+
+#include "commit/ledger/groups.hpp"
+#include "commit/ledger/survivors.hpp"
+
+namespace cairn::commit {
+
+bool Remains::Gap::may_hide(const std::string& run, VersionId version) const {
+  const auto known = known_from.find(run);
+  return known == known_from.end() || version < known->second;
+}
+
+std::string Remains::Gap::describe() const {
+  if (first == next)
+    return fmt::format("the archive's log has a gap, as entries after {} are gone or replaced", first - 1);
+  return fmt::format("the archive's log has a gap from entry {} to {}", first, next - 1);
+}
+
+void Remains::skip(std::uint64_t next) {
+  // The first entry records nothing.
+  const std::uint64_t first = std::max<std::uint64_t>(std::exchange(log_position, next), 1);
+  if (first < next) gap = Gap{first, next, archived.size()};
+}
+
+void Remains::allow_for(const Survivors& survivors) {
+  // A lost end of the log becomes a gap, which the new catalog then mends.
+  log_position = std::max(log_position, survivors.log_position);
+  if (!gap || gap->next > survivors.log_position) return;
+  gap.reset();
+  // They have all that their catalog's mend would have repeated.
+  if (newcomer && newcomer->incarnation <= survivors.incarnation) forget_before_newcomer();
+}
+
+Settled Remains::settled() const {
+  Settled txns{.last_writers = last_writers};
+  for (std::size_t place = 0; place < archived.size(); ++place) {
+    if (!archived[place].readable()) txns.ended.insert(archived[place].txn);
+    if (!gap || place >= gap->records_before) txns.as_logged.insert(archived[place].txn);
+  }
+  return txns;
+}
+
+void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
+  for (const Record& record : found.records) {
+    if (gap && record.state == State::pruned) gap->pruned.insert(record.txn);
+  }
+  std::map<TxnId, std::uint32_t> known;
+  const auto note = [&](const Record& record) {
+    known[record.txn] = std::max(known[record.txn], record.revision);
+  };
+  std::ranges::for_each(archived, note);
+  for (const Record& record : survivors.versions) {
+    if (record.published > 0) note(record);
+  }
+  // A void version's packs are still there.
+  std::erase_if(found.records, [&](const Record& record) {
+    if (incarnation_of(record.txn) >= void_below || known.contains(record.txn)) return false;
+    found.nameless.push_back(record.txn);
+    return true;
+  });
+  // A mended log lacks the versions whose IDs a later catalog has written again.
+  std::map<std::pair<std::string_view, VersionId>, Incarnation> written;
+  for (const Record& record : archived) {
+    Incarnation& last = written[{record.run, record.version}];
+    last = std::max(last, incarnation_of(record.txn));
+  }
+  std::erase_if(found.records, [&](const Record& record) {
+    const auto rival = written.find({record.run, record.version});
+    return (known.contains(record.txn) && known.at(record.txn) >= record.revision) ||
+           (rival != written.end() && rival->second > incarnation_of(record.txn));
+  });
+  std::erase_if(found.nameless, [&](TxnId txn) { return known.contains(txn); });
+  unlogged = std::move(found);
+  const auto in_gap = [this](const Record& record) {
+    return gap && gap->may_hide(record.run, record.version);
+  };
+  if (!std::ranges::all_of(unlogged.records, in_gap))
+    gap = Gap{log_position, log_position, archived.size(), {}, gap ? gap->pruned : std::set<TxnId>()};
+}
+
+void Remains::take(Incarnation incarnation, std::string_view payload, std::uint64_t founding,
+                   Incarnation own) {
+  LogPayload parsed = incarnation == 0 ? LogPayload{} : parse_log_payload(payload);
+  ++log_position;
+  if (incarnation == 0) return;
+  if (!parsed.adopted.empty()) adopted[incarnation].insert(parsed.adopted.begin(), parsed.adopted.end());
+  if (founding != 0 && parsed.founding == founding) {
+    entered = true;
+    return;
+  }
+  superseded |= incarnation >= own;
+  if (incarnation > last_incarnation && gap && gap->next + 1 == log_position)
+    newcomer = Newcomer{incarnation, archived.size()};
+  last_incarnation = incarnation;
+  if (!parsed.records.empty() || !parsed.copies.empty()) last_writers.clear();
+  last_writers.insert(incarnation);
+  if (parsed.doubted_gap)
+    std::tie(doubted_gap, doubt_known_to) = std::pair(*parsed.doubted_gap, log_position);
+  revoked.merge(parsed.revoked);
+  for (const Fence& fence : parsed.fences) fences[fence] = incarnation;
+  for (const auto& [run, job] : parsed.owners) owners[run] = {job, incarnation};
+  log_start = std::max(log_start, parsed.whole_from);
+  if (gap && gap->next <= log_start) gap.reset();
+  if (gap) {
+    gap->pruned.insert(parsed.unswept.begin(), parsed.unswept.end());
+    for (const Record& record : parsed.records) {
+      if (parsed.persists(record)) gap->known_from.try_emplace(record.run, record.version);
+    }
+  }
+  for (const auto* records : {&parsed.records, &parsed.copies}) {
+    for (const Record& record : *records) {
+      if (record.revision > 1) last_revised[record.txn] = incarnation;
+    }
+  }
+  std::ranges::move(parsed.records, std::back_inserter(archived));
+  std::ranges::move(parsed.copies, std::back_inserter(archived));
+  if (newcomer && !gap && parsed.whole_from > 0) forget_before_newcomer();
+}
+
+void Remains::forget_before_newcomer() {
+  void_below = newcomer->incarnation;
+  archived.erase(archived.begin(), archived.begin() + static_cast<std::ptrdiff_t>(newcomer->records_before));
+  newcomer.reset();
+  std::erase_if(last_revised, [this](const auto& revised) { return revised.second < void_below; });
+  std::erase_if(fences, [this](const auto& fence) { return fence.second < void_below; });
+  std::erase_if(owners, [this](const auto& owner) { return owner.second.second < void_below; });
+  unlogged.records.clear();
+}
+
+namespace {
+
+constexpr std::size_t adopted_per_entry = 16'384;
+constexpr std::size_t most_named = 16;
+
+bool has_adopted(const Remains& remains, Incarnation incarnation, TxnId txn) {
+  const auto found = remains.adopted.find(incarnation);
+  return found != remains.adopted.end() && found->second.contains(txn);
+}
+
+// What a gap may have held is assumed to have been said, as far as it can be taken back by hand.
+void allow_for_gap(const Remains& remains, std::map<TxnId, Record>& latest) {
+  const Remains::Gap& gap = *remains.gap;
+  std::set<TxnId> seen_since;
+  for (const Record& record : std::span(remains.archived).subspan(gap.records_before))
+    seen_since.insert(record.txn);
+  for (auto& [txn, record] : latest) {
+    const Record before = record;
+    if (record.state == State::committed) {
+      // The note may be stale, and the version long since persisted, marked or followed by others.
+      record.unfit |= gap.may_hide(record.run, record.version);
+    } else if (record.state != State::persisted) {
+      continue;
+    } else if (gap.pruned.contains(txn)) {
+      record.state = State::pruned;
+    } else {
+      record.pinned |= !seen_since.contains(txn);
+      record.unfit |= !seen_since.contains(txn) || gap.may_hide(record.run, record.version);
+    }
+    if (record != before) ++record.revision;
+  }
+}
+
+// For each run, the last incarnation that is known to have written it. One that has left a run alone has not
+// gone on without that run's unpublished versions. It may never have heard the nodes that have them.
+std::map<std::string, Incarnation> last_to_write(const Remains& remains, const Survivors& survivors) {
+  std::map<std::string, Incarnation> last;
+  const auto note = [&](const Record& record, Incarnation incarnation) {
+    last[record.run] = std::max(last[record.run], std::min(incarnation, remains.last_incarnation));
+  };
+  for (const auto* records : {&remains.archived, &remains.unlogged.records, &survivors.versions}) {
+    for (const Record& record : *records) note(record, incarnation_of(record.txn));
+  }
+  for (const auto& [incarnation, record] : remains.testimonies) note(record, incarnation);
+  return last;
+}
+
+// Adds what the survivor knows beyond the log's record of the same attempt.
+void amend(Record& logged, const Record& survivor) {
+  if (survivor.revision == logged.revision) logged.swept |= survivor.swept;
+  if (survivor.revision <= logged.revision) return;
+  const Record before = std::exchange(logged, survivor);
+  logged.published = std::max(survivor.published, before.revision);
+  // A prune that is not carried over has cleared them.
+  if (survivor.readable()) logged.attributes = before.attributes;
+  if (survivor.state != State::committed) return;
+  logged.state = before.state;
+  logged.ending = before.ending;
+  logged.times = before.times;
+}
+
+// Another cluster's entries may have taken the places of some, which leaves no gap for an audit to find.
+bool log_lacks_records(const Ledger& ledger, const Remains& remains) {
+  std::map<TxnId, std::uint32_t> logged;
+  for (const Record& record : remains.archived)
+    logged[record.txn] = std::max(logged[record.txn], record.revision);
+  return std::ranges::any_of(ledger.records(),
+                             [&](const auto& entry) { return entry.second.published > logged[entry.first]; });
+}
+
+void take_logged_fences(Ledger& ledger, const Remains& remains) {
+  Survivors survivors = ledger.survivors();
+  for (const auto& [fence, writer] : remains.fences) {
+    if (!ledger.run(fence.first).fenced.contains(fence.second)) {
+      ledger.fence(fence.first, fence.second);
+      survivors.behind = true;
+    }
+    ledger.note_logged(fence);
+  }
+  ledger.save(std::move(survivors));
+  for (const auto& [name, owner] : remains.owners) {
+    const std::string& job = owner.first;
+    const Ledger::Run& run = ledger.run(name);
+    if ((run.record.owner.empty() || run.fenced.contains(run.record.owner)) && !run.fenced.contains(job))
+      ledger.save(name, RunRecord{job});
+  }
+}
+
+template <class Names>
+std::string some_of(const Names& names) {
+  const std::string more =
+      names.size() > most_named ? fmt::format(" and {} more", names.size() - most_named) : "";
+  return fmt::format("{}{}", fmt::join(names | std::views::take(most_named), ", "), more);
+}
+
+std::string describe_left_behind(const Ledger& ledger, const Remains& remains,
+                                 const std::set<std::string>& given_up,
+                                 const std::vector<std::string>& ruled) {
+  std::vector<std::string> parts;
+  if (!given_up.empty())
+    parts.push_back("versions whose runs have gone on without them, or whose bases are gone: " +
+                    some_of(given_up));
+  if (!ruled.empty())
+    parts.push_back("retention rules that may have been ended, of the runs " + some_of(ruled));
+  std::vector<std::string> folders;
+  for (const TxnId txn : remains.unlogged.nameless) {
+    if (ledger.find(txn) == nullptr) folders.push_back(fmt::format("data/{:016x}", number_of(txn)));
+  }
+  if (!folders.empty()) {
+    parts.push_back(
+        "packs that no record names, of versions that were being drained or whose records are lost: " +
+        some_of(folders));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+}  // namespace
+
+std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
+  std::map<TxnId, Record> latest;
+  std::vector<TxnId> first_seen;
+  const auto take = [&](const Record& record) {
+    const auto [known, fresh] = latest.try_emplace(record.txn, record);
+    if (fresh) first_seen.push_back(record.txn);
+    if (record.revision > known->second.revision) known->second = record;
+  };
+  for (const Record& record : remains.archived) take(record);
+  for (const Record& record : remains.unlogged.records) take(record);
+  // What an earlier incarnation had yet to publish was either taken over by the last one that wrote the run,
+  // or given up.
+  const Survivors& survivors = ledger.survivors();
+  const std::map<std::string, Incarnation> writers = last_to_write(remains, survivors);
+  const auto counts = [&](Incarnation incarnation, const Record& record) {
+    // A later incarnation may have marked the version without writing the run.
+    const auto revised = remains.last_revised.find(record.txn);
+    return incarnation >= writers.at(record.run) &&
+           (revised == remains.last_revised.end() || incarnation >= revised->second);
+  };
+  for (const Record& record : survivors.versions) {
+    if (const auto logged = latest.find(record.txn); logged != latest.end()) {
+      if (counts(survivors.incarnation, record) || record.published >= record.revision)
+        amend(logged->second, record);
+    } else if (record.state != State::committed &&
+               (counts(survivors.incarnation, record) || record.published > 0)) {
+      take(record);
+    }
+  }
+  for (const auto& [incarnation, record] : remains.testimonies) {
+    const auto logged = latest.find(record.txn);
+    if (logged != latest.end() && logged->second.readable() && counts(incarnation, record))
+      amend(logged->second, record);
+  }
+
+  // Each incarnation numbers the commits afresh.
+  std::multimap<std::pair<Incarnation, std::uint64_t>, const Record*> attested;
+  std::vector<const Record*> passed_over;
+  const auto attest = [&](Incarnation incarnation, const Record& record) {
+    if (latest.contains(record.txn)) return;
+    if (counts(incarnation, record) || has_adopted(remains, writers.at(record.run), record.txn)) {
+      attested.emplace(std::pair(incarnation, record.order), &record);
+    } else if (record.readable()) {
+      passed_over.push_back(&record);
+    }
+  };
+  for (const auto& [incarnation, record] : remains.testimonies) attest(incarnation, record);
+  // A survivor may be of a write that was never acknowledged, and was then made again with another index.
+  std::map<TxnId, std::uint32_t> noted;
+  for (const auto& [order, record] : attested)
+    noted[record->txn] = std::max(noted[record->txn], record->revision);
+  for (const Record& record : survivors.versions) {
+    if (record.revision > noted[record.txn]) attest(survivors.incarnation, record);
+  }
+  for (const auto& [order, record] : attested) {
+    // A run is persisted in order, so this one's entry was in the gap, and the testimony is out of date.
+    const bool passed = remains.gap && remains.gap->known_from.contains(record->run) &&
+                        remains.gap->may_hide(record->run, record->version);
+    passed ? passed_over.push_back(record) : take(*record);
+  }
+  if (remains.gap) allow_for_gap(remains, latest);
+
+  // An ID is written again only by a catalog that has lost or forgotten its holder. A mended log repeats
+  // records in any order, so their places decide only where nothing else does.
+  const auto claim = [&](TxnId txn) {
+    const Record& record = latest.at(txn);
+    return std::tuple(record.state != State::lost, incarnation_of(txn), record.state != State::committed,
+                      record.readable());
+  };
+  std::map<std::pair<std::string, VersionId>, TxnId> by_id;
+  for (const TxnId txn : first_seen) {
+    TxnId& holder = by_id.try_emplace({latest.at(txn).run, latest.at(txn).version}, txn).first->second;
+    if (claim(txn) >= claim(holder)) holder = txn;
+  }
+
+  const auto may_be_logged = [&](const Record& heir) {
+    return remains.gap && remains.gap->may_hide(heir.run, heir.base->version);
+  };
+  // An earlier recovery has found all that it borrows.
+  const auto outlives = [](const Record& heir, const Record* base) {
+    return heir.loss && base != nullptr && base->state == State::lost;
+  };
+  for (const auto& [id, txn] : by_id) {
+    if (ledger.find(txn) != nullptr || ledger.run(id.first).readable.contains(id.second)) continue;
+    Record record = latest.at(txn);
+    record.order = ledger.next_order();
+    // A gap may have taken the base's record and left its packs, which the heir's drain then looks for.
+    if (const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
+        record.state == State::committed && record.base && !outlives(record, base) &&
+        (base != nullptr ? !base->readable() : !may_be_logged(record))) {
+      record.state = State::lost;
+      record.ending = failure(Errc::lost, "{} is lost: its base, version {}, is gone", name_of(record),
+                              record.base->version);
+      ++record.revision;
+    }
+    ledger.save(record);
+  }
+
+  std::set<std::string> given_up;
+  for (const auto& [order, record] : attested) passed_over.push_back(record);
+  for (const Record* record : passed_over) {
+    const Record* kept = ledger.find(record->txn);
+    if (record->readable() && (kept == nullptr || kept->state == State::lost))
+      given_up.insert(name_of(*record));
+  }
+  return given_up;
+}
+
+std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& remains, Incarnation own) {
+  LogPayload payload{ledger.cluster().founding};
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    if (payload.adopted.size() < adopted_per_entry && !has_adopted(remains, own, txn))
+      payload.adopted.push_back(txn);
+  }
+  return payload.adopted.empty() || remains.superseded ? std::nullopt : std::optional(std::move(payload));
+}
+
+void found(Ledger& ledger, const Remains& remains, const Membership& members) {
+  const std::set<std::string> given_up = restore_versions(ledger, remains);
+  take_logged_fences(ledger, remains);
+  restore_fences(ledger);
+  const std::vector<std::string> ruled = allow_for_lag(ledger, remains.revoked);
+  // Of the adopted records and the log, the later says whether an earlier gap is still in doubt.
+  const bool adopted_later = ledger.survivors().log_position >= remains.doubt_known_to;
+  std::string gap = adopted_later ? ledger.cluster().founded_over_gap : remains.doubted_gap;
+  if (remains.gap) gap = remains.gap->describe();
+  ledger.save(members);
+  ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
+  ledger.save(ClusterRecord{ledger.cluster().founding,
+                            true,
+                            remains.log_position,
+                            std::string(remains.superseded ? superseded_message : ""),
+                            remains.log_start,
+                            gap,
+                            std::nullopt,
+                            !gap.empty(),
+                            describe_left_behind(ledger, remains, given_up, ruled),
+                            {},
+                            log_lacks_records(ledger, remains)});
+  ledger.save(Survivors{});
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,245 @@
+#include "commit/ledger/groups.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
+#include "commit/protocol/stripes.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t remembered_holders = 4;
+
+bool lists(const Slot& slot, NodeId node) { return std::ranges::count(slot, node) > 0; }
+bool holds(NodeId node, const Slot& slot) { return !slot.empty() && slot.front() == node; }
+
+// Spaces out the nodes of each domain, so that any run of neighbours has as many domains as it can.
+std::vector<NodeId> interleave(std::vector<NodeId> nodes, const Domains& domains) {
+  std::map<std::uint32_t, double> sizes;
+  std::map<std::uint32_t, double> seen;
+  std::map<NodeId, std::pair<double, std::uint32_t>> places;
+  for (const NodeId node : nodes) ++sizes[domains.of(node)];
+  for (const NodeId node : nodes) {
+    const std::uint32_t domain = domains.of(node);
+    places[node] = {(seen[domain]++ + 0.5) / sizes[domain], domain};
+  }
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return places[node]; });
+  return nodes;
+}
+
+class Regrouping {
+ public:
+  Regrouping(const ClusterMap& map, bool moved)
+      : map_(map), moved_(moved), groups_(map.groups), load_(map.members.size()) {
+    for (Group& group : groups_) {
+      for (Slot& slot : group) {
+        // A former holder does not move up if it has another slot by now.
+        const bool vacant = !slot.empty() && map.members[slot.front()].retired();
+        std::erase_if(slot, [&](NodeId node) {
+          const auto has_other = [&](const Slot& other) { return &other != &slot && holds(node, other); };
+          return map.members[node].retired() || (vacant && std::ranges::any_of(group, has_other));
+        });
+        if (!slot.empty()) ++load_[slot.front()];
+      }
+    }
+    const std::vector<NodeId> active = active_nodes(map.members);
+    if (active.size() > widest_stripe) groups_.resize(std::max(groups_.size(), active.size()));
+    for (const NodeId node : active) {
+      if (!map.up(node)) continue;
+      const auto predecessor = map.members[node].replaces;
+      if (predecessor) successors_[*predecessor] = node;
+      // It could not take its predecessor's slots beside one of its own, so it gets none before that leaves.
+      (predecessor && map.members[*predecessor].active() ? waiting_ : candidates_).push_back(node);
+    }
+  }
+
+  void relieve(const std::function<bool(NodeId)>& long_dead, bool by_successors) {
+    for (Group& group : groups_) {
+      for (Slot& slot : group) {
+        if (slot.empty() || (map_.members[slot.front()].active() && !long_dead(slot.front()))) continue;
+        const auto successor = successors_.find(slot.front());
+        const auto rank = [&](NodeId node) { return std::pair(!lists(slot, node), load_[node]); };
+        const auto fit = [&](NodeId node) { return may_take(group, slot, node); };
+        if (successor != successors_.end() && fit(successor->second)) {
+          give(slot, successor->second);
+        } else if (const auto node = by_successors ? std::nullopt : best(fit, rank)) {
+          give(slot, *node);
+        } else if (!by_successors && long_dead(slot.front())) {
+          // The only spare may have stood in for another slot before. What it still has of that counts for
+          // nothing.
+          const auto spare = [&](NodeId other) { return may_take(group, slot, other, 1); };
+          if (const auto last_resort = best(spare, rank)) give(slot, *last_resort);
+        }
+      }
+    }
+  }
+
+  void make_room(Group& group, Slot& slot, const std::set<NodeId>& unused) {
+    const auto fit = [&](NodeId node) { return !map_.avoided(node) && may_take(group, slot, node); };
+    if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) return give(slot, *node);
+    // With no spare, it trades slots with an unused node. Both stay listed, for shards that are under way.
+    for (Slot& other : group) {
+      if (other.size() != 1 || !unused.contains(other.front())) continue;
+      const NodeId node = other.front();
+      other.clear();
+      const bool fits = fit(node);
+      other = {node};
+      if (!fits) continue;
+      give(other, slot.front());
+      return give(slot, node);
+    }
+  }
+
+  // No unpersisted segment uses a slot that is empty or new, so any domain may have it.
+  void widen(std::size_t number) {
+    Group& group = groups_[number];
+    const auto fit = [&](NodeId node) {
+      return std::ranges::none_of(
+          group, [&](const Slot& slot) { return lists(slot, node) && (slot.front() == node || !moved_); });
+    };
+    const auto rank = [&](NodeId node) {
+      const auto fellows = std::ranges::count_if(
+          group, [&](const Slot& slot) { return !slot.empty() && same_domain(slot.front(), node); });
+      return std::tuple(fellows, load_[node], mix(number << 32 | node));
+    };
+    for (std::size_t place = 0; place < widest_stripe; ++place) {
+      if (place < group.size() && !group[place].empty()) continue;
+      const auto node = best(fit, rank);
+      if (!node) return;
+      for (Slot& slot : group) std::erase(slot, *node);
+      give(place < group.size() ? group[place] : group.emplace_back(), *node);
+    }
+  }
+
+  void give_back(Group& group) {
+    for (Slot& slot : group) {
+      const auto fit = [&](NodeId node) {
+        return map_.takes_shards(node) && eases(slot, node) && may_take(group, slot, node);
+      };
+      if (const auto node = std::ranges::find_if(slot, fit); node != slot.end()) give(slot, *node);
+    }
+  }
+
+  // Moves one slot at most, so that an open version's receipts still count for enough shards.
+  void balance(Group& group) {
+    const auto idlest =
+        best([&](NodeId node) { return !map_.avoided(node); }, [&](NodeId node) { return load_[node]; });
+    std::vector<Slot*> slots;
+    for (Slot& slot : group) {
+      if (idlest && !slot.empty() && eases(slot, *idlest)) slots.push_back(&slot);
+    }
+    std::ranges::sort(slots, std::greater(),
+                      [&](const Slot* slot) { return std::pair(load_[slot->front()], slot); });
+    for (Slot* slot : slots) {
+      const auto fit = [&](NodeId node) { return eases(*slot, node) && may_take(group, *slot, node); };
+      if (const auto node = best(fit, [&](NodeId node) { return load_[node]; })) return give(*slot, *node);
+    }
+  }
+
+  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead, const Spaces& spaces) {
+    relieve(long_dead, true);
+    relieve(long_dead, false);
+    for (const NodeId node : spaces.cramped) {
+      for (Group& group : groups_) {
+        const auto slot = std::ranges::find_if(group, std::bind_front(holds, node));
+        if (slot != group.end()) make_room(group, *slot, spaces.unused);
+      }
+    }
+    for (Group& group : groups_) give_back(group);
+    for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
+    if (std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) add_group();
+    for (std::size_t group = 0; moved_ && group < map_.groups.size(); ++group) {
+      if (groups_[group] == map_.groups[group]) balance(groups_[group]);
+    }
+    return std::move(groups_);
+  }
+
+ private:
+  // Writers must not wait for slots that are themselves waiting for open versions, nor for a replacement
+  // that cannot begin while a node is down.
+  void add_group() {
+    const auto enough = [this] { return map_.domains.sizes(candidates_).size() > limits::parity_shards; };
+    if (!enough()) candidates_.insert(candidates_.end(), waiting_.begin(), waiting_.end());
+    if (!enough()) return;
+    groups_.emplace_back();
+    widen(groups_.size() - 1);
+  }
+
+  bool writable(const Group& group) const {
+    return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
+  }
+  bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
+  bool eases(const Slot& slot, NodeId node) const {
+    return !map_.avoided(node) && load_[slot.front()] > load_[node] + 1;
+  }
+
+  // Looks at the first `holders` of each other slot. Past ones count too, since they may still have shards.
+  bool may_take(const Group& group, const Slot& slot, NodeId node,
+                std::size_t holders = remembered_holders) const {
+    const auto clashes = [&](NodeId other) {
+      return other == node || (same_domain(other, node) && !same_domain(slot.front(), node));
+    };
+    return std::ranges::none_of(group, [&](const Slot& other) {
+      return &other != &slot &&
+             std::ranges::any_of(std::span(other).first(std::min(holders, other.size())), clashes);
+    });
+  }
+
+  template <class Fit, class Rank>
+  std::optional<NodeId> best(const Fit& fit, const Rank& rank) const {
+    std::optional<NodeId> found;
+    for (const NodeId node : candidates_) {
+      if (fit(node) && (!found || rank(node) < rank(*found))) found = node;
+    }
+    return found;
+  }
+
+  void give(Slot& slot, NodeId node) {
+    if (!slot.empty()) --load_[slot.front()];
+    ++load_[node];
+    std::erase(slot, node);
+    slot.insert(slot.begin(), node);
+    if (slot.size() > remembered_holders) slot.pop_back();
+  }
+
+  const ClusterMap& map_;
+  const bool moved_;
+  std::vector<Group> groups_;
+  std::vector<std::uint32_t> load_;  ///< How many slots each node holds.
+  std::vector<NodeId> candidates_;
+  std::vector<NodeId> waiting_;  ///< Successors of nodes that are still active.
+  std::map<NodeId, NodeId> successors_;
+};
+
+}  // namespace
+
+std::vector<Group> first_groups(const Membership& members) {
+  std::vector<NodeId> nodes = active_nodes(members);
+  std::vector<std::size_t> offsets(nodes.size());
+  std::iota(offsets.begin(), offsets.end(), 0);
+  const bool several = nodes.size() > widest_stripe;
+  if (several) {
+    const Domains domains = domains_of(members);
+    if (domains.sizes(nodes).size() < nodes.size()) {
+      nodes = interleave(nodes, domains);
+    } else {
+      // Scattered offsets make a node share groups with many others, which spreads its repair.
+      std::ranges::sort(offsets, {}, [](std::size_t offset) { return mix(offset); });
+    }
+    offsets.resize(widest_stripe);
+  }
+  std::vector<Group> groups(several ? nodes.size() : 1);
+  for (std::size_t first = 0; first < groups.size(); ++first) {
+    for (const std::size_t offset : offsets)
+      groups[first].push_back({nodes[(first + offset) % nodes.size()]});
+  }
+  return groups;
+}
+
+std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
+                           const Spaces& spaces) {
+  return Regrouping(map, moved).run(long_dead, spaces);
+}
+
+}  // namespace cairn::commit

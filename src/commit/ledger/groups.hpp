@@ -1,0 +1,28 @@
+// Who holds the slots of the placement groups, at first and as nodes come and go.
+#pragma once
+
+#include <set>
+
+#include "commit/protocol/cluster_map.hpp"
+
+namespace cairn::commit {
+
+/// One group of all active nodes, or for a larger cluster one group for each, with every node in equally
+/// many.
+std::vector<Group> first_groups(const Membership& members);
+
+/// What regrouping knows of the nodes' room.
+struct Spaces {
+  std::set<NodeId> cramped;  ///< Avoided nodes that lack room for the shards of their slots.
+  std::set<NodeId> unused;   ///< Those in use by writers that neither have nor are owed an unpersisted shard.
+
+  bool operator==(const Spaces&) const = default;
+};
+
+/// One step towards groups in which only live, active nodes hold slots, and all about equally many. A node
+/// holds one slot of a group at most, and two slots that are in different failure domains stay so.
+/// `moved` says that every unpersisted shard is with the first holder of its slot.
+std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
+                           const Spaces& spaces = {});
+
+}  // namespace cairn::commit

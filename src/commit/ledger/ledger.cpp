@@ -1,0 +1,338 @@
+#include "commit/ledger/ledger.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.hpp"
+#include "commit/ledger/run_names.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::string_view bundle_prefix = "bundle/";
+constexpr std::string_view txn_prefix = "txn/";
+constexpr std::string_view run_prefix = "run/";
+constexpr std::string_view rule_prefix = "rule/";
+constexpr std::string_view pick_prefix = "pick/";
+constexpr std::string_view calls_prefix = "calls/";
+constexpr std::string_view peeks_prefix = "peeks/";
+constexpr std::string_view starts_prefix = "starts/";
+constexpr std::string_view start_prefix = "start/";
+constexpr std::string_view reading_prefix = "reading/";
+constexpr std::string_view fence_prefix = "fence/";
+constexpr std::string_view logged_fence_prefix = "logged-fence/";
+constexpr std::string_view grant_prefix = "grant/";
+constexpr std::string_view survivors_prefix = "survivors/";
+constexpr std::string_view groups_key = "groups";
+constexpr std::string_view members_key = "members";
+
+constexpr std::size_t survivor_page_bytes = 256 * KiB;
+
+std::string key_of(std::string_view prefix, const Fence& fence) {
+  return fmt::format("{}{}/{}/{}", prefix, fence.first.size(), fence.first, fence.second);
+}
+
+std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, number_of(txn)); }
+
+std::string key_of(const JobPick& pick) {
+  return fmt::format("{}{}/{}/{}/{}/{}", pick_prefix, pick.run.size(), pick.run, pick.job, pick.attempt,
+                     pick.ranks);
+}
+
+std::string key_of(const RankCalls& calls) {
+  const TallyKey& key = calls.key;
+  return fmt::format("{}{}/{}/{}/{}/{}/{}/{}", calls_prefix, calls.run.size(), calls.run, key.job,
+                     key.attempt, key.ranks, static_cast<int>(key.counted), calls.rank);
+}
+
+std::string key_of(const std::string& run, const Start& start) {
+  return fmt::format("{}{}/{}/{}/{}/{}", start_prefix, run.size(), run, start.job.size(), start.job,
+                     start.origin);
+}
+
+// Only a user's order changes such a record again.
+bool settled(const Record& record) {
+  return record.state != State::open && record.state != State::committed &&
+         record.published >= record.revision && (record.state != State::pruned || record.swept);
+}
+
+}  // namespace
+
+Ledger::Ledger(const std::map<std::string, std::string>& stored) {
+  // In the order of their keys, later bundles replace earlier ones, and a record's own key replaces all.
+  std::map<TxnId, Record> latest;
+  for (const auto& [key, value] : stored) {
+    if (key.starts_with(bundle_prefix)) {
+      ++bundles_;
+      for (Record& record : decode_stored<std::vector<Record>>(value)) latest[record.txn] = std::move(record);
+    } else if (key.starts_with(txn_prefix)) {
+      const auto record = decode_stored<Record>(value);
+      if (settled(record)) unbundled_.insert(record.txn);
+      latest[record.txn] = record;
+    } else if (key.starts_with(run_prefix)) {
+      runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
+    } else if (key.starts_with(rule_prefix)) {
+      runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
+    } else if (key.starts_with(pick_prefix)) {
+      const auto pick = decode_stored<JobPick>(value);
+      runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
+    } else if (key.starts_with(calls_prefix)) {
+      index(decode_stored<RankCalls>(value));
+    } else if (key.starts_with(peeks_prefix)) {
+      // Releases up to 0.3.0 kept these for launches, of which none outlives an upgrade.
+    } else if (key.starts_with(starts_prefix)) {
+      runs_[key.substr(starts_prefix.size())].starts = decode_stored<std::vector<Start>>(value);
+    } else if (key.starts_with(start_prefix)) {
+      const auto [run, start] = decode_stored<std::pair<std::string, Start>>(value);
+      runs_[run].more_starts[{start.job, start.origin}] = start;
+    } else if (key.starts_with(reading_prefix)) {
+      runs_[key.substr(reading_prefix.size())].being_read = decode_stored<std::set<TxnId>>(value);
+    } else if (key.starts_with(fence_prefix) || key.starts_with(logged_fence_prefix)) {
+      const auto [run, job] = decode_stored<Fence>(value);
+      runs_[run].fenced.insert(job);
+      if (key.starts_with(fence_prefix)) unlogged_fences_.emplace(run, job);
+    } else if (key.starts_with(grant_prefix)) {
+      const auto grant = decode_stored<Grant>(value);
+      grants_[grant.id] = grant;
+    } else if (key.starts_with(survivors_prefix)) {
+      auto page = decode_stored<Survivors>(value);
+      for (Record& record : page.versions) check(survivors_.versions.emplace_back(std::move(record)));
+      page.versions = std::move(survivors_.versions);
+      survivors_ = std::move(page);
+      ++survivor_pages_;
+    } else if (key == cluster_key) {
+      cluster_ = decode_stored<ClusterRecord>(value);
+    } else if (key == groups_key) {
+      groups_ = decode_stored<std::vector<Group>>(value);
+    } else if (key == members_key) {
+      members_ = decode_stored<Membership>(value);
+    } else {
+      fail(Errc::refused, "the catalog holds {}, which this release does not know; upgrade Cairn",
+           quote(key));
+    }
+  }
+  std::vector<const Record*> records;
+  records.reserve(latest.size());
+  for (const auto& [txn, record] : latest) check(*records.emplace_back(&record));
+  std::ranges::sort(records, {}, &Record::order);
+  for (const Record* record : records) index(*record);
+}
+
+const Record* Ledger::find(TxnId txn) const {
+  const auto found = records_.find(txn);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+const Ledger::Run& Ledger::run(const std::string& name) const {
+  static const Run none;
+  const auto found = runs_.find(name);
+  return found == runs_.end() ? none : found->second;
+}
+
+const Record* Ledger::find(const std::string& run_name, VersionId version, const std::string& job,
+                           std::optional<std::uint32_t> attempt) const {
+  const auto& attempts = run(run_name).attempts;
+  const auto found = attempts.find(version);
+  if (found == attempts.end()) return nullptr;
+  for (auto txn = found->second.rbegin(); txn != found->second.rend(); ++txn) {
+    const Record& record = at(*txn);
+    if (record.job == job && record.attempt == attempt.value_or(record.attempt)) return &record;
+  }
+  return nullptr;
+}
+
+void Ledger::index(const Record& record) {
+  Run& run = runs_[record.run];
+  const auto [place, fresh] = records_.try_emplace(record.txn);
+  if (fresh) {
+    if (run.attempts.empty()) spellings_.emplace(folded_name(record.run), record.run);
+    run.attempts[record.version].push_back(record.txn);
+    if (record.base) run.heirs.emplace(record.base->txn, record.txn);
+    if (record.base && !records_.contains(record.base->txn) &&
+        (record.readable() || record.state == State::pruned))
+      run.unknown_base = std::max(run.unknown_base, record.base_id());
+  } else {
+    const Record& old = place->second;
+    if (old.base != record.base) {
+      std::erase_if(run.heirs, [&](const auto& heir) { return heir.second == record.txn; });
+      if (record.base) run.heirs.emplace(record.base->txn, record.txn);
+    }
+    if (old.state == State::open) run.open.erase(old.version);
+    if (old.readable()) run.readable.erase(old.version);
+    if (old.state == State::committed) {
+      unpersisted_.erase(old.order);
+      unpersisted_totals_.footprint -= old.totals.footprint;
+      unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
+    }
+    unpublished_.erase(old.txn);
+    unswept_.erase(old.txn);
+    if (old.loss) losses_.erase(old.order);
+    at_risk_.erase(old.txn);
+  }
+  revisions_ = revisions_ - std::max(place->second.revision, 1U) + std::max(record.revision, 1U);
+  if (record.revision > 0) last_commit_ = std::max(last_commit_, {record.order, record.txn});
+  place->second = record;
+  last_order_ = std::max(last_order_, record.order);
+
+  if (run.rule.keep) changed_runs_.insert(record.run);
+  if (record.gone_for_good() && !record.swept) unswept_.insert(record.txn);
+  if (record.swept) {
+    last_swept_ = record.txn;
+    run.highest_swept = std::max(run.highest_swept, record.version);
+  }
+  if (record.state == State::open) run.open[record.version] = record.txn;
+  if (record.readable()) run.readable[record.version] = record.txn;
+  if (record.readable() && record.loss) {
+    losses_[record.order] = record.txn;
+    if (record.loss->outlook != ArchiveLoss::Outlook::unreadable) at_risk_.insert(record.txn);
+  }
+  if (record.state == State::committed) {
+    unpersisted_[record.order] = record.txn;
+    unpersisted_totals_.footprint += record.totals.footprint;
+    unpersisted_totals_.stored_bytes += record.totals.stored_bytes;
+  } else if (record.published < record.revision) {
+    unpublished_.insert(record.txn);
+  }
+}
+
+void Ledger::save(const Record& record) {
+  changes_.push_back({key_of(record.txn), encode_stored(record)});
+  if (settled(record)) {
+    unbundled_.insert(record.txn);
+  } else {
+    unbundled_.erase(record.txn);
+  }
+  index(record);
+}
+
+void Ledger::bundle(std::size_t count) {
+  if (unbundled_.size() < count) return;
+  std::vector<Record> records;
+  while (records.size() < count) records.push_back(at(unbundled_.extract(unbundled_.begin()).value()));
+  changes_.push_back({fmt::format("{}{:016x}", bundle_prefix, bundles_++), encode_stored(records)});
+  for (const Record& record : records) changes_.push_back({key_of(record.txn)});
+}
+
+void Ledger::save(const std::string& run, const RunRecord& record) {
+  changes_.push_back({std::string(run_prefix) + run, encode_stored(record)});
+  runs_[run].record = record;
+}
+
+void Ledger::save(const std::string& run, const Rule& rule) {
+  changes_.push_back({std::string(rule_prefix) + run, encode_stored(rule)});
+  runs_[run].rule = rule;
+  changed_runs_.insert(run);
+}
+
+void Ledger::save(const JobPick& pick) {
+  changes_.push_back({key_of(pick), encode_stored(pick)});
+  runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
+}
+
+void Ledger::drop(const JobPick& pick) {
+  changes_.push_back({key_of(pick)});
+  runs_[pick.run].picks.erase({pick.job, pick.attempt, pick.ranks});
+}
+
+void Ledger::index(const RankCalls& calls) {
+  Tally& tally = runs_[calls.run].tallies[calls.key];
+  const auto ended = [](const RankCalls& own) { return own.call == 0 ? own.processes : 0; };
+  const RankCalls old = std::exchange(tally.ranks[calls.rank], calls);
+  tally.all_ended += ended(calls);
+  tally.all_ended -= ended(old);
+  tally.unended += static_cast<int>(calls.call != 0) - static_cast<int>(old.call != 0);
+  tally.ready += static_cast<int>(calls.ready) - static_cast<int>(old.ready);
+  tally.most_processes = std::max(tally.most_processes, calls.processes);
+  tally.most_done = std::max(tally.most_done, calls.done);
+  tally.changed = std::max(tally.changed, calls.changed);
+  tally.changed_after = std::max(tally.changed_after, calls.changed_after);
+}
+
+void Ledger::save(const RankCalls& calls) {
+  changes_.push_back({key_of(calls), encode_stored(calls)});
+  index(calls);
+}
+
+void Ledger::drop(const std::string& run, const TallyKey& key) {
+  const auto dropped = runs_[run].tallies.extract(key);
+  if (dropped.empty()) return;
+  for (const auto& [rank, calls] : dropped.mapped().ranks) changes_.push_back({key_of(calls)});
+}
+
+void Ledger::set_being_read(const std::string& run, TxnId txn, bool read) {
+  Run& entry = runs_[run];
+  if (read == entry.being_read.contains(txn)) return;
+  read ? void(entry.being_read.insert(txn)) : void(entry.being_read.erase(txn));
+  changes_.push_back({std::string(reading_prefix) + run});
+  if (!entry.being_read.empty()) changes_.back().value = encode_stored(entry.being_read);
+  if (!read && entry.rule.keep) changed_runs_.insert(run);
+}
+
+void Ledger::save(const std::string& run, const std::vector<Start>& starts) {
+  changes_.push_back({std::string(starts_prefix) + run, encode_stored(starts)});
+  runs_[run].starts = starts;
+}
+
+void Ledger::save(const std::string& run, const Start& start) {
+  changes_.push_back({key_of(run, start), encode_stored(std::pair(run, start))});
+  runs_[run].more_starts[{start.job, start.origin}] = start;
+}
+
+void Ledger::drop(const std::string& run, const Start& start) {
+  changes_.push_back({key_of(run, start)});
+  runs_[run].more_starts.erase({start.job, start.origin});
+}
+
+void Ledger::save(const Grant& grant) {
+  changes_.push_back(
+      {fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(grant.id)), encode_stored(grant)});
+  grants_[grant.id] = grant;
+}
+
+void Ledger::save(const ClusterRecord& cluster) {
+  changes_.push_back({std::string(cluster_key), encode_stored(cluster)});
+  cluster_ = cluster;
+}
+
+void Ledger::save(const std::vector<Group>& groups) {
+  changes_.push_back({std::string(groups_key), encode_stored(groups)});
+  groups_ = groups;
+}
+
+void Ledger::save(const Membership& members) {
+  changes_.push_back({std::string(members_key), encode_stored(members)});
+  members_ = members;
+}
+
+void Ledger::save(Survivors survivors) {
+  const auto key = [](std::uint64_t page) { return fmt::format("{}{:016x}", survivors_prefix, page); };
+  while (survivor_pages_ > 0) changes_.push_back({key(--survivor_pages_)});
+  survivors_ = std::move(survivors);
+  if (survivors_.incarnation == 0) return;
+  auto next = survivors_.versions.begin();
+  while (survivor_pages_ == 0 || next != survivors_.versions.end()) {
+    Survivors page{survivors_.incarnation, survivors_.log_position, survivors_.behind};
+    for (std::size_t bytes = 0; next != survivors_.versions.end() && bytes < survivor_page_bytes; ++next)
+      bytes += encode_stored(page.versions.emplace_back(*next)).size();
+    changes_.push_back({key(survivor_pages_++), encode_stored(page)});
+  }
+}
+
+void Ledger::end_restart(const std::string& name) {
+  if (RunRecord record = run(name).record; std::exchange(record.pick, {})) save(name, record);
+}
+
+void Ledger::fence(const std::string& run, const std::string& job) {
+  const Fence fence(run, job);
+  changes_.push_back({key_of(fence_prefix, fence), encode_stored(fence)});
+  runs_[run].fenced.insert(job);
+  unlogged_fences_.insert(fence);
+}
+
+void Ledger::note_logged(const Fence& fence) {
+  if (unlogged_fences_.erase(fence) == 0) return;
+  changes_.push_back({key_of(logged_fence_prefix, fence), encode_stored(fence)});
+  changes_.push_back({key_of(fence_prefix, fence)});
+}
+
+}  // namespace cairn::commit

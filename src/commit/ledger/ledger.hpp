@@ -1,0 +1,157 @@
+// The catalog's records in memory. A change shows here at once and is queued for the catalog, in an order
+// of which every prefix is a valid state. The ReplyGate keeps its effects inside until it is durable.
+#pragma once
+
+#include <set>
+
+#include "base/membership.hpp"
+#include "catalog/catalog.hpp"
+#include "commit/protocol/grant.hpp"
+#include "commit/protocol/records.hpp"
+
+namespace cairn::commit {
+
+/// Of the ClusterRecord.
+constexpr std::string_view cluster_key = "cluster";
+
+class Ledger {
+ public:
+  struct Tally {
+    std::map<std::uint32_t, RankCalls> ranks;
+    // The highest of each among those.
+    std::uint32_t most_processes = 0;
+    std::uint32_t most_done = 0;
+    Millis changed{0};
+    std::uint64_t changed_after = 0;
+    std::uint64_t all_ended = 0;  ///< The sum of `processes` of those whose last restore has succeeded.
+    // How many ranks have a restore that has not ended, and how many of those are ready.
+    std::uint32_t unended = 0;
+    std::uint32_t ready = 0;
+  };
+
+  struct Run {
+    RunRecord record;
+    std::set<std::string> fenced;
+    std::map<VersionId, std::vector<TxnId>> attempts;  ///< Oldest first.
+    std::map<VersionId, TxnId> readable;
+    std::map<VersionId, TxnId> open;
+    std::multimap<TxnId, TxnId> heirs;  ///< For each base, the attempts that named it.
+    VersionId highest_swept = 0;
+    /// The highest base whose record was purged from the archive's log before a recovery. Nothing shows who
+    /// borrows the packs of the versions up to it.
+    std::optional<VersionId> unknown_base;
+    Rule rule;
+    /// By job, attempt and rank count.
+    std::map<std::tuple<std::string, std::uint32_t, std::uint32_t>, JobPick> picks;
+    std::map<TallyKey, Tally> tallies;
+    std::vector<Start> starts;  ///< Oldest first.
+    /// By job and origin, the restores of the restart point for which that list has had no room.
+    std::map<std::pair<std::string, std::string>, Start> more_starts;
+    std::set<TxnId> being_read;  ///< For a restart without a claim.
+  };
+
+  /// Throws Corrupt, or Refused for a newer format.
+  explicit Ledger(const std::map<std::string, std::string>& stored);
+
+  const Record* find(TxnId txn) const;
+  const Record& at(TxnId txn) const { return records_.at(txn); }
+  const std::map<TxnId, Record>& records() const { return records_; }
+  /// An empty one if there is no such run.
+  const Run& run(const std::string& name) const;
+  const std::map<std::string, Run>& runs() const { return runs_; }
+  /// The names of the runs that have been written, by their folded names: see run_names.hpp.
+  const std::multimap<std::string, std::string>& spellings() const { return spellings_; }
+  /// The job's attempt at a version, or its latest if none is given.
+  const Record* find(const std::string& run, VersionId version, const std::string& job,
+                     std::optional<std::uint32_t> attempt) const;
+
+  /// Committed versions by commit order, which within a run is ID order.
+  const std::map<std::uint64_t, TxnId>& unpersisted() const { return unpersisted_; }
+  const Totals& unpersisted_totals() const { return unpersisted_totals_; }
+  /// Persisted, lost or pruned versions with a change that the archive lacks.
+  const std::set<TxnId>& unpublished() const { return unpublished_; }
+  /// Readable versions of which the archive has lost data, by commit order.
+  const std::map<std::uint64_t, TxnId>& losses() const { return losses_; }
+  /// Those of them that the buffer may still give.
+  const std::set<TxnId>& at_risk() const { return at_risk_; }
+  /// Versions that are gone for good, whose bytes are still to be freed.
+  const std::set<TxnId>& unswept() const { return unswept_; }
+  /// The latest version to be swept, or for a ledger just loaded any that is.
+  TxnId last_swept() const { return last_swept_; }
+  /// How often versions have been marked, lost or pruned since their commits. Within an incarnation it only
+  /// rises.
+  std::uint64_t revisions() const { return revisions_; }
+  /// The latest version to commit, whatever has become of it.
+  TxnId last_commit() const { return last_commit_.second; }
+  const std::map<CredentialId, Grant>& grants() const { return grants_; }
+  /// Those that the archive's log may lack.
+  const std::set<Fence>& unlogged_fences() const { return unlogged_fences_; }
+  const ClusterRecord& cluster() const { return cluster_; }
+  const std::vector<Group>& groups() const { return groups_; }
+  const Membership& members() const { return members_; }
+  const Survivors& survivors() const { return survivors_; }
+
+  std::uint64_t last_order() const { return last_order_; }
+  std::uint64_t next_order() { return ++last_order_; }
+  void save(const Record& record);
+  void save(const std::string& run, const RunRecord& record);
+  void save(const std::string& run, const Rule& rule);
+  void save(const JobPick& pick);
+  void drop(const JobPick& pick);
+  void save(const RankCalls& calls);
+  /// Drops the calls of all its ranks.
+  void drop(const std::string& run, const TallyKey& key);
+  void set_being_read(const std::string& run, TxnId txn, bool read);
+  void save(const std::string& run, const std::vector<Start>& starts);
+  /// These two are for Run::more_starts.
+  void save(const std::string& run, const Start& start);
+  void drop(const std::string& run, const Start& start);
+  void save(const Grant& grant);
+  void save(const ClusterRecord& cluster);
+  void save(const std::vector<Group>& groups);
+  void save(const Membership& members);
+  /// In the place of any others.
+  void save(Survivors survivors);
+  /// Its owner no longer needs the version that it has restarted from.
+  void end_restart(const std::string& run);
+  void fence(const std::string& run, const std::string& job);
+  void note_logged(const Fence& fence);
+  /// Moves `count` records whose versions have ended or are persisted under one key, if there are as many. A
+  /// new coordinator loads a few large values far faster than many small ones.
+  void bundle(std::size_t count);
+
+  /// The runs with a retention rule that have changed since the last call.
+  std::set<std::string> take_changed_runs() { return std::exchange(changed_runs_, {}); }
+  std::vector<catalog::Change> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  void index(const Record& record);
+  void index(const RankCalls& calls);
+
+  std::map<TxnId, Record> records_;
+  std::map<std::string, Run> runs_;
+  std::multimap<std::string, std::string> spellings_;
+  std::map<std::uint64_t, TxnId> unpersisted_;
+  Totals unpersisted_totals_;
+  std::set<TxnId> unpublished_;
+  std::map<std::uint64_t, TxnId> losses_;
+  std::set<TxnId> at_risk_;
+  std::set<TxnId> unswept_;
+  TxnId last_swept_ = TxnId::none;
+  std::set<std::string> changed_runs_;
+  std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
+  std::uint64_t bundles_ = 0;
+  std::map<CredentialId, Grant> grants_;
+  std::set<Fence> unlogged_fences_;
+  ClusterRecord cluster_;
+  std::vector<Group> groups_;
+  Membership members_;
+  Survivors survivors_;
+  std::uint64_t survivor_pages_ = 0;
+  std::uint64_t last_order_ = 0;
+  std::uint64_t revisions_ = 0;
+  std::pair<std::uint64_t, TxnId> last_commit_{0, TxnId::none};  ///< With its order.
+  std::vector<catalog::Change> changes_;
+};
+
+}  // namespace cairn::commit

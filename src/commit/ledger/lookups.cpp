@@ -1,0 +1,126 @@
+#include "commit/ledger/lookups.hpp"
+
+#include "base/serial.hpp"
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+template <class Item>
+struct Page {
+  std::vector<Item> items;
+  std::size_t bytes = 0;
+
+  bool full() const { return items.size() >= page_size || bytes >= listing_page_bytes; }
+  void add(const Item& item) { bytes += serial::encode(items.emplace_back(item)).size(); }
+};
+
+}  // namespace
+
+void check_exists(const Ledger& ledger, const std::string& run) {
+  if (ledger.run(run).attempts.empty()) fail(Errc::not_found, "no such run: {}", quote(run));
+}
+
+void check_owner(const Ledger& ledger, const std::string& run, const std::string& job) {
+  if (const std::string& owner = ledger.run(run).record.owner; owner != job)
+    fail(Errc::refused, "run {} now belongs to job {}", quote(run), quote(owner));
+}
+
+Answer Lookups::found(TxnId txn) const {
+  return txn == TxnId::none ? Answer{} : Answer{.records = {ledger.at(txn)}};
+}
+
+TxnId Lookups::newest(const std::string& run, bool fit) const {
+  const auto& readable = ledger.run(run).readable;
+  for (auto entry = readable.rbegin(); entry != readable.rend(); ++entry) {
+    if (!fit || !ledger.at(entry->second).unfit) return entry->second;
+  }
+  if (readable.empty()) return TxnId::none;
+  fail(Errc::refused, "every version of run {} is unfit; mark one fit, or start afresh under a new name",
+       quote(run));
+}
+
+Answer Lookups::operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
+
+Answer Lookups::operator()(const query::Next& query) const {
+  if (const Record* seen = ledger.find(query.seen);
+      query.seen != TxnId::none && (seen == nullptr || seen->state == State::lost)) {
+    fail(
+        Errc::lost,
+        "version {} of run {} has been lost since this reader saw it, and IDs up to it may be written again; "
+        "go on from an earlier version",
+        query.after.value_or(0), quote(query.run));
+  }
+  const auto& readable = ledger.run(query.run).readable;
+  const auto next = query.after ? readable.upper_bound(*query.after) : readable.begin();
+  return next == readable.end() ? Answer{} : found(next->second);
+}
+
+Answer Lookups::operator()(const query::Open& query) const {
+  check_exists(ledger, query.run);
+  const Ledger::Run& run = ledger.run(query.run);
+  if (const auto entry = run.readable.find(query.version); entry != run.readable.end())
+    return found(entry->second);
+  const auto attempts = run.attempts.find(query.version);
+  if (attempts == run.attempts.end()) {
+    fail(Errc::not_found, "run {} has no version {}", quote(query.run), query.version);
+  }
+  const Record& latest = ledger.at(attempts->second.back());
+  if (latest.state == State::lost) raise(latest.ending);
+  if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned", name_of(latest));
+  fail(Errc::not_found, "{} is {}, not committed", name_of(latest), name_of(latest.state));
+}
+
+Answer Lookups::operator()(const query::Outcome& query) const {
+  const Record* record = ledger.find(query.run, query.version, query.job, query.attempt);
+  if (record == nullptr) {
+    check_exists(ledger, query.run);
+    fail(Errc::not_found, "the store has no record of that attempt by job {} at version {} of run {}",
+         quote(query.job), query.version, quote(query.run));
+  }
+  return found(record->txn);
+}
+
+Answer Lookups::operator()(const query::ByTxn& query) const {
+  return ledger.find(query.txn) == nullptr ? Answer{} : found(query.txn);
+}
+
+Answer Lookups::operator()(const query::Versions& query) const {
+  const Ledger::Run& run = ledger.run(query.run);
+  check_exists(ledger, query.run);
+  Page<Record> page;
+  auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
+  for (; entry != run.attempts.end() && !page.full(); ++entry) {
+    const auto readable = run.readable.find(entry->first);
+    const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
+    if (ledger.at(txn).state != State::pruned) page.add(ledger.at(txn));
+  }
+  return {.records = std::move(page.items)};
+}
+
+Answer Lookups::operator()(const query::Runs& query) const {
+  Page<std::string> page;
+  const auto& runs = ledger.runs();
+  for (auto run = runs.upper_bound(query.after); run != runs.end() && !page.full(); ++run) {
+    if (!run->second.attempts.empty() && caller.allows(Access::read, run->first)) page.add(run->first);
+  }
+  return {.runs = std::move(page.items)};
+}
+
+Answer Lookups::operator()(const query::Unpersisted& query) const {
+  Page<Record> page;
+  auto entry = ledger.unpersisted().upper_bound(query.after_order);
+  for (; entry != ledger.unpersisted().end() && !page.full(); ++entry) {
+    page.add(ledger.at(entry->second));
+  }
+  return {.records = std::move(page.items)};
+}
+
+Answer Lookups::operator()(const query::Grants& query) const {
+  Page<Grant> page;
+  auto entry = ledger.grants().upper_bound(query.after);
+  for (; entry != ledger.grants().end() && !page.full(); ++entry) page.add(entry->second);
+  return {.grants = std::move(page.items)};
+}
+
+}  // namespace cairn::commit

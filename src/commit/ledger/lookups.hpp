@@ -1,0 +1,40 @@
+// The queries that the records alone answer, for a coordinator and for an archive with no cluster.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/queries.hpp"
+
+namespace cairn::commit {
+
+/// The most items in one answer.
+constexpr std::size_t page_size = 1000;
+/// A page also ends with the item that takes it past this.
+constexpr std::size_t listing_page_bytes = 256 * KiB;
+
+/// Throws NotFound if the run was never written.
+void check_exists(const Ledger& ledger, const std::string& run);
+/// Throws Refused unless the job owns the run.
+void check_owner(const Ledger& ledger, const std::string& run, const std::string& job);
+
+/// A visitor of queries. Each call throws the query's failure.
+struct Lookups {
+  const Ledger& ledger;
+  const Grant caller;  ///< It only filters the list of runs: see permit.
+
+  /// An answer with that record, or with none for TxnId::none.
+  Answer found(TxnId txn) const;
+  /// Throws Refused if it must be fit and the run has only unfit ones.
+  TxnId newest(const std::string& run, bool fit) const;
+
+  Answer operator()(const query::Newest& query) const;
+  Answer operator()(const query::Next& query) const;
+  Answer operator()(const query::Open& query) const;
+  Answer operator()(const query::Outcome& query) const;
+  Answer operator()(const query::ByTxn& query) const;
+  Answer operator()(const query::Versions& query) const;
+  Answer operator()(const query::Runs& query) const;
+  Answer operator()(const query::Unpersisted& query) const;
+  Answer operator()(const query::Grants& query) const;
+};
+
+}  // namespace cairn::commit

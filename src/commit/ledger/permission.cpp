@@ -1,0 +1,112 @@
+#include "commit/ledger/permission.hpp"
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+template <class Question>
+void demand(const Ledger& ledger, const Grant& grant, const Question& question) {
+  using namespace query;
+  const auto by_txn = [&](Access access, TxnId txn) {
+    grant.demand(access);
+    if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
+  };
+  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
+                      query::Peek, Reading, Started, Restoring>) {
+    grant.demand(Access::read, question.run);
+  } else if constexpr (among<Question, Restart, Prune, SetRule, NextId, HasRead>) {
+    grant.demand(Access::write, question.run);
+  } else if constexpr (among<Question, ByTxn, CheckArchived>) {
+    by_txn(Access::read, question.txn);
+  } else if constexpr (among<Question, Abort, Mark>) {
+    by_txn(Access::write, question.txn);
+  } else if constexpr (among<Question, Lose, Vouch, SaveGrant, MayEvict>) {
+    if (grant.id != CredentialId::node) fail(Errc::refused, "only a node may ask that");
+  } else if constexpr (!among<Question, Runs, query::Health>) {  // The answers to these two are filtered.
+    grant.demand(Access::administer);
+  }
+}
+
+bool was_issued_by(const Grant& grant, const Grant& issuer) {
+  if (grant.issuer_id) return grant.issuer_id == issuer.id;
+  return issuer.access == Access::administer && grant.issuer == issuer.name;
+}
+
+}  // namespace
+
+Grant grant_of(const Ledger& ledger, CredentialId caller) {
+  if (caller <= CredentialId::owner) return Grant::unlimited(caller);
+  const auto found = ledger.grants().find(caller);
+  if (found == ledger.grants().end()) refuse_unknown_credential();
+  found->second.demand_valid(WallTime::min());
+  return found->second;
+}
+
+Grant permit(const Ledger& ledger, CredentialId caller, const Query& query) {
+  Grant grant = grant_of(ledger, caller);
+  std::visit([&](const auto& question) { demand(ledger, grant, question); }, query);
+  return grant;
+}
+
+Health redact(Health health, const Grant& caller) {
+  if (caller.all_runs()) return health;
+  // The activity was made for this caller, and lists no other's runs.
+  Health shown{.open_versions = health.open_versions,
+               .readable_versions = health.readable_versions,
+               .unpersisted_versions = health.unpersisted_versions,
+               .drain_backlog_bytes = health.drain_backlog_bytes,
+               .versions_awaiting_repair = health.versions_awaiting_repair,
+               .activity = std::move(health.activity),
+               .log = health.log,
+               .crowded = health.crowded,
+               .restart_points_lost = health.restart_points_lost};
+  if (!health.problems.empty())
+    shown.problems.emplace_back("the drain or repair has trouble, which a credential for all runs shows");
+  // What a change waits for may be another's version.
+  if (!health.changes.empty()) shown.changes.emplace_back("a node is being retired or replaced");
+  return shown;
+}
+
+Answer vouch(const Ledger& ledger, const query::Vouch& query) {
+  Answer answer;
+  if (const auto found = ledger.grants().find(query.id); found != ledger.grants().end())
+    answer.grants = {found->second};
+  for (const TxnId txn : query.txns) {
+    const Record* record = ledger.find(txn);
+    answer.runs.push_back(record != nullptr ? record->run : "");
+  }
+  return answer;
+}
+
+void save_grant(Ledger& ledger, const Grant& grant) {
+  check(grant);
+  if (grant.issuer_id) grant_of(ledger, *grant.issuer_id);
+  for (const auto& [id, other] : ledger.grants()) {
+    if (other == grant) return;
+    if (id == grant.id || (other.name == grant.name && !other.revoked))
+      fail(Errc::refused, "there is a credential {}; revoke it, or choose another name", quote(other.name));
+  }
+  ledger.save(grant);
+}
+
+Answer revoke(Ledger& ledger, const query::Revoke& query, CredentialId caller) {
+  const auto found = ledger.grants().find(query.id);
+  if (found == ledger.grants().end()) fail(Errc::not_found, "there is no such credential");
+  std::vector<Grant> line{found->second};
+  std::set<CredentialId> passed{query.id, caller};
+  for (std::size_t i = 0; i < line.size() && !query.keeps_issued; ++i) {
+    if (line[i].access != Access::administer) continue;
+    for (const auto& [id, grant] : ledger.grants()) {
+      if (was_issued_by(grant, line[i]) && passed.insert(id).second) line.push_back(grant);
+    }
+  }
+  Answer answer;
+  for (Grant& grant : line) {
+    if (!std::exchange(grant.revoked, true)) ledger.save(grant);
+    answer.grants.push_back({.id = grant.id, .name = grant.name, .revoked = true});
+  }
+  return answer;
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,102 @@
+#include "commit/ledger/survivors.hpp"
+
+#include <algorithm>
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// An open attempt may have committed, and an abort may never have been acknowledged. Without a record of
+// either, a writer is told "outcome unknown".
+Survivors survivors_of(const Ledger& old, Incarnation incarnation) {
+  if (!old.cluster().founded) return old.survivors();
+  Survivors survivors{incarnation, old.cluster().log_position};
+  for (const auto& [txn, record] : old.records()) {
+    if (record.state == State::open || record.state == State::aborted) continue;
+    Record& kept = survivors.versions.emplace_back(record);
+    // The prune may never have been acknowledged, and others may have built on the version since.
+    if (kept.state == State::pruned && !kept.gone_for_good()) kept.state = State::persisted;
+  }
+  std::ranges::sort(survivors.versions, {}, &Record::order);
+  return survivors;
+}
+
+bool is_behind(const Ledger& ledger) {
+  std::map<TxnId, std::uint32_t> revisions;
+  for (const Record& record : ledger.survivors().versions) revisions[record.txn] = record.revision;
+  return ledger.survivors().behind || std::ranges::any_of(ledger.records(), [&](const auto& entry) {
+           return revisions[entry.first] < entry.second.revision;
+         });
+}
+
+}  // namespace
+
+catalog::Records carry_over(const catalog::Adopted& adopted) {
+  const Ledger old(adopted.records);
+  Ledger fresh({});
+  Survivors survivors = survivors_of(old, adopted.incarnation);
+  survivors.behind |= adopted.behind;
+  fresh.save(std::move(survivors));
+  if (old.cluster().gap_in_doubt)
+    fresh.save(ClusterRecord{.founded_over_gap = old.cluster().founded_over_gap, .gap_in_doubt = true});
+  for (const auto& [id, grant] : old.grants()) fresh.save(grant);
+  for (const auto& [name, run] : old.runs()) {
+    // A pick names a version that may be gone.
+    RunRecord record = run.record;
+    record.pick.reset();
+    if (!record.owner.empty()) fresh.save(name, record);
+    if (run.rule.revision > 0) fresh.save(name, run.rule);
+    if (!run.starts.empty()) fresh.save(name, run.starts);
+    for (const auto& [job, start] : run.more_starts) fresh.save(name, start);
+    for (const std::string& job : run.fenced) fresh.fence(name, job);
+  }
+  catalog::Records records;
+  for (catalog::Change& change : fresh.take_changes()) records[change.key] = std::move(change.value.value());
+  return records;
+}
+
+void restore_fences(Ledger& ledger) {
+  std::set<TxnId> adopted;
+  for (const Record& record : ledger.survivors().versions) adopted.insert(record.txn);
+  for (const auto& [name, run] : ledger.runs()) {
+    if (run.readable.empty()) continue;
+    const Record& newest = ledger.at(run.readable.rbegin()->second);
+    std::set<std::string> jobs;
+    for (const auto& [version, txns] : run.attempts) {
+      if (version <= newest.version) jobs.insert(ledger.at(txns.back()).job);
+    }
+    // Adopted records that have the newest version also know who has taken the run since.
+    std::string owner = run.record.owner;
+    if (!run.fenced.contains(newest.job) && (owner.empty() || !adopted.contains(newest.txn))) {
+      if (!owner.empty()) jobs.insert(owner);
+      owner = newest.job;
+    }
+    for (const std::string& job : jobs) {
+      if (job != owner && !run.fenced.contains(job)) ledger.fence(name, job);
+    }
+    if (owner != run.record.owner) ledger.save(name, RunRecord{owner});
+  }
+}
+
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log) {
+  std::vector<std::string> ruled;
+  const auto lives = [&](CredentialId id) {
+    return ledger.grants().contains(id) && !ledger.grants().at(id).revoked;
+  };
+  if (!is_behind(ledger) && std::ranges::none_of(revoked_in_log, lives)) return ruled;
+  for (const auto& [id, kept] : ledger.grants()) {
+    Grant grant = kept;
+    if (!std::exchange(grant.revoked, true)) ledger.save(grant);
+  }
+  for (const auto& [name, run] : ledger.runs()) {
+    if (!run.rule.keep) continue;
+    Rule rule = run.rule;
+    rule.keep.reset();
+    ledger.save(name, rule);
+    ruled.push_back(quote(name));
+  }
+  return ruled;
+}
+
+}  // namespace cairn::commit

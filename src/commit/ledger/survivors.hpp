@@ -1,0 +1,20 @@
+// What a new catalog keeps of the records of the one that it replaces.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+
+namespace cairn::commit {
+
+/// The records of a recovery's first state. The versions in them count only once restore_versions has
+/// compared them with the archive's log. Throws Corrupt, or Refused for a newer format.
+catalog::Records carry_over(const catalog::Adopted& adopted);
+
+/// Call it once the versions are restored. A job that wrote a version owned the run, so each that another has
+/// followed is fenced.
+void restore_fences(Ledger& ledger);
+
+/// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
+/// of a rule. So their credentials and rules end. Returns the runs of those rules, in quotes.
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log = {});
+
+}  // namespace cairn::commit

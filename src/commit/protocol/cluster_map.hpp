@@ -1,0 +1,62 @@
+// Which nodes there are, which are up, and which hold each placement group's slots.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/domains.hpp"
+#include "commit/protocol/records.hpp"
+
+namespace cairn::commit {
+
+struct MapStamp {
+  Term term = 0;
+  std::uint64_t serial = 0;
+  std::uint64_t groups = 0;  ///< A digest of the map's groups and members.
+
+  auto operator<=>(const MapStamp&) const = default;
+  /// Whether it is later, and by more than which nodes are up or how full.
+  bool outdates(const MapStamp& other) const {
+    return *this > other && (term != other.term || groups != other.groups);
+  }
+};
+
+struct NodeView {
+  bool up = false;        ///< In touch with the coordinator, with a working disk.
+  std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
+  bool avoided = false;   ///< It is out of space or small, and the others can do without it.
+
+  bool operator==(const NodeView&) const = default;
+};
+
+struct ClusterMap {
+  MapStamp stamp;
+  NodeId coordinator = 0;
+  std::vector<NodeView> nodes;
+  std::vector<Group> groups;
+  Membership members;
+  Domains domains;
+  std::uint64_t founding = 0;  ///< That of the ClusterRecord.
+
+  bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
+  bool takes_shards(NodeId node) const {
+    return up(node) && (node >= members.size() || members[node].active());
+  }
+  bool avoided(NodeId node) const { return node < nodes.size() && nodes[node].avoided; }
+  bool takes_new_segments(NodeId node) const { return takes_shards(node) && !avoided(node); }
+  /// Those that are not up, and have not retired.
+  std::vector<NodeId> down_nodes() const;
+  AddressBook::Edition edition() const { return {stamp.term, stamp.serial}; }
+  /// Empty if they have retired, or the segment was placed by a cluster of another size.
+  std::span<const NodeId> holders(const format::SegmentRef& segment, std::uint32_t shard) const;
+
+  void set_groups(std::vector<Group> changed);
+  void set_members(Membership changed);
+  /// What to send to whoever has the map `known`. The groups and members are most of a map and seldom
+  /// change, so they are left out if it has them.
+  ClusterMap news_for(const MapStamp& known) const;
+  /// Takes in news, unless it is older or lacks groups that this map lacks too. Returns whether it did.
+  bool update(ClusterMap news);
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,41 @@
+#include "commit/protocol/holding_set.hpp"
+
+#include <algorithm>
+
+namespace cairn::commit {
+
+bool HoldingSet::Joined::agrees_with(const Joined& other) const {
+  for (std::size_t slot = 0; slot < group_slots; ++slot) {
+    if (((slots & other.slots) >> slot & 1) != 0 && holders[slot] != other.holders[slot]) return false;
+  }
+  return true;
+}
+
+void HoldingSet::add(const Holding& holding) {
+  Joined given{holding.placement.slots};
+  for (const Holder& holder : holding.holders) given.holders.at(holder.slot) = holder;
+
+  std::vector<Joined>& group = groups_[holding.placement.group];
+  const auto fitting = std::ranges::find_if(group, std::bind_front(&Joined::agrees_with, &given));
+  Joined& into = fitting != group.end() ? *fitting : group.emplace_back();
+  into.slots |= given.slots;
+  for (const Holder& holder : holding.holders) into.holders[holder.slot] = holder;
+  into.stripes.insert(holding.stripes.begin(), holding.stripes.end());
+  if (holding.stripes.empty()) into.stripes.insert(given.slots);
+}
+
+std::vector<Holding> HoldingSet::joined() const {
+  std::vector<Holding> all;
+  for (const auto& [number, group] : groups_) {
+    for (const Joined& one : group) {
+      Holding& holding = all.emplace_back(format::Placement{number, one.slots});
+      for (const std::optional<Holder>& holder : one.holders) {
+        if (holder) holding.holders.push_back(*holder);
+      }
+      if (one.stripes.size() > 1) holding.stripes.assign(one.stripes.begin(), one.stripes.end());
+    }
+  }
+  return all;
+}
+
+}  // namespace cairn::commit

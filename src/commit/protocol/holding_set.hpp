@@ -1,0 +1,34 @@
+// Sums up who holds the shards of many segments, in a few bytes for each distinct placement.
+#pragma once
+
+#include <array>
+
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::commit {
+
+/// Joins the holdings of a group that agree on every slot that they share. Nothing is lost by that: each
+/// segment's holders still follow from its slots.
+class HoldingSet {
+ public:
+  void add(const Holding& holding);
+  void add(const std::vector<Holding>& holdings) {
+    for (const Holding& holding : holdings) add(holding);
+  }
+  std::vector<Holding> joined() const;
+
+ private:
+  static constexpr std::size_t group_slots = limits::data_shards + limits::parity_shards;
+
+  struct Joined {
+    std::uint16_t slots = 0;
+    std::array<std::optional<Holder>, group_slots> holders;
+    std::set<std::uint16_t> stripes;
+
+    bool agrees_with(const Joined& other) const;
+  };
+
+  std::map<std::uint16_t, std::vector<Joined>> groups_;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,423 @@
+// What writers, home nodes and the coordinator tell each other. Any of these may be lost, late or repeated.
+#pragma once
+
+#include "base/clock.hpp"
+#include "base/credential.hpp"
+#include "commit/protocol/cluster_map.hpp"
+#include "commit/protocol/high_water.hpp"
+#include "commit/protocol/rank_bits.hpp"
+#include "commit/protocol/timing.hpp"
+#include "format/index.hpp"
+
+namespace cairn::commit {
+
+/// Random. Names one rank's part in one version, or one process's claim on a run.
+using PartyId = Uint128;
+
+struct Holder {
+  std::uint8_t slot = 0;
+  NodeId node = 0;
+  BootId boot = 0;
+
+  auto operator<=>(const Holder&) const = default;
+};
+
+/// Who synced the shards of one or more segments in a group; see HoldingSet.
+struct Holding {
+  format::Placement placement;  ///< The slots of all of them together.
+  std::vector<Holder> holders;
+  std::vector<std::uint16_t> stripes;  ///< Each one's slots. Empty if each has all.
+
+  auto operator<=>(const Holding&) const = default;
+};
+
+struct Receipt {
+  Totals totals;
+  std::uint64_t index_entries = 0;
+  std::vector<Holding> holdings;  ///< They stay at its home, and reach the coordinator with the index.
+};
+
+struct Writing {
+  VersionId version = 0;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 0;
+  WriteOptions options;
+  TxnId txn = TxnId::none;  ///< Once admitted.
+
+  std::uint64_t progress = 0;  ///< Changes whenever the rank gets anything done.
+  std::uint64_t spent = 0;     ///< The room that it has used.
+  std::uint64_t wanted = 0;    ///< The same, with what it is ready to send.
+  bool held = false;           ///< It waits for nodes that are down or full.
+  std::optional<Receipt> receipt;
+  std::optional<Status> abort;
+  bool queued = false;  ///< Its shards wait for their turn at nodes that answer.
+};
+
+/// What a save with a step, under an ID from the store, tells of its place in the run's history.
+struct NextStep {
+  std::int64_t step = 0;
+  History history = History::check;
+  std::optional<VersionId> opened;  ///< The highest version that its Store has opened.
+  VersionId begun = 0;              ///< The highest that this rank has begun.
+};
+
+/// The restart or the save that a claim is made for. It fences nobody if that will be refused.
+struct Purpose {
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  std::optional<VersionId> base;
+};
+
+/// A coordinator's term and clock, as someone last heard them.
+struct Date {
+  Term term = 0;
+  Millis clock{0};
+};
+
+/// A party's whole state, so the newest one replaces all before it.
+struct Report {
+  PartyId party = 0;
+  std::uint64_t serial = 0;  ///< Rises with each change, and with each change of home.
+  std::string run;
+  std::string job;
+  std::string host;
+  bool take_over = false;
+  std::optional<Writing> writing;             ///< Empty for a claim.
+  bool gone = false;                          ///< It left, its connection closed, or its lease lapsed.
+  bool admitted = false;                      ///< Some coordinator has admitted it, so it is no new launch.
+  std::string origin;                         ///< See Record.
+  std::optional<NextStep> next_step;          ///< A claim has that of the save that it is made for.
+  CredentialId caller = CredentialId::owner;  ///< The home sets it for an issued credential.
+  Date date;              ///< Until it is admitted, this tells it from a late copy. See Parties.
+  PickId pick = 0;        ///< What its rank's last restart gave its process, if anything.
+  bool restarts = false;  ///< It is a claim that is made for a restart.
+  bool brief = false;     ///< It is a command's, which holds the run for no longer than its work takes.
+  bool left = false;      ///< It is gone because it has said so. The home sets this.
+  /// Its process has its rank in MPI communicators with these ranks 0. A version's ranks must share one.
+  std::set<std::uint64_t> roots;
+  std::optional<Purpose> purpose;
+
+  /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
+  bool renew(const Date& heard) {
+    if (admitted || (heard.term == date.term && heard.clock - date.clock < timing::report_life / 3))
+      return false;
+    date = heard;
+    return true;
+  }
+};
+
+struct Verdict {
+  TxnId txn = TxnId::none;
+  /// Open means admitted, for a claim too. A party that is refused gets aborted, with no txn.
+  State state = State::open;
+  Status ending;
+  Term term = 0;              ///< In which it was admitted, or committed.
+  std::uint64_t allowed = 0;  ///< The room that the rank may use in all. It can be lowered.
+  format::FrameRef root;
+  Millis report_within{0};              ///< How long its home may keep mere progress to itself.
+  std::uint32_t nonce = 0;              ///< For the names of the rank's packs.
+  std::optional<HighWater> high_water;  ///< Once the version has committed.
+
+  bool final() const { return state != State::open; }
+  bool refusal() const { return final() && txn == TxnId::none; }
+  bool operator==(const Verdict&) const = default;
+};
+
+/// Writer to home.
+struct ReportNotice {
+  static constexpr std::uint16_t type = 1;
+  Report report;
+  MapStamp map;
+};
+
+/// Home to writer: the answer to each report, and news as it comes.
+struct VerdictNotice {
+  static constexpr std::uint16_t type = 2;
+  PartyId party = 0;
+  std::optional<Verdict> verdict;
+  bool in_touch = false;  ///< With a coordinator that is serving.
+  Millis lease{0};
+  bool has_keys = false;
+  std::optional<ClusterMap> map;
+  std::string problem;  ///< Why not in touch, if the home knows.
+  Date date;
+};
+
+/// The writers whose sorted keys a home holds.
+struct KeySource {
+  NodeId home = 0;
+  std::vector<PartyId> writers;
+};
+
+struct BuildTask {
+  TxnId txn = TxnId::none;
+  std::vector<KeySource> sources;
+  std::uint64_t entries = 0;
+  std::optional<format::FrameRef> base;  ///< The root of the base's index.
+  std::uint64_t base_entries = 0;        ///< About.
+  std::uint32_t nonces = 0;              ///< The first of a block that no other build has.
+};
+
+/// One task's share of a version's packs, or for a repair, of its segments. A small table is read whole and
+/// dealt into parts. A large one is cut into stretches, and the task reads only its own.
+struct Portion {
+  format::FrameRef root;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+  format::Stretch stretch;
+
+  bool covers(const format::PackId& pack) const { return format::hash_of(pack) % parts == part; }
+};
+
+struct RepairTask {
+  Portion portion;
+  bool evictable = false;   ///< The version has been persisted, so what the buffer cannot give is left out.
+  std::set<TxnId> lenders;  ///< Lost versions. The segments that it borrows from them are repaired too.
+};
+
+/// A version or a portion up to this size drains beside the large ones, not behind them.
+constexpr std::size_t small_drain_bytes = 4 * MiB;
+
+/// Uploads one of the equal shares of a portion; see drain_share.hpp.
+struct DrainTask {
+  Portion portion;
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
+  /// It finds its packs, but leaves the link to older versions until it is released.
+  bool held = false;
+  bool first_try = false;     ///< None of its packs can be in the archive, so it need not look.
+  std::uint64_t log_end = 0;  ///< See SweepTask.
+};
+
+/// Appends the records to the archive's log, at or after `position`.
+struct PublishTask {
+  Incarnation incarnation = 0;
+  std::uint64_t position = 0;
+  LogPayload payload;
+  bool appends = true;       ///< Otherwise it only reads to the end.
+  std::set<TxnId> drained;   ///< The records that become persisted. The node first looks for their packs.
+  bool takes_older = false;  ///< It appends even if the log ends before `position`.
+};
+
+/// Looks for a gap in the log, from `start` to before `end`.
+struct AuditTask {
+  Incarnation incarnation = 0;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+};
+
+/// Looks in the archive for a portion of the packs that a version needs, its own and those that it borrows.
+struct CheckTask {
+  enum class Scope : std::uint8_t {
+    whole,
+    borrowed,
+    sample,    ///< Also the suspects, and one pack of each version that it borrows from.
+    look,      ///< Before an eviction. One node takes all stretches.
+    own_look,  ///< The same, but nothing that it borrows.
+  };
+
+  Portion portion;
+  Scope scope = Scope::whole;
+  bool mends = false;                 ///< It uploads those that are lacking, if the buffer has them.
+  bool reads = false;                 ///< It checks their checksums, and not only their sizes.
+  std::set<format::PackId> suspects;  ///< These are read in any case.
+
+  bool is_look() const { return scope == Scope::look || scope == Scope::own_look; }
+};
+
+struct PackFindings {
+  std::vector<format::PackId> lacking;  ///< Only one of those that each version wrote.
+  bool corrupt = false;                 ///< One had the right size and wrong bytes.
+  bool unreadable = false;              ///< From a mend: a segment that is needed is in neither tier.
+  std::uint64_t requests = 0;           ///< That the check made of the archive.
+
+  void add(const PackFindings& other) {
+    lacking.insert(lacking.end(), other.lacking.begin(), other.lacking.end());
+    corrupt |= other.corrupt;
+    unreadable |= other.unreadable;
+    requests += other.requests;
+  }
+};
+
+/// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
+/// transactions that have packs there, and `strays` deletes the packs that are listed under those that have
+/// `ended`. These two have no portion.
+struct SweepTask {
+  enum class Stage : std::uint8_t { data, index, find, strays };
+  static constexpr std::size_t most_kept = 100'000;  ///< So many fit in a message.
+
+  Portion portion;
+  Stage stage = Stage::data;
+  std::string run;
+  std::vector<format::FrameRef> kept;  ///< The indexes of versions whose packs must stay.
+  std::vector<TxnId> ended;
+  std::optional<VersionId> spared_up_to;  ///< The data of these versions stays too.
+  /// Nothing is deleted from an archive whose log ends before this position, or that lacks a pack of this
+  /// version.
+  std::uint64_t log_end = 0;
+  std::optional<Record> fallback;
+  bool too_many_kept = false;  ///< Over `most_kept`. The task then names nothing, and is refused.
+};
+
+using TaskId = std::uint64_t;
+using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask, CheckTask>;
+
+struct TaskResult {
+  /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.
+  Status status;
+  std::vector<Holding> holdings;     ///< Repair; build: the index's and the writers'.
+  format::FrameRef root;             ///< Build.
+  Totals totals;                     ///< Build.
+  std::uint64_t position = 0;        ///< Publish: the first free one.
+  std::vector<Record> met;           ///< Publish: from entries that it had to pass.
+  bool superseded = false;           ///< Publish: another cluster has taken the archive.
+  std::vector<TxnId> found;          ///< A sweep's `find`: in order.
+  std::optional<std::uint64_t> gap;  ///< Audit, publish: the first position that has no entry.
+  bool lacks_head = false;           ///< Audit: the archive's latest head is not this incarnation's.
+  bool unfinished = false;     ///< Publish: it appended nothing, and has more to pass from `position` on.
+  PackFindings packs;          ///< Check.
+  std::string exposure;        ///< Audit: see Archive::exposure.
+  bool abandoned = false;      ///< Its node went out of touch, so the failure says nothing about the work.
+  std::vector<TxnId> unwhole;  ///< Publish: it appended nothing, as its archive lacks packs of these.
+  bool behind = false;         ///< Publish: it failed because its archive is behind the catalog.
+  std::set<CredentialId> revoked;  ///< Publish: by entries that it had to pass.
+  std::set<Fence> fences;          ///< Publish: the same.
+};
+
+struct Announce {
+  static constexpr std::uint16_t type = 104;
+  Term term = 0;
+  NodeId coordinator = 0;
+};
+
+/// A revision of a committed version, of which a node has a note.
+struct Noted {
+  Incarnation incarnation = 0;  ///< Of the coordinator that said so.
+  TxnId txn = TxnId::none;
+  std::uint32_t revision = 0;
+  std::string name;
+};
+
+/// A node's part in the clearing of evictions. See clearance.hpp.
+struct Evicting {
+  std::set<TxnId> next;      ///< While it evicts for room.
+  bool waits = false;        ///< A put waits for a clearance.
+  std::set<TxnId> answered;  ///< Its looks that the archive has answered since the last facts.
+};
+
+struct NodeFacts {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t pinned_bytes = 0;
+  std::uint64_t damage = 0;  ///< Changes when shards are found bad that may be unpersisted.
+  bool disk_failed = false;
+  std::vector<TxnId> unsettled;  ///< What it holds and may not yet evict. A long list comes in turns.
+  std::string host;              ///< With the rack, as its own configuration has it.
+  std::string rack;
+  std::vector<NodeId> catalog_seats;  ///< The nodes of the catalog's members. Empty while they are changing.
+  std::uint64_t sent_bytes = 0;       ///< To the archive, uploads under way included.
+  std::uint64_t archived_bytes = 0;   ///< Of uploads that the archive has confirmed.
+  std::uint64_t owed_bytes = 0;       ///< Of unpersisted shards that belong on it, and that it lacks.
+  std::map<TxnId, std::uint64_t> open_bytes;  ///< Its shards of versions that it does not know as committed.
+  bool out_of_space = false;           ///< Its file systems refuse shards that its capacity has room for.
+  std::vector<Noted> noted;            ///< In the first batch of a session; see notes_to_check.
+  std::uint64_t committed_damage = 0;  ///< The part of `damage` that it knows to be of committed versions.
+  bool disk_stalled = false;           ///< A call to one of its disks hangs.
+  Evicting evicting;
+
+  /// Changes when shards are found bad that may be an open version's.
+  std::uint64_t open_damage() const { return damage - committed_damage; }
+  /// What it will have pinned when repair is done.
+  std::uint64_t due_bytes() const { return pinned_bytes + owed_bytes; }
+  bool lacks_room() const { return owed_bytes > 0 && due_bytes() > capacity_bytes; }
+};
+
+/// A node and the coordinator exchange numbered changes within a session. On any gap the node starts a new
+/// one, and both sides say everything again.
+struct SessionMark {
+  BootId boot = 0;
+  std::uint64_t session = 0;
+  std::uint64_t number = 0;
+};
+
+/// For how long an open version has waited, on the clock of its deadline.
+struct Waited {
+  Term term = 0;         ///< Of the coordinator that says so.
+  Millis for_absent{0};  ///< For a rank that no coordinator has admitted.
+  // For the rank that has been without progress longest, and how far that has got.
+  Millis for_stalled{0};
+  std::uint32_t rank = 0;
+  std::uint64_t progress = 0;
+};
+
+/// What a node keeps of an open version for the next coordinator, or an addition to that. See OpenCopies.
+struct OpenCopy {
+  RankBits ranks;  ///< That some coordinator has admitted.
+  /// The most bytes of its shards that each node has reported. Only one who knows them all gives them.
+  std::optional<std::map<NodeId, std::uint64_t>> most_bytes;
+  std::optional<Waited> waited;
+
+  bool empty() const { return ranks.empty() && !most_bytes && !waited; }
+};
+
+/// Node to coordinator.
+struct Batch {
+  static constexpr std::uint16_t type = 3;
+  NodeId node = 0;
+  Term term = 0;
+  SessionMark mark;
+  std::optional<NodeFacts> facts;  ///< At least in the first batch of a session.
+  std::vector<Report> reports;
+  std::vector<std::pair<TaskId, TaskResult>> results;
+  std::uint64_t rulings = 0;         ///< How many it has heard in this session.
+  std::map<TxnId, OpenCopy> copies;  ///< In the first batch of a session: all that it keeps.
+  bool more = false;                 ///< It has filled the node's SendWindow, so the rest waits for a ruling.
+  std::uint64_t groups = 0;          ///< As in the stamp of its map.
+  bool was_served = false;           ///< See Relay::was_served.
+};
+
+/// A transaction whose shards a node may now evict or, if it is not persisted, must drop.
+struct Fate {
+  TxnId txn = TxnId::none;
+  bool persisted = false;
+  std::uint64_t order = 0;
+  bool in_lineage = false;  ///< It has a base or an heir, so reads of later versions may need it.
+  Incarnation incarnation = 0;
+  std::uint32_t published = 0;
+
+  /// A note of a mark stays until the archive has that.
+  bool ends(const NodeInventory& note) const {
+    return !persisted || note.incarnation < incarnation || note.record.revision <= published;
+  }
+};
+
+/// Coordinator to node.
+struct NodeUpdate {
+  static constexpr std::uint16_t type = 4;
+  Term term = 0;
+  SessionMark mark;
+  bool restart_session = false;
+  bool serving = false;
+  std::string halted;
+  std::optional<ClusterMap> map;
+  std::vector<std::pair<PartyId, Verdict>> verdicts;
+  std::vector<std::pair<PartyId, std::uint64_t>> dismissed;  ///< Reports, by serial, that no longer matter.
+  std::vector<NodeInventory> committed;                      ///< For `cairn recover`, should the catalog die.
+  std::vector<Fate> fates;
+  std::vector<std::pair<TaskId, Task>> started;
+  std::vector<TaskId> cancelled;
+  std::vector<TxnId> doubted;  ///< Unpersisted versions that may lack shards.
+  /// What former holders of its slots have of open versions. Repair will move it here when those commit.
+  std::optional<std::uint64_t> bequeathed_bytes;
+  std::vector<TaskId> released;
+  std::map<TxnId, OpenCopy> copies;  ///< To add to those that it keeps. An empty one drops that copy.
+  std::uint64_t batches = 0;         ///< How many it has heard in this session.
+  bool more = false;    ///< It has filled the coordinator's SendWindow, so the rest waits for a batch.
+  bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
+  /// All the transactions that it may not evict, whatever their fates, as the archive has lost their packs.
+  std::optional<std::vector<TxnId>> kept;
+  Millis clock{0};          ///< The coordinator's.
+  bool uncompared = false;  ///< See doubts.hpp.
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,298 @@
+// Questions and orders for the coordinator. Each may safely be repeated while its call lasts.
+#pragma once
+
+#include <cairn/status.hpp>
+
+#include "commit/protocol/cluster_map.hpp"
+#include "commit/protocol/grant.hpp"
+#include "commit/protocol/high_water.hpp"
+
+namespace cairn::commit {
+namespace query {
+
+/// These two find at most one readable record.
+struct Newest {
+  std::string run;
+  bool fit = false;
+};
+struct Next {
+  std::string run;
+  std::optional<VersionId> after;
+  TxnId seen =
+      TxnId::none;  ///< What the asker knows as version `after`. If that is gone, it fails with Lost.
+};
+
+/// One rank's call for its job's restart point. See picks.hpp.
+struct Asker {
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+  std::uint32_t ranks = 1;
+  std::uint64_t call = 0;     ///< Random, and the same in each repeat.
+  PickId named = 0;           ///< What this rank's last restart gave this process.
+  bool has_begun = false;     ///< This process has begun a version as this rank.
+  std::uint64_t process = 0;  ///< Random, and the same in all restarts of a program. Otherwise 0.
+};
+struct Restart {
+  std::string run;
+  Asker asker;
+  std::string origin;
+};
+
+/// A job has read a version by other means than Restart. See history.hpp.
+struct Started {
+  std::string run;
+  Start start;
+  bool restores = false;  ///< The job takes its state from it, and does not only look.
+};
+
+/// One of several ranks begins to restore a version with a command, or has done so. See tries.hpp.
+struct Restoring {
+  std::string run;
+  Asker asker;
+  bool done = false;
+  /// Nothing stands in this rank's way, and it is about to take the run over. The answer says for whom it
+  /// must wait: the ranks that have begun and not said the same, and unless it is `impatient`, those yet to
+  /// begin.
+  bool ready = false;
+  bool impatient = false;
+};
+
+/// A rank of a save has read its share once. The answer waits until every rank has said so, or has finished.
+struct HasRead {
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t rank = 0;
+};
+
+/// As Restart, for a job that need not own the run.
+struct Peek {
+  std::string run;
+  Asker asker;
+};
+/// The version that a Peek gave is still being read, or no longer.
+struct Reading {
+  std::string run;
+  TxnId txn = TxnId::none;
+  std::uint64_t call = 0;
+  PickId pick = 0;
+  bool ended = false;
+};
+
+/// See next_id.hpp.
+struct NextId {
+  std::string run;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  std::optional<std::int64_t> step;
+  VersionId after = 0;  ///< The highest that this rank has begun.
+  std::uint32_t rank = 0;
+  bool rising = false;  ///< The job's steps rise, so a rank that is at a later one has skipped the earlier.
+  PickId pick = 0;      ///< See Report.
+};
+
+/// Fails with NotFound or Lost unless the version is readable.
+struct Open {
+  std::string run;
+  VersionId version = 0;
+};
+struct Outcome {
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::optional<std::uint32_t> attempt;
+};
+/// Finds nothing if the catalog does not know the transaction.
+struct ByTxn {
+  TxnId txn = TxnId::none;
+};
+
+/// These return a page; an empty one is the end.
+struct Versions {
+  std::string run;
+  std::optional<VersionId> after;
+};
+struct Runs {
+  std::string after;
+};
+struct Unpersisted {
+  std::uint64_t after_order = 0;
+};
+
+struct Abort {
+  TxnId txn = TxnId::none;
+  std::string reason;
+};
+struct Mark {
+  TxnId txn = TxnId::none;
+  Marks marks;
+};
+/// Gives up a committed version that cannot be read, and all that inherit from it. Finds them all, it last.
+struct Lose {
+  TxnId txn = TxnId::none;
+  std::string reason;
+  std::set<TxnId> spared;  ///< Heirs that can still be read. They inherit from its base instead.
+};
+/// Has the archive checked for all that a persisted version needs. It is repeated until `checked` is
+/// answered.
+struct CheckArchived {
+  TxnId txn = TxnId::none;
+  std::uint64_t call = 0;  ///< The same in each repeat.
+  bool reads = false;      ///< See CheckTask.
+};
+/// Has the archive checked for what a node is about to evict. It is repeated until each is `cleared`.
+struct MayEvict {
+  std::vector<TxnId> txns;
+};
+/// Has the cluster go on in an archive that is behind its catalog. Refused unless it is.
+struct TakeOlderArchive {};
+struct Health {
+  StatusOptions lists{.runs = 0};
+};
+struct Advise {
+  std::string run;
+  std::uint64_t bytes = 0;
+};
+
+/// Finds the run's fallback; see archive_loss.hpp.
+struct PlanPrune {
+  /// An answer covers this many of the run's versions. Its `next_id` is where the next starts, or 0.
+  static constexpr std::size_t page = 32'768;
+
+  std::string run;
+  Retention rule;
+  VersionId from = 0;
+};
+/// Prunes those of the planned versions that the rule still does not keep, so a late copy takes no others.
+struct Prune {
+  std::string run;
+  Retention rule;
+  std::vector<VersionId> planned;
+  /// The plan's page. Only spared versions from here to before the next are named.
+  VersionId from = 0;
+  VersionId next = 0;
+};
+struct GetRule {
+  std::string run;
+};
+/// Takes effect only if the revision is the next. Answers with the rule then in force.
+struct SetRule {
+  std::string run;
+  Rule rule;
+};
+
+/// Finds the credential's grant, and gives each transaction's run, or an empty name.
+struct Vouch {
+  CredentialId id{};
+  std::vector<TxnId> txns;
+};
+struct SaveGrant {
+  Grant grant;
+};
+/// Finds the ID and name of it, and of all that end with it. See permission.hpp.
+struct Revoke {
+  CredentialId id{};
+  bool keeps_issued = false;
+};
+/// A page of them.
+struct Grants {
+  CredentialId after{};
+};
+
+/// Adds a node under the next number, which the administrator's configuration must agree with.
+struct Enlist {
+  NodeId number = 0;
+  NodeRecord node;
+};
+/// Has the nodes begin to leave. The map shows when they have retired.
+struct Retire {
+  std::vector<NodeId> nodes;
+};
+
+/// Ends these doubts; see doubts.hpp.
+struct GoOn {
+  bool without_archive = false;
+  bool over_gap = false;
+};
+
+}  // namespace query
+
+/// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
+using Query =
+    std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
+                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
+                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
+                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
+                 query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
+                 query::GoOn, query::Reading, query::Restoring, query::MayEvict, query::HasRead>;
+
+template <class T, class... Listed>
+constexpr bool among = (std::is_same_v<T, Listed> || ...);
+
+/// An order's place among all others. See order_guard.hpp.
+struct Turn {
+  std::uint64_t coordinator = 0;
+  std::uint64_t number = 0;
+};
+
+struct LogHealth {
+  std::uint64_t start = 0;  ///< The positions that a recovery needs.
+  std::uint64_t end = 0;
+  std::optional<std::uint64_t> gap;  ///< Found, and not yet mended.
+  std::string founded_over_gap;
+  bool behind = false;      ///< It ends too early, as in an older copy of the archive.
+  std::string left_behind;  ///< See ClusterRecord.
+};
+
+struct Health {
+  std::uint64_t open_versions = 0;
+  std::uint64_t readable_versions = 0;
+  std::uint64_t unpersisted_versions = 0;
+  std::uint64_t drain_backlog_bytes = 0;
+  std::uint64_t versions_awaiting_repair = 0;
+  std::vector<std::string> problems;
+  Activity activity;
+  std::vector<std::string> changes;  ///< Of the membership, and what each waits for.
+  LogHealth log;
+  bool crowded = false;  ///< An unpersisted version is not spread over today's failure domains.
+  std::uint64_t restart_points_lost = 0;  ///< Runs whose restart point the archive cannot give.
+  bool uncompared = false;                ///< See doubts.hpp.
+};
+
+struct Answer {
+  Status status;  ///< The coordinator's word, so unlike a failed call it is not worth retrying.
+  std::vector<Record> records;
+  std::vector<std::string> runs;
+  Health health;
+  std::optional<ClusterMap> map;
+  PruneReport prune;
+  Rule rule;
+  Advice advice;
+  std::vector<Grant> grants;
+  std::optional<HighWater> high_water;  ///< Unless the cluster is halted, or lacks what the asker has seen.
+  VersionId next_id = 0;
+  std::optional<Status> checked;   ///< How a CheckArchived ended. What it found is in the record.
+  std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
+  bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
+  PickId pick = 0;
+  std::string waits_for;  ///< Why the query has no answer yet, and is to be asked again.
+  /// From MayEvict: for how long each may be evicted. It is zero for one that is to be kept.
+  std::map<TxnId, Millis> cleared;
+};
+
+/// Client to any node, which passes it to the coordinator.
+struct Ask {
+  static constexpr std::uint16_t type = 5;
+  using Reply = Answer;
+  Query query;
+  MapStamp map;
+  bool forwarded = false;
+  CredentialId caller = CredentialId::node;  ///< The node that a client asks sets it.
+  std::vector<HighWater> seen;
+  Turn turn;
+};
+
+}  // namespace cairn::commit

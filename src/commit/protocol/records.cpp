@@ -1,0 +1,66 @@
+#include "commit/protocol/records.hpp"
+
+#include <ranges>
+
+#include "base/text.hpp"
+
+namespace cairn::commit {
+
+std::string explain(const ArchiveLoss& loss) {
+  using enum ArchiveLoss::Outlook;
+  return fmt::format("the archive has lost some of its data, which {}",
+                     loss.outlook == draining         ? "is being drained again"
+                     : loss.outlook == only_in_buffer ? "only the buffer has, and cannot drain again"
+                                                      : "the buffer lacks too");
+}
+
+VersionInfo describe(const Record& record) {
+  const bool has_loss = record.readable() && record.loss;
+  const bool unreadable = has_loss && record.loss->outlook == ArchiveLoss::Outlook::unreadable;
+  return {.version = record.version,
+          .state = unreadable ? State::lost
+                   : has_loss ? State::committed
+                              : record.state,
+          .unfit = record.unfit,
+          .pinned = record.pinned,
+          .bytes = record.totals.bytes,
+          .stored_bytes = record.totals.stored_bytes,
+          .blocks = record.totals.blocks,
+          .ranks = record.ranks,
+          .job = record.job,
+          .attempt = record.attempt,
+          .attributes = record.attributes,
+          .reason = has_loss ? explain(*record.loss) : record.ending.message,
+          .step = record.step,
+          .time = record.time,
+          .base = record.base_id(),
+          .times = record.times};
+}
+
+std::string name_of(const Record& record) {
+  return fmt::format("version {} of run {}", record.version, quote(record.run));
+}
+
+void check(const Record& record) {
+  if (record.txn == TxnId::none || record.state > State::pruned || record.state == State::finished ||
+      (record.state == State::open && record.ranks == 0) ||
+      ((record.readable() || record.state == State::pruned) && !record.root.valid()) ||
+      (record.swept && record.state != State::pruned) ||
+      (record.base && record.base->version >= record.version)) {
+    fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
+  }
+}
+
+LogPayload parse_log_payload(std::string_view bytes) {
+  auto payload = decode_stored<LogPayload>(bytes);
+  for (const Record& record :
+       std::views::join(std::array{std::span(payload.records), std::span(payload.copies)})) {
+    check(record);
+    if (record.state != State::persisted && record.state != State::lost && record.state != State::pruned) {
+      fail(Errc::corrupt, "the archive's log shows {} as {}", name_of(record), name_of(record.state));
+    }
+  }
+  return payload;
+}
+
+}  // namespace cairn::commit

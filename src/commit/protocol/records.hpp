@@ -1,0 +1,295 @@
+// What the catalog and the archive's log hold. These are stored: see base/serial.hpp before changing one.
+#pragma once
+
+#include <cairn/types.hpp>
+
+#include <algorithm>
+
+#include "base/credential.hpp"
+#include "base/serial.hpp"
+#include "format/segment.hpp"
+
+namespace cairn::commit {
+
+/// What a rank, or a whole version, adds up to.
+struct Totals {
+  std::uint64_t bytes = 0;         ///< Of a version, these and its blocks include what it inherits.
+  std::uint64_t stored_bytes = 0;  ///< Segments' lengths.
+  std::uint64_t footprint = 0;     ///< Disk bytes in the buffer, parity included.
+  std::uint64_t blocks = 0;
+  /// Wrapping sums of the hashes of the IDs of its shards, and of those that its staged copies would have.
+  /// A buffer whose sum is the same holds exactly those. Zero if not known.
+  std::uint64_t shard_sum = 0;
+  std::uint64_t staged_sum = 0;
+  std::uint64_t segments = 0;         ///< In its segment table. Zero if not known.
+  std::uint64_t index_footprint = 0;  ///< Its index's part of the footprint. Zero if not known.
+
+  Totals& operator+=(const Totals& other) {
+    bytes += other.bytes;
+    stored_bytes += other.stored_bytes;
+    footprint += other.footprint;
+    blocks += other.blocks;
+    shard_sum += other.shard_sum;
+    staged_sum += other.staged_sum;
+    segments += other.segments;
+    index_footprint += other.index_footprint;
+    return *this;
+  }
+  bool operator==(const Totals&) const = default;
+};
+
+/// The committed version that another inherits from.
+struct Base {
+  VersionId version = 0;
+  TxnId txn = TxnId::none;
+
+  bool operator==(const Base&) const = default;
+};
+
+/// The archive lacks some of what a version needs, so the version does not count as persisted.
+struct ArchiveLoss {
+  enum class Outlook : std::uint8_t {
+    draining,        ///< Nodes upload again what the buffer has.
+    only_in_buffer,  ///< The buffer has what the version needs, but not the rest of those packs.
+    unreadable,      ///< Some of it is in neither tier.
+  };
+
+  Outlook outlook = Outlook::draining;
+  VersionId first = 0;  ///< The versions that wrote the lacking packs lie from here to `last`.
+  VersionId last = 0;
+  bool corrupt = false;  ///< A pack has the right size and wrong bytes, so only reading shows the loss.
+
+  bool operator==(const ArchiveLoss&) const = default;
+};
+
+/// "the archive has lost some of its data", and what comes of that.
+std::string explain(const ArchiveLoss& loss);
+
+/// One attempt at one version. In the archive's log it is the version's manifest.
+struct Record {
+  TxnId txn = TxnId::none;
+  std::string run;
+  VersionId version = 0;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  State state = State::open;  ///< Never stored as finished.
+  std::uint64_t order = 0;    ///< Its turn among all records: when it opened, and then when it committed.
+  Status ending;              ///< Why it was aborted or lost.
+
+  format::FrameRef root;  ///< Of its index.
+  Totals totals;
+  Attributes attributes;
+  Term commit_term = 0;
+
+  bool unfit = false;
+  bool pinned = false;
+  std::uint32_t revision = 0;   ///< Rises with each change that the archive must learn. The highest wins.
+  std::uint32_t published = 0;  ///< The highest revision in the archive's log.
+
+  std::optional<std::int64_t> step;
+  std::optional<double> time;
+  std::optional<Base> base;
+  bool swept = false;  ///< It is pruned, and what only it needed is gone from the archive.
+  VersionTimes times;
+  std::uint32_t nonce_blocks = 0;  ///< How many coordinators have reserved; see nonces.hpp.
+  /// What its job's tokens have in common: the batch job or, for a Store's own token, the process. May be
+  /// empty.
+  std::string origin;
+  std::optional<ArchiveLoss> loss;
+
+  std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
+  bool readable() const { return state == State::committed || state == State::persisted; }
+  /// The archive alone can give all of it, as far as is known. Only such a version is shown as persisted.
+  bool archived() const { return state == State::persisted && !loss; }
+  bool draining_again() const {
+    return readable() && loss && loss->outlook == ArchiveLoss::Outlook::draining;
+  }
+  /// Its prune is in the archive's log, so that no recovery brings it back.
+  bool gone_for_good() const { return state == State::pruned && published >= revision; }
+  bool operator==(const Record&) const = default;
+};
+
+VersionInfo describe(const Record& record);
+/// "version 7 of run "a"", for messages.
+std::string name_of(const Record& record);
+
+/// The version that the owner has last restarted from, which no prune takes.
+struct Pick {
+  std::uint32_t round = 0;  ///< Unused. It keeps the stored fields in place.
+  TxnId txn = TxnId::none;
+};
+
+struct RunRecord {
+  std::string owner;
+  std::optional<Pick> pick;
+  bool held = false;  ///< A program of the owner's may be alive, so a new coordinator must wait for it.
+};
+
+/// A run, and a job that has lost it.
+using Fence = std::pair<std::string, std::string>;
+
+/// Random, and never 0.
+using PickId = std::uint64_t;
+
+/// The version that all ranks of a job are given to restart from. See picks.hpp.
+struct JobPick {
+  std::string run;
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  PickId id = 0;
+  TxnId txn = TxnId::none;  ///< None if the run had no version.
+  Millis made{0};           ///< Since 1970.
+  /// The last Record::order when it was made, and when the first rank of the latest round asked.
+  std::uint64_t made_after = 0;
+  std::uint64_t asked_after = 0;
+  std::map<std::uint32_t, std::uint64_t> calls;  ///< Of some of the ranks that have had it in that round.
+  bool all_served = false;
+  bool claimed = false;  ///< A restart has had it, and not only peeks.
+};
+
+enum class Counted : std::uint8_t { restarts, restores };
+
+/// Whose calls are compared, and which.
+struct TallyKey {
+  std::string job;
+  std::uint32_t attempt = 0;
+  std::uint32_t ranks = 0;
+  Counted counted = Counted::restarts;
+
+  auto operator<=>(const TallyKey&) const = default;
+};
+
+/// How often one rank's programs have restarted, or its commands restored. See tries.hpp.
+struct RankCalls {
+  std::string run;
+  TallyKey key;
+  std::uint32_t rank = 0;
+  std::uint32_t processes = 0;      ///< That have made such a call.
+  std::uint32_t done = 0;           ///< Restarts after a process's first, or restores that succeeded.
+  std::uint64_t call = 0;           ///< The last restart, or the restore that has not ended.
+  std::uint64_t process = 0;        ///< Of that restart.
+  PickId pick = 0;                  ///< What that restart gave.
+  Millis changed{0};                ///< Since 1970.
+  std::uint64_t changed_after = 0;  ///< The last Record::order then.
+  bool ready = false;               ///< See query::Restoring.
+};
+
+/// The highest version that a job has read, to continue from it. See history.hpp.
+struct Start {
+  std::string job;
+  std::string origin;
+  VersionId version = 0;
+  bool restores = false;  ///< It has taken its state from the run, and not only looked.
+};
+
+/// How a run is pruned as it goes.
+struct Rule {
+  std::optional<Retention> keep;
+  std::uint64_t revision = 0;             ///< Rises with each change, so that a late order changes nothing.
+  std::optional<VersionId> spared_up_to;  ///< An earlier rule kept these, so only an order prunes them.
+  bool counts_steps = false;  ///< Up to release 0.3.0, `keep_every` counted IDs. Such a rule keeps those too.
+};
+
+/// One place in a placement group. The first node holds its shards now. The others did before, and still
+/// serve those that repair has not yet moved. It is empty once they have all retired.
+using Slot = std::vector<NodeId>;
+using Group = std::vector<Slot>;
+
+/// A coordinator that has marked, lost or pruned a version. See high_water.hpp.
+struct Reviser {
+  std::uint64_t coordinator = 0;
+  std::uint64_t revisions_before = 0;
+};
+
+struct ClusterRecord {
+  std::uint64_t founding = 0;      ///< Random; tells this catalog's entry in the log from another cluster's.
+  bool founded = false;            ///< The archive's versions have been taken in.
+  std::uint64_t log_position = 0;  ///< No entry of the log before it is unknown to the catalog.
+  std::string halted;              ///< Why the cluster may not go on until it is recovered.
+  std::uint64_t log_start = 0;     ///< No entry of the log before it is needed.
+  std::string founded_over_gap;    ///< Describes the gap that the log had then, if any.
+  std::optional<Millis> log_mended;  ///< When a gap last was, since 1970.
+  bool gap_in_doubt = false;         ///< Nobody has yet agreed that what that gap may hide counts as absent.
+  std::string left_behind;           ///< Describes what its founding came upon, and could not take in.
+  std::vector<Reviser> revisers;     ///< The latest, oldest first.
+  bool log_lacks_records =
+      false;  ///< Its founding missed some that had been published, and they are not back.
+  std::uint64_t revocations_logged = 0;
+  std::set<Fence> last_fences;  ///< The log's next entry repeats them.
+  bool archive_behind = false;  ///< It was found to be an older copy, and no read or append has worked since.
+};
+
+constexpr std::string_view superseded_message =
+    "another cluster has been recovered from this archive, so this one has stopped";
+/// Of ClusterRecord::halted. Recovering a superseded cluster would stop the one that has replaced it.
+constexpr bool cured_by_recovery(std::string_view halted) {
+  return !halted.empty() && halted != superseded_message;
+}
+
+/// A committed version as a node notes it, with the incarnation whose coordinator said so.
+struct NodeInventory {
+  Incarnation incarnation = 0;
+  Record record;
+};
+
+/// What a recovery has adopted of the last catalog's versions, until the new one is founded.
+struct Survivors {
+  Incarnation incarnation = 0;
+  std::uint64_t log_position = 0;  ///< No entry of the log before it was unknown to that catalog.
+  bool behind = false;             ///< They are known to lack a write that it acknowledged.
+  std::vector<Record> versions;
+};
+
+/// The payload of an entry in the archive's log.
+struct LogPayload {
+  std::uint64_t founding = 0;
+  std::vector<Record> records;
+  // The rest is for a reader that finds earlier entries gone.
+  std::vector<TxnId> marked_early;  ///< Those of the records that are persisted here, though past revision 1.
+  std::vector<TxnId> unswept;    ///< Versions that earlier entries pruned, and whose packs are still there.
+  std::vector<Record> copies;    ///< Of records in earlier entries.
+  std::uint64_t whole_from = 0;  ///< The entries from there to this one have every record. 0 says nothing.
+  std::vector<TxnId> adopted;    ///< Unpersisted versions that a new catalog has taken over from the last.
+  /// If its catalog was founded over a gap: that gap while it is in doubt, and then "".
+  std::optional<std::string> doubted_gap;
+  std::set<CredentialId> revoked;  ///< All that are, or none if earlier entries have them.
+  std::set<Fence> fences;
+  std::map<std::string, std::string> owners;  ///< Of their runs.
+
+  /// Whether this is the entry in which that one of its records becomes persisted.
+  bool persists(const Record& record) const {
+    return record.state == State::persisted &&
+           (record.revision == 1 || std::ranges::count(marked_early, record.txn) > 0);
+  }
+};
+
+constexpr std::uint8_t record_format = 1;
+
+template <class T>
+std::string encode_stored(const T& value) {
+  std::string bytes(1, static_cast<char>(record_format));
+  serial::put(bytes, value);
+  return bytes;
+}
+
+/// Throws Corrupt, or Refused for a newer format.
+template <class T>
+T decode_stored(std::string_view bytes) {
+  serial::Reader in(bytes);
+  const auto format = in.varint();
+  if (format == 0) fail(Errc::corrupt, "a record has no format version");
+  if (format > record_format) {
+    fail(Errc::refused, "a record has format {}, but this release reads up to {}; upgrade Cairn", format,
+         record_format);
+  }
+  return serial::decode<T>(in.rest());
+}
+
+/// Throws Corrupt unless the record can be used as it is.
+void check(const Record& record);
+/// Decodes and checks.
+LogPayload parse_log_payload(std::string_view bytes);
+
+}  // namespace cairn::commit

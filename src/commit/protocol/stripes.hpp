@@ -1,0 +1,24 @@
+// Chooses a segment's slots within a group, at most one in each failure domain.
+#pragma once
+
+#include "commit/protocol/cluster_map.hpp"
+
+namespace cairn::commit {
+
+class StripeChoice {
+ public:
+  /// Among the group's slots whose nodes take shards and are `wanted`.
+  StripeChoice(const ClusterMap& map, const Group& group, const std::function<bool(NodeId)>& wanted);
+
+  /// The width for a large segment. 0 if the domains are too few for one data shard.
+  std::uint32_t width() const { return width_; }
+  /// A bit for each of `width` slots. Over many draws, the nodes are loaded as evenly as the domains allow.
+  std::uint16_t draw(std::uint32_t width, std::uint64_t random) const;
+
+ private:
+  std::vector<std::vector<std::uint32_t>> domains_;  ///< The slots of each.
+  std::vector<std::uint32_t> sizes_;
+  std::uint32_t width_ = 0;
+};
+
+}  // namespace cairn::commit

@@ -1,0 +1,194 @@
+#include "commit/prune/retention.hpp"
+
+#include <ranges>
+
+#include "commit/room/archive_loss.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// The versions that no rule may take, each with its first reason.
+std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const Ledger::Run& run) {
+  std::map<VersionId, std::string> reasons;
+  const auto spare_newest = [&](bool fit, bool persisted, const char* reason) {
+    for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+      const Record& record = ledger.at(txn);
+      if ((fit && record.unfit) || (persisted && !record.archived())) continue;
+      return void(reasons.emplace(version, reason));
+    }
+  };
+  spare_newest(false, false, "it is the newest");
+  spare_newest(true, false, "it is the newest that is fit");
+  // A restart needs these if the whole buffer is lost.
+  spare_newest(false, true, "it is the newest that is persisted");
+  spare_newest(true, true, "it is the newest that is fit and persisted");
+  // If the archive can give none, the packs of this one may yet be drained again or put back.
+  if (const Record* fallback =
+          run.readable.empty() ? nullptr : fallback_of(ledger, ledger.at(run.readable.begin()->second).run))
+    reasons.emplace(fallback->version, "no later one is persisted");
+
+  // Until its heir is in the archive, only the base's record keeps the inherited bytes there.
+  const auto spare_base_of = [&](const Record& heir) {
+    if (!heir.base) return;
+    reasons.emplace(heir.base->version,
+                    fmt::format("it is the base of version {}, which is not yet persisted", heir.version));
+  };
+  for (const auto& [version, txn] : run.readable) {
+    const Record& record = ledger.at(txn);
+    if (record.pinned) reasons.emplace(version, "it is pinned");
+    if (run.record.pick && run.record.pick->txn == txn) reasons.emplace(version, "the job restarts from it");
+    if (run.being_read.contains(txn)) reasons.emplace(version, "a job is restoring it");
+    if (record.state == State::persisted) continue;
+    reasons.emplace(version, "it is not yet persisted");
+    spare_base_of(record);
+  }
+  for (const auto& [version, txn] : run.open) spare_base_of(ledger.at(txn));
+  // An heir can be lost while it is being published as persisted, and a recovery would then bring it back.
+  for (const TxnId txn : ledger.unpublished()) {
+    const Record* heir = &ledger.at(txn);
+    if (heir->state != State::lost || &ledger.run(heir->run) != &run) continue;
+    for (const Record* base = heir; base != nullptr && base->state == State::lost && base->base;
+         base = ledger.find(base->base->txn)) {
+      reasons.emplace(
+          base->base->version,
+          fmt::format("version {} inherits from it, and its loss is not yet in the archive", heir->version));
+    }
+  }
+  return reasons;
+}
+
+void prune(CoordinatorState& state, const std::string& run, VersionId version) {
+  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
+  require(record.state == State::persisted, "only a persisted version is pruned");
+  record.state = State::pruned;
+  record.attributes.clear();
+  ++record.revision;
+  // It needs no announcing: the nodes already know that they may evict it.
+  state.change(record);
+}
+
+bool divides(std::uint64_t unit, std::int64_t step) {
+  const auto bits = static_cast<std::uint64_t>(step);
+  return (step < 0 ? 0 - bits : bits) % unit == 0;
+}
+
+// A mark can be taken back, so an unfit version stays until a fit one has its step.
+std::set<VersionId> multiples(const Ledger& ledger, const Ledger::Run& run, std::uint64_t unit,
+                              bool counts_steps) {
+  std::set<VersionId> kept;
+  if (unit == 0) return kept;
+  std::set<std::int64_t> fit_steps;
+  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+    const Record& record = ledger.at(txn);
+    if ((!record.step || !counts_steps) && version % unit == 0) kept.insert(version);
+    if (!record.step || !divides(unit, *record.step)) continue;
+    if (!record.unfit) fit_steps.insert(*record.step);
+    if (!record.unfit || !fit_steps.contains(*record.step)) kept.insert(version);
+  }
+  return kept;
+}
+
+PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& rule, bool counts_steps) {
+  const auto reasons = protected_versions(ledger, run);
+  const auto kept = multiples(ledger, run, rule.keep_every, counts_steps);
+  PruneReport report;
+  // Unfit versions do not count, and stay for as long as an older fit one is among the last. One that the
+  // archive has lost takes the place of no sound one.
+  std::uint64_t fit_later = 0;
+  std::uint64_t sound_later = 0;
+  const auto is_sound = [](const Record& record) { return !record.unfit && !record.loss; };
+  for (const auto& [version, txn] : run.readable) {
+    fit_later += ledger.at(txn).unfit ? 0 : 1;
+    sound_later += is_sound(ledger.at(txn)) ? 1 : 0;
+  }
+  for (const auto& [version, txn] : run.readable) {
+    const Record& record = ledger.at(txn);
+    if (!record.unfit) --fit_later;
+    if (is_sound(record)) --sound_later;
+    if ((is_sound(record) ? sound_later : fit_later) < rule.keep_last || kept.contains(version)) continue;
+    if (const auto reason = reasons.find(version); reason != reasons.end()) {
+      report.spared.emplace_back(*reason);
+    } else {
+      report.pruned.push_back(version);
+    }
+  }
+  return report;
+}
+
+/// A `next` of 0 is no end.
+void keep_page(PruneReport& report, VersionId from, VersionId next) {
+  const auto outside = [&](VersionId version) { return version < from || (next != 0 && version >= next); };
+  std::erase_if(report.pruned, outside);
+  std::erase_if(report.spared, [&](const auto& spared) { return outside(spared.first); });
+}
+
+bool keeps_all_of(const Retention& wider, const Rule& old) {
+  if (!old.keep || (old.keep->keep_every > 0 && !old.counts_steps)) return false;
+  const Retention& rule = *old.keep;
+  return wider.keep_last >= rule.keep_last &&
+         (rule.keep_every == 0 || (wider.keep_every > 0 && rule.keep_every % wider.keep_every == 0));
+}
+
+}  // namespace
+
+void check(const Retention& rule) {
+  if (rule.keep_last == 0 && rule.keep_every == 0)
+    fail(Errc::invalid, "the rule keeps nothing; give a number of last versions, or a multiple, to keep");
+}
+
+Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
+  check(query.rule);
+  const Ledger::Run& run = ledger.run(query.run);
+  Answer answer{.prune = plan(ledger, run, query.rule, true)};
+  const auto next =
+      std::ranges::next(run.readable.lower_bound(query.from), query::PlanPrune::page, run.readable.end());
+  if (next != run.readable.end()) answer.next_id = next->first;
+  keep_page(answer.prune, query.from, answer.next_id);
+  if (const Record* fallback = fallback_of(ledger, query.run)) answer.records = {*fallback};
+  return answer;
+}
+
+PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
+  check(order.rule);
+  PruneReport report = plan(state.ledger, state.ledger.run(order.run), order.rule, true);
+  keep_page(report, order.from, order.next);
+  const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
+  const auto& attempts = state.ledger.run(order.run).attempts;
+  for (const VersionId version : std::set(order.planned.begin(), order.planned.end())) {
+    if (std::ranges::binary_search(allowed, version)) prune(state, order.run, version);
+    const auto tried = attempts.find(version);
+    if (tried != attempts.end() && state.ledger.at(tried->second.back()).state == State::pruned)
+      report.pruned.push_back(version);
+  }
+  return report;
+}
+
+void replace_rule(CoordinatorState& state, const std::string& name, const std::optional<Retention>& keep) {
+  Ledger& ledger = state.ledger;
+  const Ledger::Run& run = ledger.run(name);
+  const Rule& old = run.rule;
+  Rule rule{keep, old.revision + 1, old.spared_up_to, true};
+  const bool narrower = keep && old.revision > 0 && !keeps_all_of(*keep, old);
+  if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
+  // A recovery forgets the rules, and with them what they spared.
+  for (const auto& [version, txn] : run.readable) {
+    if (incarnation_of(txn) < state.settings.incarnation && old.revision == 0) rule.spared_up_to = version;
+  }
+  ledger.save(name, rule);
+}
+
+void apply_rules(CoordinatorState& state, PackAudit& audit) {
+  std::set<std::string> runs = state.ledger.take_changed_runs();
+  runs.merge(audit.take_checked_runs());
+  for (const std::string& run : runs) {
+    const Rule rule = state.ledger.run(run).rule;
+    if (!rule.keep) continue;
+    std::vector<VersionId> due =
+        plan(state.ledger, state.ledger.run(run), *rule.keep, rule.counts_steps).pruned;
+    std::erase_if(due, [&](VersionId version) { return version <= rule.spared_up_to; });
+    if (due.empty() || !audit.knows_fallback(run)) continue;
+    for (const VersionId version : due) prune(state, run, version);
+  }
+}
+
+}  // namespace cairn::commit

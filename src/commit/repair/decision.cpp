@@ -1,0 +1,229 @@
+#include "commit/repair/decision.hpp"
+
+#include "commit/ledger/branch_check.hpp"
+
+#include "commit/ledger/lookups.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/room/room.hpp"
+
+namespace cairn::commit {
+namespace {
+
+BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
+  BuildTask task{.txn = version.record.txn, .nonces = version.build_nonces};
+  if (version.record.base) {
+    const Record& base = ledger.at(version.record.base->txn);
+    task.base = base.root;
+    task.base_entries = base.totals.blocks + base.totals.bytes / limits::segment_bytes;
+  }
+  std::map<NodeId, std::vector<PartyId>> homes;
+  for (const auto& [number, rank] : version.ranks.by_arrival()) {
+    homes[*rank.finished_at].push_back(rank.party);
+    task.entries += rank.receipt.index_entries;
+  }
+  for (auto& [home, writers] : homes) task.sources.push_back({home, std::move(writers)});
+  return task;
+}
+
+void take_index(OpenVersion& version, const TaskResult& built) {
+  version.record.root = built.root;
+  version.record.totals = built.totals;
+  version.record.totals.index_footprint = built.totals.footprint;
+  version.record.attributes = version.options.attributes;
+  version.record.step = version.options.step;
+  version.record.time = version.options.time;
+  version.holdings = built.holdings;
+  for (const auto& [number, rank] : version.ranks.by_arrival()) version.record.totals += rank.receipt.totals;
+}
+
+// Returns why the version must be aborted, if it must.
+Status build_index(CoordinatorState& state, const OpenVersions& versions, OpenVersion& version) {
+  if (version.build && version.build->result()) {
+    const TaskResult built = *version.build->result();
+    version.build.reset();
+    if (built.status.code == Errc::invalid) return {Errc::aborted, built.status.message};
+    if (built.status.ok()) {
+      take_index(version, built);
+      version.trouble = {};
+      return {};
+    }
+    version.trouble = failure(built.status.code, "its index could not be stored: {}", built.status.message);
+    version.build_at = state.now + timing::task_retry;
+    if (built.status.code == Errc::buffer_full) {
+      if (version.options.when_full == WhenFull::refuse) {
+        return failure(Errc::buffer_full, "the buffer is full of data that is not yet persisted, and {}",
+                       version.trouble.message);
+      }
+      // What a failed build has stored stays, so the next one waits for all that the drain can free.
+      version.index_wanted = UINT64_MAX;
+    }
+  }
+  if (!version.build && !take_index_room(state, versions, version)) {
+    version.trouble = {};
+    return {};
+  }
+  if (!version.build && state.now >= version.build_at) {
+    if (version.build_nonces == 0) {
+      if (Status reserved = reserve_nonces(state.ledger, version); !reserved.ok()) return reserved;
+    }
+    // The coordinator's own node is the nearest, and the surest to be alive.
+    const auto first_choice = version.trouble.ok() ? std::optional(state.settings.self) : std::nullopt;
+    version.build = state.tasks.start(plan_build(state.ledger, version), first_choice);
+    if (version.build) {
+      version.build_nonces = 0;
+    } else {
+      version.trouble = {Errc::unavailable, "no buffer node is up"};
+    }
+  }
+  return {};
+}
+
+int spare_without(const Holding& holding, std::uint16_t missing) {
+  if (missing == 0) return limits::parity_shards;
+  int most = 0;
+  for (const std::uint16_t stripe : holding.stripes)
+    most = std::max(most, std::popcount(static_cast<std::uint16_t>(stripe & missing)));
+  return static_cast<int>(limits::parity_shards) - (holding.stripes.empty() ? std::popcount(missing) : most);
+}
+
+int least_spare(const NodeSessions& roster, const OpenVersion& version) {
+  int least = limits::parity_shards;
+  for (const Holding& holding : version.holdings) least = std::min(least, spare_shards(roster, holding));
+  return least;
+}
+
+// The versions that it may borrow from, and of whose packs the archive is known to lack some.
+std::set<TxnId> lacking_lenders(const Ledger& ledger, const Record& record) {
+  const Record* base = record.base ? ledger.find(record.base->txn) : nullptr;
+  if (base == nullptr || !base->loss) return {};
+  std::set<TxnId> lenders;
+  const auto& attempts = ledger.run(record.run).attempts;
+  for (auto entry = attempts.lower_bound(base->loss->first);
+       entry != attempts.end() && entry->first <= base->loss->last; ++entry)
+    lenders.insert(entry->second.begin(), entry->second.end());
+  return lenders;
+}
+
+// Only one survey is awaited, so that a disk which goes on rotting cannot hold up the commit.
+bool safe_to_commit(const CoordinatorState& state, const OpenVersion& version) {
+  const NodeSessions& roster = state.roster;
+  const bool doubted = version.damages != roster.damages() || version.repair ||
+                       !lacking_lenders(state.ledger, version.record).empty();
+  return (version.surveyed || !doubted) && least_spare(roster, version) >= 1;
+}
+
+// A node counts as up for a second after its last word. With one shard to spare, that is not enough to go by.
+bool holders_live(NodeSessions& roster, OpenVersion& version, NodeSessions::Poll poll) {
+  if (least_spare(roster, version) == limits::parity_shards) return true;
+  version.poll = poll.empty() ? roster.poll() : std::move(poll);
+  return std::ranges::all_of(version.holdings, [&](Holding holding) {
+    std::erase_if(holding.holders, [&](const Holder& holder) {
+      return holder.node >= roster.size() || !roster.has_answered(holder.node, version.poll);
+    });
+    return spare_shards(roster, holding) >= 1;
+  });
+}
+
+// What a version inherits must survive a failure as well as what it adds.
+Status check_bases(const Ledger& ledger, const RepairPlan& repair, const Record& record) {
+  const std::vector<TxnId> doubted = repair.doubted_bases(record);
+  if (doubted.empty()) return {};
+  return failure(Errc::unavailable, "it inherits from version {}, which awaits repair",
+                 ledger.at(doubted.front()).version);
+}
+
+// Only here is it known whether every rank had nothing.
+Status check_data(const Ledger& ledger, const OpenVersion& version) {
+  if (version.options.allow_empty || version.record.totals.bytes > 0) return {};
+  auto fit = attempt([&] { return Lookups{ledger}.newest(version.record.run, true); });
+  const Record* before = fit.ok() ? ledger.find(fit.value()) : nullptr;
+  if (before == nullptr || before->totals.bytes == 0) return {};
+  return failure(Errc::aborted,
+                 "it has no data, and would displace version {} as the restart point; if that is meant, give "
+                 "--allow-empty, or in a program the option allow_empty",
+                 before->version);
+}
+
+// A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'. It takes in
+// what the version borrows from packs that the archive may lack.
+Status repair_first(CoordinatorState& state, OpenVersion& version) {
+  version.trouble = {Errc::unavailable,
+                     "too few of the nodes that took its shards are up for it to survive a failure"};
+  const std::set<TxnId> lenders = lacking_lenders(state.ledger, version.record);
+  if (!lenders.empty()) version.trouble.message += ", or it inherits data that the archive has lost";
+  if (!version.repair && state.now >= version.repair_at) {
+    version.damages = state.roster.damages();
+    version.repair.emplace(version.record, state.roster.up_nodes().size(),
+                           [lenders](const Portion& portion) { return RepairTask{portion, false, lenders}; });
+  }
+  if (!version.repair) return {};
+  if (version.repair->advance(state.tasks, state.now)) {
+    version.holdings = version.repair->holdings();
+    version.repair.reset();
+    version.surveyed = true;
+    version.repair_at = state.now + timing::task_retry;
+  } else if (const Status trouble = version.repair->trouble(); trouble.code == Errc::lost) {
+    if (lenders.empty()) return {Errc::aborted, trouble.message};
+    return {Errc::aborted, "data that it wrote or inherits is gone; write it whole, without a base"};
+  } else if (trouble.code == Errc::corrupt && !lenders.empty()) {
+    return failure(Errc::aborted, "it inherits data that is gone; write it whole, without a base: {}",
+                   trouble.message);
+  }
+  return {};
+}
+
+}  // namespace
+
+int spare_shards(const NodeSessions& roster, const Holding& holding) {
+  return spare_without(holding,
+                       static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding)));
+}
+
+bool crowded(const NodeSessions& roster, const Holding& holding) {
+  const Domains& domains = roster.map().domains;
+  if (domains.kind == DomainKind::node) return false;
+  std::map<std::uint32_t, std::uint16_t> slots;
+  for (const Holder& holder : holding.holders) slots[domains.of(holder.node)] |= 1U << holder.slot;
+  return std::ranges::any_of(slots,
+                             [&](const auto& domain) { return spare_without(holding, domain.second) < 0; });
+}
+
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair) {
+  std::map<std::pair<std::string_view, VersionId>, TxnId> finished;
+  for (const auto& [txn, version] : versions.all()) {
+    if (version.finished()) finished[{state.ledger.at(txn).run, version.record.version}] = txn;
+  }
+  std::vector<TxnId> in_order;
+  in_order.reserve(finished.size());
+  for (const auto& [place, txn] : finished) in_order.push_back(txn);
+
+  std::vector<TxnId> degraded;
+  for (const TxnId txn : in_order) {
+    OpenVersion& version = versions.all().at(txn);
+    NodeSessions::Poll poll = std::exchange(version.poll, {});
+    Status fatal = version.indexed() ? Status{} : build_index(state, versions, version);
+    const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
+    if (next) fatal = check_data(state.ledger, version);
+    if (next && fatal.ok() && version.judged)
+      fatal = check_history_again(state.ledger, version.record, *version.judged);
+    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, version);
+    // Waiting for a lower version is no trouble of its own.
+    if (version.indexed() && !next) version.trouble = {};
+
+    if (!fatal.ok()) {
+      versions.abort(txn, fatal.code, fatal.message);
+    } else if (next && safe_to_commit(state, version)) {
+      version.trouble = check_bases(state.ledger, repair, version.record);
+      if (!version.trouble.ok() || !holders_live(state.roster, version, std::move(poll))) continue;
+      const bool whole =
+          least_spare(state.roster, version) == limits::parity_shards &&
+          !state.roster.any_leaving(version.holdings) &&
+          std::ranges::none_of(version.holdings, std::bind_front(crowded, std::cref(state.roster)));
+      if (!whole || version.damages != state.roster.damages()) degraded.push_back(txn);
+      versions.commit(txn);
+    }
+  }
+  return degraded;
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,18 @@
+// Takes finished versions through index, protection and ID order to their commit.
+#pragma once
+
+#include "commit/repair/repair_plan.hpp"
+#include "commit/versions/open_versions.hpp"
+
+namespace cairn::commit {
+
+/// How many more nodes the worst-off segment could lose: 2 when whole, negative when it cannot be read.
+int spare_shards(const NodeSessions& roster, const Holding& holding);
+/// Whether one failure domain has more of a segment's shards than its parity covers, as it may after the
+/// domains have changed.
+bool crowded(const NodeSessions& roster, const Holding& holding);
+
+/// Returns the versions that it committed crowded, or with a shard that is or may be missing.
+std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair);
+
+}  // namespace cairn::commit

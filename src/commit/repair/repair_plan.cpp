@@ -1,0 +1,201 @@
+#include "commit/repair/repair_plan.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/units.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/repair/decision.hpp"
+#include "commit/versions/loss.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_running = 4;
+constexpr std::size_t most_with_bases = 16;
+
+// An empty node's link is needed for its own shards. Gathering a portion too would double what it receives.
+std::vector<NodeId> gatherers(const NodeSessions& roster) {
+  std::vector<NodeId> nodes = roster.up_nodes();
+  if (nodes.empty()) return nodes;
+  const auto held = [&](NodeId node) { return roster.facts(node).pinned_bytes; };
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(held(node), node); });
+  const std::uint64_t median = held(nodes[nodes.size() / 2]);
+  std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
+  return nodes;
+}
+
+}  // namespace
+
+void RepairPlan::observe() {
+  if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;
+  // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
+  running_.clear();
+  // The newest go first: a restart needs them, and the drain reaches them last.
+  for (const auto& [order, txn] : state_.ledger.unpersisted() | std::views::reverse) doubt(txn);
+  for (const TxnId txn : kept_) doubt(txn);
+}
+
+// Nothing has repaired a version while it counted as persisted.
+void RepairPlan::keep(const std::vector<TxnId>& txns) {
+  if (txns == told_kept_ && lenders_.empty()) return;
+  told_kept_ = txns;
+  const std::set<TxnId> before = std::exchange(kept_, {});
+  lenders_.clear();
+  for (const TxnId txn : txns) {
+    const Record& record = state_.ledger.at(txn);
+    if (record.state == State::aborted || record.state == State::open) continue;
+    kept_.insert(txn);
+    // A lost version's own table may be gone, so its heirs see to what they borrow.
+    for (const Record* heir : outliving(state_.ledger, record)) {
+      if (!heir->readable()) continue;
+      kept_.insert(heir->txn);
+      lenders_[heir->txn].insert(txn);
+    }
+  }
+  for (const TxnId txn : kept_) {
+    if (!before.contains(txn)) doubt(txn);
+  }
+}
+
+bool RepairPlan::needs_parity(TxnId txn) const {
+  return state_.ledger.at(txn).state == State::committed || kept_.contains(txn);
+}
+
+void RepairPlan::doubt(TxnId txn) {
+  if (!due_.contains(txn)) line_up(txn);
+  due_[txn] = {state_.now, due_[txn].trouble};
+  tell_nodes(txn);
+}
+
+std::optional<TxnId> RepairPlan::first_due() const {
+  const auto due = std::ranges::find_if(
+      due_, [this](const auto& entry) { return state_.ledger.at(entry.first).state == State::committed; });
+  return due == due_.end() ? std::nullopt : std::optional(due->first);
+}
+
+void RepairPlan::add(TxnId txn) {
+  due_[txn] = {.spare = true};
+  line_up(txn);
+  tell_nodes(txn);
+}
+
+void RepairPlan::line_up(TxnId txn) {
+  line_.erase(std::exchange(turns_[txn], ++last_turn_));
+  line_[last_turn_] = txn;
+}
+
+void RepairPlan::tell_nodes(TxnId txn) {
+  for (const NodeId node : state_.roster.taking_nodes()) state_.roster.ruling(node).doubted.push_back(txn);
+}
+
+std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
+  std::vector<TxnId> doubted;
+  for (const Record* heir = &record; heir->base && !due_.empty();) {
+    heir = state_.ledger.find(heir->base->txn);
+    if (heir == nullptr || heir->state != State::committed) break;
+    if (const auto due = due_.find(heir->txn); due != due_.end() && !due->second.spare)
+      doubted.push_back(heir->txn);
+  }
+  return doubted;
+}
+
+bool RepairPlan::start(TxnId txn, std::size_t places) {
+  if (running_.size() >= places) return false;
+  const Record& record = state_.ledger.at(txn);
+  const auto make = [this, &record](const Portion& portion) {
+    RepairTask task{portion, record.state != State::committed};
+    if (const auto found = lenders_.find(record.txn); found != lenders_.end()) task.lenders = found->second;
+    return task;
+  };
+  if (due_.at(txn).at <= state_.now) running_.try_emplace(txn, record, gatherers(state_.roster), make);
+  return true;
+}
+
+void RepairPlan::advance(const OpenVersions& versions) {
+  const auto settled = [this](const auto& entry) { return !needs_parity(entry.first); };
+  std::erase_if(running_, settled);
+  std::erase_if(due_, settled);
+  std::erase_if(crowded_, [this](TxnId txn) { return !needs_parity(txn); });
+
+  for (const auto& [txn, version] : versions.all()) {
+    for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);
+  }
+  for (auto next = line_.begin(); next != line_.end();) {
+    if (!due_.contains(next->second)) {
+      turns_.erase(next->second);
+      next = line_.erase(next);
+    } else if (!start((next++)->second, most_running)) {
+      break;
+    }
+  }
+  for (auto entry = running_.begin(); entry != running_.end();) {
+    auto& [txn, spread] = *entry;
+    const bool done = spread.advance(state_.tasks, state_.now);
+    const Status trouble = spread.trouble();
+    // One that keeps failing must not hold its place while others wait.
+    const bool yields = trouble.code == Errc::lost || (!trouble.ok() && due_.size() > most_running);
+    if (!done && !yields) {
+      ++entry;
+      continue;
+    }
+    int least = done ? limits::parity_shards : 0;
+    const std::vector<Holding> holdings = spread.holdings();
+    for (const Holding& holding : holdings) least = std::min(least, spare_shards(state_.roster, holding));
+    crowded_.erase(txn);
+    if (std::ranges::any_of(holdings, std::bind_front(crowded, std::cref(state_.roster))))
+      crowded_.insert(txn);
+    const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
+    if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
+      state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message});
+    if (least == limits::parity_shards && !state_.roster.any_leaving(holdings)) {
+      due_.erase(txn);
+    } else {
+      due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0, surveyed};
+      line_up(txn);
+    }
+    entry = running_.erase(entry);
+  }
+}
+
+bool RepairPlan::under_way() const {
+  return std::ranges::any_of(running_, [this](const auto& entry) {
+    const Due& due = due_.at(entry.first);
+    return !due.surveyed && due.trouble.ok();
+  });
+}
+
+bool RepairPlan::fell_short() const {
+  return std::ranges::any_of(due_ | std::views::values, [](const Due& due) {
+    return due.surveyed && due.surveyed != limits::parity_shards;
+  });
+}
+
+std::vector<Exposure> RepairPlan::exposed() const {
+  std::vector<Exposure> all;
+  for (const auto& [txn, due] : due_) {
+    const Record& record = state_.ledger.at(txn);
+    if (due.surveyed != limits::parity_shards)
+      all.push_back({record.run, record.version, due.surveyed, due.trouble.message});
+  }
+  return all;
+}
+
+void RepairPlan::describe(Health& health) const {
+  health.versions_awaiting_repair = due_.size();
+  health.crowded = !crowded_.empty();
+  for (const NodeId node : state_.roster.taking_nodes()) {
+    const NodeFacts& facts = state_.roster.facts(node);
+    if (due_.empty() || !facts.lacks_room()) continue;
+    health.problems.push_back(fmt::format(
+        "node {} lacks room for {} of its shards, so their repair waits for the drain or for more room there",
+        node, format_size(facts.due_bytes() - facts.capacity_bytes)));
+  }
+  for (const auto& [txn, due] : due_) {
+    if (due.trouble.ok() || health.problems.size() >= 20) continue;
+    health.problems.push_back(
+        fmt::format("{} cannot be repaired: {}", name_of(state_.ledger.at(txn)), due.trouble.message));
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,40 @@
+// What follows from the records of versions that the archive cannot give. See ArchiveLoss.
+#pragma once
+
+#include "commit/core/state.hpp"
+#include "commit/protocol/queries.hpp"
+#include "commit/room/room.hpp"
+
+namespace cairn::commit {
+
+/// Records what a check of the version has found. `mended` says that it also uploaded what it could.
+void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended);
+
+/// The transactions that no node may evict, since the buffer may have the only copy of their packs.
+std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
+
+/// Whether the archive is looked at for this version's sake before an eviction. One with a loss may lose
+/// more.
+bool is_watched(const Ledger& ledger, const Record& record);
+
+/// The versions that only the buffer may have, and that are worth keeping there.
+std::vector<const Record*> only_buffered(const Ledger& ledger);
+
+/// The stored size of those among them that had been persisted. The archive may lack only a part of it.
+std::uint64_t bytes_to_drain_again(const Ledger& ledger);
+
+/// Counts what the buffer keeps for them as unpersisted.
+Room with_kept(const CoordinatorState& state, Room room);
+
+/// The run's newest fit version among those that are `wanted`, or null.
+const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
+                         const std::function<bool(const Record&)>& wanted);
+
+/// The version that the run would go on from if the buffer were lost. Nothing of the run is deleted until
+/// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is
+/// none.
+const Record* fallback_of(const Ledger& ledger, const std::string& run);
+
+void describe_archive_losses(const Ledger& ledger, Health& health);
+
+}  // namespace cairn::commit

@@ -1,0 +1,36 @@
+// Shares out the buffer among open versions. Only unpersisted bytes count: nodes evict the rest by
+// themselves when a write needs the space.
+#pragma once
+
+#include "commit/versions/open_versions.hpp"
+
+namespace cairn::commit {
+
+/// The part of a capacity that writers may fill. The rest absorbs uneven placement, repair and staging.
+constexpr std::uint64_t writable(std::uint64_t capacity) { return capacity - capacity / 12; }
+
+/// The buffer's room now, in disk bytes.
+struct Room {
+  std::uint64_t limit = 0;        ///< What writers may fill of the nodes that are up.
+  std::uint64_t unpersisted = 0;  ///< Taken by committed versions.
+  std::uint64_t open = 0;         ///< Granted to open ones.
+  std::uint64_t uneven = 0;       ///< Held back, because the fullest node lacks its share of it.
+  std::uint64_t wanted = 0;       ///< Asked for, and not yet granted.
+
+  /// What RoomAllocator keep for the run that leads.
+  std::uint64_t half() const { return limit / 2; }
+  std::uint64_t used() const { return unpersisted + open + uneven; }
+  std::uint64_t free() const { return limit - std::min(limit, used()); }
+};
+
+Room survey_room(const CoordinatorState& state, const OpenVersions& versions);
+
+/// Every version stores a whole index, with all that it inherits. Gives a finished one the room for that, or
+/// returns false and has it wait for the drain.
+bool take_index_room(const CoordinatorState& state, const OpenVersions& versions, OpenVersion& version);
+
+/// Grants room in line order, holds back those for whom there is none, and aborts a version as "buffer
+/// full" when it asked not to wait, has waited too long, or when waiting cannot help.
+void share_room(CoordinatorState& state, OpenVersions& versions);
+
+}  // namespace cairn::commit

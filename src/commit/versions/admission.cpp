@@ -1,0 +1,301 @@
+#include "commit/versions/admission.hpp"
+
+#include "base/text.hpp"
+#include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/lookups.hpp"
+#include "commit/ledger/permission.hpp"
+#include "commit/ledger/run_names.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/protocol/validate.hpp"
+#include "commit/versions/picks.hpp"
+
+namespace cairn::commit {
+namespace {
+
+/// The longest that a rank waits for a refused one to try again. Its client gives up after 60 s by default.
+constexpr Millis longest_gathering = 30s;
+
+/// A name for the version that the writer would begin.
+std::string team_of(const Report& report) {
+  const Writing& writing = *report.writing;
+  const WriteOptions& options = writing.options;
+  return serial::encode(
+      std::pair(std::pair(report.run, report.job),
+                fmt::format("{} {} {} {} {}", writing.version, writing.attempt, writing.ranks,
+                            options.base.value_or(0), options.step.value_or(0))));
+}
+
+/// Refuses a version for a reason that may pass.
+Status check_can_open(const Ledger& ledger, const OpenVersions& versions, const std::string& run,
+                      std::optional<VersionId> base) {
+  if (base && !ledger.run(run).readable.contains(*base))
+    return failure(Errc::not_found, "run {} has no committed version {} to be a base", quote(run), *base);
+  if (versions.all().size() < limits::open_versions) return {};
+  return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
+                 limits::open_versions);
+}
+
+Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::optional<VersionId> base) {
+  if (!base) return {};
+  const Record& record = ledger.at(ledger.run(run).readable.at(*base));
+  // While it is being drained again, an heir's own drain finds out what came of that.
+  if (record.loss && !record.draining_again()) {
+    return failure(Errc::refused, "{} cannot be a base: {}; write the whole version without one (--base)",
+                   name_of(record), explain(*record.loss));
+  }
+  if (!record.unfit) return {};
+  return failure(Errc::refused,
+                 "version {} of run {} is unfit, so it cannot be a base; name a fit one, or mark it fit",
+                 *base, quote(run));
+}
+
+/// For a claim. A writer has passed these checks by the time that it claims.
+Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
+  const auto& purpose = claim.purpose;
+  if (claim.restarts) {
+    const auto checked = attempt([&] {
+      Lookups{ledger, grant_of(ledger, claim.caller)}.newest(claim.run, true);
+      if (purpose) check_first_restart(ledger, claim.run, claim.job, purpose->attempt, purpose->ranks);
+    });
+    return checked.ok() ? Status{} : checked.failure();
+  }
+  if (purpose) {
+    if (Status refusal = check_can_open(ledger, versions, claim.run, purpose->base); !refusal.ok())
+      return refusal;
+    if (Status unfit = check_base_is_fit(ledger, claim.run, purpose->base); !unfit.ok()) return unfit;
+  }
+  return check_history(ledger, claim);
+}
+
+}  // namespace
+
+Admission::Admission(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {
+  for (const auto& [name, run] : state.ledger.runs()) {
+    if (run.record.held) held_.insert(name);
+    if (run.record.held || !run.open.empty()) inherited_.insert(name);
+  }
+}
+
+void Admission::consider(Party& party) {
+  const Report& report = party.report;
+  const Ledger& ledger = state_.ledger;
+  const TxnId known = report.writing ? report.writing->txn : TxnId::none;
+  const auto checked = attempt([&] { check_report(report); });
+  if (!checked.ok()) return refuse(party, checked.failure());
+
+  if (report.gone && !report.left && party.admitted && report.job == ledger.run(report.run).record.owner)
+    returns_by_[report.run] = state_.now + timing::return_grace;
+
+  const bool halted = !ledger.cluster().halted.empty();
+  if (known != TxnId::none && (ledger.find(known) == nullptr || halted)) {
+    if (!halted && incarnation_of(known) > state_.settings.incarnation) {
+      // A later catalog opened it, and this one has yet to learn that it is replaced.
+      if (party.txn == TxnId::none) state_.parties.dismiss(party);
+      return;
+    }
+    // A later coordinator may have opened it. Then this write fails, and the verdict behind it never leaves.
+    if (!halted) state_.ledger.save(ledger.cluster());
+    const Status why = failure(Errc::outcome_unknown, "the store lost its catalog while version {} was open",
+                               report.writing->version);
+    return state_.parties.tell(party, {known, State::lost, why});
+  }
+  if (known != TxnId::none && party.txn == TxnId::none) return continue_version(party, ledger.at(known));
+  if (halted) return refuse(party, {Errc::unavailable, ledger.cluster().halted});
+  if (party.txn != TxnId::none) return continue_version(party, ledger.at(party.txn));
+  if (report.gone) return state_.parties.dismiss(party);
+
+  if (ledger.run(report.run).attempts.empty()) {
+    const auto spelled =
+        attempt([&] { check_spelling(ledger, grant_of(ledger, report.caller), report.run); });
+    if (!spelled.ok()) return refuse(party, spelled.failure());
+  }
+
+  if (!report.writing) {
+    if (!claim(party)) return;
+    state_.parties.admit(party, TxnId::none);
+    return state_.parties.tell(party, {.term = state_.settings.term});
+  }
+
+  const Writing& writing = *report.writing;
+  const Record* earlier = ledger.find(report.run, writing.version, report.job, writing.attempt);
+  const bool fenced = ledger.run(report.run).fenced.contains(report.job);
+  if (earlier != nullptr && report.next_step && earlier->step && earlier->step != report.next_step->step) {
+    // Both were given the ID before either opened it. This rank asks for another.
+    return refuse(party, failure(Errc::refused, "{} is for step {}", name_of(*earlier), *earlier->step));
+  }
+  if (earlier != nullptr && earlier->state == State::aborted) {
+    return state_.parties.tell(party, final_verdict(state_, *earlier));
+  }
+  if (earlier != nullptr && earlier->state == State::open && !fenced)
+    return continue_version(party, *earlier);
+
+  // These checks come before the claim, so that a refused begin fences no one.
+  const std::optional<Status> refusal = check_new_version(party);
+  if (!refusal) return void(waiting_.insert(report.party));
+  if (!refusal->ok()) return refuse(party, *refusal);
+  const Status unfit = check_base_is_fit(state_.ledger, report.run, writing.options.base);
+  const auto& open = ledger.run(report.run).open;
+  const bool beside_owner = ledger.run(report.run).record.owner != report.job && (fenced || !open.empty());
+  if (!unfit.ok() && (writing.ranks == 1 || beside_owner)) return refuse(party, unfit);
+  if (unfit.ok() && !claim(party)) return;
+  if (const auto old = open.find(writing.version); old != open.end()) {
+    versions_.abort(old->second, Errc::aborted, fmt::format("attempt {} replaced it", writing.attempt));
+  }
+  const TxnId txn = versions_.open(report);
+  if (unfit.ok()) return versions_.update(party, txn);
+  // A mark can be taken back before the other ranks come, so the refusal is recorded for them.
+  versions_.abort(txn, unfit.code, unfit.message + ", and use a higher attempt");
+  state_.parties.tell(party, final_verdict(state_, ledger.at(txn)));
+}
+
+void Admission::reconsider() {
+  std::erase_if(returns_by_, [this](const auto& entry) { return entry.second <= state_.now; });
+  std::erase_if(turned_away_, [this](const auto& entry) { return entry.second.until <= state_.now; });
+  release_deserted();
+  for (const PartyId id : std::exchange(waiting_, {})) {
+    Party* party = state_.parties.find(id);
+    if (party != nullptr && party->standing == Standing::present) consider(*party);
+  }
+}
+
+void Admission::continue_version(Party& party, const Record& record) {
+  // The writer's credential was checked only for the run that it gave.
+  if (party.report.run != record.run)
+    return refuse(party, {Errc::invalid, "a writer of another version names the transaction of another run"});
+  if (record.state != State::open) return state_.parties.tell(party, final_verdict(state_, record));
+  const Writing& writing = *party.report.writing;
+  if (party.report.job != record.job || writing.version != record.version) {
+    return refuse(party, failure(Errc::invalid, "a writer of another version names the transaction of {}",
+                                 name_of(record)));
+  }
+  if (writing.ranks != record.ranks) {
+    return refuse(party, failure(Errc::invalid, "{} was opened for {} ranks, but rank {} says there are {}",
+                                 name_of(record), record.ranks, writing.rank, writing.ranks));
+  }
+  versions_.update(party, record.txn);
+}
+
+std::optional<Status> Admission::check_new_version(const Party& party) {
+  const Report& report = party.report;
+  const Writing& writing = *report.writing;
+  const Ledger::Run& run = state_.ledger.run(report.run);
+  if (!run.readable.empty() && writing.version <= run.readable.rbegin()->first) {
+    return failure(
+        Errc::refused,
+        "version {} is out of order: run {} already has version {}, and IDs only rise; use a higher ID",
+        writing.version, quote(report.run), run.readable.rbegin()->first);
+  }
+  const Record* latest = state_.ledger.find(report.run, writing.version, report.job, std::nullopt);
+  if (latest != nullptr && latest->attempt > writing.attempt) {
+    return failure(Errc::refused, "attempt {} at {} is older than attempt {}; use a higher attempt",
+                   writing.attempt, name_of(*latest), latest->attempt);
+  }
+  if (auto refusal = check_with_team(party); !refusal || !refusal->ok()) return refusal;
+  return run.fenced.contains(report.job) ? Status{} : check_history(state_.ledger, report);
+}
+
+std::optional<Status> Admission::check_with_team(const Party& party) {
+  const Report& report = party.report;
+  const Writing& writing = *report.writing;
+  const WriteOptions& options = writing.options;
+  Status refusal = check_can_open(state_.ledger, versions_, report.run, options.base);
+  if (writing.ranks == 1 || (refusal.ok() && turned_away_.empty())) return refusal;
+  const std::string team = team_of(report);
+  auto known = turned_away_.find(team);
+  if (known != turned_away_.end() && known->second.ranks.contains(writing.rank)) {
+    // The job is trying again.
+    turned_away_.erase(known);
+    known = turned_away_.end();
+  }
+  if (known != turned_away_.end()) {
+    if (refusal.ok() && state_.now - party.arrived < std::min(options.deadline / 2, longest_gathering))
+      return std::nullopt;
+    known->second.ranks.insert(writing.rank);
+    return refusal.ok() ? known->second.why : refusal;
+  }
+  if (!refusal.ok() && turned_away_.size() < limits::open_versions) {
+    turned_away_[team] = {
+        failure(Errc::refused, "rank {} was refused, so all ranks must begin again. At that time, {}",
+                writing.rank, refusal.message),
+        {writing.rank},
+        state_.now + std::min<Millis>(options.deadline, 1h)};
+  }
+  return refusal;
+}
+
+bool Admission::claim(Party& party) {
+  const Report& report = party.report;
+  const Ledger::Run& run = state_.ledger.run(report.run);
+  const std::string owner = run.record.owner;
+  const auto owners = [&](Standing standing) { return state_.parties.count(report.run, owner, standing); };
+  if (run.fenced.contains(report.job)) {
+    refuse(party, failure(Errc::refused,
+                          "job {} has lost run {} for good, and job {} has it now; use a new job token",
+                          quote(report.job), quote(report.run), quote(owner)));
+    return false;
+  }
+  if (owner == report.job) return note_owner(report), true;
+
+  if (!report.take_over && (owners(Standing::present) > 0 || may_return(report.run))) {
+    if (owners(Standing::present) > 0 && state_.now - party.arrived >= timing::exit_grace) {
+      refuse(party,
+             failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
+                     quote(report.run), quote(owner)));
+    } else {
+      waiting_.insert(report.party);
+    }
+    return false;
+  }
+  // A job whose call will be refused must not fence the one that goes on.
+  if (Status refusal =
+          report.admitted || report.writing ? Status{} : check_purpose(state_.ledger, versions_, report);
+      !refusal.ok()) {
+    refuse(party, std::move(refusal));
+    return false;
+  }
+  while (!run.open.empty()) {
+    versions_.abort(run.open.begin()->second, Errc::aborted,
+                    fmt::format("job {} took the run", quote(report.job)));
+  }
+  if (!owner.empty()) state_.ledger.fence(report.run, owner);
+  inherited_.erase(report.run);
+  returns_by_.erase(report.run);
+  note_owner(report);
+  return true;
+}
+
+bool Admission::may_return(const std::string& name) const {
+  const Ledger::Run& run = state_.ledger.run(name);
+  // After a failover or a restart, its processes have a lease's time to find this coordinator.
+  return (state_.now <= state_.settings.lease && inherited_.contains(name) &&
+          (run.record.held || !run.open.empty())) ||
+         returns_by_.contains(name) || state_.parties.count(name, run.record.owner, Standing::orphaned) > 0;
+}
+
+void Admission::note_owner(const Report& report) {
+  RunRecord record = state_.ledger.run(report.run).record;
+  if (record.owner == report.job && (record.held || report.brief)) return;
+  if (record.owner != report.job) record = {report.job};
+  record.held = !report.brief;
+  state_.ledger.save(report.run, record);
+  record.held ? void(held_.insert(report.run)) : void(held_.erase(report.run));
+}
+
+void Admission::release_deserted() {
+  if (state_.now - released_ < timing::node_beat) return;
+  released_ = state_.now;
+  std::erase_if(held_, [this](const std::string& name) {
+    RunRecord record = state_.ledger.run(name).record;
+    if (state_.parties.count(name, record.owner, Standing::present) > 0 || may_return(name)) return false;
+    record.held = false;
+    state_.ledger.save(name, record);
+    release_picks(state_.ledger, name, record.owner);
+    return true;
+  });
+}
+
+void Admission::refuse(Party& party, Status why) {
+  state_.parties.tell(party, {.state = State::aborted, .ending = std::move(why)});
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,303 @@
+#include "commit/versions/open_versions.hpp"
+
+#include "base/text.hpp"
+#include "base/units.hpp"
+#include "commit/ledger/branch_check.hpp"
+#include "commit/protocol/nonces.hpp"
+#include "commit/protocol/timing.hpp"
+#include "commit/versions/picks.hpp"
+#include "commit/versions/tries.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr const char* revoked_reason = "the credential of one of its writers was revoked";
+
+std::string base_name(std::optional<VersionId> base) {
+  return base ? fmt::format("base {}", *base) : "no base";
+}
+
+void note_times(OpenVersion& version, const Report& report, Millis wall) {
+  VersionTimes& times = version.record.times;
+  if (times.arrived == 0ms && version.ranks.arrived() == version.record.ranks) times.arrived = wall;
+  if (times.last_rank || !version.ranks.all_finished()) return;
+  times.finished = wall;
+  times.last_rank = report.writing->rank;
+  times.last_host = report.host;
+}
+
+/// A rank that has not restarted goes with any other, as one rank may restart for all.
+std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version, const Report& report) {
+  if (Status behind = check_restored(ledger, report); !behind.ok() && report.writing->txn == TxnId::none)
+    return behind;
+  const PickId pick = pick_of(ledger, report);
+  if (pick == 0) return std::nullopt;
+  const std::uint32_t rank = report.writing->rank;
+  if (begun_before(ledger, version.record, pick))
+    return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", rank);
+  if (!version.pick) version.pick = {pick, rank};
+  if (version.pick->first == pick) return std::nullopt;
+  return failure(Errc::aborted,
+                 "ranks {} and {} go on from different calls of restart. Call it in all ranks with a higher "
+                 "attempt; a rank that only looks must give rank 0 of 1",
+                 version.pick->second, rank);
+}
+
+std::optional<Status> check_same_communicator(OpenVersion& version, const Report& report) {
+  if (report.roots.empty()) return std::nullopt;
+  if (version.roots.empty()) version.roots = report.roots;
+  std::erase_if(version.roots, [&](std::uint64_t root) { return !report.roots.contains(root); });
+  if (!version.roots.empty()) return std::nullopt;
+  return failure(Errc::aborted,
+                 "rank {} is of another MPI communicator than the ranks before it; give each its own run",
+                 report.writing->rank);
+}
+
+}  // namespace
+
+std::string missed_deadline(Millis deadline, const std::string& ranks) {
+  return fmt::format("the deadline of {} passed with no progress from {}", format_duration(deadline), ranks);
+}
+
+Verdict final_verdict(const CoordinatorState& state, const Record& record) {
+  Verdict verdict{record.txn, record.state, record.ending, record.commit_term, 0, record.root};
+  if (record.readable()) verdict.high_water = high_water(state);
+  return verdict;
+}
+
+Status reserve_nonces(Ledger& ledger, OpenVersion& version) {
+  Record record = ledger.at(version.record.txn);
+  if (record.nonce_blocks >= last_nonce_block)
+    return failure(Errc::aborted, "it has been through {} index builds and coordinators", last_nonce_block);
+  version.record.nonce_blocks = ++record.nonce_blocks;
+  ledger.save(record);
+  version.build_nonces = record.nonce_blocks * nonces_per_block;
+  if (version.rank_nonce == 0) version.rank_nonce = version.build_nonces;
+  return {};
+}
+
+OpenVersions::OpenVersions(CoordinatorState& state) : state_(state) {
+  for (const auto& [name, run] : state.ledger.runs()) {
+    for (const auto& [version, txn] : run.open) versions_.try_emplace(txn, state.ledger.at(txn));
+  }
+}
+
+TxnId OpenVersions::open(const Report& report) {
+  const Writing& writing = *report.writing;
+  Record record{.run = report.run,
+                .version = writing.version,
+                .job = report.job,
+                .attempt = writing.attempt,
+                .ranks = writing.ranks,
+                .order = state_.ledger.next_order(),
+                .step = writing.options.step,
+                .nonce_blocks = 1,
+                .origin = report.origin};
+  if (const auto base = writing.options.base)
+    record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
+  do {
+    record.txn = make_txn(state_.settings.incarnation, state_.random());
+  } while (state_.ledger.find(record.txn) != nullptr);
+  record.times.opened = state_.wall;
+  state_.ledger.save(record);
+  state_.events.emplace_back(event::Changed{record});
+  OpenVersion& version = versions_.try_emplace(record.txn, record).first->second;
+  version.rank_nonce = version.build_nonces = nonces_per_block;
+  version.damages = state_.roster.damages();
+  version.watched = true;
+  version.bytes_known = true;
+  return record.txn;
+}
+
+void OpenVersions::update(Party& party, TxnId txn) {
+  OpenVersion& version = versions_.at(txn);
+  const Report& report = party.report;
+  const Writing& writing = *report.writing;
+  const RankSet::Rank* holder = version.ranks.find(writing.rank);
+  std::optional<Status> ending = writing.abort;
+  if (holder != nullptr && holder->party != report.party) {
+    ending = failure(Errc::aborted, "two processes claimed rank {}, on {} and {}", writing.rank,
+                     quote(holder->host), quote(report.host));
+  }
+  if (const auto base = version.record.base_id(); writing.options.base != base) {
+    ending = failure(Errc::aborted, "it was opened on {}, but rank {} names {}", base_name(base),
+                     writing.rank, base_name(writing.options.base));
+  }
+  if (const auto step = writing.options.step) {
+    if (!version.step) version.step = {*step, writing.rank};
+    if (const auto [first, rank] = *version.step; *step != first && !ending) {
+      ending = failure(Errc::aborted, "ranks {} and {} differ on the step: {} and {}", rank, writing.rank,
+                       first, *step);
+    }
+  }
+  for (const auto& [name, value] : writing.options.agreed) {
+    const auto& [first, rank] = version.agreed.try_emplace(name, value, writing.rank).first->second;
+    if (value != first && !ending)
+      ending = failure(Errc::aborted, "ranks {} and {} differ on {}", rank, writing.rank, name);
+  }
+  if (!ending && holder == nullptr) ending = check_same_try(state_.ledger, version, report);
+  if (!ending && holder == nullptr) ending = check_same_communicator(version, report);
+  version.callers.insert(report.caller);
+  // A home may pass on what it had taken in before.
+  if (const auto grant = state_.ledger.grants().find(report.caller);
+      grant != state_.ledger.grants().end() && grant->second.revoked)
+    ending = Status{Errc::aborted, revoked_reason};
+  if (report.next_step && !version.judged) version.judged = report;
+  if (!ending && version.rank_nonce == 0) {
+    if (Status reserved = reserve_nonces(state_.ledger, version); !reserved.ok())
+      ending = std::move(reserved);
+  }
+  if (ending) {
+    const PartyId id = report.party;
+    abort(txn, ending->code == Errc::buffer_full ? Errc::buffer_full : Errc::aborted, ending->message);
+    if (Party* untold = state_.parties.find(id))
+      state_.parties.tell(*untold, final_verdict(state_, state_.ledger.at(txn)));
+    return;
+  }
+
+  state_.parties.admit(party, txn);
+  // Ranks that a launcher starts through ssh do not know their batch job.
+  if (version.record.origin.empty()) version.record.origin = report.origin;
+  version.answered |= !party.told;
+  const Millis deadline = version.options.deadline;
+  if (version.ranks.arrived() == 0 || writing.rank == 0) version.options = writing.options;
+  // A build goes on if the rank has only moved, since its former home keeps the keys for a while.
+  version.ranks.update(report, party.home);
+  if (version.watched) note_times(version, report, state_.wall);
+  if (version.options.deadline == deadline) return tell_room(version, writing.rank);
+  for (const auto& [number, rank] : version.ranks.by_arrival()) tell_room(version, number);
+}
+
+void OpenVersions::orphaned(const Party& party) {
+  const auto found = versions_.find(party.txn);
+  if (found != versions_.end() && found->second.ranks.unfinish(party.report.writing->rank)) {
+    found->second.build.reset();
+  }
+}
+
+void OpenVersions::lapsed(const Party& party) {
+  // Once every rank has finished, the version needs none of them.
+  if (versions_.at(party.txn).finished()) return;
+  abort(party.txn, Errc::aborted,
+        fmt::format("rank {} on {} died or lost contact", party.report.writing->rank,
+                    quote(party.report.host)));
+}
+
+void OpenVersions::revoked(CredentialId id) {
+  for (auto next = versions_.begin(); next != versions_.end();) {
+    if (const auto& [txn, version] = *next++; version.callers.contains(id))
+      abort(txn, Errc::aborted, revoked_reason);
+  }
+}
+
+void OpenVersions::pass(Millis elapsed, const ReplyGate& outbox) {
+  std::vector<std::pair<TxnId, std::string>> overdue;
+  const Millis since = std::exchange(passed_, state_.now);
+  // While nodes wait to evict, they hold back every job that has shards in line.
+  const bool nodes_wait =
+      !versions_.empty() && std::ranges::any_of(state_.roster.up_nodes(), [this](NodeId node) {
+        return state_.roster.facts(node).evicting.waits;
+      });
+  std::set<std::string_view> held_jobs;
+  for (const auto& [txn, version] : versions_) {
+    if (nodes_wait && version.ranks.any_queued()) held_jobs.insert(version.record.job);
+  }
+  for (auto& [txn, version] : versions_) {
+    if (nodes_wait || state_.roster.last_stored() >= since) version.ranks.note_movement();
+    const Millis deadline = version.options.deadline;
+    if (Millis& waited = version.record.times.room_wait; version.blocked) {
+      if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
+      waited += elapsed;
+    }
+    // The writers of an earlier term have had a lease's time to find this coordinator.
+    const bool all_back = state_.now > state_.settings.lease;
+    if (version.ranks.arrived() == 0) {
+      if (all_back) overdue.emplace_back(txn, "all its writers died or lost contact");
+    } else if (const std::string missing = all_back ? version.ranks.missing() : ""; !missing.empty()) {
+      overdue.emplace_back(txn, missing + " died or lost contact while the coordinator changed");
+    } else if (version.finished()) {
+      // What it inherits may take long to repair.
+      if (version.record.base && version.indexed() && state_.roster.last_mended() >= since)
+        version.stuck = 0ms;
+      // The tasks that would mend it wait behind every write.
+      if (!version.trouble.ok() && !outbox.writing()) version.stuck += elapsed;
+      if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);
+    } else if (version.held_until <= outbox.done() && !held_jobs.contains(version.record.job)) {
+      version.ranks.pass(elapsed);
+      if (const std::string ranks = version.ranks.overdue(deadline); !ranks.empty()) {
+        overdue.emplace_back(txn, missed_deadline(deadline, ranks));
+      }
+    }
+  }
+  for (const auto& [txn, reason] : overdue) abort(txn, Errc::aborted, reason);
+}
+
+void OpenVersions::hold_until(std::uint64_t flush) {
+  for (auto& [txn, version] : versions_) {
+    if (std::exchange(version.answered, false)) version.held_until = flush;
+  }
+}
+
+void OpenVersions::grant(OpenVersion& version, std::uint64_t& free) {
+  for (const std::uint32_t rank : version.ranks.grant(free)) {
+    version.answered = true;
+    tell_room(version, rank);
+  }
+}
+
+void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
+  const RankSet::Rank& rank = *version.ranks.find(number);
+  Party* party = state_.parties.find(rank.party);
+  // A rank that has finished needs no word that its slack is gone.
+  if (party == nullptr || (rank.finished_at && party->told && party->told->allowed >= rank.room)) return;
+  // A rank that waits gets no slack, or it would pass those before it in the line.
+  const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
+  state_.parties.tell(*party,
+                      {.txn = version.record.txn,
+                       .term = state_.settings.term,
+                       .allowed = rank.room + slack,
+                       .report_within = std::min(version.options.deadline / 16, timing::routine_report),
+                       .nonce = version.rank_nonce});
+}
+
+void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {
+  Record record = state_.ledger.at(txn);
+  record.state = State::aborted;
+  record.times = versions_.at(txn).record.times;
+  record.times.decided = state_.wall;
+  record.ending =
+      failure(code, "{} was aborted: {}", name_of(record), reason.substr(0, limits::reason_bytes));
+  state_.announce(record);
+  close(txn);
+}
+
+void OpenVersions::commit(TxnId txn) {
+  const OpenVersion& version = versions_.at(txn);
+  Record record = version.record;
+  const Ledger::Run& run = state_.ledger.run(record.run);
+  require(run.record.owner == record.job, "only a run's owner commits");
+  require(run.readable.empty() || run.readable.rbegin()->first < record.version,
+          "versions commit in ID order");
+  state_.ledger.end_restart(record.run);
+  record.state = State::committed;
+  // Its base may have been marked while it was open.
+  record.unfit = record.base && state_.ledger.at(record.base->txn).unfit;
+  record.times.decided = state_.wall;
+  record.order = state_.ledger.next_order();
+  record.commit_term = state_.settings.term;
+  record.revision = 1;
+  state_.announce(record);
+  drop_picks(state_.ledger, version.record);
+  forget_restores(state_.ledger, version.record);
+  close(txn);
+}
+
+void OpenVersions::close(TxnId txn) {
+  const Verdict verdict = final_verdict(state_, state_.ledger.at(txn));
+  for (const auto& [number, rank] : versions_.at(txn).ranks.by_arrival()) {
+    if (Party* party = state_.parties.find(rank.party)) state_.parties.tell(*party, verdict);
+  }
+  versions_.erase(txn);
+}
+
+}  // namespace cairn::commit

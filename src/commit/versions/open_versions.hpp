@@ -1,0 +1,117 @@
+// Versions between their open record and their outcome. All that is here besides the record is soft: a new
+// coordinator gets it again from the writers.
+#pragma once
+
+#include "commit/core/state.hpp"
+#include "commit/versions/rank_set.hpp"
+
+namespace cairn::commit {
+
+struct OpenVersion {
+  explicit OpenVersion(const Record& opened) : record(opened), ranks(opened.ranks) {}
+
+  Record record;  ///< Its times are kept up. It gains its root and totals when the index is built.
+  RankSet ranks;
+  WriteOptions options;
+  /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
+  std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
+  std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
+  std::optional<std::pair<PickId, std::uint32_t>> pick;        ///< Likewise.
+  std::set<std::uint64_t> roots;   ///< Those that all its ranks have named, if any has.
+  std::set<CredentialId> callers;  ///< Of its ranks.
+  std::optional<Report> judged;    ///< A rank's, if the version must continue the run's history.
+
+  std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
+  /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
+  std::uint64_t index_wanted = 0;
+  std::uint64_t index_room = 0;
+  std::uint64_t room_seen = 0;  ///< When room was last shared out.
+  std::optional<Millis> grew;   ///< When that last rose.
+  std::optional<Millis>
+      pressed;  ///< When it last began to take room, or had more to send than the store took.
+  /// Its room when full nodes last cost another version, and the order from which versions had yet to open.
+  std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
+  bool blocked = false;
+  bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
+  bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
+  bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
+  bool answered = false;         ///< In this step, a rank was admitted or granted room.
+  std::uint64_t held_until = 0;  ///< The flush that the last such answer waits for.
+
+  std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
+  bool bytes_known = false;  ///< Those go back to its opening: it opened in this term, or a copy has come.
+  bool bytes_rose = false;   ///< Since the copies of those were made.
+  std::optional<std::pair<Millis, Millis>> rises;  ///< When those first and last rose.
+  std::map<NodeId, Millis>
+      restarted;             ///< With none of its shards, before the first rise. When each was up before.
+  std::set<NodeId> keepers;  ///< The nodes that have had a copy; see OpenCopies.
+
+  std::uint32_t rank_nonce = 0;  ///< For the ranks that this coordinator admits; 0 until it has reserved one.
+  std::uint32_t build_nonces = 0;  ///< The first of a reserved block that no build has had, or 0.
+
+  TaskScheduler::Handle build;
+  Millis build_at{0};
+  std::vector<Holding> holdings;
+  std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
+  std::optional<Spread> repair;
+  Millis repair_at{0};
+  NodeSessions::Poll poll;  ///< Begun when nothing else stood in the way of its commit.
+  Status trouble;           ///< Why it is finished but cannot commit.
+  Millis stuck{0};          ///< For how long.
+
+  std::uint64_t room() const { return ranks.room() + index_room; }
+  bool grew_within(Millis time, Millis now) const {
+    return room() > room_seen || (grew && now - *grew < time);
+  }
+  bool indexed() const { return record.root.valid(); }
+  bool finished() const { return indexed() || ranks.all_finished(); }
+};
+
+class OpenVersions {
+ public:
+  explicit OpenVersions(CoordinatorState& state);
+
+  std::map<TxnId, OpenVersion>& all() { return versions_; }
+  const std::map<TxnId, OpenVersion>& all() const { return versions_; }
+
+  /// Writes the open record for a party's version.
+  TxnId open(const Report& report);
+  /// Takes in the newest report of a party to an open version.
+  void update(Party& party, TxnId txn);
+  /// The party's home is out of touch.
+  void orphaned(const Party& party);
+  /// The party did not come back in time.
+  void lapsed(const Party& party);
+  /// Aborts the versions that a holder of the credential writes.
+  void revoked(CredentialId id);
+  /// Runs the deadlines, but for those of versions that wait for what the outbox holds.
+  void pass(Millis elapsed, const ReplyGate& outbox);
+  /// The answers that ranks got in this step leave with that flush.
+  void hold_until(std::uint64_t flush);
+
+  /// Meets the wants of the version's ranks while `free` lasts, and tells them.
+  void grant(OpenVersion& version, std::uint64_t& free);
+  /// Tells a rank how much room it has.
+  void tell_room(const OpenVersion& version, std::uint32_t rank);
+  /// These record the outcome, tell the ranks, and destroy the OpenVersion.
+  void abort(TxnId txn, Errc code, std::string_view reason);
+  void commit(TxnId txn);
+
+ private:
+  void close(TxnId txn);
+
+  CoordinatorState& state_;
+  std::map<TxnId, OpenVersion> versions_;
+  Millis passed_{0};  ///< When the deadlines last ran.
+};
+
+/// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.
+Status reserve_nonces(Ledger& ledger, OpenVersion& version);
+
+/// The reason to abort a version for the `ranks` that RankSet::overdue names.
+std::string missed_deadline(Millis deadline, const std::string& ranks);
+
+/// What a party to a version that is no longer open is told.
+Verdict final_verdict(const CoordinatorState& state, const Record& record);
+
+}  // namespace cairn::commit

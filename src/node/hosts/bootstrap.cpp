@@ -1,0 +1,53 @@
+#include "node/hosts/bootstrap.hpp"
+
+#include "archive/log.hpp"
+#include "client/cluster/record_copies.hpp"
+#include "commit/ledger/bootstrap.hpp"
+#include "node/identity/cluster_name.hpp"
+#include "node/shards/inventories.hpp"
+
+namespace cairn::node {
+
+void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry, catalog::Catalog& catalog,
+                   Incarnation incarnation, commit::Ledger& ledger, const std::stop_token& stop) {
+  if (ledger.cluster().founding == 0) {
+    commit::ClusterRecord cluster = ledger.cluster();
+    cluster.founding = draw_founding();
+    ledger.save(cluster);
+    catalog.write(ledger.take_changes(), stop);
+  }
+  const std::uint64_t founding = ledger.cluster().founding;
+
+  commit::Remains remains;
+  const auto take = [&](const archive::LogEntry& entry) {
+    remains.take(entry.incarnation, entry.payload, founding, incarnation);
+  };
+  const archive::Patience patience{.stop = stop};
+  archive::scan_log(*node.archive, 0, patience, take, [&](std::uint64_t next) { remains.skip(next); });
+  if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
+  own_archive.confirm(patience);
+  // This need not be the node that has run the recovery.
+  if (incarnation > 1 && !remains.entered) own_archive.confirm_latest(patience);
+  remains.allow_for(ledger.survivors());
+  const auto append = [&](const commit::LogPayload& payload) {
+    const archive::LogEntry own{incarnation, commit::encode_stored(payload)};
+    take(archive::append_log(*node.archive, remains.log_position, own, patience));
+  };
+  while (!remains.entered && !remains.superseded) append({founding});
+  // No earlier cluster adds to the log any more.
+  if (remains.entered)
+    remains.take_unlogged(client::find_unlogged(*node.archive, remains.settled(), patience),
+                          ledger.survivors());
+
+  // The members come first, since they say whom to ask.
+  const MapStore::Legacy legacy = registry.gather();
+  remains.testimonies = gather_testimonies(node.links());
+  remains.groups = legacy.groups;
+  commit::restore_versions(ledger, remains);
+  catalog.write(ledger.take_changes(), stop);
+  while (const auto adoption = commit::next_adoption(ledger, remains, incarnation)) append(*adoption);
+  commit::found(ledger, remains, legacy.members);
+  catalog.write(ledger.take_changes(), stop);
+}
+
+}  // namespace cairn::node

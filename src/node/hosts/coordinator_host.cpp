@@ -1,0 +1,164 @@
+#include "node/hosts/coordinator_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "commit/protocol/timing.hpp"
+#include "monitor/log.hpp"
+#include "node/hosts/bootstrap.hpp"
+#include "node/shards/inventories.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+using client::Lane;
+
+constexpr Millis search_period = 50ms;
+constexpr Millis recent = 300ms;
+constexpr client::Wait probe_wait{300ms, 1s};
+constexpr Millis handover_wait = 1s;
+
+// For a catalog of the first release, which left the membership to the configuration.
+Membership members_for(const std::vector<commit::Group>& groups, const ClusterConfig& config) {
+  const std::size_t nodes = groups.size() > 1 ? groups.size() : groups.front().size();
+  if (nodes != config.nodes.size()) {
+    fail(Errc::invalid, "the catalog is that of a cluster of {} nodes, not {}; restore the configuration",
+         nodes, config.nodes.size());
+  }
+  return membership_of(config.nodes);
+}
+
+}  // namespace
+
+CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::Catalog& catalog,
+                                 RelayHost& relay, MapStore& registry, net::Router& router)
+    : node_(node),
+      archive_(archive),
+      catalog_(catalog),
+      relay_(relay),
+      registry_(registry),
+      old_members_(node.own().folder, node.links(), router) {
+  router.on_notice<commit::Batch>([this](commit::Batch batch, const std::shared_ptr<net::Peer>& peer) {
+    if (const auto held = term()) held->receive(std::move(batch), peer);
+  });
+  router.on_call<commit::Ask>([this](commit::Ask question, net::Call<commit::Ask> call) {
+    ask(std::move(question), std::move(call.reply));
+  });
+  serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
+    const RelayHost::Contact contact = relay_.contact();
+    return contact.silence < recent ? std::optional(contact.coordinator) : std::nullopt;
+  });
+}
+
+std::shared_ptr<TermHost> CoordinatorHost::term() const {
+  const std::lock_guard lock(mutex_);
+  return term_;
+}
+
+void CoordinatorHost::disconnected(std::uint64_t peer) {
+  if (const auto held = term()) held->disconnected(peer);
+}
+
+std::string CoordinatorHost::problem() const {
+  if (!registry_.tenure()) return "it has not been added to the cluster; see `cairn add`";
+  std::string problem = catalog_.status().problem;
+  if (!problem.empty()) return problem;
+  const std::lock_guard lock(mutex_);
+  return trouble_.empty() ? "there is no coordinator yet" : "there is no coordinator: " + trouble_;
+}
+
+void CoordinatorHost::ask(commit::Ask question, Callback<commit::Answer> reply) {
+  if (const auto held = term()) return held->ask(std::move(question), std::move(reply));
+  const RelayHost::Contact contact = relay_.contact();
+  if (std::exchange(question.forwarded, true) || contact.silence > commit::timing::out_of_touch) {
+    return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
+  }
+  node_.links().call(contact.coordinator.coordinator, Lane::small, question, {.timeout = 10s},
+                     std::move(reply));
+}
+
+void CoordinatorHost::hand_over() {
+  const Term held = relay_.contact().coordinator.term;
+  if (!catalog_.hand_over()) return;
+  spdlog::info("handing the coordinator's role to another node");
+  // Its replica may be needed to elect the next.
+  for (const Instant end = after(handover_wait);
+       Clock::now() < end && relay_.contact().coordinator.term == held;)
+    std::this_thread::sleep_for(2ms);
+}
+
+void CoordinatorHost::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const auto claim = catalog_.await_claim(search_period, stop);
+    if (!claim) {
+      find_coordinator();
+      continue;
+    }
+    const auto held = attempt([&] { hold(*claim, stop); });
+    const std::string reason = held.ok() ? "stopping" : held.failure().message;
+    std::shared_ptr<TermHost> ended;
+    {
+      const std::lock_guard lock(mutex_);
+      ended.swap(term_);
+      trouble_ = reason;
+    }
+    monitor::log_event(spdlog::level::info, "resign", {{"term", claim->term}, {"reason", reason}});
+    catalog_.resign(reason);
+  }
+}
+
+// A coordinator announces itself once. This is for a node that missed that.
+void CoordinatorHost::find_coordinator() {
+  if (relay_.contact().silence < commit::timing::coordinator_silence) {
+    const std::lock_guard lock(mutex_);
+    return trouble_.clear();
+  }
+  const auto leader = catalog_.status().leader;
+  client::Links& links = node_.links();
+  links.call(leader && *leader < links.size() ? *leader : links.any_node(), Lane::small, FindCoordinator{},
+             probe_wait, [this](Result<std::optional<Announce>> answer) {
+               if (answer.ok() && answer.value()) relay_.follow(*answer.value());
+             });
+}
+
+void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& stop) {
+  const bool cold_start = !claim.witnessed || !relay_.contact().was_served;
+  commit::Ledger ledger = [&] {
+    catalog::Records records = catalog_.load(stop);
+    monitor::log_event(spdlog::level::info, "failover",
+                       {{"term", claim.term},
+                        {"previous", monitor::or_null(claim.predecessor)},
+                        {"records", records.size()}});
+    metrics_.count_term();
+    old_members_.run(records, catalog_, [this] { return gather_testimonies(node_.links()); }, stop);
+    return commit::Ledger(records);
+  }();
+  const bool founded = ledger.cluster().founded;
+  if (!founded) found_catalog(node_, archive_, registry_, catalog_, claim.incarnation, ledger, stop);
+
+  if (ledger.members().empty()) ledger.save(members_for(ledger.groups(), node_.config));
+  const Membership members = ledger.members();
+  registry_.learn(members, {claim.term, 0});
+  if (node_.self >= members.size() || members[node_.self].retired())
+    fail(Errc::refused, "node {} is not a member of the cluster", node_.self);
+  const commit::Settings settings{node_.self,
+                                  claim.term,
+                                  claim.incarnation,
+                                  claim.predecessor,
+                                  cold_start && founded,
+                                  node_.config.lease,
+                                  node_.config.replace_after,
+                                  random_u64()};
+  const auto held = std::make_shared<TermHost>(settings, std::move(ledger), metrics_);
+  {
+    const std::lock_guard lock(mutex_);
+    term_ = held;
+  }
+  relay_.follow({claim.term, node_.self});
+  for (const NodeId node : present_nodes(members)) {
+    node_.links().channel(node, Lane::small)->notify(net::pack(Announce{claim.term, node_.self}));
+  }
+  held->serve(catalog_, writer_, stop);
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,158 @@
+#include "node/hosts/relay_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis tick_period = 25ms;
+
+}  // namespace
+
+template <class Event>
+void RelayHost::feed(const Event& event) {
+  const std::lock_guard lock(mutex_);
+  event();
+  news_ = true;
+  fed_.notify_one();
+}
+
+RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
+                     MapStore& registry, const StallWatch& stalls, net::Router& router,
+                     std::function<std::string()> problem)
+    : node_(node),
+      shelf_(shelf),
+      tasks_(tasks),
+      housekeeper_(housekeeper),
+      registry_(registry),
+      stalls_(stalls),
+      problem_(std::move(problem)),
+      relay_(node.self, node.boot, node.config.lease) {
+  router.on_notice<commit::ReportNotice>(
+      [this](commit::ReportNotice notice, const std::shared_ptr<net::Peer>& peer) {
+        feed([&] {
+          writers_.try_emplace(peer->id(), peer);
+          relay_.receive(peer->id(), std::move(notice));
+        });
+      });
+  router.on_notice<protocol::Announce>(
+      [this](const protocol::Announce& announce, const auto&) { follow(announce); });
+  serve_on<protocol::PutKeys>(shelving_, router, [this](const protocol::PutKeys& keys) {
+    shelf_.put(keys);
+    feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party)); });
+    return Done{};
+  });
+}
+
+void RelayHost::follow(const protocol::Announce& announce) {
+  feed([&] {
+    if (announce.term <= relay_.term() || announce.coordinator >= node_.links().size()) return;
+    spdlog::info("following node {} in term {}", announce.coordinator, announce.term);
+    coordinator_ = announce.coordinator;
+    relay_.follow(announce.term);
+    const auto hear = [this](const net::Incoming& message) {
+      auto ruling = serial::decode<commit::NodeUpdate>(message.head);
+      feed([&] { relay_.receive(std::move(ruling)); });
+    };
+    channel_ = node_.links().connect(coordinator_, {hear});
+  });
+}
+
+void RelayHost::disconnected(std::uint64_t peer, bool expelled) {
+  // A node that stops closes the connections itself.
+  const bool hung_up = !expelled && !node_.stop().stop_requested();
+  feed([&] {
+    if (writers_.erase(peer) > 0 && hung_up) relay_.disconnected(peer);
+  });
+}
+
+RelayHost::Contact RelayHost::contact() const {
+  const std::lock_guard lock(mutex_);
+  return {{relay_.term(), coordinator_},
+          relay_.silence(),
+          relay_.in_touch(),
+          relay_.halted(),
+          relay_.was_served()};
+}
+
+std::vector<commit::Holding> RelayHost::holdings_of(const std::vector<commit::PartyId>& writers) const {
+  const std::lock_guard lock(mutex_);
+  return relay_.holdings_of(writers);
+}
+
+// A process that is short of CPU may keep its heartbeats waiting for long, while its other threads get on.
+void RelayHost::renew_leases(Instant since) {
+  std::set<commit::Relay::PeerId> alive;
+  for (const auto& [id, peer] : writers_) {
+    if (peer->process_heard() >= since) alive.insert(id);
+  }
+  if (!alive.empty()) relay_.renew(alive);
+}
+
+void RelayHost::run(const std::stop_token& stop) {
+  Instant ticked = Clock::now();
+  commit::MapStamp shared;
+  std::string problem;
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    fed_.wait_until(lock, stop, ticked + tick_period, [this] { return news_; });
+    news_ = false;
+    const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
+    const bool ticks = elapsed >= tick_period;
+    if (ticks) {
+      renew_leases(std::exchange(ticked, ticked + elapsed));
+      relay_.pass(elapsed);
+    }
+    std::optional<commit::NodeFacts> facts;
+    if (const bool due = relay_.heartbeat_due(), alone = ticks && !relay_.in_touch(); due || alone) {
+      lock.unlock();
+      if (due) facts = housekeeper_.facts();
+      if (facts) facts->disk_stalled = stalls_.stalled();
+      if (alone) problem = problem_();
+      lock.lock();
+    }
+    if (std::exchange(shared, relay_.map().stamp) != relay_.map().stamp) {
+      node_.links().adopt(relay_.map());
+      registry_.note(relay_.map());
+    }
+    carry_out(relay_.take(std::move(facts)), problem);
+  }
+}
+
+void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& problem) {
+  if (effects.batch) channel_->notify(net::pack(*effects.batch));
+  for (auto& [peer, notice] : effects.notices) {
+    if (!notice.in_touch && notice.problem.empty()) notice.problem = problem;
+    notice.has_keys = notice.has_keys && !shelf_.wants_again(notice.party);
+    // Its writers' keys may need the disk, so they look for another home.
+    if (stalls_.set_aside()) {
+      notice.in_touch = false;
+      notice.problem = fmt::format("it {}", StallWatch::problem);
+    }
+    if (const auto writer = writers_.find(peer); writer != writers_.end())
+      writer->second->notify(net::pack(notice));
+  }
+  for (const commit::PartyId party : effects.forgotten) shelf_.forget(party);
+
+  if (effects.cancel_all_tasks) tasks_.cancel_all();
+  for (auto& [id, task] : effects.started) {
+    tasks_.start(id, std::move(task),
+                 [this, id](commit::TaskResult result, const std::stop_token& cancelled) {
+                   // Task IDs start again in each term, so the result of a cancelled one must not reach the
+                   // relay.
+                   feed([&] {
+                     if (!cancelled.stop_requested()) relay_.finished(id, std::move(result));
+                   });
+                 });
+  }
+  for (const commit::TaskId id : effects.cancelled) tasks_.cancel(id);
+  for (const commit::TaskId id : effects.released) tasks_.release(id);
+
+  if (effects.kept) node_.store.keep({effects.kept->begin(), effects.kept->end()});
+  for (commit::NodeInventory& testimony : effects.committed) housekeeper_.note(std::move(testimony));
+  for (const commit::Fate& fate : effects.fates) housekeeper_.settle(fate);
+  if (!effects.doubted.empty() || effects.bequeathed_bytes)
+    housekeeper_.expect(effects.doubted, effects.bequeathed_bytes);
+}
+
+}  // namespace cairn::node

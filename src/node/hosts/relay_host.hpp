@@ -1,0 +1,68 @@
+// Connects the Relay to this node's writers, its coordinator, its tasks and a clock.
+#pragma once
+
+#include "commit/relay.hpp"
+#include "node/identity/map_store.hpp"
+#include "node/shards/outcome_handler.hpp"
+#include "node/shards/stall_watch.hpp"
+#include "node/tasks/task_runner.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class RelayHost {
+ public:
+  struct Contact {
+    protocol::Announce coordinator;  ///< Term 0 if it has never known one.
+    Millis silence{0};
+    bool in_touch = false;
+    std::string halted;
+    bool was_served = false;
+  };
+
+  /// `problem` says why there is no coordinator, for writers that ask.
+  RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
+            MapStore& registry, const StallWatch& stalls, net::Router& router,
+            std::function<std::string()> problem);
+
+  void start() {
+    thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+  }
+  void stop() {
+    shelving_.stop();
+    thread_ = {};
+  }
+
+  void follow(const protocol::Announce& coordinator);
+  /// Writers whose connection was `expelled` have not hung up, so they keep their leases.
+  void disconnected(std::uint64_t peer, bool expelled);
+  Contact contact() const;
+  std::vector<commit::Holding> holdings_of(const std::vector<commit::PartyId>& writers) const;
+
+ private:
+  template <class Event>
+  void feed(const Event& event);
+  void renew_leases(Instant since);
+  void run(const std::stop_token& stop);
+  void carry_out(commit::Relay::Effects effects, const std::string& problem);
+
+  Resources& node_;
+  KeySpool& shelf_;
+  TaskRunner& tasks_;
+  OutcomeHandler& housekeeper_;
+  MapStore& registry_;
+  const StallWatch& stalls_;
+  const std::function<std::string()> problem_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any fed_;
+  bool news_ = false;
+  commit::Relay relay_;
+  NodeId coordinator_ = 0;
+  std::shared_ptr<net::Channel> channel_;
+  std::map<std::uint64_t, std::shared_ptr<net::Peer>> writers_;
+  Pool shelving_{1};
+  std::jthread thread_;
+};
+
+}  // namespace cairn::node

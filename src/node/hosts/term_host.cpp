@@ -1,0 +1,105 @@
+#include "node/hosts/term_host.hpp"
+
+#include <future>
+
+#include "monitor/event_log.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis tick_period = 20ms;
+constexpr Millis longest_unreached = 4s;
+
+}  // namespace
+
+void TermHost::post(std::function<void()> event) {
+  const std::lock_guard lock(mutex_);
+  events_.push_back(std::move(event));
+  posted_.notify_one();
+}
+
+void TermHost::receive(commit::Batch batch, std::shared_ptr<net::Peer> peer) {
+  post([this, batch = std::move(batch), peer = std::move(peer)]() mutable {
+    Link& link = links_[batch.node];
+    if (link.mark.boot != batch.mark.boot || link.mark.session <= batch.mark.session)
+      link = {peer, batch.mark};
+    link.heard = awake_;
+    coordinator_.receive(std::move(batch));
+  });
+}
+
+void TermHost::disconnected(std::uint64_t peer) {
+  post([this, peer] {
+    for (const auto& [node, link] : links_) {
+      if (link.peer->id() == peer) coordinator_.disconnected(node, link.mark);
+    }
+  });
+}
+
+void TermHost::ask(commit::Ask ask, Callback<commit::Answer> reply) {
+  post([this, ask = std::move(ask), reply = std::move(reply)]() mutable {
+    askers_[++last_ticket_] = std::move(reply);
+    coordinator_.ask(last_ticket_, std::move(ask));
+  });
+}
+
+void TermHost::send(commit::Output output) {
+  for (const auto& [node, ruling] : output.rulings) links_.at(node).peer->notify(net::pack(ruling));
+  for (auto& [ticket, answer] : output.answers) {
+    using Reply = Result<commit::Answer>;
+    askers_.extract(ticket).mapped()(answer.not_yet ? Reply(std::move(answer.status))
+                                                    : Reply(std::move(answer)));
+  }
+  for (const commit::Event& event : output.events) {
+    monitor::log_event(event);
+    metrics_.count(event);
+  }
+}
+
+void TermHost::require_reach(catalog::Catalog& catalog) const {
+  const auto recent = [this](Millis heard) { return awake_ - heard < longest_unreached; };
+  const auto heard = [&](const auto& link) { return recent(link.second.heard); };
+  if (recent(0ms) || std::cmp_greater_equal(std::ranges::count_if(links_, heard), catalog::quorum)) return;
+  catalog.step_back();
+  fail(Errc::unavailable, "fewer than {} nodes can reach the coordinator; check its host's firewall",
+       catalog::quorum);
+}
+
+void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_token& stop) {
+  std::future<void> written;
+  const std::shared_ptr<void> finish(nullptr, [&written](void*) {
+    if (written.valid()) written.wait();
+  });
+  Instant ticked = Clock::now();
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    posted_.wait_until(lock, stop, ticked + tick_period, [this] { return !events_.empty(); });
+    const auto events = std::exchange(events_, {});
+    lock.unlock();
+    coordinator_.set_wall_clock(
+        std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
+    for (const auto& event : events) event();
+    if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
+      ticked += elapsed;
+      awake_ += std::min(elapsed, 5 * tick_period);
+      catalog.require_term();
+      require_reach(catalog);
+      coordinator_.pass(elapsed);
+    }
+    coordinator_.step();
+    if (auto changes = coordinator_.outbox().begin_flush()) {
+      auto done = std::make_shared<std::promise<void>>();
+      written = done->get_future();
+      writer.run([this, &catalog, stop, done = std::move(done), changes = std::move(*changes)] {
+        post([this, flushed = attempt([&] { catalog.write(changes, stop); })]() mutable {
+          flushed.value();
+          coordinator_.outbox().end_flush();
+        });
+        done->set_value();
+      });
+    }
+    send(coordinator_.outbox().release());
+  }
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,50 @@
+// Runs the Coordinator for one term: feeds it messages and time, and writes its changes to the catalog.
+#pragma once
+
+#include "catalog/catalog.hpp"
+#include "commit/coordinator.hpp"
+#include "monitor/metrics.hpp"
+#include "node/common/resources.hpp"
+
+namespace cairn::node {
+
+class TermHost {
+ public:
+  TermHost(const commit::Settings& settings, commit::Ledger ledger, monitor::Metrics& metrics)
+      : metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
+
+  /// Returns when a stop is requested. Throws why the term has ended otherwise.
+  /// Either way, `writer` is then done with the term's changes.
+  void serve(catalog::Catalog& catalog, Pool& writer, const std::stop_token& stop);
+
+  /// These are safe on any thread.
+  void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
+  void disconnected(std::uint64_t peer);
+  void ask(commit::Ask ask, Callback<commit::Answer> reply);
+
+ private:
+  struct Link {
+    std::shared_ptr<net::Peer> peer;
+    commit::SessionMark mark;
+    Millis heard{};
+  };
+
+  void post(std::function<void()> event);
+  void send(commit::Output output);
+  /// The catalog's leader dials its members, so a term can outlast the others' reach.
+  void require_reach(catalog::Catalog& catalog) const;
+
+  monitor::Metrics& metrics_;
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::vector<std::function<void()>> events_;
+
+  // Only the serving thread touches these.
+  commit::Coordinator coordinator_;
+  std::map<NodeId, Link> links_;
+  std::map<commit::Ticket, Callback<commit::Answer>> askers_;
+  commit::Ticket last_ticket_ = 0;
+  Millis awake_{};  ///< The term's age, without this thread's own stalls.
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,62 @@
+// Keeps the latest members and groups on the node's disk, and passes them between nodes that have no
+// coordinator. So a node with an old configuration finds the catalog, and a new catalog finds the shards.
+// The map also brings the cluster's name for the node's folders. Nodes that have no map pool their files'
+// lists.
+#pragma once
+
+#include "node/common/file_chores.hpp"
+#include "node/common/peer_protocol.hpp"
+#include "node/common/resources.hpp"
+#include "node/identity/cluster_name.hpp"
+
+namespace cairn::node {
+
+inline std::filesystem::path map_file(const std::filesystem::path& node_folder) {
+  return node_folder / "map";
+}
+
+/// Safe on many threads.
+class MapStore {
+ public:
+  /// What a new catalog starts with.
+  struct Legacy {
+    Membership members;
+    std::vector<commit::Group> groups;  ///< Empty if no node has kept any.
+  };
+
+  MapStore(Resources& node, net::Router& router);
+
+  /// These do not wait.
+  void note(const commit::ClusterMap& map);
+  void learn(const Membership& members, AddressBook::Edition edition);
+  /// Whichever of the two nodes has the earlier map gets the later.
+  void compare_with(NodeId node);
+  /// This node's. Empty if the latest map lacks it.
+  std::optional<Tenure> tenure() const;
+
+  /// Asks every node. Throws Unavailable if one cannot read the map that it has kept.
+  Legacy gather();
+  /// Why the map or the name is not as it should be on the disk. Empty if they are.
+  std::string trouble() const { return chores_.trouble(); }
+  void stop() { chores_.stop(); }
+
+ private:
+  /// Takes in the map that an earlier life has kept. Throws if the disk does not give it.
+  void load();
+  commit::MapStamp kept_stamp() const;
+  /// These three need the lock. A list goes as a map with no stamp.
+  bool has_map() const { return kept_.stamp != commit::MapStamp{}; }
+  commit::ClusterMap list_as_map() const;
+  void add_to_list(const Membership& other);
+  void offer(NodeId node, const commit::MapStamp& theirs);
+
+  Resources& node_;
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  commit::ClusterMap kept_;
+  ClusterName name_;
+  Status unread_;  ///< Why the kept map is not known yet.
+  FileChores chores_;
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,260 @@
+#include "node/index/key_spool.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/disk_call.hpp"
+#include "base/file.hpp"
+#include "client/segments/key_chunks.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr std::uint64_t largest_page_bytes = 1 * MiB;
+constexpr std::size_t most_sample_bytes = 4 * MiB;
+
+// After a failed read, keys stay in memory for this long.
+constexpr Millis distrust = 60s;
+
+// Keeps every other sample, and returns the bytes of those.
+std::size_t halve(std::vector<std::string>& samples) {
+  std::size_t bytes = 0;
+  for (std::size_t kept = 0; kept < samples.size() / 2; ++kept) {
+    samples[kept] = std::move(samples[2 * kept + 1]);
+    bytes += samples[kept].size();
+  }
+  samples.resize(samples.size() / 2);
+  return bytes;
+}
+
+}  // namespace
+
+/// Chunks in key order.
+class KeySpool::List {
+ public:
+  explicit List(KeySpool& shelf) : shelf_(shelf) {}
+  ~List() { shelf_.used_bytes_ -= kept_bytes_; }
+
+  void add(protocol::KeyChunk given) {
+    Chunk& chunk = chunks_.emplace_back(Chunk{std::move(given.first_key), file_bytes_, given.run.size()});
+    if (shelf_.used_bytes_ + chunk.length > shelf_.memory_bytes_ && spill(given.run)) return;
+    kept_bytes_ += chunk.length;
+    shelf_.used_bytes_ += chunk.length;
+    chunk.kept = std::move(given.run);
+  }
+
+  std::size_t size() const { return chunks_.size(); }
+  bool doubted() const { return file_bytes_ > 0 && shelf_.read_failed_.load() >= began_; }
+
+  /// The first chunk that can have `key` or a higher one.
+  std::size_t seek(std::string_view key) const {
+    const auto found = std::ranges::lower_bound(
+        chunks_, key, {}, [](const Chunk& at) -> std::string_view { return at.first_key; });
+    return std::max<std::size_t>(found - chunks_.begin(), 1) - 1;
+  }
+
+  std::unique_ptr<format::Cursor> read(std::size_t number) const {
+    const Chunk& chunk = chunks_[number];
+    if (chunk.kept.size() == chunk.length) return client::read_chunk(chunk.kept);
+    std::string run(chunk.length, '\0');
+    const DiskCall call;
+    try {
+      read_at(file_, std::as_writable_bytes(std::span(run)), chunk.offset);
+    } catch (const IoError&) {
+      shelf_.read_failed_ = Clock::now();
+      throw;
+    }
+    return client::read_chunk(run);
+  }
+
+ private:
+  struct Chunk {
+    std::string first_key;
+    std::uint64_t offset = 0;  ///< In the file, unless it is kept.
+    std::size_t length = 0;
+    std::string kept;
+  };
+
+  // A node whose disk is full or has failed is still a home, so its writers' keys then exceed the budget.
+  bool spill(std::string_view run) {
+    if (Clock::now() < shelf_.read_failed_.load() + distrust || std::exchange(refused_, true)) return false;
+    try {
+      const DiskCall call;
+      if (!file_) file_ = open_file(shelf_.folder_, O_RDWR | O_TMPFILE);
+      write_at(file_, bytes_of(run), file_bytes_);
+    } catch (const Error& error) {
+      spdlog::warn("keys stay in memory beyond the budget: {}", error.what());
+      return false;
+    }
+    file_bytes_ += run.size();
+    refused_ = false;
+    return true;
+  }
+
+  KeySpool& shelf_;
+  const Instant began_ = Clock::now();
+  std::vector<Chunk> chunks_;
+  std::size_t kept_bytes_ = 0;
+  Descriptor file_;
+  std::uint64_t file_bytes_ = 0;
+  bool refused_ = false;
+};
+
+/// A list's entries with key >= `from`.
+class KeySpool::ListCursor : public format::Cursor {
+ public:
+  ListCursor(std::shared_ptr<const List> list, std::string_view from)
+      : list_(std::move(list)), next_chunk_(list_->seek(from)), from_(from) {}
+
+  bool next() override {
+    for (;;) {
+      while (run_ && run_->next()) {
+        if (from_.empty() || run_->key() >= from_) return from_ = {}, true;
+      }
+      if (next_chunk_ == list_->size()) return false;
+      run_ = list_->read(next_chunk_++);
+    }
+  }
+  std::string_view key() const override { return run_->key(); }
+  std::string_view value() const override { return run_->value(); }
+
+ private:
+  std::shared_ptr<const List> list_;
+  std::size_t next_chunk_;
+  std::string_view from_;
+  std::unique_ptr<format::Cursor> run_;
+};
+
+void KeySpool::put(protocol::PutKeys message) {
+  std::unique_lock lock(mutex_);
+  if (message.first_chunk == 0 && !writers_.contains(message.party))
+    writers_[message.party].list = std::make_shared<List>(*this);
+  const auto known = writers_.find(message.party);
+  std::shared_ptr<List> list;
+  if (known != writers_.end()) {
+    Writer& writer = known->second;
+    if (writer.whole && !writer.list->doubted()) return;
+    if (writer.whole && !writer.again) writer.again = std::make_shared<List>(*this);
+    list = writer.whole ? writer.again : writer.list;
+  }
+  if (!list || message.first_chunk > list->size())
+    fail(Errc::unavailable, "the writer's earlier keys are missing");
+  lock.unlock();
+
+  // A writer that starts again sends the same chunks.
+  for (std::size_t i = list->size() - message.first_chunk; i < message.chunks.size(); ++i)
+    list->add(std::move(message.chunks[i]));
+
+  lock.lock();
+  const auto still = writers_.find(message.party);
+  if (still == writers_.end() || list->size() != message.total_chunks) return;
+  Writer& writer = still->second;
+  if (list == writer.again) discard(std::exchange(writer.list, std::move(writer.again)));
+  if (list == writer.list) writer.whole = true;
+}
+
+bool KeySpool::wants_again(commit::PartyId writer) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = writers_.find(writer);
+  return found != writers_.end() && found->second.whole && found->second.list->doubted();
+}
+
+bool KeySpool::has_all(commit::PartyId writer) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = writers_.find(writer);
+  return found != writers_.end() && found->second.whole;
+}
+
+void KeySpool::forget(commit::PartyId writer) {
+  const std::lock_guard lock(mutex_);
+  if (auto gone = writers_.extract(writer)) discard(std::move(gone.mapped().list));
+  drop_merged_with(writer);
+}
+
+void KeySpool::drop_merged_with(commit::PartyId writer) {
+  for (auto entry = merged_.begin(); entry != merged_.end();) {
+    if (std::ranges::binary_search(entry->second.writers, writer)) {
+      discard(std::move(entry->second.list));
+      entry = merged_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+// Closing a large file takes a while.
+void KeySpool::discard(std::shared_ptr<List> list) {
+  closing_.run([list = std::move(list)]() mutable { list.reset(); });
+}
+
+std::vector<std::shared_ptr<const KeySpool::List>> KeySpool::lists_of(
+    const std::vector<commit::PartyId>& writers) const {
+  std::vector<std::shared_ptr<const List>> lists;
+  for (const commit::PartyId writer : writers) {
+    const auto found = writers_.find(writer);
+    if (found == writers_.end() || !found->second.whole)
+      fail(Errc::unavailable, "a writer's keys are no longer at its home");
+    lists.push_back(found->second.list);
+  }
+  return lists;
+}
+
+protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const std::stop_token& stop) {
+  if (request.writers.empty()) fail(Errc::invalid, "there are no writers whose keys could be merged");
+  std::vector<std::unique_ptr<format::Cursor>> inputs;
+  std::unique_lock lock(mutex_);
+  for (auto& list : lists_of(request.writers))
+    inputs.push_back(std::make_unique<ListCursor>(list, std::string_view()));
+  lock.unlock();
+
+  Merged merged{request.writers, std::make_shared<List>(*this)};
+  std::ranges::sort(merged.writers);
+  protocol::MergedKeys reply{random_u64()};
+  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
+    check_stop(stop);
+    merged.list->add(std::move(chunk));
+  });
+  // Homes' lists have the same shape, so a fixed stride would hit the same places in each.
+  std::uint64_t sampled_below = request.stride == 0 ? 0 : UINT64_MAX / request.stride;
+  std::uint64_t counter = reply.list;
+  std::size_t sample_bytes = 0;
+  for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
+    chunks.add(entries->key(), entries->value());
+    if (mix(++counter) >= sampled_below) continue;
+    sample_bytes += reply.samples.emplace_back(entries->key()).size();
+    if (sample_bytes <= most_sample_bytes) continue;
+    // Fewer samples only make the ranges less even.
+    sample_bytes = halve(reply.samples);
+    sampled_below /= 2;
+  }
+  chunks.finish();
+
+  lock.lock();
+  // Nothing would end the list if its writers were forgotten meanwhile. It replaces an earlier try's.
+  lists_of(request.writers);
+  for (const commit::PartyId writer : request.writers) drop_merged_with(writer);
+  merged_[reply.list] = std::move(merged);
+  return reply;
+}
+
+protocol::KeyPage KeySpool::fetch(const protocol::FetchKeys& request) const {
+  std::unique_lock lock(mutex_);
+  const auto found = merged_.find(request.list);
+  if (found == merged_.end()) fail(Errc::unavailable, "the merged keys are no longer at their home");
+  ListCursor entries(found->second.list, request.from);
+  lock.unlock();
+
+  // A page ends only between different keys, so that a key which two ranks wrote comes twice.
+  format::RunBuilder run;
+  std::string last;
+  while (entries.next() && (request.to.empty() || entries.key() < request.to)) {
+    if (!last.empty() && entries.key() != last) return {run.finish(), std::string(entries.key())};
+    run.add(entries.key(), entries.value());
+    if (run.bytes() >= std::min(request.bytes, largest_page_bytes)) last = entries.key();
+  }
+  return {run.finish()};
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,227 @@
+#include "node/recovery/folder_mounts.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/names.hpp"
+#include "base/node_name.hpp"
+#include "node/common/sealed.hpp"
+#include "node/identity/map_store.hpp"
+#include "node/identity/mount_points.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Millis period = 200ms;
+constexpr Millis node_patience = 1s;
+constexpr Millis archive_retry = 1s;
+/// A purge may remove the object.
+constexpr Millis archive_review = 10min;
+
+/// Each side gives its entries for the two nodes.
+struct CompareMounts {
+  static constexpr std::uint16_t type = 152;
+  using Reply = MountTable;
+
+  std::string address;
+  MountTable news;
+};
+
+bool is_notable(const FolderMount& mount) { return mount.moves > 0 || mount.point.size() > 1; }
+
+bool is_bare(const FolderMount& own, const FolderMount& known) {
+  return known.moves >= own.moves && known.folder == own.folder && falls_through(known.mount(), own.mount());
+}
+
+/// A bare folder counts no move, and so loses a tie.
+bool outdates(const FolderMount& one, const FolderMount& other) {
+  if (is_bare(one, other) || is_bare(other, one)) return !is_bare(one, other);
+  return std::tuple(one.moves, one.mount(), one.folder) >
+         std::tuple(other.moves, other.mount(), other.folder);
+}
+
+void merge(MountTable& table, const MountTable& news) {
+  for (const auto& [address, mount] : news) {
+    if (is_notable(mount) && outdates(mount, table[address])) table[address] = mount;
+  }
+}
+
+}  // namespace
+
+FolderMounts::FolderMounts(Resources& node, OwnArchive& archive, const RelayHost& relay, net::Router& router)
+    : node_(node),
+      archive_(archive),
+      relay_(relay),
+      address_(to_string(node.own().address)),
+      file_(node.own().folder / "mounts") {
+  const fs::path& folder = node.own().folder;
+  std::error_code unreadable;
+  is_new_ = !exists(map_file(folder), unreadable);
+  if (exists(file_, unreadable)) {
+    if (auto kept = attempt([&] { return read_sealed<Memory>(file_); }); kept.ok()) memory_ = kept.value();
+  }
+  const Mount mount = mount_of(folder);
+  FolderMount own{0, (absolute(folder) / "").lexically_normal().parent_path(), mount.point, mount.source};
+  // A folder that remembers another place has been moved with its contents, unless it was bare there.
+  if (const auto& last = memory_.own) {
+    const bool was_bare = memory_.known.contains(address_) && is_bare(*last, memory_.known.at(address_));
+    own.moves = last->moves + (last->folder != own.folder || (last->mount() != mount && !was_bare) ? 1 : 0);
+  }
+  memory_.own = own;
+  learn({});
+  serve_now<CompareMounts>(router, [this](const CompareMounts& request) {
+    learn(request.news);
+    return news_for(request.address);
+  });
+}
+
+void FolderMounts::learn(const MountTable& news) {
+  const std::lock_guard lock(mutex_);
+  const MountTable before = memory_.known;
+  merge(memory_.known, news);
+  FolderMount& own = memory_.own.value();
+  const auto known = memory_.known.find(address_);
+  if (known != memory_.known.end() && known->second.moves >= own.moves && !is_bare(own, known->second)) {
+    own.moves = known->second.moves;
+    if (own != known->second) ++own.moves;
+  }
+  merge(memory_.known, {{address_, own}});
+  if (memory_.known != before) chores_.run(file_, [this] { write_file_durably(file_, seal(memory())); });
+}
+
+FolderMounts::Memory FolderMounts::memory() const {
+  const std::lock_guard lock(mutex_);
+  return memory_;
+}
+
+MountTable FolderMounts::news_for(const std::string& address) const {
+  const std::lock_guard lock(mutex_);
+  MountTable news;
+  for (const std::string& each : {address_, address}) {
+    if (const auto found = memory_.known.find(each); found != memory_.known.end()) news.insert(*found);
+  }
+  return news;
+}
+
+std::optional<Mount> FolderMounts::awaited() const {
+  const std::lock_guard lock(mutex_);
+  const auto known = memory_.known.find(address_);
+  if (known == memory_.known.end() || !is_bare(memory_.own.value(), known->second)) return std::nullopt;
+  return known->second.mount();
+}
+
+void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
+  const FolderMount own = memory().own.value();
+  // A failure on the shared channels would steer work away from nodes that are only just starting.
+  std::vector<std::shared_ptr<net::Channel>> channels;
+  std::map<NodeId, std::future<Result<MountTable>>> calls;
+  for (const NodeId node : nodes) {
+    if (node == node_.self) continue;
+    const CompareMounts request{address_, news_for(to_string(node_.links().address(node)))};
+    calls[node] = net::start(*channels.emplace_back(node_.links().connect(node, {})), request, node_patience);
+  }
+  for (auto& [node, call] : calls) {
+    auto news = call.get();
+    if (news.ok()) learn(news.value());
+    // Any other failure is that of a release which has no such call.
+    const std::lock_guard lock(mutex_);
+    if (news.code() != Errc::unavailable) told_[node] = own;
+  }
+}
+
+void FolderMounts::ask_if_new() {
+  if (is_new_ && !awaited()) compare_with(present_nodes(*node_.links().book().read()));
+}
+
+void FolderMounts::start() {
+  teller_ = start_thread(std::bind_front(&FolderMounts::keep_nodes_told, this));
+  archiver_ = start_thread(std::bind_front(&FolderMounts::keep_archive_told, this));
+}
+
+void FolderMounts::stop() {
+  archiver_.request_stop();
+  teller_ = {};
+  archiver_ = {};
+  chores_.stop();
+}
+
+// A node that starts later asks by itself, and one that is cut off is asked once it is up.
+void FolderMounts::keep_nodes_told(const std::stop_token& stop) {
+  for (bool first = true; first || sleep_for(period, stop); first = false) {
+    std::vector<NodeId> nodes = present_nodes(*node_.links().book().read());
+    const auto map = node_.links().map();
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(nodes,
+                    [&](NodeId node) { return told_[node] == memory_.own || !(first || map->up(node)); });
+    }
+    compare_with(nodes);
+  }
+}
+
+MountTable FolderMounts::read_archive(const archive::Patience& patience) {
+  const auto object = node_.archive->get(archive::mounts_name, patience);
+  auto table = attempt([&] { return object ? unseal<MountTable>(*object) : MountTable{}; });
+  if (table.code() == Errc::corrupt) return {};
+  learn(table.value());
+  return table.value();
+}
+
+void FolderMounts::recall(const archive::Patience& patience) {
+  if (!read_archive(patience).empty()) compare_with(present_nodes(*node_.links().book().read()));
+}
+
+void FolderMounts::demand_mounted(const archive::Patience& patience) {
+  read_archive(patience);
+  if (awaited()) compare_with(present_nodes(*node_.links().book().read()));
+  // A failure would count as an outage of the archive, in which the coordinator serves.
+  while (awaited() && sleep_for(period, patience.stop)) continue;
+  check_stop(patience.stop);
+}
+
+void FolderMounts::keep_archive_told(const std::stop_token& stop) {
+  const archive::Patience patience{.stop = stop};
+  while (is_new_ && !relay_.contact().in_touch && !attempt([&] { read_archive(patience); }).ok() &&
+         sleep_for(archive_retry, stop))
+    continue;
+
+  MountTable archived;
+  for (Instant review; sleep_for(period, stop);) {
+    const RelayHost::Contact contact = relay_.contact();
+    if (!contact.in_touch || contact.coordinator.coordinator != node_.self || !contact.halted.empty())
+      continue;
+    if (const MountTable known = memory().known;
+        known.empty() || (known == archived && Clock::now() < review))
+      continue;
+    auto written = attempt([&] {
+      if (!archive_.names_cluster(patience)) return false;
+      const MountTable found = read_archive(patience);
+      MountTable known = memory().known;
+      if (known != found)
+        node_.archive->put(archive::mounts_name, {Buffer::copy_of(bytes_of(seal(known)))}, patience);
+      archived = std::move(known);
+      review = after(archive_review);
+      return true;
+    });
+    if (!written.ok() || !written.value()) sleep_for(archive_retry, stop);
+  }
+}
+
+void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop) {
+  const NodeConfig& own = config.nodes.at(self);
+  const std::string problem = fmt::format(
+      "node {} waits, since its folder {} has been on a disk at {} that is not there now; mount that disk or "
+      "a new one. To go on without one, rename the folder with its contents, and give the node that `folder`",
+      self, own.folder.string(), mount.point);
+  spdlog::error("{}", problem);
+  net::Network network(config.secret, 1, config.tls);
+  const auto refuse = [&](const std::shared_ptr<net::Peer>&, const net::Incoming&, const net::Respond&) {
+    fail(Errc::unavailable, "{}", problem);
+  };
+  network.listen(own.address,
+                 {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
+  while (falls_through(mount, mount_of(own.folder)) && sleep_for(period, stop)) continue;
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,81 @@
+// A folder on a bare mount point looks like a wiped one, and the mount would hide whatever it took. It cannot
+// remember anything itself, so the other nodes and the archive remember on which mount each folder lies.
+#pragma once
+
+#include <set>
+
+#include "node/common/file_chores.hpp"
+#include "node/hosts/relay_host.hpp"
+#include "node/identity/mount_points.hpp"
+#include "node/identity/own_archive.hpp"
+
+namespace cairn::node {
+
+/// Stored: see base/serial.hpp before changing it.
+struct FolderMount {
+  std::uint64_t moves = 0;  ///< Of two for one node, that with more is the later.
+  std::string folder;
+  std::string point;
+  std::string source;
+
+  Mount mount() const { return {point, source}; }
+  bool operator==(const FolderMount&) const = default;
+};
+/// By the nodes' addresses. It lacks the folders that have always been on the root file system.
+using MountTable = std::map<std::string, FolderMount>;
+
+/// Safe on many threads.
+class FolderMounts {
+ public:
+  FolderMounts(Resources& node, OwnArchive& archive, const RelayHost& relay, net::Router& router);
+
+  /// For before the node listens. If its folder is new, this asks the other nodes, and waits for them.
+  void ask_if_new();
+  /// For once it listens.
+  void start();
+  /// Tells every node what the archive remembers of it. Throws as the archive does.
+  void recall(const archive::Patience& patience);
+  /// Asks the archive, since old contents below a mount point do not remember that mount. If this node's
+  /// folder is bare, it tells the others, waits for the stop that follows, and throws.
+  void demand_mounted(const archive::Patience& patience);
+  /// The mount that this node's folder lacks. The node must then not serve.
+  std::optional<Mount> awaited() const;
+  void stop();
+
+ private:
+  /// Stored, as above.
+  struct Memory {
+    std::optional<FolderMount> own;  ///< Where this very folder lay at its last start.
+    MountTable known;
+
+    bool operator==(const Memory&) const = default;
+  };
+
+  void learn(const MountTable& news);
+  MountTable news_for(const std::string& address) const;
+  void compare_with(const std::vector<NodeId>& nodes);
+  void keep_nodes_told(const std::stop_token& stop);
+  MountTable read_archive(const archive::Patience& patience);
+  void keep_archive_told(const std::stop_token& stop);
+  Memory memory() const;
+
+  Resources& node_;
+  OwnArchive& archive_;
+  const RelayHost& relay_;
+  const std::string address_;
+  const std::filesystem::path file_;
+  bool is_new_ = false;  ///< The folder has never seen a coordinator.
+
+  mutable std::mutex mutex_;
+  Memory memory_;
+  std::map<NodeId, FolderMount> told_;  ///< What each node has last heard of this one.
+
+  FileChores chores_;
+  std::jthread teller_;
+  std::jthread archiver_;  ///< The archive may hang, so it has a thread of its own.
+};
+
+/// Refuses every call with the reason, until the node's folder leads to another mount.
+void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop);
+
+}  // namespace cairn::node

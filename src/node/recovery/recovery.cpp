@@ -1,0 +1,283 @@
+#include "node/recovery/recovery.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "archive/incarnations.hpp"
+#include "archive/log.hpp"
+#include "archive/verdicts.hpp"
+#include "base/text.hpp"
+#include "client/cluster/recover.hpp"
+#include "commit/ledger/bootstrap.hpp"
+#include "commit/ledger/survivors.hpp"
+#include "node/identity/roll_call.hpp"
+#include "node/recovery/unreadable.hpp"
+#include "node/tasks/log_tasks.hpp"
+#include "upgrade/pending.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace query = commit::query;
+
+// Long enough for a failover, a rejoin and a restart, so that a catalog which would come back is not
+// replaced.
+constexpr Millis catalog_wait = 20s;
+constexpr Millis probe_wait = 500ms;
+constexpr Millis founding_wait = 10min;
+// A node that is named as stopped may start, and serve unseen until the number is reserved.
+constexpr Millis names_last = 30s;
+constexpr Millis guard_period = 3s;
+// From a reservation to its verdict, so that a cluster which serves from this archive can make it void.
+constexpr Millis veto_wait = 10s;
+constexpr int veto_requests = 24;  ///< It waits for as many of the archive's round trips besides.
+constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
+constexpr std::string_view other_archive_advice =
+    "correct its url, or name an empty one and run `cairn init`, or to go on from that archive alone, move "
+    "the "
+    "nodes' folders aside";
+
+/// Throws Refused if only a later release can read the records, which are then not lost.
+catalog::Records first_records(catalog::Adopted adopted) {
+  adopted.records.erase(std::string(upgrade::pending_key));
+  auto records = attempt([&] { return commit::carry_over(adopted); });
+  if (records.code() == Errc::refused)
+    fail(Errc::refused, "the catalog is left as it is: {}", records.failure().message);
+  if (records.ok()) return std::move(records.value());
+  spdlog::warn("the old catalog's records cannot be used: {}", records.failure().message);
+  return {};
+}
+
+/// The same check, before any node is disturbed. Returns whether one gave its records.
+bool check_format(catalog::Catalog& catalog, const std::stop_token& stop) {
+  auto records = attempt([&] { return catalog.peek(stop); });
+  if (records.ok()) first_records({.records = std::move(records.value())});
+  return records.ok();
+}
+
+/// A log that no new catalog could be filled from must not cost the old one.
+void check_log(archive::Archive& archive, const std::stop_token& stop) {
+  archive::scan_log(
+      archive, 0, {.stop = stop},
+      [](const archive::LogEntry& entry) { commit::Remains().take(entry.incarnation, entry.payload); },
+      [](std::uint64_t) {});
+}
+
+/// Whether the old catalog has this record, or gives its ID to one that the new catalog will prefer.
+bool accounts_for(const commit::Ledger& old, const commit::Record& logged) {
+  const auto& attempts = old.run(logged.run).attempts;
+  const auto holders = attempts.find(logged.version);
+  return holders != attempts.end() && std::ranges::any_of(holders->second, [&](TxnId txn) {
+           const commit::Record& holder = old.at(txn);
+           return txn == logged.txn || (incarnation_of(txn) >= incarnation_of(logged.txn) &&
+                                        (holder.readable() || holder.state == State::pruned));
+         });
+}
+
+/// The new catalog would take it in, and the run would have two histories.
+void refuse_discarded(archive::Archive& archive, const commit::Ledger& old, Incarnation own,
+                      const archive::Patience& patience) {
+  commit::Remains log;
+  archive::scan_log(
+      archive, 0, patience,
+      [&](const archive::LogEntry& entry) { log.take(entry.incarnation, entry.payload); },
+      [&](std::uint64_t next) { log.skip(next); });
+  const std::set<TxnId> ended = log.settled().ended;
+  for (const commit::Record& record : log.archived) {
+    if (incarnation_of(record.txn) >= own || ended.contains(record.txn) || accounts_for(old, record))
+      continue;
+    fail(Errc::refused, "the archive has {}, which this cluster has gone on without; {}", name_of(record),
+         other_archive_advice);
+  }
+}
+
+/// For a log that may not name the old catalog: one from before a recovery, or a successor's after a purge.
+/// Only the versions tell those from a stranger's.
+void check_history(Resources& node, catalog::Catalog& catalog, const std::stop_token& stop) {
+  auto old = attempt([&] { return commit::Ledger(catalog.peek(stop)); });
+  if (!old.ok() || !old.value().cluster().founded) return;
+  const archive::Patience patience{.stop = stop};
+  const ClusterName name{latest_incarnation(node.links()), old.value().cluster().founding};
+  if (owner_of_log(*node.archive, name, patience) == LogOwner::same) return;
+  std::vector<commit::Record> logged;
+  std::ranges::copy_if(old.value().records() | std::views::values, std::back_inserter(logged),
+                       [](const commit::Record& record) { return record.published > 0; });
+  const auto shares = find_shared_versions(*node.archive, logged, 0, patience);
+  if (!logged.empty() && !shares.empty() &&
+      std::ranges::none_of(shares | std::views::values, std::identity())) {
+    fail(Errc::refused,
+         "the archive has neither this cluster's name nor any of its versions, so it may be another "
+         "cluster's; {}",
+         other_archive_advice);
+  }
+  refuse_discarded(*node.archive, old.value(), name.incarnation, patience);
+}
+
+/// The least of a few, since any may have been tried again.
+Millis round_trip(archive::Archive& archive, Incarnation reserved, const std::stop_token& stop) {
+  Millis least = Millis::max();
+  for (int sample = 0; sample < 3; ++sample) {
+    const Instant begun = Clock::now();
+    archive.size_of(archive::reservation_name(reserved), {.stop = stop});
+    least = std::min(least, std::chrono::floor<Millis>(Clock::now() - begun));
+  }
+  return least;
+}
+
+}  // namespace
+
+Recoveries::Recoveries(Resources& node, OwnArchive& archive, catalog::Catalog& catalog,
+                       const RelayHost& relay, FolderMounts& mounts, net::Router& router)
+    : node_(node), archive_(archive), catalog_(catalog), relay_(relay), mounts_(mounts) {
+  router.on_call<protocol::Recover>([this](protocol::Recover request, net::Call<protocol::Recover> call) {
+    if (node_.book.at(node_.self).retired()) fail(Errc::unavailable, "node {} has retired", node_.self);
+    if (request.which == protocol::Recover::Try::probe) return call.reply(protocol::Recovered{});
+    const std::lock_guard lock(mutex_);
+    thread_.run([this, request = std::move(request), reply = std::move(call.reply),
+                 command = commands_[call.peer]]() mutable {
+      const std::stop_callback stopping(node_.stop(), [&] { command.request_stop(); });
+      auto result = attempt([&] { return recover(request, command.get_token()); });
+      spdlog::info("the recovery has ended{}", result.ok() ? "" : ": " + result.failure().message);
+      reply(std::move(result));
+    });
+  });
+}
+
+void Recoveries::disconnected(std::uint64_t peer) {
+  const std::lock_guard lock(mutex_);
+  if (auto command = commands_.extract(peer)) command.mapped().request_stop();
+}
+
+void Recoveries::stop() {
+  guard_thread_.stop();
+  thread_.stop();
+}
+
+// Those nodes may be cut off and wrongly named as stopped, or be another cluster that this one knows nothing
+// of.
+void Recoveries::guard() {
+  const RelayHost::Contact contact = relay_.contact();
+  if (!contact.in_touch || !contact.halted.empty() || Clock::now() < next_guard_.load() ||
+      !catalog_.status().member)
+    return;
+  next_guard_ = Instant::max();
+  guard_thread_.run([this, own = static_cast<Incarnation>(contact.coordinator.term >> 32)] {
+    (void)attempt([&] {
+      const archive::Patience patience{veto_wait, node_.stop()};
+      const Incarnation reserved = archive::list_incarnations(*node_.archive, patience).reserved;
+      if (reserved <= std::max(own, settled_) || !archive_.names_cluster(patience) ||
+          !catalog_answers(node_.stop()))
+        return;
+      archive::settle_recoveries(*node_.archive, own, reserved, true, patience);
+      settled_ = reserved;
+    });
+    next_guard_ = after(guard_period);
+  });
+}
+
+bool Recoveries::catalog_answers(const std::stop_token& stop) {
+  const bool answers = attempt([&] { return node_.session.ask(query::Health{}, {probe_wait, stop}); }).ok();
+  check_stop(stop);
+  return answers;
+}
+
+// A pause of this node does not count towards the wait.
+bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
+  bool checked = false;
+  for (Millis waited = 0ms; waited < std::max(catalog_wait, least_wait);) {
+    const Instant begun = Clock::now();
+    checked = checked || check_format(catalog_, stop);
+    sleep_for(20ms, stop);
+    if (catalog_answers(stop)) return false;
+    if (waited >= least_wait && (catalog_.status().needs_recovery || !relay_.contact().halted.empty())) break;
+    waited += std::min(std::chrono::floor<Millis>(Clock::now() - begun), 6 * probe_wait);
+  }
+  return true;
+}
+
+bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
+  check_log(*node_.archive, stop);
+  if (!archive_.names_cluster({.stop = stop})) check_history(node_, catalog_, stop);
+  if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
+  call_roll(node_.links(), stopped, catalog_stake, stop);
+  const Term followed = relay_.contact().coordinator.term;
+  catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));
+  if (const RelayHost::Contact contact = relay_.contact();
+      contact.coordinator.term != followed && contact.halted.empty())
+    raise(catalog::overtaken());
+  check_stop(stop);
+
+  // From here on, to end with the command would leave no catalog.
+  if (!archive::win_verdict(*node_.archive, next, {.stop = node_.stop()})) raise(catalog::overtaken());
+  spdlog::warn("replacing the catalog with incarnation {}", next);
+  catalog_.install(std::move(records), node_.stop());
+  return true;
+}
+
+bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_token& stop) {
+  const Instant names_end = after(names_last);
+  Incarnation next = 0;
+  auto replaced = attempt([&] {
+    auto poll = attempt([&] {
+      call_roll(node_.links(), named, catalog_stake, stop);
+      return catalog_.begin_recovery(named, stop);
+    });
+    if (!poll.ok() && !is_lost(0ms, stop)) return false;
+    // A disk may outlive its catalog and the archive's last entries. Only a later incarnation frees its
+    // shards.
+    const Incarnation last = std::max(poll.value(), latest_incarnation(node_.links()));
+    if (!archive::has_log(*node_.archive, {.stop = stop}))
+      fail(Errc::refused, "the archive has no log; check that the configuration names the right one");
+    archive_.confirm({.stop = stop});
+    archive_.confirm_latest({.stop = stop});
+    // A node that learns of a bare folder falls silent, and so misses the last roll call.
+    mounts_.recall({.stop = stop});
+    next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
+    if (!named.empty() && Clock::now() > names_end)
+      fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");
+    return decide(next, named, stop);
+  });
+  // This spares the next election a write to the archive.
+  if (next != 0 && !(replaced.ok() && replaced.value()))
+    (void)attempt([&] { return archive::void_recovery(*node_.archive, next, {2s, node_.stop()}); });
+  catalog_.end_recovery();
+  if (!replaced.value()) return false;
+
+  // The coordinator of a halted catalog answers with a failure until it learns that it is deposed.
+  for (client::Retry retry({founding_wait, stop});;) {
+    const auto health = attempt([&] { return node_.session.ask(query::Health{}, {1s, stop}); });
+    if (health.ok()) return true;
+    retry.again(health.failure());
+  }
+}
+
+protocol::Recovered Recoveries::recover(const protocol::Recover& request, const std::stop_token& stop) {
+  if (request.which == protocol::Recover::Try::first) done_ = {};
+  auto ended = attempt([&] { try_recovery(request, stop); });
+  if (ended.ok()) return std::exchange(done_, {});
+  std::string changed = done_.report.rebuilt_catalog ? "the catalog has been rebuilt, " : "";
+  for (const auto& [run, versions] : done_.lost)
+    changed += fmt::format("versions {} of run {} are given up, ", fmt::join(versions, ", "), quote(run));
+  fail(ended.code(), "{}{}{}", changed, changed.empty() ? "" : "but ", ended.failure().message);
+}
+
+void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_token& stop) {
+  RecoverReport& report = done_.report;
+  if (!catalog_answers(stop)) {
+    if (request.which == protocol::Recover::Try::first) {
+      report.rebuilt_catalog = replace_catalog(request.stopped, stop);
+    } else if (is_lost(0ms, stop)) {
+      fail(Errc::aborted, "no catalog serves");
+    }
+  }
+
+  const client::Patience patience{catalog_wait, stop};
+  lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
+  const commit::Health health = node_.session.ask(query::Health{}, patience).health;
+  report.kept_versions = health.readable_versions;
+  if (report.rebuilt_catalog) client::report_new_catalog(health, report);
+}
+
+}  // namespace cairn::node

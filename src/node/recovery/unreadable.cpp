@@ -1,0 +1,171 @@
+#include "node/recovery/unreadable.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/parallel_for.hpp"
+#include "client/segments/open_index.hpp"
+#include "format/entry.hpp"
+#include "node/common/background.hpp"
+#include "node/identity/roll_call.hpp"
+
+namespace cairn::node {
+namespace {
+
+namespace query = commit::query;
+using client::Survey;
+
+constexpr client::Wait wait{.silence = 2s};
+constexpr unsigned archive_requests = 32;
+
+bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record& record,
+                 const std::function<bool(TxnId)>& is_lost, const client::Patience& patience) {
+  // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
+  client::SegmentReader reader(node.session, patience);
+  const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
+    check.add(page.segment);
+    check.settle();
+    return client::decode_page(reader.read(page, background_read));
+  });
+  const auto visited = attempt([&] {
+    if (record.base) {
+      format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
+        if (is_lost(segment.id.pack.txn)) check.add(segment);
+      });
+    }
+    format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
+    check.settle();
+  });
+  if (!visited.ok() && visited.code() != Errc::lost) raise(visited.failure());
+  return visited.ok();
+}
+
+std::vector<commit::Record> list_unpersisted(Resources& node, const client::Patience& patience) {
+  std::vector<commit::Record> all;
+  for (query::Unpersisted next;;) {
+    std::vector<commit::Record> page = node.session.ask(next, patience).records;
+    if (page.empty()) return all;
+    next.after_order = page.back().order;
+    std::ranges::move(page, std::back_inserter(all));
+  }
+}
+
+}  // namespace
+
+ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
+                                   std::set<NodeId> stopped, bool disks_gone)
+    : links_(links),
+      in_archive_(std::move(in_archive)),
+      patience_(std::move(patience)),
+      stopped_(std::move(stopped)),
+      disks_gone_(disks_gone),
+      survey_(links, links.map(), std::bind_front(&client::Links::usable, &links), wait,
+              std::bind_front(&ReadabilityCheck::judge, this)) {
+  note_nodes_up();
+}
+
+void ReadabilityCheck::note_nodes_up() {
+  const auto map = links_.map();
+  for (NodeId node = 0; node < map->nodes.size(); ++node) {
+    if (map->up(node)) seen_up_.insert(node);
+  }
+}
+
+void ReadabilityCheck::judge(Findings findings) {
+  check_stop(patience_.stop);
+  note_nodes_up();
+  std::erase_if(findings, std::mem_fn(&Survey::Finding::readable));
+  for (client::Retry retry(patience_); !findings.empty();) {
+    findings = ask_every_holder(findings);
+    erase_archived(findings);
+    note_nodes_up();
+    Status doubt;
+    for (const Survey::Finding& finding : findings) {
+      const auto awaited = std::ranges::find_if(finding.unanswered, [this](const auto& entry) {
+        return seen_up_.contains(entry.first) || !stopped_.contains(entry.first);
+      });
+      if (awaited != finding.unanswered.end()) {
+        if (doubt.ok() && !seen_up_.contains(awaited->first))
+          call_roll(links_, stopped_, "versions that they have shards of", patience_.stop);
+        doubt = awaited->second;
+      } else if (disks_gone_ || std::cmp_less(std::popcount(finding.held | finding.doubtful),
+                                              finding.segment.placement.data_shards())) {
+        fail(Errc::lost, "a segment is in neither tier");
+      } else {
+        doubt = failure(Errc::unavailable,
+                        "a version needs shards that may be on a disk of node {} which has failed or cannot "
+                        "be read; mend that disk and restart the node, or add --disks-gone to give them up",
+                        *finding.doubting.begin());
+      }
+    }
+    if (!doubt.ok()) retry.again(doubt);
+  }
+}
+
+// The first survey's map may be minutes old, and a node that is down by the map may answer all the same.
+ReadabilityCheck::Findings ReadabilityCheck::ask_every_holder(const Findings& earlier) {
+  const auto map = links_.map();
+  if (map->groups.empty()) fail(Errc::unavailable, "the map of the cluster has not come");
+  Findings short_of_shards;
+  Survey survey(
+      links_, map, [](NodeId) { return true; }, wait,
+      [&](const Findings& found) {
+        std::ranges::remove_copy_if(found, std::back_inserter(short_of_shards), &Survey::Finding::readable);
+      });
+  for (const Survey::Finding& finding : earlier) survey.add(finding.segment);
+  survey.settle();
+  return short_of_shards;
+}
+
+void ReadabilityCheck::erase_archived(Findings& findings) {
+  std::set<format::PackId> distinct;
+  for (const Survey::Finding& finding : findings) distinct.insert(finding.segment.id.pack);
+  const std::vector packs(distinct.begin(), distinct.end());
+  std::vector<std::uint8_t> archived(packs.size());
+  ParallelFor(archive_requests).for_each(packs.size(), [&](std::size_t pack, unsigned) {
+    archived[pack] = in_archive_(packs[pack]) ? 1 : 0;
+  });
+  std::erase_if(findings, [&](const Survey::Finding& finding) {
+    return archived[std::ranges::lower_bound(packs, finding.segment.id.pack) - packs.begin()] != 0;
+  });
+}
+
+void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disks_gone,
+                     const client::Patience& patience, std::map<std::string, std::set<VersionId>>& lost) {
+  const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
+  const auto in_archive = [&](const format::PackId& pack) {
+    return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
+  };
+  ReadabilityCheck check(node.links(), in_archive, patience, stopped, disks_gone);
+  std::set<TxnId> unreadable;
+  std::set<TxnId> spared;
+  // Only its heirs can answer for what they borrow from a lost version, whenever that was given up.
+  std::map<TxnId, bool> lost_before;
+  const auto is_lost = [&](TxnId lender) {
+    if (!lost_before.contains(lender)) {
+      const auto records = node.session.ask(query::ByTxn{lender}, patience).records;
+      lost_before[lender] = !records.empty() && records.front().state == State::lost;
+    }
+    return lost_before.at(lender) || unreadable.contains(lender);
+  };
+  for (const commit::Record& record : unpersisted) {
+    if (!can_be_read(node, check, record, is_lost, patience)) {
+      unreadable.insert(record.txn);
+    } else if (record.loss || (record.base && unreadable.contains(record.base->txn))) {
+      spared.insert(record.txn);
+    }
+  }
+  for (const commit::Record& record : std::views::reverse(unpersisted)) {
+    if (!unreadable.contains(record.txn)) continue;
+    const query::Lose lose{
+        record.txn, "more nodes failed than its parity covers before it, or what it inherits, was persisted",
+        spared};
+    for (const commit::Record& given_up : node.session.ask(lose, patience).records) {
+      if (given_up.state == State::lost && lost[given_up.run].insert(given_up.version).second)
+        spdlog::warn("{} is lost", commit::name_of(given_up));
+    }
+  }
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,92 @@
+#include "node/shards/shard_check.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "client/cluster/verify_protocol.hpp"
+#include "client/segments/open_index.hpp"
+#include "client/segments/shard_sender.hpp"
+#include "format/entry.hpp"
+#include "format/parity.hpp"
+#include "node/common/peer_protocol.hpp"
+#include "node/shards/staged_copies.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+
+// Anyone who may read can ask for a check, and a false length or placement would make right shards look
+// wrong.
+bool in_segment_table(Resources& node, const VerifyShards& request) {
+  const format::SegmentRef& segment = request.segment;
+  const client::Patience patience{request.patience, node.stop()};
+  const auto records = node.session.ask(commit::query::ByTxn{segment.id.pack.txn}, patience).records;
+  if (records.empty() || !records.front().readable()) return false;
+  client::SegmentReader reader(node.session, patience);
+  return client::open_index(reader, records.front().root, nullptr).find(format::segment_key(segment.id)) ==
+         serial::encode(segment);
+}
+
+ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
+  client::Links& links = node.links();
+  const format::SegmentRef& segment = order.segment;
+  if (!segment.valid()) fail(Errc::invalid, "the segment is not a possible one");
+  const auto map = links.map();
+  if (map->groups.empty()) fail(Errc::unavailable, "this node does not yet know where shards are");
+  const auto id_of = [&](std::size_t index) {
+    return format::ShardId{segment.id, static_cast<std::uint8_t>(index)};
+  };
+  const std::uint32_t length = segment.shard_bytes();
+  std::map<std::uint32_t, std::future<Result<Buffer>>> replies;
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    const ReadShard request{id_of(index), 0, length, Priority::background, true};
+    if (const auto holders = map->holders(segment, index); !holders.empty())
+      replies[index] = links.pull(holders.front(), request, length, {});
+  }
+  ShardCounts counts;
+  std::vector<Buffer> held(segment.placement.shards());
+  for (auto& [index, reply] : replies) {
+    Result<Buffer> shard = reply.get();
+    ++(shard.ok() ? counts.good : shard.code() == Errc::corrupt ? counts.bad : counts.missing);
+    if (shard.ok()) held[index] = std::move(shard.value());
+  }
+  if (counts.good < segment.placement.data_shards()) return counts;
+
+  const std::vector<Buffer> right = format::correct(segment, held);
+  // Too many are wrong to tell which.
+  if (right.empty()) return {.bad = counts.bad + counts.good, .missing = counts.missing};
+  for (std::uint32_t index = 0; index < held.size(); ++index) {
+    if (held[index].empty() || text_of(held[index]) == text_of(right[index])) continue;
+    --counts.good;
+    ++counts.bad;
+    if (!in_segment_table(node, order)) continue;
+    const NodeId holder = map->holders(segment, index).front();
+    const Result<Done> replaced = links
+                                      .start(holder, client::Lane::bulk_write, ReplaceShard{}, {},
+                                             client::shard_record(id_of(index), right[index]))
+                                      .get();
+    spdlog::warn("node {} held a wrong shard {} of a segment in {}: {}", holder, index,
+                 object_name(segment.id.pack), replaced.ok() ? "it is replaced" : replaced.failure().message);
+  }
+  return counts;
+}
+
+ShardCounts verify_with_copies(Resources& node, const VerifyShards& order) {
+  ShardCounts counts = verify_shards(node, order);
+  const format::SegmentRef& segment = order.segment;
+  for (const NodeId holder : holders_of_copy(node, segment.id)) {
+    const auto copy = attempt([&] { return read_copy(node, holder, {segment, 0, segment.length}, true); });
+    if (copy.code() == Errc::corrupt) ++counts.bad;
+    if (copy.code() == Errc::unavailable) raise(copy.failure());
+  }
+  return counts;
+}
+
+}  // namespace
+
+void serve_shard_checks(Resources& node, Pool& pool, net::Router& router) {
+  serve_on<VerifyShards>(pool, router,
+                         [&node](const VerifyShards& request) { return verify_with_copies(node, request); });
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,276 @@
+#include "node/staging/stager.hpp"
+
+#include "archive/log.hpp"
+#include "format/frame.hpp"
+#include "node/common/budget_wait.hpp"
+#include "node/shards/staged_copies.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+
+constexpr Millis shortest_patience = 1s;
+constexpr Millis usual_patience = 20s;
+constexpr Millis utmost_patience = 10min;
+constexpr Millis doubt_after = 2s;
+// With a longer queue, the readers' own requests fill the window.
+constexpr std::size_t most_queued = 4096;
+
+format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
+
+void check(const format::FrameRef& range) {
+  if (!range.valid()) fail(Errc::invalid, "the range lies outside any possible segment");
+}
+
+ByteSpan payload_of(const Buffer& record) { return record.span().subspan(format::shard_header_bytes); }
+
+Buffer record_with(const Buffer& bytes) {
+  Buffer record = Buffer::allocate(format::shard_header_bytes + bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), payload_of(record).begin());
+  return record;
+}
+
+void write_header(const format::SegmentRef& segment, const Buffer& record) {
+  format::write_shard_header({segment.id, format::staged_copy}, payload_of(record), record.span());
+}
+
+}  // namespace
+
+template <class Order, class Work>
+void Stager::take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work) {
+  const Millis patience = std::max(order.patience, shortest_patience);
+  pool.run(
+      [this, work, segment = order.segment, patience, due = after(patience),
+       reply = impatience_.bound<typename Order::Reply>(patience, call.reply)] {
+        reply(attempt([&] {
+          check_due(due);
+          return work(segment, patience);
+        }));
+      },
+      call.client);
+}
+
+Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router)
+    : node_(node), shards_(shards), watch_(watch), longest_patience_(usual_patience) {
+  router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
+    check(request.range);
+    const bool hot =
+        request.may_redirect && hot_.note(format::hash_of(request.range.segment.id) + request.range.offset);
+    hot ? call.reply(Buffer()) : admit(request, call.client, call.reply);
+  });
+  router.on_call<StageSegment>([this](const StageSegment& order, const net::Call<StageSegment>& call) {
+    check(whole(order.segment));
+    if (order.read_ahead) {
+      read_ahead(order, call.client);
+      return call.reply(false);
+    }
+    take_order(order, call, stage_orders_, std::bind_front(&Stager::stage, this));
+  });
+  router.on_call<VerifyArchived>([this](const VerifyArchived& order, const net::Call<VerifyArchived>& call) {
+    const auto verify = [this](const format::SegmentRef& segment, Millis patience) {
+      download(whole(segment), fetch_patience(patience));
+    };
+    take_order(order, call, verify_orders_, verify);
+  });
+  router.on_call<VerifyLog>([this](const VerifyLog& order, const net::Call<VerifyLog>& call) {
+    take_order(order, call, verify_orders_, [this](const format::SegmentRef&, Millis patience) {
+      watch_.demand_usable();
+      const commit::LogHealth log =
+          node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
+      if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
+        fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
+      archive::scan_log(
+          *node_.archive, 0, fetch_patience(patience), [](const archive::LogEntry&) {}, [](std::uint64_t) {});
+    });
+  });
+}
+
+void Stager::stop() {
+  small_fetches_.stop();
+  bulk_fetches_.stop();
+  stage_orders_.stop();
+  verify_orders_.stop();
+}
+
+void Stager::admit(const ReadArchived& request, Owner client, Callback<Buffer> done) {
+  const format::ShardId copy{request.range.segment.id, format::staged_copy};
+  // A read from the disk has a share of its own, and a small one must not queue behind a restart.
+  if (request.priority == Priority::small_read || node_.store.holds(copy)) return read(request, client, done);
+  const Millis patience = std::max(request.patience, shortest_patience);
+  const auto granted = [=, this, due = after(patience),
+                        done = impatience_.bound(patience, std::move(done))](const Budget::Share& share) {
+    if (const auto timely = attempt([&] { check_stop(node_.stop()), check_due(due); }); !timely.ok())
+      return done(timely.failure());
+    read(request, client, [share, done](Result<Buffer> bytes) {
+      bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
+    });
+  };
+  replies_.acquire(request.range.length, granted, client);
+}
+
+void Stager::read(const ReadArchived& request, Owner client, const Callback<Buffer>& done) {
+  const format::FrameRef& range = request.range;
+  const format::ShardId copy{range.segment.id, format::staged_copy};
+  if (!node_.store.holds(copy)) return read_archive(request, client, done);
+  const Priority priority = request.priority;
+  shards_.read(
+      copy, range.offset, range.length, false, priority,
+      [=, this](Result<Buffer> bytes) {
+        const auto good = attempt([&] { format::check_frames(bytes.value(), copy.segment, range.offset); });
+        if (good.ok()) return done(std::move(bytes));
+        // Checking the whole copy makes the store forget it if it is damaged.
+        shards_.read(copy, 0, 1, true, priority,
+                     [=, this](const Result<Buffer>&) { read_archive(request, client, done); });
+      },
+      client);
+}
+
+void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Buffer> done) {
+  const format::FrameRef& range = request.range;
+  const format::FrameRef all = whole(range.segment);
+  const format::FrameRef fetched =
+      cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
+  const Millis patience = std::max(request.patience, shortest_patience);
+  if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
+  const bool small = request.priority == Priority::small_read && fetched == range;
+  const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
+                                                     const TransferWindow::Progress& progress) {
+    Budget::Share memory;
+    const Buffer record = fetch(fetched, due, fetch_patience(patience, progress), [&] {
+      if (!small) memory = await_share(fetch_memory_, fetched.length);
+    });
+    // The readers have their bytes whether or not the copy can be kept.
+    publish(record.slice(format::shard_header_bytes, fetched.length));
+    if (fetched != all || !has_room(all.segment)) return;
+    write_header(all.segment, record);
+    (void)keep(record);
+  };
+  const bool is_new =
+      cache_.get(fetched, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
+        bytes.ok() ? done(bytes.value().slice(range.offset - start, range.length)) : done(bytes.failure());
+      });
+  if (!is_new) return;
+  const auto start = [this, fetched, load](const TransferWindow::Progress& progress) {
+    cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
+  };
+  small ? small_fetches_.run([start] { start({}); }, client)
+        : bulk_fetches_.run(fetched.length, client, start);
+}
+
+// What is fetched ahead and then finds no room would be fetched twice.
+void Stager::read_ahead(const StageSegment& order, Owner client) {
+  const std::uint64_t backlog = bulk_fetches_.backlog();
+  if (bulk_fetches_.queued() >= most_queued || !has_room(order.segment, backlog) ||
+      cache_.knows(whole(order.segment)) || node_.store.holds({order.segment.id, format::staged_copy}))
+    return;
+  read_archive({whole(order.segment), true, order.patience}, client, [](const Result<Buffer>&) {});
+}
+
+bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
+  const format::ShardId copy{segment.id, format::staged_copy};
+  if (node_.store.holds(copy)) return false;
+  if (!has_room(segment))
+    fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
+  const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
+  auto future = fetched->get_future();
+  read_archive({whole(segment), true, patience}, Owner::none,
+               [fetched](Result<Buffer> bytes) { fetched->set_value(std::move(bytes)); });
+  while (future.wait_for(100ms) != std::future_status::ready) check_stop(node_.stop());
+  const Buffer bytes = future.get().value();
+  cache_.await_load(whole(segment), node_.stop());
+  check_stop(node_.stop());
+  if (node_.store.holds(copy)) return true;
+  const Buffer record = record_with(bytes);
+  write_header(segment, record);
+  Result<Done> kept = keep(record);
+  if (kept.code() == Errc::io)
+    fail(Errc::unavailable, "node {} cannot keep a copy: {}", node_.self, kept.failure().message);
+  kept.value();
+  return true;
+}
+
+archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
+  return {std::min(patience, longest_patience_.load()), watch_.until_fault(),
+          [this, progress](std::uint64_t bytes) {
+            if (bytes <= archive::longest_error_bytes) return;
+            impatience_.heard();
+            if (progress) progress(bytes);
+          }};
+}
+
+Buffer Stager::download(const format::FrameRef& range, const archive::Patience& patience,
+                        const std::function<void()>& before_memory) {
+  check(range);
+  Buffer record;
+  const auto memory = [&] {
+    if (record.empty()) {
+      before_memory();
+      record = Buffer::allocate(format::shard_header_bytes + range.length);
+    }
+    return payload_of(record);
+  };
+  watch_.demand_usable();
+  const auto running = std::make_shared<Done>();
+  node_.session.network.schedule(doubt_after, [this, weak = std::weak_ptr(running)] {
+    if (!weak.expired()) watch_.doubt();
+  });
+  const Instant began = Clock::now();
+  const auto got = attempt([&] { client::download(*node_.archive, range, memory, patience); });
+  unanswered_ = got.code() == Errc::unavailable;
+  if (got.code() != Errc::unavailable) impatience_.heard();
+  if (got.ok() && Clock::now() - began < usual_patience / 2) longest_patience_ = usual_patience;
+  if (got.ok()) return record;
+  if (got.code() == Errc::unavailable) {
+    watch_.doubt();
+    if (Clock::now() - began >= patience.without_progress && patience.without_progress >= usual_patience)
+      longest_patience_ = std::min(2 * patience.without_progress, utmost_patience);
+  } else {
+    // The reader would take a refusal or an absence as the archive's word.
+    watch_.look();
+  }
+  watch_.demand_usable();
+  raise(got.failure());
+}
+
+Buffer Stager::fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
+                     const std::function<void()>& before_memory) {
+  const bool borrows_first = unanswered_;
+  if (auto copy = borrows_first ? borrow(range) : std::nullopt) return std::move(*copy);
+  auto downloaded = attempt([&] {
+    check_due(due);
+    return download(range, patience, before_memory);
+  });
+  if (auto copy = downloaded.ok() || borrows_first ? std::nullopt : borrow(range)) return std::move(*copy);
+  return std::move(downloaded.value());
+}
+
+std::optional<Buffer> Stager::borrow(const format::FrameRef& range) {
+  for (const NodeId holder : holders_of_copy(node_, range.segment.id)) {
+    auto bytes = attempt([&] { return read_copy(node_, holder, range, false); });
+    if (bytes.ok()) return record_with(bytes.value());
+  }
+  return std::nullopt;
+}
+
+// A queue for a slow archive is worth waiting in. For a silent one, the patiences would add up.
+void Stager::check_due(Instant due) const {
+  if (unanswered_ && Clock::now() >= due)
+    fail(Errc::unavailable, "the archive does not answer node {}", node_.self);
+}
+
+bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
+  const store::Usage usage = node_.store.usage();
+  const auto own = std::ranges::find(usage.txns, segment.id.pack.txn, &store::TxnUsage::txn);
+  const std::uint64_t taken = usage.pinned_bytes + (own == usage.txns.end() ? 0 : own->staged_bytes);
+  return taken + coming_bytes + format::disk_bytes(segment.length) <= usage.capacity_bytes;
+}
+
+Result<Done> Stager::keep(const Buffer& record) {
+  const auto stored = std::make_shared<std::promise<Result<Done>>>();
+  node_.store.put(record, Priority::checkpoint,
+                  [stored](Result<Done> result) { stored->set_value(std::move(result)); });
+  return stored->get_future().get();
+}
+
+}  // namespace cairn::node

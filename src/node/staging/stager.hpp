@@ -1,0 +1,66 @@
+// Serves evicted segments that this node owns: from a staged copy, or from the archive, fetched once.
+#pragma once
+
+#include "client/cluster/protocol.hpp"
+#include "node/common/transfer_window.hpp"
+#include "node/shards/shard_service.hpp"
+#include "node/staging/fetch_cache.hpp"
+#include "node/staging/fetch_deadlines.hpp"
+#include "node/tasks/archive_watch.hpp"
+
+namespace cairn::node {
+
+class Stager {
+ public:
+  Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router);
+
+  void forget(TxnId txn) { cache_.forget(txn); }
+  bool short_of_memory() const { return replies_.contended(); }
+  void stop();
+
+ private:
+  /// Reads once the memory for the reply is free.
+  void admit(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
+  void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
+  void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
+  template <class Order, class Work>
+  void take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work);
+  void read_ahead(const protocol::StageSegment& order, Owner client);
+  bool stage(const format::SegmentRef& segment, Millis patience);
+  archive::Patience fetch_patience(Millis patience, const TransferWindow::Progress& progress = {});
+  /// Returns the frames after room for a shard's header. Throws NotFound or Corrupt if the archive lacks
+  /// them.
+  Buffer download(
+      const format::FrameRef& range, const archive::Patience& patience,
+      const std::function<void()>& before_memory = [] {});
+  /// The same. If the archive fails, it tries a copy that another node has staged.
+  Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
+               const std::function<void()>& before_memory);
+  std::optional<Buffer> borrow(const format::FrameRef& range);
+  void check_due(Instant due) const;
+  bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
+  Result<Done> keep(const Buffer& record);
+
+  Resources& node_;
+  ShardService& shards_;
+  ArchiveWatch& watch_;
+  FetchCache cache_{node_.memory.archive_cache};
+  HotSpots hot_;
+  FetchDeadlines impatience_{node_.session.network};
+  std::atomic<bool> unanswered_ = false;  ///< The last fetch that ended got no answer from the archive.
+  /// For one try. It grows while the archive takes longer than that to answer.
+  std::atomic<Millis> longest_patience_;
+  // A cell read must not queue behind a restart's segments. These threads wait only for the archive and for
+  // disks, never for another node's fetch, so nodes that stage from each other cannot deadlock.
+  Pool small_fetches_{16};
+  Budget fetch_memory_{node_.memory.archive_fetches};
+  /// Held until a reply is sent. Its bytes are those of a fetch, so the two budgets have one place in the
+  /// plan.
+  Budget replies_{node_.memory.archive_fetches};
+  TransferWindow bulk_fetches_{
+      {.least_streams = 8, .most_streams = 256, .memory_bytes = node_.memory.archive_fetches}};
+  Pool stage_orders_{128};
+  Pool verify_orders_{8};
+};
+
+}  // namespace cairn::node

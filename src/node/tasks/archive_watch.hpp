@@ -1,0 +1,53 @@
+// Finds out whether this node is cut off from an archive that other nodes can use. It then leaves the
+// archive's work to them at once, and status names it. An outage for all is nobody's fault.
+#pragma once
+
+#include "node/identity/own_archive.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads. It looks when the node starts, after a doubt, and then until the fault has ended.
+class ArchiveWatch {
+ public:
+  struct Fault {
+    std::string cause;       ///< Empty if there is none.
+    bool wrong_url = false;  ///< Its archive answers, but has no entry of this cluster.
+  };
+
+  ArchiveWatch(Resources& node, OwnArchive& archive, net::Router& router);
+
+  /// Some work in the archive has failed, or is slow.
+  void doubt() { doubted_ = true; }
+  /// Looks at once, unless it has just done so.
+  void look();
+  Fault fault() const;
+  /// Throws Unavailable while there is a fault.
+  void demand_usable() const;
+  /// Stops when a fault is found, or the node stops.
+  std::stop_token until_fault() const;
+  void stop();
+
+ private:
+  void run(const std::stop_token& stop);
+  bool learn_log_end();
+  Fault find_fault();
+  bool others_reach_it();
+  void set(Fault fault);
+
+  Resources& node_;
+  OwnArchive& archive_;
+  std::atomic<bool> doubted_ = true;
+
+  std::mutex looking_;
+  Instant next_look_;
+  std::uint64_t log_end_ = 0;  ///< As the coordinator last said.
+
+  mutable std::mutex mutex_;
+  Fault fault_;
+  std::stop_source usable_;
+
+  Pool answers_{4};
+  std::jthread thread_;
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,89 @@
+#include "node/tasks/drain.hpp"
+
+#include <latch>
+
+#include "node/tasks/pack_reader.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis archive_patience = 10s;
+// The word that ends a hold may be lost with its coordinator.
+constexpr Millis longest_hold = 30s;
+
+using commit::Pack;
+
+std::string name_of(const Pack& pack) { return object_name(pack.front().id.pack); }
+
+void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& packs,
+                       const std::stop_token& stop) {
+  std::vector<Background::Job> jobs;
+  jobs.reserve(packs.size());
+  for (Pack& pack : packs) {
+    const auto look = [&] {
+      if (node.archive->surely_holds(name_of(pack), size_of(pack), {archive_patience, stop})) pack.clear();
+    };
+    jobs.push_back({0, look});
+  }
+  looks.run_all(jobs, stop);
+  std::erase_if(packs, std::mem_fn(&Pack::empty));
+}
+
+}  // namespace
+
+void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
+                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored) {
+  const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
+    const auto open = [&] {
+      const auto parts = std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
+      return [parts] { return parts->next(); };
+    };
+    const auto sent = [&](std::uint64_t bytes) { progress(bytes - std::min(bytes, archive::unseen_bytes)); };
+    check_stop(stop);
+    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {archive_patience, stop, sent});
+    progress(size_of(pack));
+    stored(pack);
+  };
+  std::vector<std::uint64_t> sizes;
+  std::ranges::transform(packs, std::back_inserter(sizes), size_of);
+
+  std::atomic_flag failed;
+  std::mutex mutex;
+  Status trouble;
+  const auto left = std::make_shared<std::latch>(std::ssize(packs));
+  for (std::size_t i = 0; i < packs.size(); ++i) {
+    window_.run(sizes[i], Owner::none, [&, i, left](const TransferWindow::Progress& progress) {
+      if (!failed.test()) {
+        const auto result = attempt([&] { upload(packs[i], progress); });
+        if (!result.ok()) {
+          // The next try must learn that a pack of the right size may be wrong.
+          const std::lock_guard lock(mutex);
+          if (!failed.test_and_set() || result.code() == Errc::corrupt) trouble = result.failure();
+        }
+      }
+      left->count_down();
+    });
+  }
+  left->wait();
+  if (!trouble.ok()) raise(trouble);
+}
+
+void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
+           const std::stop_token& stop) {
+  client::SegmentReader reader(node.session, {background_patience, stop});
+  commit::DrainShare share(task);
+  visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
+  std::vector<Pack> packs = share.finish();
+  if (!task.first_try) drop_those_stored(node, drains.looks, packs, stop);
+  std::size_t bytes = 0;
+  for (const Pack& pack : packs) bytes += size_of(pack);
+  if (bytes <= commit::small_drain_bytes) return drains.small.send(node, reader, packs, stop);
+
+  if (task.held) {
+    const std::stop_callback cancelled(stop, [ended = hold]() mutable { ended.request_stop(); });
+    sleep_for(longest_hold, hold.get_token());
+  }
+  drains.large.send(node, reader, packs, stop);
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,42 @@
+// A node's part in moving versions to the archive.
+#pragma once
+
+#include "commit/protocol/drain_share.hpp"
+#include "node/common/background.hpp"
+#include "node/common/transfer_window.hpp"
+
+namespace cairn::node {
+
+/// Uploads that share some memory and a window. Safe on many threads.
+class Uploads {
+ public:
+  Uploads(std::size_t memory_bytes, unsigned most_streams)
+      : memory_(memory_bytes), window_({.least_streams = 4, .most_streams = most_streams}) {}
+
+  /// Reads the packs from either tier, uploads them, and tells `stored` of each, on any thread. Returns when
+  /// none is under way. After one fails, the rest are skipped and its failure is thrown.
+  void send(
+      Resources& node, client::SegmentReader& reader, const std::vector<commit::Pack>& packs,
+      const std::stop_token& stop,
+      const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {});
+
+ private:
+  Budget memory_;
+  TransferWindow window_;
+};
+
+/// What all of a node's drains share.
+struct Drains {
+  explicit Drains(std::size_t memory_bytes) : large(memory_bytes, 64) {}
+
+  Uploads large;
+  Uploads small{4 * commit::small_drain_bytes, 4};
+  Background looks{1, 48};
+};
+
+/// Uploads the share's packs, without parity. Those that an earlier try has stored are left alone. A held
+/// task uploads once `hold` is stopped.
+void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
+           const std::stop_token& stop);
+
+}  // namespace cairn::node

@@ -1,0 +1,280 @@
+#include "node/tasks/log_tasks.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <random>
+#include <ranges>
+
+#include "archive/incarnations.hpp"
+#include "archive/names.hpp"
+#include "client/cluster/record_copies.hpp"
+#include "node/identity/cluster_name.hpp"
+#include "node/tasks/old_records.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis archive_patience = 10s;
+constexpr std::size_t most_met = 256;
+constexpr std::size_t reserve_bytes = 128 * KiB;
+
+bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
+  return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
+}
+
+/// Throws Refused if the archive has no log. `expected` is the head of the position before the task's.
+archive::NumberedEntry latest_entry(archive::Archive& archive, const archive::Incarnations& listed,
+                                    std::optional<archive::NumberedEntry> expected,
+                                    const commit::PublishTask& task, const archive::Patience& patience) {
+  const auto own = listed.heads.find(task.incarnation);
+  if (expected && (own == listed.heads.end() || own->second <= expected->position))
+    return std::move(*expected);
+  auto latest = archive::latest_entry(archive, listed, task.incarnation, task.position, patience);
+  if (!latest) {
+    fail(Errc::refused,
+         "the archive has no log; if it is the right one and was purged, `cairn init` starts a new log");
+  }
+  return std::move(*latest);
+}
+
+Status no_entry() {
+  return {Errc::refused,
+          "the archive's log has no entry of this cluster; check that the configuration names the right one"};
+}
+
+/// For a log that ends with another cluster's entry. A wrong url is no reason to halt, so that throws
+/// Refused.
+commit::TaskResult superseded(archive::Archive& archive, const commit::PublishTask& task,
+                              const archive::Patience& patience) {
+  if (owner_of_log(archive, {task.incarnation, task.payload.founding}, patience) == LogOwner::other)
+    raise(no_entry());
+  return {.superseded = true};
+}
+
+// A purge takes the oldest entries first, so it never leaves this. A late write may have put the head back.
+bool ends_before(archive::Archive& archive, const archive::NumberedEntry& latest, std::uint64_t end,
+                 const archive::Patience& patience) {
+  return latest.position + 1 < end && !archive.size_of(archive::log_name(end - 1), patience);
+}
+
+Status behind(std::uint64_t end) {
+  return failure(Errc::refused, "the archive is behind the catalog: its log ends before entry {}", end - 1);
+}
+
+// Each recovery draws a new name, so only the versions tell a copy from before one from a stranger's archive.
+// Those of its last incarnation to write any count: a cluster recovered from a copy has the earlier ones too.
+bool is_ancestor(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
+                 const archive::Patience& patience) {
+  const auto shares = find_shared_versions(archive, known, last, patience);
+  return !shares.empty() && shares.rbegin()->second;
+}
+
+// Nothing is freed until its prune is in the log, which takes room itself.
+void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
+                        const archive::Patience& patience, const std::function<void()>& write) {
+  const auto written = attempt(write);
+  if (written.ok()) return;
+  if (std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) == 0 ||
+      !archive.size_of(archive::reserve_name, patience))
+    raise(written.failure());
+  archive.remove(archive::reserve_name, patience);
+  write();
+}
+
+// Its bytes are random, since a file system may compress.
+void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
+  if (archive.size_of(archive::reserve_name, patience)) return;
+  std::vector<std::uint64_t> words(reserve_bytes / sizeof(std::uint64_t));
+  std::ranges::generate(words, std::mt19937_64(random_u64()));
+  const Buffer bytes = Buffer::copy_of(std::as_bytes(std::span(words)));
+  (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
+}
+
+// Reads the log as a recovery would, up to the first entry that it could not get past.
+std::optional<std::uint64_t> find_damage(archive::Archive& archive, OldRecords& old,
+                                         const archive::Patience& patience) {
+  std::uint64_t position = 0;
+  const auto scanned = attempt([&] {
+    archive::scan_log(
+        archive, 0, patience, [&](const archive::LogEntry& entry) { old.take(entry), ++position; },
+        [&](std::uint64_t next) { position = next; });
+  });
+  if (scanned.ok()) return std::nullopt;
+  if (scanned.code() != Errc::corrupt) raise(scanned.failure());
+  // The bytes may have been damaged only on their way.
+  const bool again =
+      attempt([&] { return archive::read_log(archive, position, patience); }).code() == Errc::corrupt;
+  return again ? std::optional(position) : std::nullopt;
+}
+
+}  // namespace
+
+std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
+                                                 const std::vector<commit::Record>& known, std::uint64_t last,
+                                                 const archive::Patience& patience) {
+  const auto mark_of = [](const commit::Record& record) {
+    return std::tuple(record.txn, record.run, record.version, record.times.decided);
+  };
+  const auto marks = known | std::views::transform(mark_of);
+  const std::set wanted(marks.begin(), marks.end());
+  std::map<Incarnation, bool> shares;
+  const auto note = [&](const commit::Record& record) {
+    // A recovery forgets a lost version whose ID has been written again.
+    const bool shared = wanted.contains(mark_of(record));
+    if (shared || record.state != State::lost) shares[incarnation_of(record.txn)] |= shared;
+  };
+  std::uint64_t position = 0;
+  const auto look_at = [&](const archive::LogEntry& entry) {
+    const auto payload =
+        entry.incarnation == 0 ? commit::LogPayload{} : commit::parse_log_payload(entry.payload);
+    std::ranges::for_each(payload.records, note);
+    std::ranges::for_each(payload.copies, note);
+    ++position;
+  };
+  while (position <= last) {
+    try {
+      archive::scan_log(archive, position, patience, look_at, [&](std::uint64_t next) { position = next; });
+      break;
+    } catch (const Corrupt&) {
+      ++position;
+    }
+  }
+  return shares;
+}
+
+void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience) {
+  if (end <= 1 || archive.size_of(archive::log_name(end - 1), patience)) return;
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  const auto latest = archive::latest_entry(archive, listed, listed.with_head(), 0, patience);
+  if (!latest || ends_before(archive, *latest, end, patience)) raise(behind(end));
+}
+
+// A taken position stops this cluster as soon as another has entered the log. A purge frees that position
+// again, so the heads are checked too: before the append, and after it in case of a long pause between.
+commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask& task,
+                           const std::function<void(const archive::Patience&)>& confirm_new_log,
+                           const std::stop_token& stop,
+                           const std::function<std::vector<TxnId>()>& find_unwhole) {
+  const archive::Patience patience{archive_patience, stop};
+  // Each request may take a long round trip, so those that do not depend on each other go side by side, if
+  // there are threads to be had.
+  auto head =
+      std::async([&] { return archive::read_head(archive, {}, task.incarnation, task.position, patience); });
+  auto is_free =
+      std::async([&] { return task.appends && !archive.get(archive::log_name(task.position), patience); });
+  std::future<std::vector<TxnId>> unwhole;
+  if (!task.drained.empty()) unwhole = std::async(find_unwhole);
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
+  const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
+  commit::TaskResult result{.position = task.position};
+  if (latest.entry.incarnation == 0) {
+    confirm_new_log(patience);
+    // Whatever took the old log may have taken the packs too.
+    if (task.position > 1) result.gap = 1;
+  } else {
+    const bool ours = is_ours(latest.entry, task);
+    // A copy from before a recovery has the name of an earlier catalog.
+    const bool older = (ours || latest.entry.incarnation < task.incarnation) &&
+                       ends_before(archive, latest, task.position, patience);
+    if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
+    if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation &&
+        !is_ancestor(archive, task.payload.copies, latest.position, patience)) {
+      fail(Errc::invalid,
+           "the catalog knows no version that the archive's last cluster has written, so it may be another "
+           "cluster's; correct its url, or go on in an empty one after `cairn init`");
+    }
+    if (!older && !ours) {
+      if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);
+      // The cluster may have gone back from such a copy's versions, and have logged fewer since.
+      if (!task.takes_older) return {.status = no_entry(), .behind = true};
+      // The gap keeps readers from those versions until the catalog's have replaced them.
+      result.position = archive::last_entry(archive, patience).position + 2;
+    }
+  }
+
+  // An entry of our own founding is an earlier try, by this coordinator or one before it.
+  const auto meet = [&](const archive::LogEntry& entry) {
+    commit::LogPayload payload = commit::parse_log_payload(entry.payload);
+    result.superseded |= payload.founding != task.payload.founding;
+    if (result.superseded) return;
+    std::ranges::move(payload.records, std::back_inserter(result.met));
+    result.revoked.merge(payload.revoked);
+    result.fences.merge(payload.fences);
+  };
+  // The audit finds whatever this skips.
+  const auto skip = [&](std::uint64_t next) { result.position = next; };
+  // A catalog that is far behind has more entries to pass than one result could hold.
+  struct Full {};
+  const auto pass = [&](const archive::LogEntry& entry) {
+    if (std::max(result.met.size(), result.fences.size()) >= most_met) throw Full();
+    if (entry.incarnation >= task.incarnation) meet(entry);
+    ++result.position;
+  };
+  try {
+    if (!task.appends || latest.position >= task.position)
+      result.position = archive::scan_log(archive, result.position, patience, pass, skip);
+  } catch (const Full&) {
+    result.unfinished = true;
+  }
+  if (!task.appends || result.unfinished) return result;
+  if (unwhole.valid()) result.unwhole = unwhole.get();
+  if (!result.unwhole.empty()) return result;
+
+  commit::LogPayload logged = task.payload;
+  if (task.takes_older) logged.copies.clear();  // They were only for comparison.
+  const archive::LogEntry own{task.incarnation, commit::encode_stored(logged)};
+  std::future<archive::Incarnations> listing;
+  bool absent = latest.position < task.position && is_free.get();
+  for (bool entered = false; !entered && !result.superseded;) {
+    const std::uint64_t position = result.position++;
+    archive::LogEntry there;
+    write_with_reserve(archive, task, patience, [&] {
+      there = archive::create_entry(archive, position, own, std::exchange(absent, false), patience);
+    });
+    entered = there == own;
+    if (entered) {
+      listing = std::async([&] { return archive::list_incarnations(archive, patience); });
+    } else {
+      meet(there);
+    }
+    write_with_reserve(archive, task, patience,
+                       [&] { archive::copy_entry(archive, {position, there}, entered, patience); });
+  }
+  if (result.superseded) return result;
+  const archive::Incarnations known = listing.get();
+  result.superseded = known.with_head() > task.incarnation;
+  if (!result.superseded && known.reserved > task.incarnation)
+    archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
+  if (result.superseded) return result;
+  write_with_reserve(archive, task, patience,
+                     [&] { client::write_record_copies(archive, task.incarnation, task.payload, patience); });
+  return result;
+}
+
+commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
+                         const std::stop_token& stop) {
+  const archive::Patience patience{archive_patience, stop};
+  OldRecords old(archive, patience);
+  // The catalog has all that it said, and readers get past an entry that is absent.
+  const auto damaged = find_damage(archive, old, patience);
+  if (damaged && *damaged < task.end) {
+    demand_log_end(archive, task.end, patience);
+    spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
+    archive.remove(archive::log_name(*damaged), patience);
+  }
+  const auto gap = archive::find_gap(archive, task.start, task.end, patience);
+  if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
+  if (!gap) keep_reserve(archive, patience);
+  // A full archive has no room for them.
+  if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation, task.end); });
+  const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
+  return {.gap = gap,
+          .lacks_head = listed > task.incarnation ||
+                        (listed < task.incarnation &&
+                         !archive.size_of(archive::head_name(task.incarnation, task.end - 1), patience)),
+          .exposure = archive.exposure(patience)};
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,312 @@
+#include "node/tasks/pack_check.hpp"
+
+#include <ranges>
+#include <unordered_map>
+
+#include "archive/names.hpp"
+#include "client/segments/open_index.hpp"
+#include "commit/core/task_scheduler.hpp"
+#include "format/entry.hpp"
+#include "format/frame.hpp"
+#include "format/slot_table.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr Millis archive_patience = 10s;
+// For more packs than this of one version, listing its folder is quicker than asking for each.
+constexpr std::size_t most_asked = 256;
+// One look serves many portions of a sweep, which spends about a twentieth of its time on looking.
+constexpr int whole_lasts_looks = 20;
+
+using commit::Pack;
+using Packs = std::map<format::PackId, Pack>;
+using Scope = commit::CheckTask::Scope;
+
+/// False if it fails because some bytes are surely gone. Other failures are thrown.
+bool succeeds(const std::function<void()>& work) {
+  const auto result = attempt(work);
+  if (result.ok()) return true;
+  if (client::surely_gone(result.code()) || result.code() == Errc::lost) return false;
+  raise(result.failure());
+}
+
+bool fits(const Pack& segments, std::uint64_t size) {
+  return std::ranges::all_of(
+      segments, [&](const format::SegmentRef& one) { return one.id.offset + one.length <= size; });
+}
+
+format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
+
+}  // namespace
+
+class PackChecker::Work {
+ public:
+  Work(PackChecker& checker, Background& background, commit::CheckTask task, const std::stop_token& stop)
+      : checker_(checker),
+        background_(background),
+        task_(std::move(task)),
+        patience_{archive_patience, stop, [this](std::uint64_t bytes) {
+                    if (bytes > archive::longest_error_bytes) note_answer();
+                  }} {}
+
+  commit::PackFindings run() {
+    if (task_.portion.stretch.count == 0) {  // A probe; see clearance.cpp.
+      (void)checker_.archive_->size_of(archive::log_name(0), patience_);
+      return {};
+    }
+    if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
+    Packs needed;
+    if (task_.scope == Scope::borrowed) {
+      needed = list_needed();
+    } else if (!succeeds([&] { needed = list_needed(); })) {
+      return index_is_lost();
+    }
+    std::map<TxnId, Packs> lacking = find_lacking(needed);
+    for (auto& [owner, packs] : lacking) {
+      if (task_.mends) mend(owner, packs);
+      if (!packs.empty()) findings_.lacking.push_back(packs.begin()->first);
+    }
+    if (task_.scope == Scope::whole || task_.scope == Scope::borrowed) sync(needed);
+    findings_.requests = requests_;
+    return findings_;
+  }
+
+  /// Goes through the whole table, in as many stretches as the task's portion is one of.
+  commit::PackFindings look_for_all(bool borrowed) {
+    std::set<TxnId> owners;
+    format::Stretch& stretch = task_.portion.stretch;
+    for (; stretch.number < stretch.count && (borrowed || owners.empty()); ++stretch.number) {
+      Packs needed;
+      if (!succeeds([&] { needed = list_needed(borrowed); })) return index_is_lost();
+      std::erase_if(needed, [&](const auto& pack) { return owners.contains(pack.first.txn); });
+      drop_listed(needed);
+      for (const auto& [owner, packs] : find_lacking(needed)) {
+        owners.insert(owner);
+        findings_.lacking.push_back(packs.begin()->first);
+      }
+    }
+    return findings_;
+  }
+
+ private:
+  Resources& node() { return checker_.node_; }
+  TxnId txn() const { return task_.portion.root.segment.id.pack.txn; }
+  commit::PackFindings index_is_lost() const {
+    return {{task_.portion.root.segment.id.pack}, false, true, requests_};
+  }
+  void note_answer() {
+    answered_ = true;
+    if (task_.is_look()) node().answered_looks.note(txn());
+  }
+  void run_all(const std::vector<Background::Job>& jobs) {
+    requests_ += jobs.size();
+    // A wait behind a large look would pass for the archive's silence, so looks take turns.
+    background_.run_all(jobs, patience_.stop, task_.is_look() ? Owner{number_of(txn())} : Owner::none);
+  }
+
+  // A read through the owner would stage the page, and so bring parts of evicted versions back.
+  Buffer read_page(const format::FrameRef& page) {
+    check_stop(patience_.stop);
+    // One listing may have answered for all the stretches that are left.
+    if (answered_) note_answer();
+    auto buffered = attempt([&] {
+      Buffer bytes = client::ShardFetch(node().links(), page, {Priority::background}).finish().value();
+      format::check_frames(bytes, page.segment.id, page.offset);
+      return bytes;
+    });
+    if (buffered.ok()) return buffered.value();
+    ++requests_;
+    Buffer archived;
+    if (succeeds([&] { archived = client::download(*checker_.archive_, page, patience_); })) {
+      note_answer();
+      return archived;
+    }
+    auto staged = attempt([&] { return reader_.read(page, background_read); });
+    // A node that is away may have the page, but that matters only to a mend, or before the page is drained.
+    if (staged.code() == Errc::unavailable && !task_.mends && task_.scope != Scope::borrowed)
+      fail(Errc::not_found, "the archive lacks a page of {}", object_name(page.segment.id.pack));
+    return staged.value();
+  }
+
+  // Each pack comes with those of its segments that the version needs.
+  Packs list_needed(bool borrowed = true) {
+    Packs needed;
+    std::set<TxnId> owners;
+    const auto note = [&](const format::SegmentRef& segment) {
+      const format::PackId& pack = segment.id.pack;
+      // A purge takes one version's packs together, so a sample has one of each version that it borrows from.
+      const bool sampled = task_.scope == Scope::sample &&
+                           (owners.insert(pack.txn).second || needed.contains(pack) || is_suspect(pack));
+      if (sampled || task_.portion.covers(pack)) needed[pack].push_back(segment);
+    };
+    const format::IndexReader index(task_.portion.root, [&](const format::FrameRef& page) {
+      return client::decode_page(read_page(page));
+    });
+    if (task_.scope != Scope::borrowed) format::visit_segments(index, note, task_.portion.stretch);
+    if (borrowed) format::visit_borrowed(index, note, task_.portion.stretch);
+    return needed;
+  }
+
+  bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
+  bool reads(const format::PackId& pack) const { return task_.reads || is_suspect(pack); }
+
+  bool is_archived(const format::PackId& id, const Pack& segments) {
+    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
+    note_answer();
+    if (!fits(segments, size)) return false;
+    // An earlier mend may have left it, stored unchecked.
+    const bool doubted = task_.mends && !checker_.archive_->surely_holds(object_name(id), size, patience_);
+    if (!(reads(id) || doubted) || succeeds([&] {
+          for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience_);
+        }))
+      return true;
+    const std::lock_guard lock(mutex_);
+    findings_.corrupt = true;
+    return false;
+  }
+
+  // Leaves the packs that must be asked for by name.
+  void drop_listed(Packs& needed) {
+    const std::hash<std::string> hash;
+    std::map<TxnId, std::size_t> counts;
+    std::set<std::string> prefixes;
+    for (const auto& [id, segments] : needed) {
+      // A version's first folder holds the others.
+      const std::string name = object_name(id);
+      const std::string folder = archive::folder_of(name);
+      const bool first = folder == client::folder_name(id.txn);
+      if (++counts[id.txn] > most_asked && !first && listed_folders_.insert(folder).second)
+        prefixes.insert(folder);
+    }
+    std::vector<Background::Job> jobs;
+    jobs.reserve(prefixes.size());
+    for (const std::string& prefix : prefixes) {
+      const auto list = [&] {
+        const auto sizes = checker_.archive_->list_sizes(prefix, patience_);
+        const std::lock_guard lock(mutex_);
+        for (const auto& [name, size] : sizes) listed_[hash(name)] = size;
+      };
+      jobs.push_back({0, list});
+    }
+    run_all(jobs);
+    std::erase_if(needed, [&](const auto& pack) {
+      const auto listed = listed_.find(hash(object_name(pack.first)));
+      return listed != listed_.end() && fits(pack.second, listed->second);
+    });
+  }
+
+  // By the versions that wrote them.
+  std::map<TxnId, Packs> find_lacking(const Packs& needed) {
+    std::map<TxnId, Packs> lacking;
+    std::vector<Background::Job> jobs;
+    jobs.reserve(needed.size());
+    for (const auto& pack : needed) {
+      const auto look = [&] {
+        if (is_archived(pack.first, pack.second)) return;
+        const std::lock_guard lock(mutex_);
+        lacking[pack.first.txn].insert(pack);
+      };
+      jobs.push_back({reads(pack.first) || task_.mends ? limits::segment_bytes : 0, look});
+    }
+    run_all(jobs);
+    return lacking;
+  }
+
+  // A pack that was seen may be from an upload that never ended.
+  void sync(const Packs& needed) {
+    std::set<std::string> folders;
+    for (const auto& [id, segments] : needed) folders.insert(archive::folder_of(object_name(id)));
+    std::vector<Background::Job> jobs;
+    jobs.reserve(folders.size());
+    for (const std::string& folder : folders)
+      jobs.push_back({0, [&] { node().archive->sync(folder, patience_); }});
+    background_.run_all(jobs, patience_.stop);
+  }
+
+  // An heir may borrow only some of a pack. Only the table of the version that wrote it has all its segments.
+  Packs look_up(TxnId owner, const Packs& lacking) {
+    const auto records =
+        node().session.ask(commit::query::ByTxn{owner}, {background_patience, patience_.stop}).records;
+    Packs packs;
+    const auto note = [&](const format::SegmentRef& segment) {
+      if (lacking.contains(segment.id.pack)) packs[segment.id.pack].push_back(segment);
+    };
+    if (records.empty() || !succeeds([&] { visit_portion({records.front().root}, reader_, note); }))
+      return {};
+    return packs;
+  }
+
+  bool misses_a_node() {
+    return !std::ranges::all_of(present_nodes(*node().links().book().read()),
+                                [this](NodeId other) { return node().links().usable(other); });
+  }
+
+  // Leaves the packs that it has not uploaded.
+  void mend(TxnId owner, Packs& lacking) {
+    const bool doubted = misses_a_node();
+    std::vector<Pack> packs;
+    for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
+    const auto stored = [&](const Pack& pack) {
+      const std::lock_guard lock(mutex_);
+      lacking.erase(pack.front().id.pack);
+    };
+    // The first pack that is beyond help ends it, so an evicted version costs no try for each.
+    (void)succeeds([&] { checker_.uploads_.send(node(), reader_, packs, patience_.stop, stored); });
+    findings_.unreadable =
+        findings_.unreadable || !succeeds([&] {
+          for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
+            reader_.read(whole(segment), background_read);
+        });
+    if (!lacking.empty() && (doubted || misses_a_node()))
+      fail(Errc::unavailable, "a node that may have some of it does not answer; start it, or retire it");
+  }
+
+  PackChecker& checker_;
+  Background& background_;
+  commit::CheckTask task_;
+  const archive::Patience patience_;
+  client::SegmentReader reader_{checker_.node_.session, {background_patience, patience_.stop}};
+  std::uint64_t requests_ = 0;
+  std::atomic<bool> answered_ = false;  ///< By the archive.
+  std::mutex mutex_;
+  commit::PackFindings findings_;
+  std::set<std::string> listed_folders_;
+  std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.
+};
+
+commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
+  return Work(*this, task.is_look() ? own_requests_ : requests_, task, stop).run();
+}
+
+std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& records,
+                                             const std::stop_token& stop) {
+  std::vector<TxnId> unwhole;
+  std::vector<Background::Job> jobs;
+  jobs.reserve(records.size());
+  for (const commit::Record& record : records) {
+    const auto look = [&] {
+      const commit::CheckTask task{{.root = record.root, .stretch = {0, commit::stretches_in(record)}}};
+      const bool found = Work(*this, own_requests_, task, stop).look_for_all(!record.loss).lacking.empty();
+      const std::lock_guard lock(mutex_);
+      if (!found) unwhole.push_back(record.txn);
+    };
+    jobs.push_back({0, look});
+  }
+  versions_.run_all(jobs, stop);
+  return unwhole;
+}
+
+void PackChecker::demand_whole(const commit::Record& record, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (const auto until = found_whole_.find(record.txn); until && Clock::now() < *until) return;
+  lock.unlock();
+  const Instant began = Clock::now();
+  auto unwhole = attempt([&] { return find_unwhole({record}, stop); });
+  if ((unwhole.ok() || !archive::in_cold_storage(unwhole.failure())) && !unwhole.value().empty())
+    fail(Errc::unavailable, "the archive of node {} lacks a pack of {}", node_.self, commit::name_of(record));
+  lock.lock();
+  found_whole_.insert(record.txn, Clock::now() + (Clock::now() - began) * whole_lasts_looks, 1);
+}
+
+}  // namespace cairn::node

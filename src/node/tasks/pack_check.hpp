@@ -1,0 +1,40 @@
+// Looks in the archive for the packs that a version needs, and uploads again those that it lacks.
+#pragma once
+
+#include "base/lru.hpp"
+#include "node/tasks/drain.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class PackChecker {
+ public:
+  PackChecker(Resources& node, Uploads& uploads)
+      : node_(node), uploads_(uploads), archive_(archive::open(node.config.archive)) {}
+
+  /// Throws if either tier does not say what it has.
+  commit::PackFindings check(const commit::CheckTask& task, const std::stop_token& stop);
+  /// Those of the versions of which this node's own archive lacks a pack. If one has a recorded loss, only
+  /// its own packs count. Throws as `check` does.
+  std::vector<TxnId> find_unwhole(const std::vector<commit::Record>& records, const std::stop_token& stop);
+  /// Throws Unavailable unless this node's archive has all of that version, or had a moment ago.
+  void demand_whole(const commit::Record& record, const std::stop_token& stop);
+  /// Apart from the node's, whose counters then show only what clients read.
+  archive::Archive& archive() { return *archive_; }
+
+ private:
+  class Work;
+
+  Resources& node_;
+  Uploads& uploads_;
+  const std::unique_ptr<archive::Archive> archive_;
+  /// As many requests as the drain makes at once. A segment that is read counts against the memory.
+  Background requests_{node_.memory.pack_checks, 48};
+  /// For find_unwhole and looks, which must not wait behind a check that reads or mends.
+  Background own_requests_{MiB, 48};
+  Background versions_{MiB, 16};
+  std::mutex mutex_;
+  Lru<TxnId, Instant> found_whole_{64};  ///< Until when that counts.
+};
+
+}  // namespace cairn::node

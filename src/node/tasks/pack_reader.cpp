@@ -1,0 +1,120 @@
+#include "node/tasks/pack_reader.hpp"
+
+#include "node/common/budget_wait.hpp"
+
+namespace cairn::node {
+namespace {
+
+// This hides the round trips to the shards' holders.
+constexpr std::size_t ahead_bytes = 1 * MiB;
+// With the shard that is being sent, and the start of a frame.
+constexpr std::size_t usual_share_bytes = 2 * MiB;
+// A node whose disk hangs still gives signs of life.
+constexpr client::Wait shard_wait{.timeout = 2s};
+
+}  // namespace
+
+std::uint64_t size_of(const commit::Pack& pack) {
+  std::uint64_t size = 0;
+  for (const format::SegmentRef& segment : pack) {
+    if (segment.id.offset != size)
+      fail(Errc::corrupt, "the segment table has a gap in {}", object_name(segment.id.pack));
+    size += segment.length;
+  }
+  return size;
+}
+
+PackReader::PackReader(client::Links& links, client::SegmentReader& reader, Budget& memory,
+                       const commit::Pack& pack, std::stop_token stop)
+    : links_(links), reader_(reader), memory_(memory), pack_(pack), stop_(std::move(stop)) {
+  reserve(std::min<std::uint64_t>(size_of(pack), usual_share_bytes));
+  gather();
+}
+
+// It keeps what it has got to the pack's end. To take turns for each segment would leave the request idle
+// until the server hung up.
+void PackReader::reserve(std::size_t bytes) {
+  if (bytes <= share_bytes_) return;
+  share_.reset();
+  share_ = await_share(memory_, bytes);
+  share_bytes_ = bytes;
+}
+
+Buffer PackReader::next() {
+  gather();
+  const Buffer part = std::move(checked_.front());
+  checked_.pop_front();
+  // The memory is free for others while this upload waits for its reply.
+  return part.holding(checked_.empty() && segment_ == pack_.end() ? std::move(share_) : share_);
+}
+
+void PackReader::gather() {
+  while (checked_.empty()) {
+    check_stop(stop_);
+    ask_ahead();
+    if (!take_shard()) take_rest_of_segment();
+    if (passed_ < segment_->length) continue;
+    passed_ = 0;
+    if (++segment_ != pack_.end()) checker_ = format::FrameChecker(segment_->id);
+  }
+}
+
+void PackReader::ask_ahead() {
+  const auto map = links_.map();
+  std::size_t bytes = 0;
+  for (const Asked& asked : asked_) bytes += asked.length;
+  while (unasked_ != pack_.end() && bytes < ahead_bytes) {
+    const format::SegmentRef& segment = *unasked_;
+    const std::uint32_t shards = divide_up(segment.length, segment.shard_bytes());
+    // A missing shard is rebuilt from all the others, which must not be sent twice.
+    for (std::uint32_t shard = unasked_shard_; shard < shards; ++shard) {
+      const auto holders = map->holders(segment, shard);
+      if (holders.empty() || !links_.usable(holders.front())) return;
+    }
+    const std::uint32_t length =
+        std::min(segment.shard_bytes(), segment.length - unasked_shard_ * segment.shard_bytes());
+    const protocol::ReadShard request{
+        {segment.id, static_cast<std::uint8_t>(unasked_shard_)}, 0, length, Priority::background};
+    asked_.push_back(
+        {unasked_, length,
+         links_.pull(map->holders(segment, unasked_shard_).front(), request, length, shard_wait)});
+    bytes += length;
+    if (++unasked_shard_ < shards) continue;
+    unasked_shard_ = 0;
+    ++unasked_;
+  }
+}
+
+bool PackReader::take_shard() {
+  if (asked_.empty() || asked_.front().segment != segment_) return false;
+  Result<Buffer> shard = asked_.front().bytes.get();
+  const bool came = shard.ok() && shard.value().size() == asked_.front().length;
+  asked_.pop_front();
+  if (!came || !attempt([&] { checker_.add(shard.value()); }).ok()) return false;
+
+  unchecked_.push_back(std::move(shard.value()));
+  while (passed_ < checker_.checked()) {
+    Buffer& first = unchecked_.front();
+    const std::size_t size = std::min<std::size_t>(first.size(), checker_.checked() - passed_);
+    checked_.push_back(first.slice(0, size));
+    passed_ += size;
+    first = first.slice(size, first.size() - size);
+    if (first.empty()) unchecked_.pop_front();
+  }
+  return true;
+}
+
+void PackReader::take_rest_of_segment() {
+  unchecked_.clear();
+  while (!asked_.empty() && asked_.front().segment == segment_) asked_.pop_front();
+  if (unasked_ == segment_) {
+    unasked_shard_ = 0;
+    ++unasked_;
+  }
+  const format::FrameRef rest{*segment_, passed_, segment_->length - passed_};
+  reserve(rest.length);
+  checked_.push_back(reader_.read(rest, background_read));
+  passed_ = segment_->length;
+}
+
+}  // namespace cairn::node

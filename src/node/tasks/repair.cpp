@@ -1,0 +1,232 @@
+#include "node/tasks/repair.hpp"
+
+#include <ranges>
+
+#include "base/interrupt.hpp"
+#include "client/segments/open_index.hpp"
+#include "client/segments/shard_fetch.hpp"
+#include "client/segments/shard_sender.hpp"
+#include "client/segments/survey.hpp"
+#include "commit/protocol/holding_set.hpp"
+#include "commit/protocol/segment_share.hpp"
+#include "format/entry.hpp"
+#include "format/frame_checker.hpp"
+#include "format/parity.hpp"
+#include "format/shard.hpp"
+#include "node/common/peer_protocol.hpp"
+
+namespace cairn::node {
+namespace {
+
+using namespace protocol;
+using client::Lane;
+using client::Survey;
+
+constexpr client::Wait wait{.silence = 2s};
+
+// A node whose disk crawls still gives signs of life.
+constexpr Millis longest_read = 5s;
+
+using Boots = std::map<NodeId, BootId>;
+
+// They are asked before any shard is, so a node that restarts meanwhile is credited with nothing.
+Boots boots_of(client::Links& links, const commit::ClusterMap& map) {
+  std::map<NodeId, std::future<Result<BootId>>> replies;
+  for (NodeId node = 0; node < links.size(); ++node) {
+    if (map.up(node)) replies[node] = links.start(node, Lane::small, GetBoot{}, wait);
+  }
+  Boots boots;
+  for (auto& [node, reply] : replies) boots[node] = reply.get().value();
+  return boots;
+}
+
+struct Gap {
+  std::uint8_t index;
+  NodeId node;
+};
+
+/// A segment, and the shards that it lacks on nodes that are up.
+struct Mending {
+  format::SegmentRef segment;
+  std::uint32_t in_place = 0;
+  commit::Holding holding;
+  std::vector<Gap> gaps;
+  std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
+};
+
+// No frame's checksum covers the padding, but damage there would go into the parity.
+bool data_passes(const format::SegmentRef& segment, const std::vector<Buffer>& shards) {
+  const std::size_t size = segment.shard_bytes();
+  for (std::size_t at = segment.length; at < segment.placement.data_shards() * size; ++at) {
+    if (shards[at / size].data()[at % size] != std::byte{0}) return false;
+  }
+  format::FrameChecker checker(segment.id);
+  const auto added = attempt([&] {
+    for (std::size_t start = 0; start < segment.length; start += size)
+      checker.add(ByteView(shards[start / size]).first(std::min(size, segment.length - start)));
+  });
+  return added.ok() && checker.checked() == segment.length;
+}
+
+/// Reads k of the shards that the survey has found in their places, this node's own first, and holds nothing
+/// besides. Returns the shards for the gaps, or none if that does not work at once.
+std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMap& map,
+                                        const Mending& mending) {
+  const format::SegmentRef& segment = mending.segment;
+  const std::uint32_t needed = segment.placement.data_shards();
+  std::vector<std::uint8_t> sources;
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    if ((mending.in_place >> index & 1) == 0) continue;
+    const bool own = map.holders(segment, index).front() == node.self;
+    sources.insert(own ? sources.begin() : sources.end(), index);
+  }
+  if (sources.size() < needed) return {};
+  sources.resize(needed);
+  std::map<std::uint8_t, std::future<Result<Buffer>>> replies;
+  for (const std::uint8_t index : sources) {
+    const ReadShard request{{segment.id, index}, 0, segment.shard_bytes(), Priority::background};
+    replies[index] = node.links().pull(map.holders(segment, index).front(), request, request.length, wait);
+  }
+  std::vector<Buffer> shards(segment.placement.shards());
+  for (auto& [index, reply] : replies) {
+    if (!ready_within(reply, longest_read)) return {};
+    Result<Buffer> shard = reply.get();
+    if (!shard.ok() || shard.value().size() != segment.shard_bytes()) return {};
+    shards[index] = std::move(shard.value());
+  }
+  for (std::uint32_t index = 0; index < needed; ++index) shards[index] = format::rebuild(shards, index);
+  if (!data_passes(segment, shards)) return {};
+  // Only the data has been checked, so parity is made anew.
+  std::fill(shards.begin() + needed, shards.end(), Buffer());
+  std::vector<Buffer> rebuilt;
+  rebuilt.reserve(mending.gaps.size());
+  for (const Gap& gap : mending.gaps) rebuilt.push_back(format::rebuild(shards, gap.index));
+  return rebuilt;
+}
+
+/// Reads the segment as any reader would: around damaged and slow shards, from former holders, or from the
+/// archive. That takes twice the memory.
+std::vector<Buffer> rebuild_from_segment(client::SegmentReader& reader, const Mending& mending) {
+  const format::SegmentRef& segment = mending.segment;
+  Buffer read = reader.read({segment, 0, segment.length}, background_read);
+  const Buffer padded = Buffer::allocate(segment.length + format::cut_padding_bytes);
+  std::copy_n(read.data(), read.size(), padded.data());
+  read = {};
+  const std::vector<Buffer> shards = format::cut(segment, padded);
+  std::vector<Buffer> rebuilt;
+  for (const Gap& gap : mending.gaps) {
+    // A slice would keep the whole segment.
+    rebuilt.push_back(Buffer::allocate(segment.shard_bytes()));
+    std::copy_n(shards[gap.index].data(), segment.shard_bytes(), rebuilt.back().data());
+  }
+  return rebuilt;
+}
+
+/// Waits for room to hold the shards, but not for their nodes. So the next segment is gathered meanwhile.
+void send(client::Links& links, Budget& sending, Mending& mending, const std::vector<Buffer>& shards) {
+  if (shards.empty()) return;
+  const auto granted = std::make_shared<std::promise<Budget::Share>>();
+  auto coming = granted->get_future();
+  sending.acquire(shards.size() * mending.segment.shard_bytes(),
+                  [granted](Budget::Share share) { granted->set_value(std::move(share)); });
+  const Budget::Share share = coming.get();
+  for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
+    mending.replies.push_back(
+        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background}, wait,
+                    client::shard_record({mending.segment.id, gap.index}, (shard++)->holding(share))));
+  }
+}
+
+void mend(Resources& node, Repairs& repairs, client::SegmentReader& reader, const commit::ClusterMap& map,
+          std::vector<Mending>& all, const std::stop_token& stop) {
+  for (const bool from_shards : {true, false}) {
+    std::vector<Background::Job> jobs;
+    for (Mending& mending : all) {
+      if (mending.gaps.size() == mending.replies.size()) continue;
+      const format::SegmentRef& segment = mending.segment;
+      jobs.push_back({format::footprint_of(segment) + (from_shards ? 0 : segment.length), [&, from_shards] {
+                        send(node.links(), repairs.sending, mending,
+                             from_shards ? rebuild_from_shards(node, map, mending)
+                                         : rebuild_from_segment(reader, mending));
+                      }});
+    }
+    repairs.gathering.run_all(jobs, stop);
+  }
+  for (Mending& mending : all) {
+    for (auto reply = mending.replies.begin(); const Gap& gap : mending.gaps) {
+      auto stored = (reply++)->get();
+      if (!stored.ok()) continue;
+      mending.holding.holders.push_back(
+          {static_cast<std::uint8_t>(mending.segment.slot_of(gap.index)), gap.node, stored.value().boot});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
+                                    const std::stop_token& stop) {
+  const commit::Portion& portion = task.portion;
+  client::SegmentReader reader(node.session, {background_patience, stop});
+  const auto map = node.links().map();
+  const Boots boots = boots_of(node.links(), *map);
+
+  commit::HoldingSet holdings;
+  const auto up = [&](NodeId other) { return boots.contains(other); };
+  // A staged copy has no parity, so a segment that has nothing else is reported with no holders. One is
+  // enough.
+  bool only_staged = false;
+  Survey copies(node.links(), map, up, wait, [&](const std::vector<Survey::Finding>& findings) {
+    for (const Survey::Finding& finding : findings) {
+      if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+      if (finding.copy && !std::exchange(only_staged, true)) holdings.add({finding.segment.placement});
+    }
+  });
+  const auto booted = boots | std::views::keys;
+  const std::vector<NodeId> up_nodes(booted.begin(), booted.end());
+  const auto take_in = [&](const std::vector<Survey::Finding>& findings) {
+    check_stop(stop);
+    std::vector<Mending> all;
+    for (const Survey::Finding& finding : findings) {
+      if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+      const format::SegmentRef& segment = finding.segment;
+      if (task.evictable && !finding.readable()) {
+        if (!only_staged) copies.add(segment, false, up_nodes);
+        continue;
+      }
+      Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
+      for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+        const auto slot = map->holders(segment, index);
+        if (slot.empty() || !boots.contains(slot.front())) continue;
+        if ((finding.in_place >> index & 1) != 0) {
+          mending.holding.holders.push_back(
+              {static_cast<std::uint8_t>(segment.slot_of(index)), slot.front(), boots.at(slot.front())});
+        } else {
+          mending.gaps.push_back({static_cast<std::uint8_t>(index), slot.front()});
+        }
+      }
+    }
+    mend(node, repairs, reader, *map, all, stop);
+    for (const Mending& mending : all) holdings.add(mending.holding);
+  };
+  Survey survey(node.links(), map, up, wait, take_in);
+  commit::SegmentShare share(portion);
+  const auto surveyed = attempt([&] {
+    visit_portion({.root = portion.root, .stretch = portion.stretch}, reader,
+                  [&](const format::SegmentRef& segment) {
+                    if (share.takes(segment)) survey.add(segment);
+                  });
+    const auto add_lent = [&](const format::SegmentRef& segment) {
+      if (task.lenders.contains(segment.id.pack.txn) && share.takes(segment)) survey.add(segment);
+    };
+    if (!task.lenders.empty())
+      format::visit_borrowed(client::open_index(reader, portion.root, nullptr), add_lent, portion.stretch);
+    survey.settle();
+  });
+  const bool gone = client::surely_gone(surveyed.code()) || surveyed.code() == Errc::lost;
+  if (!surveyed.ok() && !(task.evictable && gone)) raise(surveyed.failure());
+  copies.settle();
+  return holdings.joined();
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,21 @@
+// Finds which of a version's shards are missing, and rebuilds them. Nothing is ever deleted.
+#pragma once
+
+#include "node/common/background.hpp"
+
+namespace cairn::node {
+
+/// What all of a node's repairs share.
+struct Repairs {
+  explicit Repairs(std::size_t memory_bytes)
+      : gathering(memory_bytes / 8 * 7, 64), sending(memory_bytes / 8) {}
+
+  Background gathering;
+  Budget sending;  ///< Rebuilt shards on their way to their nodes.
+};
+
+/// Returns who holds the portion's shards afterwards. Shards of nodes that are down stay missing.
+std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
+                                    const std::stop_token& stop);
+
+}  // namespace cairn::node
