@@ -77,28 +77,26 @@ class Router {
  public:
   template <class Request>
   void on_call(std::function<void(Request, Call<Request>)> handler) {
-    handlers_[Request::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>& peer, Incoming in,
-                                                              Respond respond) {
-      Request request = parse<Request>(in);
-      auto reply = [respond = std::move(respond),
-                    priority = priority_of(request)](Result<ReplyOf<Request>> result) {
-        if (!result.ok()) return respond(result.failure());
-        if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
-          respond(Outgoing{Request::type, {}, {std::move(result.value())}, priority});
-        } else {
-          respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
-        }
-      };
-      handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id()});
-    };
+    add(Request::type,
+        [handler = std::move(handler)](const std::shared_ptr<Peer>& peer, Incoming in, Respond respond) {
+          Request request = parse<Request>(in);
+          auto reply = [respond = std::move(respond),
+                        priority = priority_of(request)](Result<ReplyOf<Request>> result) {
+            if (!result.ok()) return respond(result.failure());
+            if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
+              respond(Outgoing{Request::type, {}, {std::move(result.value())}, priority});
+            } else {
+              respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
+            }
+          };
+          handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id()});
+        });
   }
 
   template <class Notice>
   void on_notice(std::function<void(Notice, const std::shared_ptr<Peer>&)> handler) {
-    handlers_[Notice::type] = [handler = std::move(handler)](const std::shared_ptr<Peer>& peer,
-                                                             const Incoming& in, const Respond&) {
-      handler(parse<Notice>(in), peer);
-    };
+    add(Notice::type, [handler = std::move(handler)](const std::shared_ptr<Peer>& peer, const Incoming& in,
+                                                     const Respond&) { handler(parse<Notice>(in), peer); });
   }
 
   /// For ServerHooks::on_message.
@@ -109,7 +107,15 @@ class Router {
   }
 
  private:
-  std::unordered_map<std::uint16_t, decltype(ServerHooks::on_message)> handlers_;
+  using Handler = decltype(ServerHooks::on_message);
+
+  void add(std::uint16_t type, Handler handler) {
+    if (!handlers_.emplace(type, std::move(handler)).second) {
+      fail(Errc::invalid, "message type {} has two handlers", type);
+    }
+  }
+
+  std::unordered_map<std::uint16_t, Handler> handlers_;
 };
 
 /// Answers a call with what `work` returns or throws, on one of the pool's threads.

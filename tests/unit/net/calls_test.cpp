@@ -175,5 +175,12 @@ TEST_F(Calls, ARouterServesTypedCallsAndReportsBadOnes) {
   EXPECT_EQ(start(*typed, Divide{42, 6}, long_wait).get().value(), 7U);
 }
 
+TEST(Router, RefusesAMessageNumberThatIsTaken) {
+  Router router;
+  router.on_call<Divide>([](Divide, const Call<Divide>&) {});
+  EXPECT_THROW(router.on_call<Divide>([](Divide, const Call<Divide>&) {}), Error);
+  EXPECT_THROW(router.on_notice<Divide>([](Divide, const std::shared_ptr<Peer>&) {}), Error);
+}
+
 }  // namespace
 }  // namespace cairn::net::test
