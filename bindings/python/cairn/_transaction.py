@@ -11,10 +11,11 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _native
+from ._convert import check_storable
 from ._errors import Error, Invalid
 from ._family import Family
 from ._unawaited import guard_forked_worker
-from ._values import Box, Key, Name, Values, WriteStats, check_storable
+from ._values import Box, Key, Name, Values, WriteStats
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
 _FILE_CHUNK_BYTES = 1 << 20

@@ -1,0 +1,72 @@
+"""Turns what a put is given into an array, or refuses it if that would change its meaning."""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+
+from ._errors import Invalid
+from ._values import DTYPES, Values
+
+_PLAIN_NUMBERS = frozenset({bool, int, float, complex})
+_FIRST_INEXACT_INTEGER = 2.0 ** 53
+_INTEGER_TYPE = re.compile(r"int\d|datetime|duration", re.IGNORECASE)
+
+
+def check_storable(values: object) -> None:
+    """Refuses what has a meaning that its buffer does not show."""
+    if np.ma.is_masked(values):  # type: ignore[no-untyped-call]
+        raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
+    if isinstance(values, (np.datetime64, np.timedelta64)):
+        raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
+
+
+def _check_items(values: Any) -> None:
+    """Conversion drops the masks of the arrays in a list, and the types of its tables."""
+    nests = isinstance(values, Sequence) and not isinstance(values, (str, bytes, bytearray, memoryview))
+    if nests and not _PLAIN_NUMBERS.issuperset(map(type, values)):
+        for item in values:
+            check_storable(item)
+            _check_items(item)
+            if hasattr(item, "dtypes") or not isinstance(getattr(item, "dtype", DTYPES[0]), np.dtype):
+                exact_array(item)
+
+
+def _as_objects(values: object, converted: Values) -> Values:
+    try:
+        return np.asarray(values, dtype=object)
+    except TypeError:  # Its own __array__ takes no type, so NumPy has chosen none for it.
+        return converted
+
+
+def _check_columns(values: Any, floats: Values) -> None:
+    """A table converts its own columns, so only their types still show which floats were integers."""
+    if floats.ndim == 2 and isinstance(getattr(values, "dtypes", None), Iterable):
+        columns = list(zip(values.dtypes, floats.T))
+    else:
+        columns = [(getattr(values, "dtype", None), floats)]
+    for dtype, column in columns:
+        held = getattr(getattr(dtype, "categories", None), "dtype", dtype)
+        # A missing integer has become a NaN, which fails the comparison too.
+        if _INTEGER_TYPE.search(str(held)) and not (np.abs(column) < _FIRST_INEXACT_INTEGER).all():
+            raise Invalid(f"a column of {dtype} has values that are missing, or could be rounded to "
+                          f"{floats.dtype}; put each column by itself, with none missing")
+
+
+def exact_array(values: object) -> Values:
+    """Converts what has no buffer, such as a list or a table, unless that would change a value."""
+    _check_items(values)
+    array = np.asanyarray(values)
+    check_storable(array)
+    array = np.asarray(array)
+    if array.dtype.kind in "fc":
+        _check_columns(values, array)
+    if array.dtype.kind in "fc" and not hasattr(values, "dtype"):
+        # Integers beside floats, or of both signs of 64 bits, become floats.
+        large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
+        if large.any():
+            for given, made in zip(_as_objects(values, array)[large], array[large].tolist()):
+                if np.asarray(given).dtype.kind in "iu" and int(given) != made:
+                    raise Invalid(f"{given} would be rounded to {array.dtype}; put an array of one type")
+    return array
