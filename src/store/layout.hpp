@@ -11,7 +11,7 @@ namespace cairn::store {
 
 /// Every node has this folder, so its format also keeps out releases that would misread the catalog's
 /// records.
-constexpr std::uint32_t buffer_format = 2;
+constexpr std::uint32_t buffer_format = 3;
 
 /// An empty file, whose name carries the folder's format.
 std::string format_marker(std::uint32_t version = buffer_format);
