@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 #include <unistd.h>
+
+#include <cstring>
 
 namespace cairn::files {
 namespace {
@@ -16,12 +19,18 @@ bool is_fuse(const Descriptor& folder) {
   return fstatfs(folder.get(), &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
 }
 
+bool syncfs_hides_failures() {
+  utsname kernel{};
+  uname(&kernel);
+  return strverscmp(kernel.release, "5.8") < 0;
+}
+
 }  // namespace
 
 Syncer::Syncer(const Folder& folder)
     : folder_(folder),
       opened_(folder_.open("", O_RDONLY | O_DIRECTORY)),
-      one_by_one_(is_fuse(opened_)),
+      one_by_one_(is_fuse(opened_) || syncfs_hides_failures()),
       early_(start_thread([this](const std::stop_token& stop) {
         while (trouble_.ok() && sleep_for(5ms, stop)) {
           if (unsynced_ < worthwhile_files) continue;

@@ -19,9 +19,9 @@ class Syncer {
 
   /// Safe on any thread.
   void wrote_files(std::size_t count) { unsynced_ += count; }
-  /// A sync of the whole file system does not reach the server of a FUSE one. There, these sync a file that
-  /// is written, and the top with the folders among `entries`. Elsewhere they do nothing. The first is safe
-  /// on any thread.
+  /// A sync of the whole file system does not reach the server of a FUSE one, and before Linux 5.8 it reports
+  /// no failed write. There, these sync a file that is written, and the top with the folders among `entries`.
+  /// Elsewhere they do nothing. The first is safe on any thread.
   void wrote(const Descriptor& file, std::string_view path) const;
   void named(const std::vector<Entry>& entries);
   /// Waits until all that was written would outlive a power cut. Throws IoError if this sync or an earlier
