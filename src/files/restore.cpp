@@ -13,6 +13,7 @@
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
+#include "files/open_files.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
@@ -127,6 +128,7 @@ void check_target(Folder& target, const std::string& folder, const Wanted& wante
                   const RestoreOptions& options, VersionId version) {
   check_folders(target, wanted.entries, [&](const std::string&) { return options.extra != Extra::keep; });
   if (options.extra == Extra::refuse) extras_of(target, folder, wanted, options, version);
+  check_none_is_open(target, wanted.entries);
 }
 
 }  // namespace

@@ -208,6 +208,29 @@ def test_names_that_the_version_lacks(shared: Cluster, run: str, tmp_path: Path,
         write(target, later)
 
 
+@pytest.mark.parametrize("writer", ["itself", "its launcher"])
+def test_a_file_that_is_being_written_is_not_replaced(shared: Cluster, run: str, tmp_path: Path,
+                                                      writer: str) -> None:
+    case = write(tmp_path / "case", {"state": b"saved", "logs/job.out": b"leg 1\n"})
+    cairn(shared, "save", run, 1, case)
+    write(case, {"state": b"later"})
+    with (case / "logs/job.out").open("a") as output:
+        if writer == "itself":
+            argv = [str(BIN / "cairn"), "restore", run, "1", str(case)]
+            alone = subprocess.Popen(argv, env=shared.env, stdout=output, stderr=output)
+            output.close()
+            assert alone.wait() == REFUSED and "job.out" in (case / "logs/job.out").read_text()
+        else:
+            assert all("job.out" in rank.err for rank in together(shared, 2, "restore", run, 1, case,
+                                                                  code=REFUSED))
+    assert sorted(os.listdir(case)) == ["logs", "state"] and (case / "state").read_bytes() == b"later"
+
+    # A reader is no obstacle, nor a writer of that name elsewhere.
+    with (case / "logs/job.out").open(), (tmp_path / "job.out").open("w"):
+        cairn(shared, "restore", run, 1, case)
+    assert (case / "state").read_bytes() == b"saved"
+
+
 def mode_of(path: Path) -> int:
     return path.stat().st_mode & 0o7777
 
