@@ -7,10 +7,12 @@ set -euo pipefail
 run=$1 last=$2 leg=${3:-1000}
 read -ra launch <<<"${LAUNCH:-mpirun}"
 input=$(dirname "$0")/in.melt
+# It ties the saves to the restore, so that of two copies of this script only one goes on.
+job=(--job "$(</proc/sys/kernel/random/uuid)")
 
 # Only exit code 3 means that there is nothing to restart from. An unreachable store must not start us afresh.
 absent() { (($1 == 3)) || exit "$1"; }
-"${launch[@]}" cairn restore "$run" restart state --extra move || { absent $?; mkdir -p state; echo 0 >state/step; }
+"${launch[@]}" cairn restore "$run" restart state "${job[@]}" --extra move || { absent $?; mkdir -p state; echo 0 >state/step; }
 step=$(<state/step)
 
 while ((step < last)); do
@@ -18,6 +20,6 @@ while ((step < last)); do
   "${launch[@]}" lmp -in "$input" -var from "$step" -var to "$next" -log "log.$next" -screen none
   step=$next
   echo "$step" >state/step
-  "${launch[@]}" cairn save "$run" next state --step "$step"
+  "${launch[@]}" cairn save "$run" next state "${job[@]}" --step "$step"
 done
 cairn persist "$run" newest

@@ -2,21 +2,24 @@
 
 import itertools
 import shutil
+import uuid
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, wait_for
-from support import ABORTED, INVALID, REFUSED, Start, block, wait_state
+from support import ABORTED, INVALID, NOT_FOUND, REFUSED, Start, block, wait_state
 
 
 class BatchJob:
-    """A Slurm job, imitated by its variables, with a folder of its own. Job 0 is a plain shell."""
+    """A Slurm job, imitated by its variables, with a folder of its own. Job 0 is a script outside
+    any batch job, which gives a token of its own."""
 
     def __init__(self, cluster: Cluster, run: str, top: Path, number: int, tasks: int = 2):
         self.cluster, self.run, self.number, self.tasks = cluster, run, number, tasks
         self.folder = top / f"job-{number}"
         self.folder.mkdir(exist_ok=True)
         self.steps = itertools.count()
+        self.token: tuple[str, ...] = () if number else ("--job", uuid.uuid4().hex)
 
     def start(self, *args: object) -> list[Command]:
         """Under srun, or straight from the script if it has no tasks."""
@@ -31,7 +34,7 @@ class BatchJob:
 
     def start_save(self, step: int, *flags: object) -> list[Command]:
         (self.folder / "state").write_text(f"{self.number} {step}")
-        return self.start("save", self.run, "next", self.folder, "--step", step, *flags)
+        return self.start("save", self.run, "next", self.folder, "--step", step, *self.token, *flags)
 
     def save(self, *steps: int, flags: tuple[object, ...] = ()) -> None:
         for step in steps:
@@ -44,7 +47,7 @@ class BatchJob:
         return said[0]
 
     def restore(self, version: object = "restart") -> None:
-        self.call("restore", self.run, version, self.folder)
+        self.call("restore", self.run, version, self.folder, *self.token)
 
 
 def steps(cluster: Cluster, run: str) -> list[int]:
@@ -95,15 +98,18 @@ def test_a_restore_does_not_excuse_a_fresh_start(shared: Cluster, run: str, tmp_
                                    [(0, 200), (1, 200), (0, 300), (1, 300), (0, 400), (1, 400)],
                                    [(0, 200), (1, 250), (0, 300), (1, 350)],
                                    [(1, 200), (0, 250), (1, 300), (0, 350)]])
+@pytest.mark.parametrize("numbers", [(101, 102), (0, 0)], ids=["batch", "scripts"])
 def test_of_two_jobs_in_turn_one_goes_on(shared: Cluster, run: str, tmp_path: Path,
-                                         turns: list[tuple[int, int]]) -> None:
-    jobs = [BatchJob(shared, run, tmp_path, number) for number in (101, 102)]
+                                         turns: list[tuple[int, int]], numbers: tuple[int, int]) -> None:
+    jobs = [BatchJob(shared, run, tmp_path, number) for number in numbers]
     jobs[0].save(100)
     jobs[1].restore()
     winner = turns[0][0]
     for job, step in turns:
         if job == winner:
             jobs[job].save(step)
+        elif job == 0 and jobs[job].token:  # Its one token has owned the run.
+            assert "for good" in jobs[job].start_save(step)[0].finish(REFUSED).err
         else:
             jobs[job].refused(step)
             jobs[job].refused(step, "--history", "trust")
@@ -129,10 +135,10 @@ def test_not_every_rank_need_know_the_batch_job(shared: Cluster, run: str, tmp_p
 
 
 def test_a_refused_job_fences_nobody(shared: Cluster, run: str, tmp_path: Path) -> None:
-    shell = BatchJob(shared, run, tmp_path, 0)
-    shell.save(100, flags=("--job", "real"))
-    shell.refused(100, "--job", "copy", "--take-over")
-    shell.save(200, flags=("--job", "real"))
+    real = BatchJob(shared, run, tmp_path, 0)
+    real.save(100)
+    BatchJob(shared, run, tmp_path, 0).refused(100, "--take-over")
+    real.save(200)
 
 
 def test_jobs_that_save_at_once_leave_one_history(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -146,12 +152,26 @@ def test_jobs_that_save_at_once_leave_one_history(shared: Cluster, run: str, tmp
     assert len(winners) == 1 and steps(shared, run) == [100, 200, 300]
 
 
-def test_a_shell_goes_on_with_rising_steps(shared: Cluster, run: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("command", ["put", "save"])
+def test_a_script_that_saves_steps_says_which_job_it_is(shared: Cluster, run: str, tmp_path: Path,
+                                                        command: str) -> None:
+    (tmp_path / "state").write_text("state")
+    save = command, run, "next", block(shared, "state", b"state") if command == "put" else tmp_path
+    said = shared.run(*save, "--step", 1, code=INVALID).err
+    assert "--job" in said and "--history" in said
+    shared.run("newest", run, code=NOT_FOUND)
+    shared.run(*save)
+    shared.run(*save[:2], 5, save[3], "--step", 1)
+    assert "neither saved nor read" in shared.run(*save, "--step", 2, "--job", "new", code=REFUSED).err
+
+
+def test_a_shell_that_is_trusted_goes_on_with_rising_steps(shared: Cluster, run: str, tmp_path: Path) -> None:
     shell = BatchJob(shared, run, tmp_path, 0)
-    shell.save(-5, 0, 250)
+    shell.token, trust = (), ("--history", "trust")
+    shell.save(-5, 0, 250, flags=trust)
     shell.restore()
-    shell.save(500)
-    shell.refused(500)
+    shell.save(500, flags=trust)
+    shell.refused(500, *trust)
     assert "--history must be" in shell.call("put", run, "next", "--history", "new", code=INVALID)
 
 

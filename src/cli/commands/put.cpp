@@ -103,7 +103,7 @@ Command put_command() {
                {"--allow-pipe", "Read pipes and devices, and commit even if their producer failed"},
                {"--base VERSION", "Also have the blocks of this ID, newest or restart"},
                {"--erase KEY...", "Leave out a block of the base; may be repeated"}}),
-          {"cairn put supernova next density=rho.bin --step 7000 --time 0.35",
+          {"cairn put supernova next density=rho.bin --step 7000 --time 0.35 --job $token",
            "cairn put supernova next --command 'state.tar=tar c state'",
            "cairn put supernova next density=rho.bin --base restart --erase tracers",
            "cairn put supernova 10 part/1=p1.bin --rank 1 --ranks 4 --job launch-12",

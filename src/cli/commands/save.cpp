@@ -97,7 +97,7 @@ Command save_command() {
                {"--keep-link PATTERN...", "Save these links as they are, without their data outside DIR"},
                {"--allow-empty", "Save a folder with no data even after a version that has some"},
                per_parameter}),
-          {"cairn save supernova next checkpoint/ --step 7000",
+          {"cairn save supernova next checkpoint/ --step 7000 --job $token",
            "cairn save supernova next checkpoint/ --base restart --exclude '*.log'",
            "srun cairn save supernova next /lustre/me/checkpoint --step 7000",
            "srun cairn save supernova next /local/scratch/checkpoint --step 7000 --per host"},

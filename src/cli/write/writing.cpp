@@ -46,19 +46,38 @@ std::string launch_advice(const Arguments& arguments) {
 /// Adds that line to an error which a wrong count of ranks can cause.
 [[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error) {
   const auto says = [&](const char* words) { return std::strstr(error.what(), words) != nullptr; };
+  // Nothing marks such processes as ranks, so the first has taken the version for its own.
+  if ((says("already has version") || says("has a live writer")) && !arguments.has("--ranks") &&
+      !client::find_launch()) {
+    fail(
+        error.code(),
+        "{}\nThis command counts as a whole job. If several processes each write a part of one version, give "
+        "each --rank R --ranks N --job TOKEN; without them, the first part commits alone",
+        error.what());
+  }
   const bool of_ranks = says("several ranks") || says("(never arrived)") || says("claimed rank");
   fail(error.code(), "{}{}", error.what(), of_ranks ? launch_advice(arguments) : "");
 }
 
 History history_of(const Arguments& arguments) {
-  // Outside a batch job, nothing ties a command to the one before it.
-  const std::string word =
-      arguments.text("--history").value_or(client::batch_job().empty() ? "trust" : "check");
+  const std::string word = arguments.text("--history").value_or("check");
   const std::map<std::string, History> choices{
       {"check", History::check}, {"trust", History::trust}, {"branch", History::branch}};
   if (!choices.contains(word))
     fail(Errc::invalid, "--history must be check, trust or branch, not '{}'", word);
   return choices.at(word);
+}
+
+/// Outside a batch job, only a token ties a command to the one before it.
+void check_job_is_known(const Arguments& arguments) {
+  if (new_version_of(arguments) || !arguments.has("--step") || arguments.has("--job") ||
+      arguments.has("--history") || !client::batch_job().empty())
+    return;
+  fail(
+      Errc::invalid,
+      "outside a batch job, a step under next must say which job it continues: give --job TOKEN, the same in "
+      "all saves and restores of this script and new for each start of it. Or give --history trust, which "
+      "compares only the steps");
 }
 
 Transaction begin_version(const Arguments& arguments, const Run& run, const Part& part) try {
@@ -99,7 +118,8 @@ void fill_or_abort(Transaction& transaction, const Part& part, Progress& progres
 std::vector<Parameter> with_rank_flags(std::vector<Parameter> own) {
   own.insert(own.end(), {{"--rank R", "This rank, from 0 [the launcher's, or 0]"},
                          {"--ranks N", "How many ranks take part [the launcher's, or 1]"},
-                         {"--job TOKEN", "The same for all ranks [the launcher's; random for one rank]"},
+                         {"--job TOKEN",
+                          "The same for all ranks, and for a script's commands [the launcher's, or random]"},
                          {"--attempt A", "Raise it to try again in the same job [0]"},
                          {"--deadline TIME", "Give up if any rank makes no progress for this long [60s]"},
                          {"--take-over", "Claim the run even while another job is writing it"}});
@@ -112,7 +132,7 @@ std::vector<Parameter> with_write_flags(std::vector<Parameter> own) {
                          {"--step N", "The simulation's step"},
                          {"--history check|trust|branch",
                           "With next and a step: the job restored or saved the restart point, has its state "
-                          "by other means, or leaves it on purpose [check in a batch job, else trust]"},
+                          "by other means, or leaves it on purpose [check]"},
                          {"--time T", "The simulation's time"},
                          {"--attr NAME=VALUE...", "An attribute of the version; may be repeated"},
                          {"--json", "Print this rank's bytes and its wait for room"},
@@ -197,6 +217,7 @@ WriteOptions options_of(const Arguments& arguments) {
   }
   options.step = signed_number<std::int64_t>(arguments, "--step", "a whole number");
   options.history = history_of(arguments);
+  check_job_is_known(arguments);
   options.allow_empty = arguments.has("--allow-empty");
   options.time = signed_number<double>(arguments, "--time", "a finite number");
   return options;
