@@ -45,3 +45,5 @@ file(GLOB targets CONFIGURE_DEPENDS cmake/targets/*.cmake)
 foreach(file IN LISTS targets)
   include(${file})
 endforeach()
+
+include(cmake/units.cmake)

@@ -13,7 +13,7 @@ namespace cairn::scale {
 namespace {
 
 constexpr std::uint64_t checked_keys = 2000;
-constexpr Millis patience = std::chrono::hours(1);
+constexpr Millis long_wait = std::chrono::hours(1);
 
 std::vector<Commit> put_all(const std::filesystem::path& cluster, const std::string& run,
                             const MeshOptions& options, unsigned threads,
@@ -23,7 +23,7 @@ std::vector<Commit> put_all(const std::filesystem::path& cluster, const std::str
     std::vector<Commit> commits;
     for (std::uint32_t rank = next++; rank < options.ranks; rank = next++) {
       const Store& store = stores[rank].emplace(connect_to(cluster));
-      auto tx = store.run(run).begin(1, {rank, options.ranks + 1, "job"}, {.deadline = patience});
+      auto tx = store.run(run).begin(1, {rank, options.ranks + 1, "job"}, {.deadline = long_wait});
       Mesh(options).each_of(rank,
                             [&](std::uint64_t number) { tx.put(Mesh::key(number), &number, sizeof number); });
       commits.push_back(tx.commit_async());
@@ -41,9 +41,9 @@ std::vector<Commit> put_all(const std::filesystem::path& cluster, const std::str
 
 void check_version(const std::filesystem::path& cluster, const Run& run, std::uint64_t keys) {
   client::Session session(load_client_config(cluster / "client.toml"), 1);
-  const commit::Record record = session.ask(commit::query::Open{run.name(), 1}, {patience}).records.at(0);
+  const commit::Record record = session.ask(commit::query::Open{run.name(), 1}, {long_wait}).records.at(0);
   if (record.totals.blocks != keys) fail(Errc::corrupt, "the version has {} blocks", record.totals.blocks);
-  client::SegmentReader reader(session, {patience});
+  client::SegmentReader reader(session, {long_wait});
   std::uint64_t pages = 0;
   std::uint64_t index_bytes = 0;
   client::open_index(reader, record.root, nullptr).visit_pages([&](const format::FrameRef& page) {
@@ -80,7 +80,7 @@ void run_keys(const std::filesystem::path& cluster, const MeshOptions& mesh, uns
   const Store store = connect_to(cluster);
   const Run run = store.run(fmt::format("keys-{:x}", random_u64()));
   const std::vector<Use> idle = node_use(cluster);
-  auto last = run.begin(1, {mesh.ranks, mesh.ranks + 1, "job"}, {.deadline = patience});
+  auto last = run.begin(1, {mesh.ranks, mesh.ranks + 1, "job"}, {.deadline = long_wait});
   std::vector<std::optional<Store>> stores(mesh.ranks);
   const std::vector<Commit> commits = put_all(cluster, run.name(), mesh, threads, stores);
   const std::string only_last = fmt::format("waiting for rank {} (on", mesh.ranks);

@@ -11,9 +11,9 @@ namespace cairn::files {
 namespace {
 
 // Files up to this size are read side by side, a batch at a time.
-constexpr std::uint64_t small_bytes = 1 * MiB;
-constexpr std::uint64_t batch_bytes = 8 * MiB;
-constexpr std::size_t batch_tasks = 4096;
+constexpr std::uint64_t small_file_bytes = 1 * MiB;
+constexpr std::uint64_t save_batch_bytes = 8 * MiB;
+constexpr std::size_t save_batch_tasks = 4096;
 
 struct stat status_of(const Folder& folder, const Descriptor& file, std::string_view path) {
   struct stat about{};
@@ -91,7 +91,7 @@ void Save::check_request() const {
 // Only a piece that is cut as in the base can stay.
 void Save::cut_as_in_base() {
   for (Entry& entry : entries_) {
-    const Entry* old = entry.size > small_bytes ? find(base_.entries, entry.path) : nullptr;
+    const Entry* old = entry.size > small_file_bytes ? find(base_.entries, entry.path) : nullptr;
     if (old == nullptr || old->digests.empty()) continue;
     if (old->size == entry.size || (old->piece_bytes > 0 && entry.size > old->piece_bytes))
       entry.piece_bytes = old->piece_bytes;
@@ -252,7 +252,7 @@ void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Work
     bool stamp_suffices = false;
   };
   std::vector<Loaded> loaded;
-  const Buffer memory = Buffer::allocate(batch_bytes);
+  const Buffer memory = Buffer::allocate(save_batch_bytes);
   ByteSpan free = memory.span();
   for (const Task& task : tasks) {
     const std::uint64_t size = entries_[task.entry].size_of(task.piece);
@@ -338,10 +338,10 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   for (const Task& task : tasks_) {
     if (entries_[task.entry].kind != Kind::file) continue;
     const std::uint64_t size = entries_[task.entry].size_of(task.piece);
-    if (size > small_bytes) {
+    if (size > small_file_bytes) {
       put_large(transaction, task, on_bytes);
     } else {
-      if (batched + size > batch_bytes || batch.size() == batch_tasks) flush();
+      if (batched + size > save_batch_bytes || batch.size() == save_batch_tasks) flush();
       batch.push_back(task);
       batched += size;
     }

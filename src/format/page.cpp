@@ -6,7 +6,7 @@
 namespace cairn::format {
 namespace {
 
-constexpr std::uint8_t version = 1;
+constexpr std::uint8_t page_version = 1;
 
 /// A lookup walks this many entries at most, unless the keys are very long.
 constexpr std::size_t entries_between_marks = 24;
@@ -64,7 +64,7 @@ void PageWriter::add(std::string_view key, std::string_view value) {
 }
 
 PageLink PageWriter::flush(std::uint8_t height, const PageSink& sink) {
-  page_ = {static_cast<char>(version), static_cast<char>(height)};
+  page_ = {static_cast<char>(page_version), static_cast<char>(height)};
   for (std::string* part : {&lengths_, &suffixes_, &values_}) {
     serial::put(page_, *part);
     part->clear();
@@ -91,7 +91,7 @@ bool Page::Position::next() {
 
 Page::Page(ByteView raw) : raw_(text_of(raw)) {
   serial::Reader in(raw_);
-  check_version("an index page", in.take(1)[0], version);
+  check_version("an index page", in.take(1)[0], page_version);
   height_ = in.take(1)[0];
   Position at;
   for (serial::Reader* part : {&at.rest_.lengths, &at.rest_.suffixes, &at.rest_.values}) {

@@ -10,11 +10,11 @@ namespace cairn::format {
 namespace {
 
 constexpr std::uint32_t magic = 0x44485343;  // "CSHD"
-constexpr std::uint8_t version = 1;
+constexpr std::uint8_t shard_version = 1;
 
 // Every version keeps the magic, the version and the header's checksum in these places, so that damage
 // is never mistaken for a newer format.
-constexpr std::size_t version_at = 4;
+constexpr std::size_t shard_version_at = 4;
 constexpr std::size_t index_at = 5;
 constexpr std::size_t id_at = 8;
 constexpr std::size_t length_at = id_at + segment_id_bytes;
@@ -32,7 +32,7 @@ void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out) {
 void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out) {
   require(out.size() >= shard_header_bytes, "there is room for a shard's header");
   std::fill_n(out.data(), shard_header_bytes, std::byte{0});
-  store_fields(out.data(), magic, version, id.index);
+  store_fields(out.data(), magic, shard_version, id.index);
   store_id(&out[id_at], id.segment);
   store_fields(&out[length_at], length, crc32c_combine(seed_of(id), checksum, length));
   store(&out[header_checksum_at], crc32c(out.first(header_checksum_at)));
@@ -44,7 +44,7 @@ ShardHeader read_shard_header(ByteView record) {
       load<std::uint32_t>(&record[header_checksum_at]) != crc32c(record.first(header_checksum_at))) {
     fail(Errc::corrupt, "a shard's header fails its checksum");
   }
-  check_version("a shard", load<std::uint8_t>(&record[version_at]), version);
+  check_version("a shard", load<std::uint8_t>(&record[shard_version_at]), shard_version);
   ShardHeader header;
   header.id = {load_id(&record[id_at]), load<std::uint8_t>(&record[index_at])};
   load_fields(&record[length_at], header.length, header.checksum);

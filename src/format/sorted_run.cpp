@@ -8,7 +8,7 @@
 namespace cairn::format {
 namespace {
 
-constexpr std::uint8_t version = 1;
+constexpr std::uint8_t run_version = 1;
 
 class RunCursor final : public Cursor {
  public:
@@ -17,7 +17,7 @@ class RunCursor final : public Cursor {
 
   bool next() override {
     if (in_.done()) return false;
-    if (!std::exchange(started_, true)) check_version("a list of keys", in_.take(1)[0], version);
+    if (!std::exchange(started_, true)) check_version("a list of keys", in_.take(1)[0], run_version);
     const std::size_t shared = in_.varint();
     const std::string_view suffix = in_.take(in_.varint());
     value_ = in_.take(in_.varint());
@@ -99,7 +99,7 @@ void RunBuilder::add(std::string_view key, std::string_view value) {
   if (!rises(last_key_, shared, suffix) && !repeats(last_key_, shared, suffix)) {
     fail(Errc::invalid, "keys were added to a list out of order");
   }
-  if (bytes_.empty()) bytes_.push_back(version);
+  if (bytes_.empty()) bytes_.push_back(run_version);
   serial::put_varint(bytes_, shared);
   serial::put_varint(bytes_, suffix.size());
   bytes_ += suffix;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #ifdef __x86_64__
+#define NO_COMPAT_IMB_API_053  // Its old names are macros such as SHA1, which OpenSSL declares too.
 #include <intel-ipsec-mb.h>
 #endif
 

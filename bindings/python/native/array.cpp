@@ -6,9 +6,9 @@
 namespace cairn::python {
 namespace {
 
-using Self = Handle<Array>;
+using ArrayHandle = Handle<Array>;
 
-py::object boxes(const Self& self, py::handle given) {
+py::object boxes(const ArrayHandle& self, py::handle given) {
   const auto region = given.is_none() ? std::nullopt : std::optional(to_box(given));
   return to_python(self.use([&](const Array& array) {
     std::vector<Box> found;
@@ -19,7 +19,7 @@ py::object boxes(const Self& self, py::handle given) {
 }
 
 // Each read is a start and a target, whose shape is the region's count.
-py::object read_into(const Self& self, const py::iterable& reads, bool gaps) {
+py::object read_boxes(const ArrayHandle& self, const py::iterable& reads, bool gaps) {
   std::deque<View> views;
   std::vector<RegionRequest> requests;
   for (const py::handle given : reads) {
@@ -42,10 +42,10 @@ py::object read_into(const Self& self, const py::iterable& reads, bool gaps) {
 }  // namespace
 
 void define_array(py::module_& module) {
-  define_class<Self>(module, "Array")
+  define_class<ArrayHandle>(module, "Array")
       .def("info", getter<&Array::info, Array>)
       .def("boxes", boxes)
-      .def("read_into", read_into);
+      .def("read_into", read_boxes);
 }
 
 }  // namespace cairn::python

@@ -3,7 +3,7 @@
 namespace cairn::python {
 namespace {
 
-using Self = Handle<Run>;
+using RunHandle = Handle<Run>;
 
 WhenFull to_when_full(py::handle given) {
   const std::string name = to_text(given, "when_full");
@@ -30,9 +30,10 @@ std::optional<bool> to_mark(py::handle given) {
   return given.is_none() ? std::nullopt : std::optional<bool>(py::bool_(given.cast<py::object>()));
 }
 
-py::object begin(const Self& self, py::handle id, py::handle who, py::handle deadline, py::handle when_full,
-                 py::handle room_wait, const py::dict& attributes, py::handle step, py::handle time,
-                 py::handle base, const py::dict& agreed, py::handle history, bool allow_empty) {
+py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handle deadline,
+                 py::handle when_full, py::handle room_wait, const py::dict& attributes, py::handle step,
+                 py::handle time, py::handle base, const py::dict& agreed, py::handle history,
+                 bool allow_empty) {
   const auto version = id.is_none() ? std::nullopt : std::optional(to_version(id));
   const Participant me = to_participant(who);
   WriteOptions options{to_millis(deadline, "the deadline"), to_when_full(when_full),
@@ -49,22 +50,22 @@ py::object begin(const Self& self, py::handle id, py::handle who, py::handle dea
   }));
 }
 
-py::object restart(const Self& self, py::handle who) {
+py::object restart(const RunHandle& self, py::handle who) {
   auto version = self.use([me = to_participant(who)](const Run& run) { return run.restart(me); });
   return version ? py::cast(Handle(std::move(*version))) : py::none();
 }
 
-Handle<Version> open(const Self& self, py::handle id) {
+Handle<Version> open(const RunHandle& self, py::handle id) {
   return Handle(self.use([version = to_version(id)](const Run& run) { return run.open(version); }));
 }
 
-py::object wait_next(const Self& self, py::handle after, py::handle timeout) {
+py::object wait_next(const RunHandle& self, py::handle after, py::handle timeout) {
   const auto seen = to_optional<VersionId>(after, "the version");
   const Millis limit = to_millis(timeout, "the timeout");
   return to_python(self.use([&](const Run& run) { return run.wait_next(seen, limit); }));
 }
 
-py::object history(const Self& self, py::handle array, py::handle cell, py::handle from, py::handle to) {
+py::object history(const RunHandle& self, py::handle array, py::handle cell, py::handle from, py::handle to) {
   const std::string name = to_text(array, "the array's name");
   const Point at = to_point(cell);
   const VersionId first = to_version(from);
@@ -72,60 +73,60 @@ py::object history(const Self& self, py::handle array, py::handle cell, py::hand
   return to_python(self.use([&](const Run& run) { return run.history(name, at, first, last); }));
 }
 
-py::object advise(const Self& self, py::handle size) {
+py::object advise(const RunHandle& self, py::handle size) {
   const auto bytes = to_whole<std::uint64_t>(size, "the size");
   return to_python(self.use([&](const Run& run) { return run.advise(bytes); }));
 }
 
-py::object outcome(const Self& self, py::handle id, py::handle token, py::handle which) {
+py::object outcome(const RunHandle& self, py::handle id, py::handle token, py::handle which) {
   const VersionId version = to_version(id);
   const std::string job = to_text(token, "the job token");
   const auto attempt = to_optional<std::uint32_t>(which, "the attempt");
   return to_python(self.use([&](const Run& run) { return run.outcome(version, job, attempt); }));
 }
 
-void abort(const Self& self, py::handle id, py::handle why) {
+void abort(const RunHandle& self, py::handle id, py::handle why) {
   self.use([version = to_version(id), reason = to_text(why, "the reason")](const Run& run) {
     run.abort(version, reason);
   });
 }
 
-void mark(const Self& self, py::handle id, py::handle unfit, py::handle pinned) {
+void mark(const RunHandle& self, py::handle id, py::handle unfit, py::handle pinned) {
   const Marks marks{to_mark(unfit), to_mark(pinned)};
   self.use([&, version = to_version(id)](const Run& run) { run.mark(version, marks); });
 }
 
-py::object prune(const Self& self, py::handle given, bool dry_run) {
+py::object prune(const RunHandle& self, py::handle given, bool dry_run) {
   const Retention rule = to_retention(given);
   return to_python(self.use([&](const Run& run) { return run.prune(rule, dry_run); }));
 }
 
-void set_retention(const Self& self, py::handle given) {
+void set_retention(const RunHandle& self, py::handle given) {
   const auto rule = given.is_none() ? std::nullopt : std::optional(to_retention(given));
   self.use([&](const Run& run) { run.set_retention(rule); });
 }
 
-bool persist(const Self& self, py::handle id, py::handle timeout) {
+bool persist(const RunHandle& self, py::handle id, py::handle timeout) {
   const Millis limit = to_millis(timeout, "the timeout");
   return self.use([&, version = to_version(id)](const Run& run) { return run.persist(version, limit); });
 }
 
-void evict(const Self& self, py::handle id) {
+void evict(const RunHandle& self, py::handle id) {
   self.use([version = to_version(id)](const Run& run) { run.evict(version); });
 }
 
-void stage(const Self& self, py::handle id) {
+void stage(const RunHandle& self, py::handle id) {
   self.use([version = to_version(id)](const Run& run) { run.stage(version); });
 }
 
-py::object verify(const Self& self, py::handle id) {
+py::object verify(const RunHandle& self, py::handle id) {
   return to_python(self.use([version = to_version(id)](const Run& run) { return run.verify(version); }));
 }
 
 }  // namespace
 
 void define_run(py::module_& module) {
-  define_class<Self>(module, "Run")
+  define_class<RunHandle>(module, "Run")
       .def("name", getter<&Run::name, Run>)
       .def("begin", begin)
       .def("restart", restart)

@@ -3,10 +3,10 @@
 namespace cairn::python {
 namespace {
 
-using Self = Handle<Store>;
+using StoreHandle = Handle<Store>;
 
-Self connect(py::handle config, py::handle archive, py::handle timeout, py::handle memory, bool compress,
-             py::handle threads) {
+StoreHandle connect(py::handle config, py::handle archive, py::handle timeout, py::handle memory,
+                    bool compress, py::handle threads) {
   StoreOptions options;
   options.config = to_text(config, "the configuration's path");
   options.archive = to_text(archive, "the archive");
@@ -14,15 +14,15 @@ Self connect(py::handle config, py::handle archive, py::handle timeout, py::hand
   options.memory_bytes = to_whole<std::size_t>(memory, "memory_bytes");
   options.compress = compress;
   options.threads = to_whole<unsigned>(threads, "threads");
-  return Self(without_gil([&](Unlocked&) { return Store::connect(options); }));
+  return StoreHandle(without_gil([&](Unlocked&) { return Store::connect(options); }));
 }
 
-Handle<Run> run(const Self& self, py::handle given) {
+Handle<Run> run(const StoreHandle& self, py::handle given) {
   const std::string name = to_text(given, "the run's name");
   return Handle(self.use([&](const Store& store) { return store.run(name); }));
 }
 
-py::object status(const Self& self, py::handle only, py::handle runs, py::handle timeline) {
+py::object status(const StoreHandle& self, py::handle only, py::handle runs, py::handle timeline) {
   const StatusOptions options{to_text(only, "the run's name"), to_whole<std::uint32_t>(runs, "runs"),
                               to_whole<std::uint32_t>(timeline, "timeline")};
   return to_python(self.use([&](const Store& store) { return store.status(options); }));
@@ -32,7 +32,7 @@ py::object status(const Self& self, py::handle only, py::handle runs, py::handle
 
 void define_store(py::module_& module) {
   module.def("connect", connect);
-  define_class<Self>(module, "Store")
+  define_class<StoreHandle>(module, "Store")
       .def("run", run)
       .def("runs", getter<&Store::runs, Store>)
       .def("status", status)

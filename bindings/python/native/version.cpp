@@ -8,9 +8,9 @@
 namespace cairn::python {
 namespace {
 
-using Self = Handle<Version>;
+using VersionHandle = Handle<Version>;
 
-py::object stat(const Self& self, const py::iterable& given) {
+py::object stat(const VersionHandle& self, const py::iterable& given) {
   std::vector<std::string> keys;
   for (const py::handle key : given) keys.push_back(to_text(key, "a key"));
   return to_python(self.use([&](const Version& version) {
@@ -21,7 +21,7 @@ py::object stat(const Self& self, const py::iterable& given) {
   }));
 }
 
-py::object list_page(const Self& self, py::handle start, py::handle last, std::size_t most) {
+py::object list_page(const VersionHandle& self, py::handle start, py::handle last, std::size_t most) {
   const std::string prefix = to_text(start, "the prefix");
   const std::string after = to_text(last, "a key");
   return to_python(self.use([&](const Version& version) { return version.list_page(prefix, after, most); }));
@@ -29,7 +29,7 @@ py::object list_page(const Self& self, py::handle start, py::handle last, std::s
 
 std::uint64_t to_offset(py::handle offset) { return to_whole<std::uint64_t>(offset, "the offset"); }
 
-py::bytes read(const Self& self, py::handle name, py::handle from, py::handle count) {
+py::bytes read(const VersionHandle& self, py::handle name, py::handle from, py::handle count) {
   const std::string key = to_text(name, "the key");
   const std::uint64_t offset = to_offset(from);
   const auto wanted = to_optional<std::uint64_t>(count, "the size");
@@ -48,7 +48,7 @@ py::bytes read(const Self& self, py::handle name, py::handle from, py::handle co
   return bytes;
 }
 
-void read_into(const Self& self, const py::iterable& reads) {
+void read_into(const VersionHandle& self, const py::iterable& reads) {
   std::deque<View> views;
   std::vector<ReadRequest> requests;
   for (const py::handle given : reads) {
@@ -61,7 +61,7 @@ void read_into(const Self& self, const py::iterable& reads) {
   self.use([&](const Version& version) { version.get_many(requests); });
 }
 
-void read_blocks(const Self& self, const py::dict& outs) {
+void read_blocks(const VersionHandle& self, const py::dict& outs) {
   std::deque<View> views;
   std::vector<BlockRequest> requests;
   requests.reserve(outs.size());
@@ -73,7 +73,7 @@ void read_blocks(const Self& self, const py::dict& outs) {
 }
 
 // Fills equal parts of `into`, one from each offset.
-void read_spans(const Self& self, py::handle name, py::handle starts, py::handle into) {
+void read_spans(const VersionHandle& self, py::handle name, py::handle starts, py::handle into) {
   const std::string key = to_text(name, "the key");
   const View offsets(starts, View::read);
   const View view(into, View::write);
@@ -92,7 +92,7 @@ void read_spans(const Self& self, py::handle name, py::handle starts, py::handle
 }
 
 // Fills `into`, which has any strides, from one range.
-void read_strided(const Self& self, py::handle name, py::handle from, py::handle into) {
+void read_strided(const VersionHandle& self, py::handle name, py::handle from, py::handle into) {
   const std::string key = to_text(name, "the key");
   const View view(into, View::write);
   self.use([&, offset = to_offset(from),
@@ -104,12 +104,12 @@ void read_strided(const Self& self, py::handle name, py::handle from, py::handle
   });
 }
 
-Handle<Array> array(const Self& self, py::handle given) {
+Handle<Array> array(const VersionHandle& self, py::handle given) {
   const std::string name = to_text(given, "the array's name");
   return Handle(self.use([&](const Version& version) { return version.array(name); }));
 }
 
-py::object arrays(const Self& self, py::handle given) {
+py::object arrays(const VersionHandle& self, py::handle given) {
   return to_python(self.use([prefix = to_text(given, "the prefix")](const Version& version) {
     std::vector<ArrayInfo> infos;
     version.arrays(prefix, [&](const ArrayInfo& info) { infos.push_back(info); });
@@ -120,7 +120,7 @@ py::object arrays(const Self& self, py::handle given) {
 }  // namespace
 
 void define_version(py::module_& module) {
-  define_class<Self>(module, "Version")
+  define_class<VersionHandle>(module, "Version")
       .def("info", getter<&Version::info, Version>)
       .def("stat", stat)
       .def("list_page", list_page)

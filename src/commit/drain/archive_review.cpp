@@ -6,7 +6,7 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t most_running = 16;
+constexpr std::size_t most_looks = 16;
 // It covers all that the buffer can hold, and goes on until this many in a row are whole.
 constexpr std::size_t whole_in_a_row = 64;
 
@@ -59,7 +59,7 @@ void ArchiveReview::list_versions() {
 }
 
 void ArchiveReview::start_looks() {
-  for (; next_ < end_ && looks_.size() < most_running; ++next_) {
+  for (; next_ < end_ && looks_.size() < most_looks; ++next_) {
     const Record& record = state_.ledger.at(versions_->at(next_));
     if (record.loss) go_past(next_);
     if (!record.archived()) continue;

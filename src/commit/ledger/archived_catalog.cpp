@@ -11,7 +11,7 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t most_named = 32;
+constexpr std::size_t most_runs_named = 32;
 
 Ledger fold(const Remains& remains) {
   Ledger ledger({});
@@ -76,7 +76,7 @@ void ArchivedCatalog::check_whole(const Query& query, const Answer& answer) cons
   if (const auto* next = std::get_if<query::Next>(&query)) check(next->run, next->after);
   if (std::holds_alternative<query::Runs>(query)) {
     fail(Errc::corrupt, "not all runs are known, as {}; these are: {}", gap_->describe(),
-         fmt::join(answer.runs | std::views::take(most_named) |
+         fmt::join(answer.runs | std::views::take(most_runs_named) |
                        std::views::transform([](const std::string& run) { return quote(run); }),
                    ", "));
   }

@@ -7,7 +7,7 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t most_named = 12;
+constexpr std::size_t most_ranks_named = 12;
 
 using Spans = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
@@ -22,7 +22,7 @@ std::string name_ranks(const Spans& spans) {
   std::vector<std::string> names;
   std::uint64_t unnamed = 0;
   for (const auto& [first, last] : spans) {
-    if (names.size() == most_named) {
+    if (names.size() == most_ranks_named) {
       unnamed += last - first + 1;
     } else {
       names.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
@@ -140,7 +140,7 @@ std::string RankSet::overdue(Millis limit) const {
     if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, progressed(rank));
     if (rank.finished_at || clock_ - progressed(rank) < limit) continue;
     append(stalled, number);
-    if (hosts.size() < most_named) hosts.insert(quote(rank.host));
+    if (hosts.size() < most_ranks_named) hosts.insert(quote(rank.host));
   }
   if (next < size_) absent.emplace_back(next, size_ - 1);
 

@@ -7,7 +7,7 @@
 namespace cairn::format {
 namespace {
 
-constexpr std::size_t most_children = 64;
+constexpr std::size_t table_children = 64;
 constexpr std::size_t checking_bytes = 4 * MiB;
 
 using Nodes = std::map<std::string, std::string>;
@@ -21,7 +21,7 @@ BoxLink join(std::vector<BoxLink> links, Nodes& nodes) {
   while (links.size() > 1) {
     std::vector<BoxLink> above;
     for (std::span<const BoxLink> rest = links; !rest.empty();) {
-      const auto children = rest.first(std::min(rest.size(), most_children));
+      const auto children = rest.first(std::min(rest.size(), table_children));
       rest = rest.subspan(children.size());
       // A node in a range has a key that starts with a dimension count, so it cannot be taken for this one.
       BoxLink& link = above.emplace_back(children[0].bounds, 0, true, "n" + std::to_string(nodes.size()));

@@ -5,7 +5,7 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis tick_period = 25ms;
+constexpr Millis relay_tick = 25ms;
 
 }  // namespace
 
@@ -95,10 +95,10 @@ void RelayHost::run(const std::stop_token& stop) {
   std::string problem;
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    fed_.wait_until(lock, stop, ticked + tick_period, [this] { return news_; });
+    fed_.wait_until(lock, stop, ticked + relay_tick, [this] { return news_; });
     news_ = false;
     const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
-    const bool ticks = elapsed >= tick_period;
+    const bool ticks = elapsed >= relay_tick;
     if (ticks) {
       renew_leases(std::exchange(ticked, ticked + elapsed));
       relay_.pass(elapsed);

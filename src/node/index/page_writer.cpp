@@ -3,13 +3,13 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis patience = 2s;
+constexpr Millis page_patience = 2s;
 
 }  // namespace
 
 PageWriter::PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
                        const std::stop_token& stop)
-    : segments_(links, memory, {txn, format::index_rank, nonce, {patience, stop}}) {}
+    : segments_(links, memory, {txn, format::index_rank, nonce, {page_patience, stop}}) {}
 
 format::PageSink PageWriter::sink() {
   return [this](ByteView page) { return store({std::string(text_of(page))}).front(); };

@@ -7,7 +7,7 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis archive_patience = 10s;
+constexpr Millis upload_patience = 10s;
 // The word that ends a hold may be lost with its coordinator.
 constexpr Millis longest_hold = 30s;
 
@@ -21,7 +21,7 @@ void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& pa
   jobs.reserve(packs.size());
   for (Pack& pack : packs) {
     const auto look = [&] {
-      if (node.archive->surely_holds(name_of(pack), size_of(pack), {archive_patience, stop})) pack.clear();
+      if (node.archive->surely_holds(name_of(pack), size_of(pack), {upload_patience, stop})) pack.clear();
     };
     jobs.push_back({0, look});
   }
@@ -40,7 +40,7 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
     };
     const auto sent = [&](std::uint64_t bytes) { progress(bytes - std::min(bytes, archive::unseen_bytes)); };
     check_stop(stop);
-    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {archive_patience, stop, sent});
+    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {upload_patience, stop, sent});
     progress(size_of(pack));
     stored(pack);
   };

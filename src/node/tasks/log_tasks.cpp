@@ -15,7 +15,7 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis archive_patience = 10s;
+constexpr Millis entry_patience = 10s;
 constexpr std::size_t most_met = 256;
 constexpr std::size_t reserve_bytes = 128 * KiB;
 
@@ -156,7 +156,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                            const std::function<void(const archive::Patience&)>& confirm_new_log,
                            const std::stop_token& stop,
                            const std::function<std::vector<TxnId>()>& find_unwhole) {
-  const archive::Patience patience{archive_patience, stop};
+  const archive::Patience patience{entry_patience, stop};
   // Each request may take a long round trip, so those that do not depend on each other go side by side, if
   // there are threads to be had.
   auto head =
@@ -255,7 +255,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
 
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop) {
-  const archive::Patience patience{archive_patience, stop};
+  const archive::Patience patience{entry_patience, stop};
   OldRecords old(archive, patience);
   // The catalog has all that it said, and readers get past an entry that is absent.
   const auto damaged = find_damage(archive, old, patience);

@@ -24,7 +24,7 @@ constexpr Millis batch_period = 250ms;
 // More would not fit in a message.
 constexpr std::size_t most_found = 500'000;
 
-using Packs = std::set<format::PackId>;
+using PackIds = std::set<format::PackId>;
 using Stage = commit::SweepTask::Stage;
 
 void visit_borrowed_packs(Resources& node, const format::FrameRef& root, const std::stop_token& stop,
@@ -36,9 +36,9 @@ void visit_borrowed_packs(Resources& node, const format::FrameRef& root, const s
 
 // The packs that a pruned version refers to, or as many as its index still shows. The index is deleted only
 // after the data, so if some of it is gone, an earlier sweep has done the rest.
-Packs packs_of(Resources& node, const commit::SweepTask& task, const std::stop_token& stop) {
+PackIds packs_of(Resources& node, const commit::SweepTask& task, const std::stop_token& stop) {
   const bool data = task.stage == Stage::data;
-  Packs packs;
+  PackIds packs;
   const auto note = [&](const format::SegmentRef& segment) {
     const format::PackId& pack = segment.id.pack;
     if ((pack.rank != format::index_rank) == data && task.portion.covers(pack)) packs.insert(pack);
@@ -60,7 +60,8 @@ bool may_lose_data(Resources& node, const commit::SweepTask& task, TxnId txn, co
          owner.front().version > task.spared_up_to;
 }
 
-void spare_needed(Resources& node, const commit::SweepTask& task, Packs& packs, const std::stop_token& stop) {
+void spare_needed(Resources& node, const commit::SweepTask& task, PackIds& packs,
+                  const std::stop_token& stop) {
   for (const format::FrameRef& root : task.kept) {
     // It may have been pruned since this task was made, and still have heirs that need its packs.
     std::erase_if(packs, [&](const format::PackId& pack) { return pack.txn == root.segment.id.pack.txn; });
@@ -135,7 +136,7 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
     if (may_lose_data(node, task, txn, stop)) sweep_listed(node, background, {txn}, task.kept, stop);
     return;
   }
-  Packs packs = unreadable ? Packs() : std::move(indexed.value());
+  PackIds packs = unreadable ? PackIds() : std::move(indexed.value());
   spare_needed(node, task, packs, stop);
   std::set<std::string> names;
   for (const format::PackId& pack : packs) names.insert(object_name(pack));

@@ -9,7 +9,7 @@
 #include "base/result.hpp"
 #include "unit/format/boxes.hpp"
 
-namespace {
+namespace arrays {
 
 using namespace cairn;
 using namespace cairn::format;
@@ -312,4 +312,4 @@ TEST_F(Arrays, HistoryFollowsACellThroughChangesOfMesh) {
   }
 }
 
-}  // namespace
+}  // namespace arrays

@@ -5,8 +5,6 @@
 namespace cairn::commit {
 namespace {
 
-TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
-
 class Clearances : public testing::Test {
  protected:
   struct Look {

@@ -9,8 +9,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
-
 Record persisted(VersionId version, std::uint32_t revision = 1) {
   Record record{txn_of(version), "run", version, "job", 0, 1, State::persisted, version};
   record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};

@@ -9,8 +9,6 @@ using Scope = CheckTask::Scope;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
-
 class LostPacks : public testing::Test {
  protected:
   LostPacks() {

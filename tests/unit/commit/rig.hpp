@@ -8,6 +8,8 @@
 
 namespace cairn::commit {
 
+inline TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
+
 class Rig {
  public:
   static constexpr std::uint32_t nodes = 4;

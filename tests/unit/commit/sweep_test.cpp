@@ -9,7 +9,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Stage = SweepTask::Stage;
 
-TxnId txn_of(VersionId version) { return make_txn(1, version << 16); }
 format::FrameRef root_of(VersionId version) { return {{{{txn_of(version)}}, 100, Rig::everywhere}, 0, 100}; }
 
 class Sweeps : public testing::Test {

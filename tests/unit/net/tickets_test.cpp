@@ -6,7 +6,7 @@
 namespace cairn::net::test {
 namespace {
 
-const std::string issued = issue_credential(secret, CredentialId{77});
+const std::string held = issue_credential(secret, CredentialId{77});
 const std::string other_secret = "another secret";
 
 /// What the client makes of a server that has `server_secret`, and shows the certificate that follows from
@@ -26,7 +26,7 @@ Status shake_hands(const Identity& client, const std::string& server_secret, con
 
 TEST(Tickets, ComeOnlyUnderTlsAndAfterTheProof) {
   for (const Binding& binding : {anywhere, Binding{}}) {
-    const Identity holder(issued);
+    const Identity holder(held);
     Handshake client(Role::client, holder, binding), server(Role::server, own, binding);
     const std::string proof = client.receive(server.receive(client.hello()).value()).value();
     EXPECT_THROW(Handshake(server).receive(""), Refused);
@@ -37,16 +37,16 @@ TEST(Tickets, ComeOnlyUnderTlsAndAfterTheProof) {
 }
 
 TEST(Tickets, TakeThePlaceOfTheCertificateAtAnyNode) {
-  const Identity holder(issued);
+  const Identity holder(held);
   EXPECT_EQ(shake_hands(holder, secret, other_secret).code, Errc::refused);
   holder.keep(issue_ticket(secret));
   for (int node = 0; node < 2; ++node) EXPECT_TRUE(shake_hands(holder, secret, other_secret).ok());
 }
 
 TEST(Tickets, LetNobodyElsePoseAsANode) {
-  const Identity holder(issued);
+  const Identity holder(held);
   holder.keep(issue_ticket(secret));
-  for (const std::string& known : {other_secret, issued, holder.credential.key, issue_ticket(secret).key})
+  for (const std::string& known : {other_secret, held, holder.credential.key, issue_ticket(secret).key})
     EXPECT_EQ(shake_hands(holder, known, other_secret).message, wrong_secret);
 
   const Ticket one = issue_ticket(secret), another = issue_ticket(secret);
@@ -56,7 +56,7 @@ TEST(Tickets, LetNobodyElsePoseAsANode) {
 }
 
 TEST(Tickets, OfAnyOtherNameLeadToTheCertificate) {
-  const Identity holder(issued);
+  const Identity holder(held);
   const Ticket good = issue_ticket(secret);
   for (const std::string& name :
        {std::string("x"), good.name.substr(1), good.name + "0", std::string(300, '0')}) {
@@ -68,7 +68,7 @@ TEST(Tickets, OfAnyOtherNameLeadToTheCertificate) {
 
 // So the secret, if it leaks later, opens no recorded connection.
 TEST(Tickets, StillComeWithAKeyExchange) {
-  const Identity holder(issued);
+  const Identity holder(held);
   holder.keep(issue_ticket(secret));
   std::string there, back;
   (void)TlsHandshake(holder.client_context(), Role::client, holder).advance(back, there);
@@ -80,7 +80,7 @@ TEST(Tickets, StillComeWithAKeyExchange) {
 
 TEST(Tickets, DoNotOutlastARevocation) {
   std::atomic<bool> revoked = false;
-  Network server(secret, 1, Tls::always), client(issued, 1, Tls::always);
+  Network server(secret, 1, Tls::always), client(held, 1, Tls::always);
   const Address address = loopback(server.listen(
       loopback(0), {.on_message = [](auto&, const Incoming&, const Respond& respond) { respond(Outgoing{}); },
                     .on_close = [](std::uint64_t, bool) {},
