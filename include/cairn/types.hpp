@@ -53,7 +53,7 @@ enum class WhenFull : std::uint8_t { wait, refuse };
 enum class History : std::uint8_t {
   check,   ///< Its job has saved or read that version, and its step is no lower. Otherwise it is refused.
   trust,   ///< The job has that state by other means, such as its own files. The step must be higher.
-  branch,  ///< It goes back or starts afresh on purpose, and becomes the restart point whatever its step.
+  branch,  ///< It goes back or starts afresh on purpose, and abandons the versions after its parent.
 };
 
 struct WriteOptions {
@@ -129,6 +129,8 @@ struct VersionInfo {
   std::optional<double> time;
   std::optional<VersionId> base;
   VersionTimes times;
+  std::optional<VersionId> parent;  ///< The version that it continues, which may have been pruned.
+  bool abandoned = false;           ///< The run has gone back: the newest version does not descend from it.
 };
 
 /// One read of Version::get_many: `size` bytes from `offset` of the block, into `into`.
@@ -148,7 +150,8 @@ struct Marks {
   std::optional<bool> pinned;
 };
 
-/// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
+/// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted. Abandoned
+/// ones do not count among the last.
 struct Retention {
   std::uint64_t keep_last = 0;   ///< The newest this many fit ones, and the unfit among or after them.
   std::uint64_t keep_every = 0;  ///< Those whose step, or ID if they have no step, is a multiple of this.

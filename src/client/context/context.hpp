@@ -31,7 +31,9 @@ class Context : public std::enable_shared_from_this<Context> {
 
   /// The highest version of the run that has been opened through this Store. A save may continue it.
   std::optional<VersionId> highest_opened(const std::string& run);
+  std::optional<commit::Source> last_opened(const std::string& run);
   void note_opened(const std::string& run, VersionId version);
+  void note_begun(const std::string& run, VersionId version);
   void forget_opened(const std::string& run);
 
   const StoreOptions options;
@@ -53,7 +55,11 @@ class Context : public std::enable_shared_from_this<Context> {
   std::mutex mutex_;
   std::vector<std::shared_ptr<Writer>> writers_;
   std::map<std::string, Turns> lone_begins_;
-  std::map<std::string, std::optional<VersionId>> opened_;
+  struct Opened {
+    std::optional<VersionId> highest;
+    std::optional<commit::Source> last;
+  };
+  std::map<std::string, Opened> opened_;
 };
 
 }  // namespace cairn::client

@@ -80,12 +80,23 @@ Turns& Context::lone_begin(const std::string& run) {
 
 std::optional<VersionId> Context::highest_opened(const std::string& run) {
   const std::lock_guard lock(mutex_);
-  return opened_[run];
+  return opened_[run].highest;
+}
+
+std::optional<commit::Source> Context::last_opened(const std::string& run) {
+  const std::lock_guard lock(mutex_);
+  return opened_[run].last;
 }
 
 void Context::note_opened(const std::string& run, VersionId version) {
   const std::lock_guard lock(mutex_);
-  opened_[run] = std::max(opened_[run].value_or(0), version);
+  Opened& opened = opened_[run];
+  opened = {std::max(opened.highest.value_or(0), version), commit::Source{version}};
+}
+
+void Context::note_begun(const std::string& run, VersionId version) {
+  const std::lock_guard lock(mutex_);
+  if (auto& last = opened_[run].last) last->next = std::min(last->next, version);
 }
 
 void Context::forget_opened(const std::string& run) {

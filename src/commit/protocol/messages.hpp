@@ -97,6 +97,7 @@ struct Report {
   /// Its process has its rank in MPI communicators with these ranks 0. A version's ranks must share one.
   std::set<std::uint64_t> roots;
   std::optional<Purpose> purpose;
+  std::optional<Source> source;  ///< What a writer's Store has last opened.
 
   /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
   bool renew(const Date& heard) {

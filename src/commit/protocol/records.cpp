@@ -34,7 +34,9 @@ VersionInfo describe(const Record& record) {
           .step = record.step,
           .time = record.time,
           .base = record.base_id(),
-          .times = record.times};
+          .times = record.times,
+          .parent = record.parent,
+          .abandoned = record.abandoned};
 }
 
 std::string name_of(const Record& record) {
@@ -46,7 +48,9 @@ void check(const Record& record) {
       (record.state == State::open && record.ranks == 0) ||
       ((record.readable() || record.state == State::pruned) && !record.root.valid()) ||
       (record.swept && record.state != State::pruned) ||
-      (record.base && record.base->version >= record.version)) {
+      (record.base && record.base->version >= record.version) || record.parent >= record.version ||
+      (record.fork &&
+       (record.fork->version > record.version || record.fork->parent >= record.fork->version))) {
     fail(Errc::corrupt, "the record of {} is damaged", name_of(record));
   }
 }

@@ -65,6 +65,14 @@ struct ArchiveLoss {
 /// "the archive has lost some of its data", and what comes of that.
 std::string explain(const ArchiveLoss& loss);
 
+/// A place where a run went back, and so abandoned the versions between these two. See line.hpp.
+struct Fork {
+  VersionId version = 0;
+  std::optional<VersionId> parent;  ///< None if the run started afresh.
+
+  bool operator==(const Fork&) const = default;
+};
+
 /// One attempt at one version. In the archive's log it is the version's manifest.
 struct Record {
   TxnId txn = TxnId::none;
@@ -97,6 +105,10 @@ struct Record {
   /// empty.
   std::string origin;
   std::optional<ArchiveLoss> loss;
+  /// The version that it continues. Up to release 0.4.0 none was stored, and it is the one before.
+  std::optional<VersionId> parent;
+  std::optional<Fork> fork;  ///< The last one on its line, which may be its own.
+  bool abandoned = false;    ///< Set only in answers.
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }
@@ -176,12 +188,21 @@ struct RankCalls {
   bool ready = false;               ///< See query::Restoring.
 };
 
-/// The highest version that a job has read, to continue from it. See history.hpp.
+/// The version that a job has last taken its state from.
+struct Source {
+  VersionId version = 0;
+  VersionId next = UINT64_MAX;  ///< Its saves from this ID up came later.
+
+  bool operator==(const Source&) const = default;
+};
+
+/// The highest version that a job has read, to continue from it. See branch_check.hpp.
 struct Start {
   std::string job;
   std::string origin;
   VersionId version = 0;
   bool restores = false;  ///< It has taken its state from the run, and not only looked.
+  std::optional<Source> restored;
 };
 
 /// How a run is pruned as it goes.
@@ -190,6 +211,8 @@ struct Rule {
   std::uint64_t revision = 0;             ///< Rises with each change, so that a late order changes nothing.
   std::optional<VersionId> spared_up_to;  ///< An earlier rule kept these, so only an order prunes them.
   bool counts_steps = false;  ///< Up to release 0.3.0, `keep_every` counted IDs. Such a rule keeps those too.
+  bool follows_line =
+      false;  ///< Up to 0.4.0, no version was abandoned. Such a rule keeps what it would have.
 };
 
 /// One place in a placement group. The first node holds its shards now. The others did before, and still

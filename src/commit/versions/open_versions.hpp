@@ -17,9 +17,10 @@ struct OpenVersion {
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
   std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
   std::optional<std::pair<PickId, std::uint32_t>> pick;        ///< Likewise.
-  std::set<std::uint64_t> roots;   ///< Those that all its ranks have named, if any has.
-  std::set<CredentialId> callers;  ///< Of its ranks.
-  std::optional<Report> judged;    ///< A rank's, if the version must continue the run's history.
+  std::set<std::uint64_t> roots;        ///< Those that all its ranks have named, if any has.
+  std::set<CredentialId> callers;       ///< Of its ranks.
+  std::optional<Report> judged;         ///< A rank's, if the version must continue the run's history.
+  std::optional<std::uint32_t> reader;  ///< The lowest rank that has named a source.
 
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
