@@ -28,7 +28,7 @@ test: all
 
 lint: test-packages configure
 	scripts/lint.sh
-	scripts/tidy.sh $(JOBS)
+	scripts/tidy.py -j $(JOBS)
 
 install: build
 	cmake --install "$(BUILD)" --prefix "$(PREFIX)"

@@ -2,8 +2,7 @@
 # Their private names must therefore differ. See journal/ci.md.
 set(CAIRN_UNIT_FILES 10 CACHE STRING "The most source files to compile as one unit; 1 compiles each alone")
 
-# CMake's own unity builds cannot name their units. clang-tidy's analyzer reads the files that a unit includes only
-# if its name has "UnifiedSource" in it. Relative paths let a compiler cache serve several checkouts.
+# CMake's own unity builds include by absolute path, so a compiler cache could not serve two checkouts.
 function(cairn_write_unit target folder number files)
   set(unit ${CMAKE_BINARY_DIR}/units/${folder}/UnifiedSource-${target}-${number}.cpp)
   set(text "")

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The quick checks of every source file. Reports all that fail. `make lint` runs this and tidy.sh.
+# The quick checks of every source file. Reports all that fail. `make lint` runs this and tidy.py.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 failed=()

@@ -22,3 +22,11 @@ if(CAIRN_FUZZ)
     add_dependencies(fuzzers ${name})
   endforeach()
 endif()
+
+# Never built: this only gives `make lint` the flags for the fuzzers and for the models that are in C++.
+if(CAIRN_TESTS)
+  file(GLOB sources CONFIGURE_DEPENDS tests/fuzz/*.cpp model/*.cpp)
+  add_library(checkers_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(checkers_for_lint PRIVATE tests)
+  target_link_libraries(checkers_for_lint PRIVATE cairn_node)
+endif()

@@ -1,5 +1,6 @@
 #include "files/neighbours.hpp"
 
+#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 

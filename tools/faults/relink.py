@@ -1,25 +1,17 @@
 """Makes a program of an existing build again, with some of its source edited. The build is not touched."""
 
-import json
-import re
 import shlex
 import subprocess
 from pathlib import Path
 
 from .cluster import BIN, ROOT
 from .planted import Edit, edited
+from .units import units_of
 
 
 def with_output(command: list[str], output: Path) -> list[str]:
     at = command.index("-o") + 1
     return [*command[:at], str(output), *command[at + 1:]]
-
-
-def files_of(unit: Path) -> list[Path]:
-    """The source files that the build compiles as this unit. See cmake/units.cmake."""
-    if not unit.name.startswith("UnifiedSource"):
-        return [unit]
-    return [(unit.parent / name).resolve() for name in re.findall(r'#include "(.*)"', unit.read_text())]
 
 
 def relink(edits: list[Edit], program: str, folder: Path) -> Path:
@@ -30,16 +22,14 @@ def relink(edits: list[Edit], program: str, folder: Path) -> Path:
         copy = copies[ROOT / "src" / file] = folder / file.replace("/", "-")
         copy.write_text(text)
 
-    objects = []
-    for entry in json.loads((build / "compile_commands.json").read_text()):
-        files = files_of(Path(entry["file"]))
-        if not copies.keys().isdisjoint(files):
-            unit = folder / f"unit-{len(objects)}.cpp"
-            unit.write_text("".join(f'#include "{copies.pop(file, file)}"\n' for file in files))
-            objects.append(unit.with_suffix(".o"))
-            command = shlex.split(entry["command"])
-            command[command.index("-c") + 1] = str(unit)
-            subprocess.run([*with_output(command, objects[-1]), "-O0", "-w"], cwd=build, check=True)
+    objects: list[Path] = []
+    for unit in units_of(build):
+        if not copies.keys().isdisjoint(unit.files):
+            source = folder / f"unit-{len(objects)}.cpp"
+            source.write_text("".join(f'#include "{copies.pop(file, file)}"\n' for file in unit.files))
+            objects.append(source.with_suffix(".o"))
+            subprocess.run([*unit.compiler, "-O0", "-w", "-c", source, "-o", objects[-1]], cwd=build,
+                           check=True)
     assert not copies, f"the build does not compile {list(copies)}"
 
     (folder / "lib").symlink_to(build / "lib")
