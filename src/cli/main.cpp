@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/text.hpp"
 #include "cli/common/command.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/target.hpp"
@@ -59,6 +60,18 @@ std::pair<std::string, const CLI::Option*> declare(CLI::App& app, const Paramete
   return {name, option};
 }
 
+/// A shell leaves the ~ of `--flag=~/path` alone, and the files would go into a new folder of that name.
+void refuse_unexpanded_homes(const Command& command, const Arguments& arguments) {
+  for (const Parameter& parameter : command.parameters) {
+    const Shape shape = shape_of(parameter);
+    if (shape.value != "DIR" && shape.value != "FILE" && shape.value != "URL") continue;
+    for (const std::string& path : arguments.all(shape.name)) {
+      if (path == "~" || path.starts_with("~/") || (shape.named && path.starts_with('~')))
+        fail(Errc::invalid, "the ~ in {} {} is not expanded; write the whole path", shape.name, quote(path));
+    }
+  }
+}
+
 void declare(CLI::App& app, const Command& command) {
   CLI::App& parser = *app.add_subcommand(command.name, command.summary);
   std::map<std::string, const CLI::Option*> options;
@@ -67,10 +80,12 @@ void declare(CLI::App& app, const Command& command) {
   std::string footer = "Examples:";
   for (const std::string& example : command.examples) footer += "\n  " + example;
   parser.footer(footer);
-  parser.callback([options, run = command.run] {
+  parser.callback([options, command] {
     std::map<std::string, std::vector<std::string>> values;
     for (const auto& [name, option] : options) values[name] = option->results();
-    run_minding_prunes([&] { run(Arguments(std::move(values))); });
+    const Arguments arguments(std::move(values));
+    refuse_unexpanded_homes(command, arguments);
+    run_minding_prunes([&] { command.run(arguments); });
   });
 }
 

@@ -29,6 +29,9 @@ from support import INVALID, NOT_FOUND, REFUSED, MiB, block, check, content, put
     (["put", "r", "1", "--when-full", "drop"], "drop"),
     (["get", "r", "1", "key", "--offset", "-4"], "offset"),
     (["newest", "r", "--config", "missing.toml"], "missing.toml"),
+    (["up", "cluster", "--archive=~/archive"], "~ in --archive"),
+    (["up", "~/cluster"], "~ in DIR"),
+    (["newest", "r", "--config=~user/client.toml"], "~ in --config"),
     (["frobnicate"], "frobnicate"),
 ], ids=lambda value: " ".join(value)[-30:] if isinstance(value, list) else "")
 def test_bad_arguments(tmp_path: Path, args: list[str], named: str) -> None:
