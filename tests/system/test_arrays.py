@@ -1,6 +1,7 @@
 """Arrays from the command line, and how much of the archive a region costs."""
 
 import struct
+from itertools import product
 
 import numpy
 import pytest
@@ -44,9 +45,18 @@ def test_arrays_are_listed_and_read(shared: Cluster, run: str) -> None:
 
     for absent in ["field 2,0", "other", "field --format raw"]:
         assert shared.run("read", run, 1, *absent.split(), code=3).out == b""
-    for bad in ["1", "1,x", "3:1,0", "0:2:1,0", "--fill nan", "--format png", f"0:{2**61},0:{2**61}",
-                f"{2**63},0"]:
+    for bad in ["1", "1,x", "3:1,0", "0:2:1,0", "--fill nan", "--format png", f"{2**63},0",
+                f"0:{2**61},0:{2**61} --fill 0", f"0:{2**61},0:{2**61} --format raw"]:
         assert shared.run("read", run, 1, "field", *bad.split(), code=2).out == b""
+
+
+@pytest.mark.parametrize("far", [(300, 0, 0), (0, 0, 2**40), (2**14, 2**14, 2**14), (-2**40, 2**40, 2**40)])
+def test_distant_boxes_are_printed_in_order(shared: Cluster, run: str, far: tuple[int, int, int]) -> None:
+    corners = [(0, 0, 0), far]
+    write(shared, run, 1, "c", *(",".join(f"{at}:{at + 3}" for at in corner) for corner in corners))
+    cells = sorted(cell for corner in corners for cell in product(*(range(at, at + 3) for at in corner)))
+    assert shared.run("read", run, 1, "field").text.splitlines() == [
+        f"{x},{y},{z} {value(1, x, y, z)}" for x, y, z in cells]
 
 
 def test_a_cell_has_a_history(shared: Cluster, run: str) -> None:

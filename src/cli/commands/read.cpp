@@ -15,16 +15,34 @@ using format::Region;
 
 constexpr std::uint64_t piece_bytes = 64 * MiB;
 
-/// Visits pieces that fit in memory, in C order.
-void for_each_piece(const Region& region, Type type, const std::function<void(const Region&)>& visit) {
-  if (bytes_in(region, size_of(type)).value_or(UINT64_MAX) <= piece_bytes) return visit(region);
+/// A piece of fewer cells costs less to pass over than to cut.
+constexpr std::uint64_t few_cells = 1 << 16;
+
+std::vector<Region> clipped(const std::vector<Region>& parts, const Region& to) {
+  std::vector<Region> inside;
+  for (const Region& part : parts) {
+    if (part.meets(to)) inside.push_back(intersection(part, to));
+  }
+  return inside;
+}
+
+/// Visits pieces that hold all of the disjoint parts, in C order. Each fits in memory, and is not mostly
+/// gaps.
+void for_each_piece(const std::vector<Region>& parts, Type type,
+                    const std::function<void(const Region&)>& visit) {
+  if (parts.empty()) return;
+  Region whole = parts.front();
+  for (const Region& part : parts) whole.extend(part);
+  if (const auto cells = bytes_in(whole, 1).value_or(UINT64_MAX); cells <= piece_bytes / size_of(type)) {
+    std::uint64_t covered = 0;
+    for (const Region& part : parts) covered += *bytes_in(part, 1);
+    if (cells <= few_cells + 16 * covered) return visit(whole);
+  }
   std::size_t axis = 0;
-  while (region.count(axis) == 1) ++axis;
-  Region lower = region;
-  Region upper = region;
-  lower.high[axis] = upper.low[axis] = region.low[axis] + region.count(axis) / 2;
-  for_each_piece(lower, type, visit);
-  for_each_piece(upper, type, visit);
+  while (whole.count(axis) == 1) ++axis;
+  std::array halves{whole, whole};
+  halves[0].high[axis] = halves[1].low[axis] = whole.low[axis] + whole.count(axis) / 2;
+  for (const Region& half : halves) for_each_piece(clipped(parts, half), type, visit);
 }
 
 std::uint64_t position_in(const Region& piece, const Region::Corner& cell) {
@@ -76,17 +94,27 @@ void read(const Arguments& arguments) {
   std::vector<std::byte> fill(arguments.has("--fill") ? size_of(type) : 0);
   if (!fill.empty()) parse_value(*arguments.text("--fill"), type, fill.data());
   const auto size = bytes_in(region, size_of(type));
-  if (!size)
+  const bool skips_gaps = form == "text" && fill.empty();
+  if (!size && !skips_gaps)
     fail(Errc::invalid, "the region {} has too many cells; name a smaller one", format_region(wanted));
   const auto fail_uncovered = [&](const Box& gap, std::string_view advice) {
     fail(Errc::not_found, "no box of {} in {} covers {}{}", quote(array.info().name), target.label(),
          format_region(gap), advice);
   };
 
+  std::vector<Region> parts{region};
+  if (skips_gaps) {
+    parts = with_progress("reading " + target.label(), [&] {
+      std::vector<Region> boxes;
+      array.boxes(wanted, [&](const Box& box) { boxes.push_back(format::region_of(box)); });
+      return clipped(boxes, region);
+    });
+  }
+
   std::string header = form == "npy" ? npy_header(type, wanted.count) : "";
   std::vector<std::byte> cells;
   std::uint64_t printed = 0;
-  for_each_piece(region, type, [&](const Region& piece) {
+  for_each_piece(parts, type, [&](const Region& piece) {
     cells.resize(*bytes_in(piece, size_of(type)));
     for (std::size_t at = 0; !fill.empty() && at < cells.size(); at += fill.size())
       std::ranges::copy(fill, &cells[at]);
@@ -102,9 +130,10 @@ void read(const Arguments& arguments) {
     write_out(std::exchange(header, {}));
     write_out({reinterpret_cast<const char*>(cells.data()), cells.size()});
   });
-  if (const std::uint64_t all = *size / size_of(type); form == "text" && printed < all) {
+  if (const auto all = bytes_in(region, 1); form == "text" && printed != all) {
     if (printed == 0) fail_uncovered(wanted, "");
-    tell(fmt::format("no box covers {} of the {} cells", all - printed, all));
+    tell(all ? fmt::format("no box covers {} of the {} cells", *all - printed, *all)
+             : fmt::format("boxes cover only {} cells", printed));
   }
 }
 
