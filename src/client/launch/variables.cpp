@@ -30,13 +30,18 @@ std::optional<std::uint32_t> count_from(const Process& process, const char* name
 std::string no_token(const Process&) { return ""; }
 
 /// Open MPI's job IDs have few random bits, so its key for the launch is added, hashed because it is private.
+/// Release 5 has no key, and takes Slurm's job instead. Other schedulers' variables may not reach all hosts.
 std::string open_mpi_token(const Process& process) {
   std::string id = process.get("PMIX_NAMESPACE");
   if (id.empty()) id = process.get("OMPI_MCA_ess_base_jobid");
   if (id.empty()) return "";
+  std::string key = process.get("OMPI_MCA_orte_precondition_transports");
+  if (key.empty()) {
+    for (const char* name : {"SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_JOB_START_TIME"})
+      key += process.get(name) + " ";
+  }
   std::uint64_t hash = 0;
-  for (const unsigned char byte : process.get("OMPI_MCA_orte_precondition_transports"))
-    hash = mix(hash + byte);
+  for (const unsigned char byte : key) hash = mix(hash + byte);
   return fmt::format("ompi-{}-{:016x}", id, hash);
 }
 
@@ -80,7 +85,8 @@ std::string cray_token(const Process& process) {
 
 /// Inside an allocation, a PMI launcher starts its ranks through a step of their own.
 std::string pmi_token(const Process& process) {
-  const std::string id = process.get("PMI_JOBID") + process.get("PMI_KVSNAME");
+  const std::string id =
+      process.get("PMI_JOBID") + process.get("PMI_KVSNAME") + process.get("I_MPI_HYDRA_UUID");
   std::string step = flux_token(process);
   if (step.empty()) step = slurm_token(process);
   if (step.empty()) step = cray_token(process);

@@ -74,6 +74,23 @@ TEST(Launcher, OpenMpiComesBeforeTheAllocation) {
   EXPECT_NE(launch("a", "0").job, launch("b", "0").job);
 }
 
+TEST(Launcher, OpenMpi5TellsBatchJobsApartThoughItsProcessIdRepeats) {
+  const auto token = [](const std::string& more) {
+    return launched_with(
+               words("OMPI_COMM_WORLD_RANK=1 OMPI_COMM_WORLD_SIZE=2 PMIX_NAMESPACE=prterun-a-2@1 " + more))
+        .job;
+  };
+  EXPECT_NE(token("SLURM_JOB_ID=7"), token("SLURM_JOB_ID=8"));
+  EXPECT_NE(token("SLURM_JOB_ID=7"), token("SLURM_JOB_ID=7 SLURM_RESTART_COUNT=1"));
+  EXPECT_EQ(token("SLURM_JOB_ID=7"), token("SLURM_JOB_ID=7 SLURM_STEP_ID=3"));
+}
+
+TEST(Launcher, IntelMpiNamesItsLaunch) {
+  const auto token = [](const std::string& more) { return launched_with(words("PMI_SIZE=2 " + more)).job; };
+  EXPECT_NE(token("PMI_RANK=0 I_MPI_HYDRA_UUID=a"), token("PMI_RANK=0 I_MPI_HYDRA_UUID=b"));
+  EXPECT_EQ(token("PMI_RANK=0 I_MPI_HYDRA_UUID=a"), token("PMI_RANK=1 I_MPI_HYDRA_UUID=a"));
+}
+
 TEST(Launcher, NoTokenIsInvented) {
   const Participant me = launched_with({"PMI_RANK=1", "PMI_SIZE=2"});
   EXPECT_EQ(me.rank, 1U);
