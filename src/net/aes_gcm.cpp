@@ -72,11 +72,12 @@ class OpenSslGcm final : public AesGcm {
 };
 
 #ifdef __x86_64__
-/// The library's table of functions for this processor. Without vector AES they are no faster than OpenSSL's.
+/// The library's table of functions for this processor. Without vector AES, which it uses only with AVX-512,
+/// they are no faster than OpenSSL's. Its own flags ignore whether the kernel has turned AVX-512 on.
 const IMB_MGR* ipsec_functions() {
   static const IMB_MGR* const functions = []() -> IMB_MGR* {
     constexpr std::uint64_t needed = IMB_CPUFLAGS_SSE | IMB_FEATURE_VAES;
-    if ((imb_get_feature_flags() & needed) != needed) return nullptr;
+    if ((imb_get_feature_flags() & needed) != needed || !__builtin_cpu_supports("avx512vl")) return nullptr;
     IMB_MGR* made = alloc_mb_mgr(0);
     if (made == nullptr) throw std::bad_alloc();
     init_mb_mgr_auto(made, nullptr);
