@@ -4,8 +4,7 @@
 // A MultiFab called NAME becomes:
 //   the block NAME/layout   its BoxArray, component count and ghost width
 //   the array NAME          its valid cells by AMReX's indices, with the component as a last coordinate
-//   the array NAME/rims     a row for each box: its ghost cells, and its own values of the nodes that it
-//   shares
+//   the array NAME/rims     a row for each box: its ghost cells, and its own values of what it shares
 // Level L of a hierarchy is the MultiFab NAME/level/L.
 #pragma once
 
@@ -76,20 +75,29 @@ auto cells_in(Fab& fab, const amrex::Box& part) {
                       fab.dataPtr(), type_of<Value>(), Order::fortran);
 }
 
-/// A box without its upper faces of nodes. Nodal boxes overlap, but their cores do not.
-inline amrex::Box core_of(const amrex::Box& box) {
+inline amrex::Box without_upper_nodes(const amrex::Box& box) {
   return {box.smallEnd(), box.bigEnd() - box.type(), box.ixType()};
 }
 
-/// The nodes outside its core that a box puts: those in no other's core, and in no box before it.
+/// A box without its upper faces of nodes, or nothing if that overlaps an earlier one. So cores are disjoint.
+inline amrex::Box core_of(const amrex::BoxArray& boxes, int index) {
+  amrex::Box core = without_upper_nodes(boxes[index]);
+  for (const auto& meeting : boxes.intersections(boxes[index])) {
+    if (meeting.first < index && core.intersects(without_upper_nodes(boxes[meeting.first])))
+      return core.setBig(0, core.smallEnd(0) - 1);
+  }
+  return core;
+}
+
+/// What a box puts outside its core: all that is in no other's core, and in no box before it.
 inline amrex::BoxList own_faces(const amrex::BoxArray& boxes, int index) {
-  amrex::BoxList faces = amrex::boxDiff(boxes[index], core_of(boxes[index]));
+  amrex::BoxList faces = amrex::boxDiff(boxes[index], core_of(boxes, index));
   if (faces.isEmpty()) return faces;
   for (const auto& meeting : boxes.intersections(boxes[index])) {
     const int other = meeting.first;
     amrex::BoxList rest(boxes.ixType());
     for (const amrex::Box& face : faces)
-      rest.join(amrex::boxDiff(face, other < index ? boxes[other] : core_of(boxes[other])));
+      rest.join(amrex::boxDiff(face, other < index ? boxes[other] : core_of(boxes, other)));
     faces = std::move(rest);
   }
   return faces;
@@ -102,7 +110,7 @@ inline amrex::Box saved_part(const SavedLayout& layout, int index) {
 }
 
 inline Box rim_row(const SavedLayout& layout, int index) {
-  const amrex::Long cells = saved_part(layout, index).numPts() - core_of(layout.boxes[index]).numPts();
+  const amrex::Long cells = saved_part(layout, index).numPts() - core_of(layout.boxes, index).numPts();
   return {{index, 0}, {1, cells * layout.components}};
 }
 
@@ -110,7 +118,7 @@ inline Box rim_row(const SavedLayout& layout, int index) {
 template <class Visit>
 void for_each_in_rim(const SavedLayout& layout, int index, const Visit& visit) {
   const amrex::Box whole = saved_part(layout, index);
-  const amrex::Box core = core_of(layout.boxes[index]);
+  const amrex::Box core = core_of(layout.boxes, index);
   const amrex::Dim3 low = amrex::lbound(whole);
   const amrex::Dim3 high = amrex::ubound(whole);
   for (int component = 0; component < layout.components; ++component) {
@@ -161,6 +169,15 @@ const auto& field_of(const Field& field) {
   }
 }
 
+template <class Field>
+bool is_in_use(const Field& field) {
+  if constexpr (std::is_base_of_v<amrex::FabArrayBase, Field>) {
+    return field.isDefined();
+  } else {
+    return field && field->isDefined();
+  }
+}
+
 /// Erases whatever the base has of a MultiFab.
 inline void erase_field(Transaction& transaction, const std::string& name) {
   const auto if_there = [&](void (Transaction::*erase)(std::string_view), const std::string& what) {
@@ -204,7 +221,7 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
   for (const int index : field.IndexArray()) {
     const Fab& fab = field[index];
     amrex::BoxList parts = own_faces(layout.boxes, index);
-    parts.push_back(core_of(layout.boxes[index]));
+    parts.push_back(core_of(layout.boxes, index));
     for (const amrex::Box& part : parts)
       transaction.put_box(name, with_components(part, layout.components), cells_in(fab, part));
     const auto values = fab.const_array();
@@ -214,16 +231,18 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
   }
 }
 
-/// The same for a hierarchy, coarsest first: a vector of MultiFabs, or of any pointers to them.
+/// The same for a hierarchy, coarsest first: a vector of MultiFabs, or of any pointers to them. Levels at
+/// its end that are null or not defined are left out.
 template <class Field, class Allocator>
 void save(Transaction& transaction, const std::string& name, const std::vector<Field, Allocator>& levels,
           GhostCells ghost_cells = GhostCells::save) {
   using namespace detail;
-  if (levels.empty() || levels.size() > most_levels)
-    throw Invalid("the hierarchy " + name + " must have 1 to 64 levels");
+  const auto in_use = levels.rend() - std::find_if(levels.rbegin(), levels.rend(), is_in_use<Field>);
+  if (in_use == 0 || in_use > most_levels)
+    throw Invalid("the hierarchy " + name + " must have 1 to 64 levels that are defined");
   int level = 0;
-  for (const Field& field : levels)
-    save(transaction, level_name(name, level++), field_of(field), ghost_cells);
+  for (; level < in_use; ++level)
+    save(transaction, level_name(name, level), field_of(levels[level]), ghost_cells);
   // A base may have had finer levels.
   for (; level < most_levels && speaks_for_all(field_of(levels.front())); ++level) {
     erase_field(transaction, level_name(name, level));
@@ -272,7 +291,7 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
   const bool same_boxes = has_boxes(field.boxArray(), layout.boxes);
   std::vector<RegionRequest> requests;
   for (const int index : field.IndexArray()) {
-    const amrex::Box part = same_boxes ? core_of(field.box(index)) : field.box(index);
+    const amrex::Box part = same_boxes ? core_of(layout.boxes, index) : field.box(index);
     requests.push_back({with_components(part, layout.components), cells_in(field[index], part)});
   }
   read_all(version, name, requests);

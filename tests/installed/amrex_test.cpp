@@ -167,6 +167,39 @@ TEST_P(Adapter, LevelsThatTheVersionLacksAreCleared) {
   EXPECT_FALSE(state[1].isDefined());
 }
 
+TEST_P(Adapter, UnusedLevelsAtTheEndAreLeftOut) {
+  Levels state(4);
+  for (int level = 0; level < 2; ++level) state[level] = filled(boxes_of(level, GetParam()), 0);
+  auto transaction = run.begin(1);
+  cairn::amr::save(transaction, "state", state);
+  cairn::amr::save(transaction, "pointers", std::vector<MultiFab*>{&state[0], &state[2], nullptr});
+  EXPECT_THROW(cairn::amr::save(transaction, "hole", std::vector{&state[2], &state[1]}), cairn::Invalid);
+  EXPECT_THROW(cairn::amr::save(transaction, "none", Levels(2)), cairn::Invalid);
+  transaction.commit();
+  EXPECT_EQ(cairn::amr::layouts_of(run.open(1), "state").size(), 2);
+  EXPECT_EQ(cairn::amr::layouts_of(run.open(1), "pointers").size(), 1);
+}
+
+TEST_P(Adapter, BoxesThatOverlapKeepTheirOwnValues) {
+  amrex::BoxList flat = boxes_of(0, IntVect(0)).boxList();
+  for (amrex::Box& box : flat) box.setRange(AMREX_SPACEDIM - 1, 0);
+  for (BoxArray boxes :
+       {BoxArray(flat), boxes_of(2, IntVect(0)).grow(1), boxes_of(0, IntVect(0), 3).coarsen(2)}) {
+    boxes.convert(GetParam());
+    auto transaction = run.begin_next();
+    cairn::amr::save(transaction, "own", filled(boxes, 1.0 / 1024));
+    cairn::amr::save(transaction, "equal", filled(boxes, 0), GhostCells::skip);
+    transaction.commit();
+    const cairn::Version version = *run.restart();
+    MultiFab same = blank(boxes, 1);
+    cairn::amr::restore(version, "own", same);
+    EXPECT_EQ(wrong_values(same, 1.0 / 1024, true), 0);
+    MultiFab other = blank(boxes.maxSize(2), 1);
+    cairn::amr::restore(version, "equal", other);
+    EXPECT_EQ(wrong_values(other, 0, false), 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(CellsFacesAndNodes, Adapter,
                          testing::Values(IntVect(0), IntVect::TheDimensionVector(AMREX_SPACEDIM - 1),
                                          IntVect(1)));
