@@ -16,7 +16,7 @@ MASKED = np.ma.array([1., -999.], mask=[False, True])  # type: ignore[no-untyped
 
 
 class Lazy:
-    """Like a dask array, which shows its mask only once it is computed."""
+    """Shows its mask only once it is converted."""
 
     def __init__(self, result: Any):
         self.result = result

@@ -22,15 +22,17 @@ def check_storable(values: object) -> None:
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
 
 
-def _check_items(values: Any) -> None:
-    """Conversion drops the masks of the arrays in a list, and the types of its tables."""
+def _with_exact_items(values: Any) -> Any:
+    """NumPy drops the masks of the arrays in a list, and the types of its tables, so those go first."""
+    check_storable(values)
     nests = isinstance(values, Sequence) and not isinstance(values, (str, bytes, bytearray, memoryview))
-    if nests and not _PLAIN_NUMBERS.issuperset(map(type, values)):
-        for item in values:
-            check_storable(item)
-            _check_items(item)
-            if hasattr(item, "dtypes") or not isinstance(getattr(item, "dtype", DTYPES[0]), np.dtype):
-                exact_array(item)
+    if not nests or _PLAIN_NUMBERS.issuperset(map(type, values)):
+        return values
+    return [exact_array(item) if _converts_itself(item) else _with_exact_items(item) for item in values]
+
+
+def _converts_itself(item: object) -> bool:
+    return hasattr(item, "__array__") and not isinstance(item, (np.ndarray, np.generic))
 
 
 def _as_objects(values: object, converted: Values) -> Values:
@@ -54,9 +56,11 @@ def _check_columns(values: Any, floats: Values) -> None:
                           f"{floats.dtype}; put each column by itself, with none missing")
 
 
-def exact_array(values: object) -> Values:
+def exact_array(values: Any) -> Values:
     """Converts what has no buffer, such as a list or a table, unless that would change a value."""
-    _check_items(values)
+    if hasattr(values, "__dask_graph__"):  # Its own conversion drops a mask.
+        values = values.compute()
+    values = _with_exact_items(values)
     array = np.asanyarray(values)
     check_storable(array)
     array = np.asarray(array)
