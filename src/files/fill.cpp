@@ -94,19 +94,19 @@ void make_link(Folder& tree, const Entry& entry) {
 void write_batch(const Version& version, const Wanted& wanted, const std::vector<Task>& batch, Folder& tree,
                  const Syncer& syncer, const OnBytes& on_bytes) {
   const Buffer memory = Buffer::allocate(batch_bytes);
-  std::vector<ReadRequest> requests;
+  std::vector<FileRead> reads;
   std::size_t used = 0;
   for (const Task& task : batch) {
-    const Entry& source = *wanted.sources[task.entry];
-    requests.push_back({source.key_of(0), 0, memory.data() + used, source.size});
-    used += source.size;
+    const Entry* source = wanted.sources[task.entry];
+    reads.push_back({source, 0, memory.span().subspan(used, source->size)});
+    used += source->size;
   }
-  version.stored().get_many(requests);
+  FileReader(version).read(reads);
   for (std::size_t i = 0; i < batch.size(); ++i) {
     Output output(tree, wanted.entries[batch[i].entry], 0);
-    output.write(0, {static_cast<const std::byte*>(requests[i].into), requests[i].size});
-    output.finish(requests[i].size, syncer);
-    on_bytes(requests[i].size);
+    output.write(0, reads[i].into);
+    output.finish(reads[i].into.size(), syncer);
+    on_bytes(reads[i].into.size());
   }
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "base/limits.hpp"
-#include "base/serial.hpp"
 #include "base/text.hpp"
 #include "files/range_reader.hpp"
 
@@ -50,8 +49,11 @@ Save::Save(const std::string& folder, const SaveOptions& options, const Member& 
       top_(me.per == Per::job ? "" : folder_of_rank(me.participant.rank)),
       exclude_(options.exclude, folder) {
   if (base) base_ = load_tree(*base);
-  if (base && me.participant.rank == 0)
+  if (base && me.participant.rank == 0) {
     base->arrays("", [&](const ArrayInfo& array) { base_arrays_.push_back(array.name); });
+    // No written file outlives a save.
+    base->stored().list(log_prefix, [&](const BlockInfo& block) { base_.strays.push_back(block.key); });
+  }
   if (me.idle()) return;
   std::vector<Found> all = scan(folder_, exclude_, me.threads);
   if (divided()) fingerprint_ = fingerprint(all);
@@ -352,7 +354,7 @@ void Save::write(Transaction& transaction, VersionId version, const OnBytes& on_
   if (divided() && !rechecks_.empty()) await_ranks();
   check_contents(workers, pulse);
   check_all_stamps(workers, pulse);
-  transaction.put(list_key(me_.participant.rank), serial::encode(take_list(version)));
+  transaction.put(list_key(me_.participant.rank), encode_list(take_list(version)));
 }
 
 }  // namespace cairn::files

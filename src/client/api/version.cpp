@@ -38,11 +38,15 @@ void list_after(const client::VersionReader& reader, files::NamedFiles* named, s
       going = visit({file->first, file->second.size});
     }
   };
-  reader.list(prefix, after, [&](BlockInfo block) {
+  bool at_logs = false;
+  const auto visit_block = [&](BlockInfo block) {
     visit_files_below(&block.key);
+    at_logs = files::is_log(block.key);
     if (going && !files::is_reserved(block.key)) going = visit(std::move(block));
-    return going;
-  });
+    return going && !at_logs;
+  };
+  reader.list(prefix, after, visit_block);
+  if (going && at_logs) reader.list(prefix, files::after_logs, visit_block);
   visit_files_below(nullptr);
 }
 
@@ -108,7 +112,7 @@ void Version::stream(std::string_view key, std::uint64_t offset, std::optional<s
   const auto* file = named_file(files_.get(), key, [&] { return reader_->stat(key); });
   if (file == nullptr) return reader_->stream(key, offset, size, sink);
   const files::Range range{offset, size.value_or(file->size - std::min(offset, file->size))};
-  const std::vector<std::byte> zeros(file->holes.empty() ? 0 : limits::frame_bytes);
+  const std::vector<std::byte> zeros(file->holes.empty() && !file->written ? 0 : limits::frame_bytes);
   const auto pass_hole = [&](std::uint64_t end) {
     for (std::size_t part = 0; offset < end; offset += part) {
       part = std::min<std::uint64_t>(zeros.size(), end - offset);

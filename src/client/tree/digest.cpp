@@ -5,6 +5,8 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include <array>
+
 namespace cairn::files {
 namespace {
 
@@ -29,6 +31,11 @@ void Digest::add(ByteView bytes) { XXH3_128bits_update(&state_->hash, bytes.data
 std::string Digest::value() const { return canonical(XXH3_128bits_digest(&state_->hash)); }
 
 std::string digest_of(ByteView bytes) { return canonical(XXH3_128bits(bytes.data(), bytes.size())); }
+
+std::uint64_t digest_at(std::uint64_t offset, ByteView bytes) {
+  const std::array<std::uint64_t, 2> both{offset, XXH3_64bits(bytes.data(), bytes.size())};
+  return XXH3_64bits(both.data(), sizeof both);
+}
 
 std::string name_for(std::string_view text) { return boost::algorithm::hex_lower(digest_of(bytes_of(text))); }
 

@@ -23,6 +23,8 @@ class Digest {
 };
 
 std::string digest_of(ByteView bytes);
+/// 64 bits that stand for these bytes at this offset of a file.
+std::uint64_t digest_at(std::uint64_t offset, ByteView bytes);
 /// 32 hexadecimal digits that stand for the text.
 std::string name_for(std::string_view text);
 

@@ -34,6 +34,7 @@ const Entry* NamedFiles::find(std::string_view path) {
 
 void NamedFiles::read(const std::vector<ReadRequest>& requests) {
   std::vector<ReadRequest> of_blocks;
+  std::vector<FileRead> of_files;
   for (const ReadRequest& request : requests) {
     const Entry* file = find(request.key);
     if (file == nullptr) {
@@ -41,15 +42,12 @@ void NamedFiles::read(const std::vector<ReadRequest>& requests) {
       continue;
     }
     client::check_expectation(request, Type::bytes, file->size);
-    const std::vector<StoredRange> ranges = file->locate({request.offset, request.size});
     if (request.into == nullptr && request.size > 0)
       fail(Errc::invalid, "the place for {} is a null pointer", quote(request.key));
-    auto* const into = static_cast<std::byte*>(request.into);
-    if (!file->holes.empty()) std::fill_n(into, request.size, std::byte{0});
-    for (const auto& [range, piece, skip] : ranges)
-      of_blocks.push_back({file->key_of(piece), skip, into + (range.offset - request.offset), range.size});
+    of_files.push_back({file, request.offset, {static_cast<std::byte*>(request.into), request.size}});
   }
   stored_.get_many(of_blocks);
+  reader_.read(of_files);
 }
 
 void NamedFiles::read(const std::vector<BlockRequest>& requests) {

@@ -3,18 +3,19 @@
 
 #include <cairn/cairn.hpp>
 #include "base/turns.hpp"
-#include "client/tree/tree.hpp"
+#include "client/tree/file_reader.hpp"
 
 namespace cairn::files {
 
 /// Most files are the block whose key is their path. This knows the others: files in pieces or with holes,
-/// further names of hard links, and paths that cannot be keys. It loads them at the first need.
+/// written files, further names of hard links, and paths that cannot be keys. It loads them at the first
+/// need.
 class NamedFiles {
  public:
   using Files = std::map<std::string, Entry, std::less<>>;
 
   /// `stored` shows the blocks as they are stored.
-  explicit NamedFiles(Version stored) : stored_(std::move(stored)) {}
+  explicit NamedFiles(Version stored) : stored_(std::move(stored)), reader_(stored_) {}
 
   /// By name. Null if the version holds no tree.
   const Files* all();
@@ -27,6 +28,7 @@ class NamedFiles {
 
  private:
   const Version stored_;
+  const FileReader reader_;
   Turns loading_{"a signal handler looked at a version while the program was loading its list of files"};
   bool loaded_ = false;
   std::optional<Files> files_;

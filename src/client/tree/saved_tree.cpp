@@ -6,18 +6,28 @@
 
 #include "base/limits.hpp"
 #include "base/parallel_for.hpp"
-#include "base/serial.hpp"
+#include "base/result.hpp"
 #include "base/text.hpp"
 
 namespace cairn::files {
 namespace {
 
-/// A version's blocks, less those that have been taken.
+/// A version's blocks, less the logs and those that have been taken.
 class Blocks {
  public:
   explicit Blocks(const Version& version) {
-    blocks_.reserve(version.info().blocks);
-    version.list("", [&](const BlockInfo& block) { blocks_.push_back({block.key, block.size}); });
+    constexpr std::size_t step = 4096;
+    const auto skips = [of_a_tree = holds_tree(version)](const BlockInfo& block) {
+      return of_a_tree && is_log(block.key);
+    };
+    for (std::string after;;) {
+      const std::vector<BlockInfo> page = version.list_page("", after, step);
+      for (const BlockInfo& block : page) {
+        if (!skips(block)) blocks_.push_back({block.key, block.size});
+      }
+      if (page.size() < step) break;
+      after = skips(page.back()) ? std::string(after_logs) : page.back().key;
+    }
   }
 
   bool contains(std::string_view key) { return find(key) != nullptr; }
@@ -27,10 +37,10 @@ class Blocks {
     if (first == blocks_.end() || !first->key.starts_with(prefix)) return std::nullopt;
     return std::string_view(first->key).substr(prefix.size());
   }
-  /// Returns false if there is no such block of that size.
-  bool take(std::string_view key, std::uint64_t size) {
+  /// Returns false if there is no such block, or if it has another size than one that is given.
+  bool take(std::string_view key, std::optional<std::uint64_t> size) {
     Block* block = find(key);
-    if (block == nullptr || block->size != size) return false;
+    if (block == nullptr || (size && block->size != *size)) return false;
     block->taken = true;
     return true;
   }
@@ -73,7 +83,7 @@ std::vector<List> read_lists(const Version& version) {
   std::vector<List> lists;
   lists.reserve(encoded.size());
   for (const std::string& bytes : encoded) {
-    auto list = attempt([&] { return serial::decode<List>(bytes); });
+    auto list = attempt([&] { return decode_list(bytes); });
     // Its checksum has held, so it is a block that was put under that key.
     if (!list.ok() && lists.empty()) {
       bool of_a_tree = encoded.size() > 1;
@@ -107,7 +117,8 @@ void merge_by_path(std::vector<Entry>& entries) {
 /// Takes a file's blocks out of `blocks`. Returns false if one is not there as the entry describes it.
 bool claim_blocks(const Entry& entry, Blocks& blocks) {
   for (std::uint64_t piece = 0; piece < entry.pieces(); ++piece) {
-    if (!blocks.take(entry.key_of(piece), entry.stored_size_of(piece))) return false;
+    const auto size = entry.written ? std::nullopt : std::optional(entry.stored_size_of(piece));
+    if (!blocks.take(entry.key_of(piece), size)) return false;
   }
   return true;
 }
@@ -200,6 +211,7 @@ const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry) 
 }
 
 void stream_data(const Version& version, const Entry& file, Range range, const DataSink& sink) {
+  if (file.written) return FileReader(version).stream_written(file, range, sink);
   std::vector<StoredRange> all = file.locate(range);
   for (auto next = all.begin(); next != all.end();) {
     const StoredRange first = *next;

@@ -3,8 +3,7 @@
 
 #include <cairn/cairn.hpp>
 
-#include "base/buffer.hpp"
-#include "client/tree/tree.hpp"
+#include "client/tree/file_reader.hpp"
 
 namespace cairn::files {
 
@@ -20,7 +19,7 @@ struct SavedTree {
   std::uint32_t ranks = 0;  ///< How many saved it.
 };
 
-/// Whether `save` wrote the version, or its base.
+/// Whether `save` or `exec` wrote the version, or its base.
 bool holds_tree(const Version& version);
 
 /// A block that was put or erased on top of a saved tree replaces or removes that file; no entry of such a
@@ -30,7 +29,6 @@ SavedTree load_tree(const Version& version);
 /// The entry that holds a file's bytes under any of its names. Null for a folder or a symbolic link.
 const Entry* file_behind(const std::vector<Entry>& entries, const Entry& entry);
 
-using DataSink = std::function<void(std::uint64_t offset, ByteView bytes)>;
 /// Passes on a range of a file in order, but for its holes. Throws Invalid if the range passes the end.
 void stream_data(const Version& version, const Entry& file, Range range, const DataSink& sink);
 

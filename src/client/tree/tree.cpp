@@ -7,6 +7,7 @@
 
 #include "base/limits.hpp"
 #include "base/result.hpp"
+#include "base/serial.hpp"
 #include "base/text.hpp"
 #include "client/tree/digest.hpp"
 
@@ -51,21 +52,25 @@ std::uint64_t Entry::stored_size_of(std::uint64_t piece) const {
 }
 
 bool Entry::stored_under_path() const {
-  return was_put() || (piece_bytes == 0 && holes.empty() && can_be_key(path));
+  return was_put() || (!written && piece_bytes == 0 && holes.empty() && can_be_key(path));
 }
 
 std::string Entry::key_of(std::uint64_t piece) const {
   return stored_under_path() ? path : pieces_of(path) + std::to_string(piece);
 }
 
-std::vector<StoredRange> Entry::locate(Range range) const {
+void Entry::check_range(Range range) const {
   if (range.offset > size || range.size > size - range.offset) {
     fail(Errc::invalid, "{} bytes from offset {} pass the end of {}, which has {} bytes", range.size,
          range.offset, quote(path), size);
   }
+}
+
+std::vector<StoredRange> Entry::locate(Range range) const {
+  check_range(range);
   std::vector<StoredRange> found;
-  for (std::uint64_t piece = piece_bytes == 0 ? 0 : range.offset / piece_bytes;
-       piece < pieces() && offset_of(piece) < range.end(); ++piece) {
+  for (std::uint64_t piece = piece_at(range.offset); piece < pieces() && offset_of(piece) < range.end();
+       ++piece) {
     std::uint64_t skip = 0;
     for (const Range& data : data_of(piece)) {
       const std::uint64_t from = std::max(data.offset, range.offset);
@@ -77,9 +82,29 @@ std::vector<StoredRange> Entry::locate(Range range) const {
   return found;
 }
 
+std::string encode_list(List list) {
+  for (Entry& entry : list.entries) {
+    if (entry.written) entry.kind = Kind::written_file;
+  }
+  return serial::encode(list);
+}
+
+List decode_list(std::string_view bytes) {
+  List list = serial::decode<List>(bytes);
+  for (Entry& entry : list.entries) {
+    entry.written = entry.kind == Kind::written_file;
+    if (entry.written) entry.kind = Kind::file;
+  }
+  return list;
+}
+
 std::string pieces_of(std::string_view path) { return fmt::format("{}{}/", piece_prefix, name_for(path)); }
 
 std::string list_key(std::uint32_t rank) { return fmt::format("{}{}", list_prefix, rank); }
+
+std::string log_key(std::uint32_t rank, std::uint64_t block) {
+  return fmt::format("{}{}/{}", log_prefix, rank, block);
+}
 
 bool is_reserved(std::string_view key) {
   return key.starts_with(list_prefix) || key.starts_with(piece_prefix);

@@ -7,7 +7,8 @@
 
 namespace cairn::files {
 
-enum class Kind : std::uint8_t { folder, file, symbolic_link, hard_link };
+/// Only an encoded list has `written_file`, which earlier releases refuse. Decoded, that is a `written` file.
+enum class Kind : std::uint8_t { folder, file, symbolic_link, hard_link, written_file };
 
 struct Time {
   std::int64_t seconds = 0;
@@ -52,12 +53,14 @@ struct Entry {
   std::string target;             ///< A symbolic link's text, or the first path of a hard link's file.
   std::uint64_t piece_bytes = 0;  ///< 0 if the file is one piece.
   std::map<std::uint64_t, std::string> digests;  ///< By piece.
-  Holes holes;  ///< The blocks leave these out. None crosses the end of a piece.
+  Holes holes;           ///< The blocks leave these out. None crosses the end of a piece.
+  bool written = false;  ///< The block of each piece is a page, which says where the logs have its bytes.
 
-  bool was_put() const { return kind == Kind::file && !properties; }
+  bool was_put() const { return kind == Kind::file && !properties && !written; }
   /// How many blocks hold its bytes. Only a file has any.
   std::uint64_t pieces() const;
   std::uint64_t offset_of(std::uint64_t piece) const { return piece * piece_bytes; }
+  std::uint64_t piece_at(std::uint64_t offset) const { return piece_bytes == 0 ? 0 : offset / piece_bytes; }
   std::uint64_t size_of(std::uint64_t piece) const;
   /// The ranges whose bytes, end to end, are the piece's block.
   std::vector<Range> data_of(std::uint64_t piece) const;
@@ -65,7 +68,9 @@ struct Entry {
   /// Whether the file is simply the block whose key is its path.
   bool stored_under_path() const;
   std::string key_of(std::uint64_t piece) const;
-  /// Where the bytes of a range are, in order. The rest of it is holes. Throws Invalid if it passes the end.
+  /// Throws Invalid if the range passes the end.
+  void check_range(Range range) const;
+  /// Where the bytes of a range are, in order, unless the file is `written`. The rest of it is holes.
   std::vector<StoredRange> locate(Range range) const;
 };
 
@@ -85,8 +90,16 @@ struct List {
   std::uint32_t ranks_on_host = 0;  ///< With a folder on each host. 0 if it is not known.
 };
 
+std::string encode_list(List list);
+/// Throws Corrupt.
+List decode_list(std::string_view bytes);
+
 constexpr std::string_view list_prefix = ".cairn/list/";
 constexpr std::string_view piece_prefix = ".cairn/piece/";
+constexpr std::string_view log_prefix = ".cairn/piece/log/";
+/// Above the key of every log's block, and below all that follow.
+constexpr std::string_view after_logs = ".cairn/piece/log/:";
+constexpr std::uint64_t log_block_bytes = 1 << 20;
 /// How the folder's name starts in which a restore works.
 constexpr std::string_view staging_prefix = ".cairn-incomplete-";
 /// How its name starts once the restore is complete, until every rank has seen that.
@@ -101,8 +114,10 @@ inline std::string erased_key(std::string_view path) { return pieces_of(path) + 
 /// An empty block whose key goes on with the nanoseconds since 1970 says when a put replaced that file.
 inline std::string put_time_prefix(std::string_view path) { return pieces_of(path) + "put"; }
 std::string list_key(std::uint32_t rank);
+std::string log_key(std::uint32_t rank, std::uint64_t block);
 /// Whether the key is a list's or a piece's, rather than a path.
 bool is_reserved(std::string_view key);
+inline bool is_log(std::string_view key) { return key > log_prefix && key < after_logs; }
 bool can_be_key(std::string_view path);
 
 /// Where a rank's own folder is in the tree.

@@ -1,6 +1,5 @@
 #include "client/write/base_index.hpp"
 
-#include "base/serial.hpp"
 #include "base/text.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/segments/open_index.hpp"
@@ -29,7 +28,7 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
     VersionReader reader({std::shared_ptr<void>(), &context_}, *record_, false);
     std::string bytes(reader.size_of(files::list_key(rank)), '\0');
     reader.read(std::array{ReadRequest{files::list_key(rank), 0, bytes.data(), bytes.size()}});
-    auto list = attempt([&] { return serial::decode<files::List>(bytes); });
+    auto list = attempt([&] { return files::decode_list(bytes); });
     if (!list.ok()) break;
     for (const files::Entry& entry : list.value().entries) {
       if (entry.kind != files::Kind::file) listed_.insert(entry.path);
