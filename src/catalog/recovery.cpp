@@ -183,6 +183,12 @@ void Recovery::adopt(Calls& calls) {
   adopted_.incarnation = best.state.head.incarnation();
   adopted_.behind = std::ranges::any_of(
       promises_, [this](const auto& promise) { return promise.second.state.note.stamp > first_.adopted; });
+  const auto has_records = [this](NodeId node) {
+    return promises_.contains(node) && promises_.at(node).state.head.incarnation() == adopted_.incarnation;
+  };
+  adopted_.whole = best.state.head.exists() && best.state.head.seats.each_set([&](const Nodes& seats) {
+    return std::ranges::count_if(seats, has_records) + quorum > seats.size();
+  });
   stage_ = Stage::reading;
   awaited_[source] = calls.send(source, best.life, Read{});
 }

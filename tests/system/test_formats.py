@@ -81,6 +81,25 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
     assert stored.run("get", "bases", 3, "field/f64").out == stored.run("get", "bases", 2, "field/f64").out
 
 
+@pytest.mark.parametrize("stored", ["0.4.0.tar.xz"], indirect=True)
+def test_a_backup_of_an_earlier_release_is_known_after_a_recovery(stored: Cluster) -> None:
+    archive, backup = stored.dir / "archive", stored.dir / "backup"
+    shutil.copytree(archive, backup, symlinks=True)
+    stored.up()
+    stored.run("persist", "unpersisted", 7)
+    stored.wipe(0, 1, 2, 3)
+    stored.up(code=None)
+    stored.run("recover", "--yes")
+    stored.down()
+    shutil.rmtree(archive)
+    backup.rename(archive)
+    for node in range(4):
+        stored.start_node(node)
+    stored.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    stored.run("recover", "--older-archive", "--timeout", "180s")
+    stored.run("verify", "blocks", 3, "--archive", archive)
+
+
 @pytest.mark.parametrize("stored", ["0.2.0.tar.xz", "0.3.0.tar.xz"], indirect=True)
 def test_a_version_of_an_earlier_release_comes_to_outlive_its_entry(stored: Cluster) -> None:
     archive = stored.dir / "archive"

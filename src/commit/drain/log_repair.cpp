@@ -54,8 +54,8 @@ void LogRepair::advance() {
     revocations_ = revoked_in(state_.ledger).size();
   }
   if (audit_ || gap_ || wants_entry() || state_.now < audit_at_) return;
-  audit_ =
-      state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position});
+  audit_ = state_.tasks.start(AuditTask{state_.settings.incarnation, cluster.log_start, cluster.log_position,
+                                        cluster.ancestors ? 0 : cluster.founding});
 }
 
 void LogRepair::collect(const TaskResult& audit) {
@@ -66,11 +66,18 @@ void LogRepair::collect(const TaskResult& audit) {
   // An append sets the head right, or else shows what is wrong.
   renew_ |= audit.lacks_head || (!audit.status.ok() && audit.status.code != Errc::unavailable);
   if (audit.status.ok()) exposure_ = audit.exposure;
+  if (audit.ancestors) {
+    ClusterRecord filled = cluster;
+    filled.ancestors = audit.ancestors;
+    state_.ledger.save(filled);
+    renew_ = true;
+  }
   if (!audit.gap) return;
   gap_ = Gap{.position = *audit.gap, .copy_start = cluster.log_position};
 }
 
 void LogRepair::fill(LogPayload& payload) {
+  payload.ancestors = state_.ledger.cluster().ancestors;
   for (const TxnId txn : state_.ledger.unswept() | std::views::take(most_unswept))
     payload.unswept.push_back(txn);
   if (const ClusterRecord& cluster = state_.ledger.cluster(); !cluster.founded_over_gap.empty())

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/groups.hpp"
 #include "commit/ledger/survivors.hpp"
 
@@ -28,6 +29,7 @@ void Remains::skip(std::uint64_t next) {
 }
 
 void Remains::allow_for(const Survivors& survivors) {
+  inherit(ancestors, survivors.ancestors);
   // A lost end of the log becomes a gap, which the new catalog then mends.
   log_position = std::max(log_position, survivors.log_position);
   if (!gap || gap->next > survivors.log_position) return;
@@ -91,9 +93,11 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   if (!parsed.adopted.empty()) adopted[incarnation].insert(parsed.adopted.begin(), parsed.adopted.end());
   if (founding != 0 && parsed.founding == founding) {
     entered = true;
+    inherit(ancestors, parsed.ancestors.value_or(Ancestors()));
     return;
   }
   superseded |= incarnation >= own;
+  if (incarnation < own) inherit(ancestors, log_position - 1, parsed);
   if (incarnation > last_incarnation && gap && gap->next + 1 == log_position)
     newcomer = Newcomer{incarnation, archived.size()};
   last_incarnation = incarnation;
@@ -359,7 +363,7 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
 }
 
 std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& remains, Incarnation own) {
-  LogPayload payload{ledger.cluster().founding};
+  LogPayload payload{.founding = ledger.cluster().founding, .ancestors = remains.ancestors};
   for (const auto& [order, txn] : ledger.unpersisted()) {
     if (payload.adopted.size() < adopted_per_entry && !has_adopted(remains, own, txn))
       payload.adopted.push_back(txn);
@@ -378,17 +382,16 @@ void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   if (remains.gap) gap = remains.gap->describe();
   ledger.save(members);
   ledger.save(remains.groups.empty() ? first_groups(members) : remains.groups);
-  ledger.save(ClusterRecord{ledger.cluster().founding,
-                            true,
-                            remains.log_position,
-                            std::string(remains.superseded ? superseded_message : ""),
-                            remains.log_start,
-                            gap,
-                            std::nullopt,
-                            !gap.empty(),
-                            describe_left_behind(ledger, remains, given_up, ruled),
-                            {},
-                            log_lacks_records(ledger, remains)});
+  ledger.save(ClusterRecord{.founding = ledger.cluster().founding,
+                            .founded = true,
+                            .log_position = remains.log_position,
+                            .halted = std::string(remains.superseded ? superseded_message : ""),
+                            .log_start = remains.log_start,
+                            .founded_over_gap = gap,
+                            .gap_in_doubt = !gap.empty(),
+                            .left_behind = describe_left_behind(ledger, remains, given_up, ruled),
+                            .log_lacks_records = log_lacks_records(ledger, remains),
+                            .ancestors = remains.ancestors});
   ledger.save(Survivors{});
 }
 

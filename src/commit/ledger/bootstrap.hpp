@@ -47,6 +47,7 @@ struct Remains {
   std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
   std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
   std::set<CredentialId> revoked;
+  Ancestors ancestors;
   std::map<Fence, Incarnation> fences;                                ///< With who last logged each.
   std::map<std::string, std::pair<std::string, Incarnation>> owners;  ///< Of their runs, likewise.
   /// The last incarnation whose entries begin after a gap. It may have gone on in an older archive, with

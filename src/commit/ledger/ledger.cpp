@@ -311,7 +311,8 @@ void Ledger::save(Survivors survivors) {
   if (survivors_.incarnation == 0) return;
   auto next = survivors_.versions.begin();
   while (survivor_pages_ == 0 || next != survivors_.versions.end()) {
-    Survivors page{survivors_.incarnation, survivors_.log_position, survivors_.behind};
+    Survivors page{survivors_.incarnation, survivors_.log_position, survivors_.behind, {},
+                   survivors_.ancestors,   survivors_.whole};
     for (std::size_t bytes = 0; next != survivors_.versions.end() && bytes < survivor_page_bytes; ++next)
       bytes += encode_stored(page.versions.emplace_back(*next)).size();
     changes_.push_back({key(survivor_pages_++), encode_stored(page)});

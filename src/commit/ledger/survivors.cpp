@@ -11,7 +11,12 @@ namespace {
 // either, a writer is told "outcome unknown".
 Survivors survivors_of(const Ledger& old, Incarnation incarnation) {
   if (!old.cluster().founded) return old.survivors();
-  Survivors survivors{incarnation, old.cluster().log_position};
+  const ClusterRecord& cluster = old.cluster();
+  Survivors survivors{.incarnation = incarnation,
+                      .log_position = cluster.log_position,
+                      .ancestors = cluster.ancestors.value_or(Ancestors()),
+                      .whole = true};
+  survivors.ancestors[cluster.founding] = cluster.log_position;
   for (const auto& [txn, record] : old.records()) {
     if (record.state == State::open || record.state == State::aborted) continue;
     Record& kept = survivors.versions.emplace_back(record);

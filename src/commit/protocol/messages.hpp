@@ -206,6 +206,7 @@ struct AuditTask {
   Incarnation incarnation = 0;
   std::uint64_t start = 0;
   std::uint64_t end = 0;
+  std::uint64_t ancestors_of = 0;  ///< The founding of a catalog that does not know its own yet.
 };
 
 /// Looks in the archive for a portion of the packs that a version needs, its own and those that it borrows.
@@ -282,8 +283,9 @@ struct TaskResult {
   bool abandoned = false;      ///< Its node went out of touch, so the failure says nothing about the work.
   std::vector<TxnId> unwhole;  ///< Publish: it appended nothing, as its archive lacks packs of these.
   bool behind = false;         ///< Publish: it failed because its archive is behind the catalog.
-  std::set<CredentialId> revoked;  ///< Publish: by entries that it had to pass.
-  std::set<Fence> fences;          ///< Publish: the same.
+  std::set<CredentialId> revoked;      ///< Publish: by entries that it had to pass.
+  std::set<Fence> fences;              ///< Publish: the same.
+  std::optional<Ancestors> ancestors;  ///< Audit: if they were asked for, and the log is that catalog's.
 };
 
 struct Announce {

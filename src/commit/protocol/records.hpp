@@ -226,6 +226,10 @@ struct Reviser {
   std::uint64_t revisions_before = 0;
 };
 
+/// The foundings that a catalog descends from. Each has its fork: the position from which on the catalog has
+/// none of that one's entries of the log.
+using Ancestors = std::map<std::uint64_t, std::uint64_t>;
+
 struct ClusterRecord {
   std::uint64_t founding = 0;      ///< Random; tells this catalog's entry in the log from another cluster's.
   bool founded = false;            ///< The archive's versions have been taken in.
@@ -242,6 +246,7 @@ struct ClusterRecord {
   std::uint64_t revocations_logged = 0;
   std::set<Fence> last_fences;  ///< The log's next entry repeats them.
   bool archive_behind = false;  ///< It was found to be an older copy, and no read or append has worked since.
+  std::optional<Ancestors> ancestors;  ///< Up to 0.4.0 there were none. An audit then finds them.
 };
 
 constexpr std::string_view superseded_message =
@@ -263,6 +268,8 @@ struct Survivors {
   std::uint64_t log_position = 0;  ///< No entry of the log before it was unknown to that catalog.
   bool behind = false;             ///< They are known to lack a write that it acknowledged.
   std::vector<Record> versions;
+  Ancestors ancestors;  ///< That catalog, and its own.
+  bool whole = false;   ///< They come from enough members to have every write that it acknowledged.
 };
 
 /// The payload of an entry in the archive's log.
@@ -280,6 +287,7 @@ struct LogPayload {
   std::set<CredentialId> revoked;  ///< All that are, or none if earlier entries have them.
   std::set<Fence> fences;
   std::map<std::string, std::string> owners;  ///< Of their runs.
+  std::optional<Ancestors> ancestors;         ///< Its catalog's. Up to 0.4.0 there were none.
 
   /// Whether this is the entry in which that one of its records becomes persisted.
   bool persists(const Record& record) const {

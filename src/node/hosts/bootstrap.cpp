@@ -2,8 +2,10 @@
 
 #include "archive/log.hpp"
 #include "client/cluster/record_copies.hpp"
+#include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/bootstrap.hpp"
-#include "node/identity/cluster_name.hpp"
+#include "node/identity/lineage.hpp"
+#include "node/identity/roll_call.hpp"
 #include "node/shards/inventories.hpp"
 
 namespace cairn::node {
@@ -27,13 +29,21 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
   own_archive.confirm(patience);
   // This need not be the node that has run the recovery.
-  if (incarnation > 1 && !remains.entered) own_archive.confirm_latest(patience);
+  if (incarnation > 1 && !remains.entered) {
+    own_archive.confirm_latest(patience);
+    commit::inherit(remains.ancestors, ancestors_in_heads(*node.archive, incarnation, patience));
+    // It takes the notes in these folders, though it may have neither their catalog nor any of its entries.
+    for (const ClusterName& name : folder_names(node.links())) {
+      if (name.incarnation < incarnation) remains.ancestors.try_emplace(name.founding, 0);
+    }
+  }
   remains.allow_for(ledger.survivors());
   const auto append = [&](const commit::LogPayload& payload) {
     const archive::LogEntry own{incarnation, commit::encode_stored(payload)};
     take(archive::append_log(*node.archive, remains.log_position, own, patience));
   };
-  while (!remains.entered && !remains.superseded) append({founding});
+  while (!remains.entered && !remains.superseded)
+    append({.founding = founding, .ancestors = remains.ancestors});
   // No earlier cluster adds to the log any more.
   if (remains.entered)
     remains.take_unlogged(client::find_unlogged(*node.archive, remains.settled(), patience),

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "archive/incarnations.hpp"
 #include "node/common/sealed.hpp"
 
 namespace cairn::node {
@@ -13,27 +12,6 @@ namespace fs = std::filesystem;
 fs::path name_file(const fs::path& folder) { return folder / "cluster-name"; }
 
 }  // namespace
-
-LogOwner owner_of_log(archive::Archive& archive, const ClusterName& name, const archive::Patience& patience) {
-  bool same = false;
-  const auto look_at = [&](const archive::LogEntry& entry) {
-    same |= entry.incarnation > 0 && name.fits(commit::parse_log_payload(entry.payload).founding);
-  };
-  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
-  const auto latest = archive::latest_entry(archive, listed, name.incarnation, 0, patience);
-  if (!latest || latest->entry.incarnation == 0) return LogOwner::none;
-  look_at(latest->entry);
-  if (same) return LogOwner::same;
-  // A catalog that is being recovered may still have the founding of the one before.
-  for (const auto& [incarnation, position] : listed.heads) {
-    if (const auto head = archive::read_head(archive, listed, incarnation, 0, patience)) look_at(head->entry);
-  }
-  if (!same && latest->entry.incarnation > name.incarnation) return LogOwner::later;
-  // With no head, the latest entry was found by a listing, which may have omitted later ones.
-  if (!same && latest->entry.incarnation < name.incarnation)
-    archive::scan_log(archive, latest->position + 1, patience, look_at, [](std::uint64_t) {});
-  return same ? LogOwner::same : LogOwner::other;
-}
 
 std::vector<fs::path> folders_of(const NodeConfig& node) {
   std::vector<fs::path> folders = node.disks;

@@ -1,7 +1,7 @@
-// Which cluster a folder or an archive belongs to. Secrets and addresses may change, so neither tells that.
+// Which cluster a folder belongs to. Secrets and addresses may change, so neither tells that.
 #pragma once
 
-#include "archive/archive.hpp"
+#include "base/config.hpp"
 #include "base/ids.hpp"
 
 namespace cairn::node {
@@ -21,16 +21,6 @@ struct ClusterName {
   }
   auto operator<=>(const ClusterName&) const = default;
 };
-
-enum class LogOwner : std::uint8_t {
-  none,   ///< No cluster has written to it.
-  same,   ///< The named one has.
-  later,  ///< A later incarnation has, and no head shows what that was recovered from.
-  other,
-};
-
-/// Two requests if it is the same. Throws as the log's functions do.
-LogOwner owner_of_log(archive::Archive& archive, const ClusterName& name, const archive::Patience& patience);
 
 /// The node's folder, and its disks.
 std::vector<std::filesystem::path> folders_of(const NodeConfig& node);

@@ -8,6 +8,7 @@
 #include "commit/ledger/ledger.hpp"
 #include "net/rpc.hpp"
 #include "node/common/sealed.hpp"
+#include "node/identity/lineage.hpp"
 #include "node/identity/map_store.hpp"
 
 namespace cairn::node {

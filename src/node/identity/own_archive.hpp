@@ -4,7 +4,7 @@
 
 #include "net/rpc.hpp"
 #include "node/common/resources.hpp"
-#include "node/identity/cluster_name.hpp"
+#include "node/identity/lineage.hpp"
 
 namespace cairn::node {
 

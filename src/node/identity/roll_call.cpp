@@ -5,7 +5,6 @@
 #include "base/interrupt.hpp"
 #include "base/threads.hpp"
 #include "client/cluster/protocol.hpp"
-#include "node/identity/cluster_name.hpp"
 
 namespace cairn::node {
 namespace {
@@ -46,12 +45,17 @@ void call_roll(client::Links& links, const std::set<NodeId>& stopped, std::strin
        absent.begin()->second.message, stake, fmt::join(names, " --stopped "));
 }
 
-Incarnation latest_incarnation(client::Links& links) {
-  Incarnation latest = 0;
+std::set<ClusterName> folder_names(client::Links& links) {
+  std::set<ClusterName> names;
   for (auto& name : links.ask_all(GetClusterName{}, {10s, 2s})) {
-    if (name.ok()) latest = std::max(latest, name.value().incarnation);
+    if (name.ok() && name.value().founding != 0) names.insert(name.value());
   }
-  return latest;
+  return names;
+}
+
+Incarnation latest_incarnation(client::Links& links) {
+  const std::set<ClusterName> names = folder_names(links);
+  return names.empty() ? 0 : names.rbegin()->incarnation;
 }
 
 }  // namespace cairn::node

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cluster/links.hpp"
+#include "node/identity/cluster_name.hpp"
 
 namespace cairn::node {
 
@@ -9,7 +10,9 @@ namespace cairn::node {
 void call_roll(client::Links& links, const std::set<NodeId>& stopped, std::string_view stake,
                const std::stop_token& stop);
 
-/// The highest that the folder of a node which answers has.
+/// Those in the folders of the nodes that answer.
+std::set<ClusterName> folder_names(client::Links& links);
+/// The highest of them.
 Incarnation latest_incarnation(client::Links& links);
 
 }  // namespace cairn::node

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "archive/incarnations.hpp"
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
@@ -14,7 +12,6 @@
 #include "commit/ledger/survivors.hpp"
 #include "node/identity/roll_call.hpp"
 #include "node/recovery/unreadable.hpp"
-#include "node/tasks/log_tasks.hpp"
 #include "upgrade/pending.hpp"
 
 namespace cairn::node {
@@ -34,10 +31,6 @@ constexpr Millis guard_period = 3s;
 constexpr Millis veto_wait = 10s;
 constexpr int veto_requests = 24;  ///< It waits for as many of the archive's round trips besides.
 constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
-constexpr std::string_view other_archive_advice =
-    "correct its url, or name an empty one and run `cairn init`, or to go on from that archive alone, move "
-    "the "
-    "nodes' folders aside";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
 catalog::Records first_records(catalog::Adopted adopted) {
@@ -65,54 +58,22 @@ void check_log(archive::Archive& archive, const std::stop_token& stop) {
       [](std::uint64_t) {});
 }
 
-/// Whether the old catalog has this record, or gives its ID to one that the new catalog will prefer.
-bool accounts_for(const commit::Ledger& old, const commit::Record& logged) {
-  const auto& attempts = old.run(logged.run).attempts;
-  const auto holders = attempts.find(logged.version);
-  return holders != attempts.end() && std::ranges::any_of(holders->second, [&](TxnId txn) {
-           const commit::Record& holder = old.at(txn);
-           return txn == logged.txn || (incarnation_of(txn) >= incarnation_of(logged.txn) &&
-                                        (holder.readable() || holder.state == State::pruned));
-         });
-}
-
-/// The new catalog would take it in, and the run would have two histories.
-void refuse_discarded(archive::Archive& archive, const commit::Ledger& old, Incarnation own,
-                      const archive::Patience& patience) {
-  commit::Remains log;
-  archive::scan_log(
-      archive, 0, patience,
-      [&](const archive::LogEntry& entry) { log.take(entry.incarnation, entry.payload); },
-      [&](std::uint64_t next) { log.skip(next); });
-  const std::set<TxnId> ended = log.settled().ended;
-  for (const commit::Record& record : log.archived) {
-    if (incarnation_of(record.txn) >= own || ended.contains(record.txn) || accounts_for(old, record))
-      continue;
-    fail(Errc::refused, "the archive has {}, which this cluster has gone on without; {}", name_of(record),
-         other_archive_advice);
-  }
-}
-
-/// For a log that may not name the old catalog: one from before a recovery, or a successor's after a purge.
-/// Only the versions tell those from a stranger's.
-void check_history(Resources& node, catalog::Catalog& catalog, const std::stop_token& stop) {
-  auto old = attempt([&] { return commit::Ledger(catalog.peek(stop)); });
-  if (!old.ok() || !old.value().cluster().founded) return;
+/// The new catalog would take in all that the log has, and a run could have two histories.
+void check_lineage(Resources& node, catalog::Catalog& catalog, const std::stop_token& stop) {
+  auto old = attempt([&] {
+    return commit::decode_stored<commit::ClusterRecord>(catalog.peek(stop)[std::string(commit::cluster_key)]);
+  });
+  if (!old.ok() || !old.value().founded) return;
   const archive::Patience patience{.stop = stop};
-  const ClusterName name{latest_incarnation(node.links()), old.value().cluster().founding};
+  const ClusterName name{latest_incarnation(node.links()), old.value().founding};
   if (owner_of_log(*node.archive, name, patience) == LogOwner::same) return;
-  std::vector<commit::Record> logged;
-  std::ranges::copy_if(old.value().records() | std::views::values, std::back_inserter(logged),
-                       [](const commit::Record& record) { return record.published > 0; });
-  const auto shares = find_shared_versions(*node.archive, logged, 0, patience);
-  if (!logged.empty() && !shares.empty() &&
-      std::ranges::none_of(shares | std::views::values, std::identity())) {
-    fail(Errc::refused,
-         "the archive has neither this cluster's name nor any of its versions, so it may be another "
-         "cluster's; {}",
-         other_archive_advice);
-  }
-  refuse_discarded(*node.archive, old.value(), name.incarnation, patience);
+  const std::string why =
+      why_no_backup(*node.archive, old.value().ancestors.value_or(commit::Ancestors()), patience);
+  if (why.empty()) return;
+  fail(Errc::refused,
+       "{}; correct its url, or name an empty one and run `cairn init`, or to go on from that archive alone, "
+       "move the nodes' folders aside",
+       why);
 }
 
 /// The least of a few, since any may have been tried again.
@@ -199,7 +160,7 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
 
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
-  if (!archive_.names_cluster({.stop = stop})) check_history(node_, catalog_, stop);
+  check_lineage(node_, catalog_, stop);
   if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
   call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;

@@ -9,7 +9,8 @@
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
 #include "client/cluster/record_copies.hpp"
-#include "node/identity/cluster_name.hpp"
+#include "commit/ledger/ancestry.hpp"
+#include "node/identity/lineage.hpp"
 #include "node/tasks/old_records.hpp"
 
 namespace cairn::node {
@@ -62,57 +63,11 @@ Status behind(std::uint64_t end) {
   return failure(Errc::refused, "the archive is behind the catalog: its log ends before entry {}", end - 1);
 }
 
-// Each recovery draws a new name, so only the versions tell a copy from before one from a stranger's archive.
-// Those of its last incarnation to write any count: a cluster recovered from a copy has the earlier ones too.
+// For a log that names no ancestors, only the versions tell a backup from a stranger's archive. Those of its
+// last incarnation to write any count: a cluster recovered from a copy has the earlier ones too. It reads
+// past gaps, and past damage up to the position `last`.
 bool is_ancestor(archive::Archive& archive, const std::vector<commit::Record>& known, std::uint64_t last,
                  const archive::Patience& patience) {
-  const auto shares = find_shared_versions(archive, known, last, patience);
-  return !shares.empty() && shares.rbegin()->second;
-}
-
-// Nothing is freed until its prune is in the log, which takes room itself.
-void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
-                        const archive::Patience& patience, const std::function<void()>& write) {
-  const auto written = attempt(write);
-  if (written.ok()) return;
-  if (std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) == 0 ||
-      !archive.size_of(archive::reserve_name, patience))
-    raise(written.failure());
-  archive.remove(archive::reserve_name, patience);
-  write();
-}
-
-// Its bytes are random, since a file system may compress.
-void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
-  if (archive.size_of(archive::reserve_name, patience)) return;
-  std::vector<std::uint64_t> words(reserve_bytes / sizeof(std::uint64_t));
-  std::ranges::generate(words, std::mt19937_64(random_u64()));
-  const Buffer bytes = Buffer::copy_of(std::as_bytes(std::span(words)));
-  (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
-}
-
-// Reads the log as a recovery would, up to the first entry that it could not get past.
-std::optional<std::uint64_t> find_damage(archive::Archive& archive, OldRecords& old,
-                                         const archive::Patience& patience) {
-  std::uint64_t position = 0;
-  const auto scanned = attempt([&] {
-    archive::scan_log(
-        archive, 0, patience, [&](const archive::LogEntry& entry) { old.take(entry), ++position; },
-        [&](std::uint64_t next) { position = next; });
-  });
-  if (scanned.ok()) return std::nullopt;
-  if (scanned.code() != Errc::corrupt) raise(scanned.failure());
-  // The bytes may have been damaged only on their way.
-  const bool again =
-      attempt([&] { return archive::read_log(archive, position, patience); }).code() == Errc::corrupt;
-  return again ? std::optional(position) : std::nullopt;
-}
-
-}  // namespace
-
-std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
-                                                 const std::vector<commit::Record>& known, std::uint64_t last,
-                                                 const archive::Patience& patience) {
   const auto mark_of = [](const commit::Record& record) {
     return std::tuple(record.txn, record.run, record.version, record.times.decided);
   };
@@ -140,8 +95,58 @@ std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
       ++position;
     }
   }
-  return shares;
+  return !shares.empty() && shares.rbegin()->second;
 }
+
+void demand_backup(archive::Archive& archive, const commit::LogPayload& own,
+                   const archive::Patience& patience) {
+  const std::string why =
+      why_no_backup(archive, own.ancestors.value_or(commit::Ancestors()), patience,
+                    [&](std::uint64_t last) { return is_ancestor(archive, own.copies, last, patience); });
+  if (!why.empty())
+    fail(Errc::invalid, "{}; correct its url, or go on in an empty one after `cairn init`", why);
+}
+
+// Nothing is freed until its prune is in the log, which takes room itself.
+void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
+                        const archive::Patience& patience, const std::function<void()>& write) {
+  const auto written = attempt(write);
+  if (written.ok()) return;
+  if (std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) == 0 ||
+      !archive.size_of(archive::reserve_name, patience))
+    raise(written.failure());
+  archive.remove(archive::reserve_name, patience);
+  write();
+}
+
+// Its bytes are random, since a file system may compress.
+void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
+  if (archive.size_of(archive::reserve_name, patience)) return;
+  std::vector<std::uint64_t> words(reserve_bytes / sizeof(std::uint64_t));
+  std::ranges::generate(words, std::mt19937_64(random_u64()));
+  const Buffer bytes = Buffer::copy_of(std::as_bytes(std::span(words)));
+  (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
+}
+
+// Reads the log as a recovery would, up to the first entry that it could not get past.
+std::optional<std::uint64_t> find_damage(archive::Archive& archive,
+                                         const std::function<void(const archive::NumberedEntry&)>& visit,
+                                         const archive::Patience& patience) {
+  std::uint64_t position = 0;
+  const auto scanned = attempt([&] {
+    archive::scan_log(
+        archive, 0, patience, [&](const archive::LogEntry& entry) { visit({position, entry}), ++position; },
+        [&](std::uint64_t next) { position = next; });
+  });
+  if (scanned.ok()) return std::nullopt;
+  if (scanned.code() != Errc::corrupt) raise(scanned.failure());
+  // The bytes may have been damaged only on their way.
+  const bool again =
+      attempt([&] { return archive::read_log(archive, position, patience); }).code() == Errc::corrupt;
+  return again ? std::optional(position) : std::nullopt;
+}
+
+}  // namespace
 
 void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience) {
   if (end <= 1 || archive.size_of(archive::log_name(end - 1), patience)) return;
@@ -179,12 +184,8 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     const bool older = (ours || latest.entry.incarnation < task.incarnation) &&
                        ends_before(archive, latest, task.position, patience);
     if (older && !task.takes_older) return {.status = behind(task.position), .behind = true};
-    if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation &&
-        !is_ancestor(archive, task.payload.copies, latest.position, patience)) {
-      fail(Errc::invalid,
-           "the catalog knows no version that the archive's last cluster has written, so it may be another "
-           "cluster's; correct its url, or go on in an empty one after `cairn init`");
-    }
+    if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation)
+      demand_backup(archive, task.payload, patience);
     if (!older && !ours) {
       if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);
       // The cluster may have gone back from such a copy's versions, and have logged fewer since.
@@ -257,8 +258,17 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
                          const std::stop_token& stop) {
   const archive::Patience patience{entry_patience, stop};
   OldRecords old(archive, patience);
+  commit::Ancestors ancestors;
+  bool is_own = false;
+  const auto take = [&](const archive::NumberedEntry& met) {
+    old.take(met.entry);
+    if (task.ancestors_of == 0 || met.entry.incarnation == 0) return;
+    const commit::LogPayload payload = commit::parse_log_payload(met.entry.payload);
+    is_own = payload.founding == task.ancestors_of;
+    if (!is_own) commit::inherit(ancestors, met.position, payload);
+  };
   // The catalog has all that it said, and readers get past an entry that is absent.
-  const auto damaged = find_damage(archive, old, patience);
+  const auto damaged = find_damage(archive, take, patience);
   if (damaged && *damaged < task.end) {
     demand_log_end(archive, task.end, patience);
     spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
@@ -269,12 +279,15 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   if (!gap) keep_reserve(archive, patience);
   // A full archive has no room for them.
   if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation, task.end); });
+  is_own &= !damaged;
+  if (is_own) commit::inherit(ancestors, ancestors_in_heads(archive, task.incarnation, patience));
   const Incarnation listed = archive::list_incarnations(archive, patience).with_head();
   return {.gap = gap,
           .lacks_head = listed > task.incarnation ||
                         (listed < task.incarnation &&
                          !archive.size_of(archive::head_name(task.incarnation, task.end - 1), patience)),
-          .exposure = archive.exposure(patience)};
+          .exposure = archive.exposure(patience),
+          .ancestors = is_own ? std::optional(ancestors) : std::nullopt};
 }
 
 }  // namespace cairn::node

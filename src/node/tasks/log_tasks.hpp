@@ -14,11 +14,6 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                            const std::function<std::vector<TxnId>()>& find_unwhole = {});
 /// Throws Refused if the log ends before `end`, as that of an older copy does.
 void demand_log_end(archive::Archive& archive, std::uint64_t end, const archive::Patience& patience);
-/// For each incarnation of which the log has versions, whether one of those is among the known ones. It reads
-/// past gaps, and past damage up to the position `last`.
-std::map<Incarnation, bool> find_shared_versions(archive::Archive& archive,
-                                                 const std::vector<commit::Record>& known, std::uint64_t last,
-                                                 const archive::Patience& patience);
 /// Deletes an entry that is damaged, and reports it as a gap.
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop);

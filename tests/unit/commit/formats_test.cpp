@@ -60,9 +60,25 @@ TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true}})), "010109036a6f620262790701");
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
-  EXPECT_EQ(hex(encode_stored(ClusterRecord{
-                5, true, 6, "why", 4, "gap", 9ms, true, "x", {{7, 8}}, true, 3, {{"r", "a"}}, true})),
-            "011d0501060377687904036761700109010178010207080103010172016101");
+  EXPECT_EQ(hex(encode_stored(ClusterRecord{5,
+                                            true,
+                                            6,
+                                            "why",
+                                            4,
+                                            "gap",
+                                            9ms,
+                                            true,
+                                            "x",
+                                            {{7, 8}},
+                                            true,
+                                            3,
+                                            {{"r", "a"}},
+                                            true,
+                                            Ancestors{{4, 2}}})),
+            "0121050106037768790403676170010901017801020708010301017201610101010402");
+  const auto unlisted = decode_stored<ClusterRecord>(
+      format::unhex("011d0501060377687904036761700109010178010207080103010172016101"));
+  EXPECT_TRUE(unlisted.archive_behind && !unlisted.ancestors);
   const auto unflagged = decode_stored<ClusterRecord>(
       format::unhex("011c05010603776879040367617001090101780102070801030101720161"));
   EXPECT_TRUE(unflagged.last_fences.size() == 1 && !unflagged.archive_behind);
@@ -85,8 +101,12 @@ TEST(GoldenBytes, CatalogRecords) {
                                          "x",
                                          {CredentialId{9}},
                                          {{"r", "a"}},
-                                         {{"r", "b"}}})),
-            "011905000101010200030104010178010901017201610101720162");
+                                         {{"r", "b"}},
+                                         Ancestors{{4, 2}}})),
+            "011d0500010101020003010401017801090101720161010172016201010402");
+  const auto of_0_4_0 =
+      decode_stored<LogPayload>(format::unhex("011905000101010200030104010178010901017201610101720162"));
+  EXPECT_TRUE(of_0_4_0.owners.size() == 1 && !of_0_4_0.ancestors);
   EXPECT_EQ(decode_stored<LogPayload>(format::unhex("010f050001010102000301040101780109")).revoked.size(),
             1U);
   EXPECT_EQ(decode_stored<LogPayload>(format::unhex("010a05000101010200030104")).adopted.size(), 1U);

@@ -179,6 +179,35 @@ TEST_F(Publishing, AnOlderCopyTakesAnEntryOnlyIfToldTo) {
   }
 }
 
+TEST_F(Publishing, OnlyAnAncestorsLogUpToTheForkIsABackup) {
+  archive::append_log(
+      store, 2,
+      {1, commit::encode_stored(commit::LogPayload{
+              .founding = 101, .records = {commit::sample_record()}, .ancestors = commit::Ancestors()})},
+      {});
+  const auto take = [&](commit::Ancestors ancestors) {
+    // A version in common proves nothing.
+    const commit::LogPayload payload{
+        .founding = 102, .copies = {commit::sample_record()}, .ancestors = std::move(ancestors)};
+    return attempt([&] { return publish(store, {2, 9, payload, true, {}, true}, {}, {}); }).code();
+  };
+  EXPECT_EQ(take({{77, 3}}), Errc::invalid);
+  EXPECT_EQ(take({{101, 2}}), Errc::invalid);
+  EXPECT_FALSE(store.get(log_name(9), {}));
+  EXPECT_EQ(take({{101, 3}}), Errc::ok);
+}
+
+TEST_F(Publishing, AnAuditFindsTheAncestorsOfAnEarlierReleasesCatalog) {
+  append(1, 2);
+  enter(2, 3);
+  enter(3, 4);
+  // A purge leaves only the head of the first.
+  for (const int position : {1, 2}) store.remove(log_name(position), {});
+  EXPECT_EQ(audit(store, {3, 3, 5, 103}, {}).ancestors, (commit::Ancestors{{101, 3}, {102, 4}}));
+  EXPECT_FALSE(audit(store, {3, 3, 5, 999}, {}).ancestors);
+  EXPECT_FALSE(audit(store, {3, 3, 5}, {}).ancestors);
+}
+
 TEST_F(Publishing, AnotherClustersArchiveOrAnEmptyOneIsLeftAlone) {
   EXPECT_THROW(publish(store, {1, 9, {.founding = 999}}, {}, {}), Refused);
   EXPECT_EQ(append(2, 9).status.code, Errc::refused);
