@@ -26,9 +26,10 @@ include(cmake/dependencies.cmake)
 include(cmake/parts.cmake)
 
 # Each part uses only those above it.
-cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal PkgConfig::tomlplusplus Threads::Threads)
+cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal tomlplusplus::tomlplusplus Threads::Threads)
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
 cairn_part(net cairn_base OpenSSL::SSL ${ipsec_mb})
+target_compile_definitions(cairn_net PRIVATE $<$<BOOL:${ipsec_mb}>:CAIRN_IPSEC_MB>)
 cairn_part(archive cairn_base CURL::libcurl OpenSSL::SSL pugixml::pugixml)
 cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net SQLite::SQLite3 PkgConfig::xxhash spdlog::spdlog)

@@ -1,7 +1,8 @@
 // Failures as values, for callbacks and messages. Blocking code throws instead.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <cairn/error.hpp>
 
 #include <functional>

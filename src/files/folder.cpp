@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -81,7 +82,7 @@ std::vector<std::string> Folder::list(std::string_view path, bool folders_only) 
   const Descriptor folder = open(path, O_RDONLY | O_DIRECTORY);
   std::vector<std::string> names;
   alignas(dirent64) char records[32768];
-  while (const ssize_t filled = getdents64(folder.get(), records, sizeof records)) {
+  while (const ssize_t filled = syscall(SYS_getdents64, folder.get(), records, sizeof records)) {
     check(filled, "list", path);
     for (ssize_t at = 0; at < filled;) {
       const auto* record = reinterpret_cast<const dirent64*>(records + at);
@@ -108,7 +109,8 @@ bool Folder::is_mount_point(std::string_view path) {
   const Place place = locate(path);
   struct statx about{};
   if (statx(place.folder, place.name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &about) != 0) return false;
-  if ((about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
+  constexpr std::uint64_t mount_root = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which old headers lack.
+  if ((about.stx_attributes & mount_root) != 0) return true;
   return S_ISDIR(about.stx_mode) &&
          makedev(about.stx_dev_major, about.stx_dev_minor) != status("").value().st_dev;
 }

@@ -1,7 +1,6 @@
 #include "files/syncer.hpp"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -15,8 +14,9 @@ namespace {
 constexpr std::size_t worthwhile_files = 4096;
 
 bool is_fuse(const Descriptor& folder) {
+  constexpr long fuse = 0x65735546;  // FUSE_SUPER_MAGIC, which old headers lack.
   struct statfs system{};
-  return fstatfs(folder.get(), &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
+  return fstatfs(folder.get(), &system) == 0 && system.f_type == fuse;
 }
 
 bool syncfs_hides_failures() {

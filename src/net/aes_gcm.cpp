@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#ifdef __x86_64__
+#ifdef CAIRN_IPSEC_MB
 #define NO_COMPAT_IMB_API_053  // Its old names are macros such as SHA1, which OpenSSL declares too.
 #include <intel-ipsec-mb.h>
 #endif
@@ -71,7 +71,7 @@ class OpenSslGcm final : public AesGcm {
   const std::unique_ptr<EVP_CIPHER_CTX, OpenSslFree<EVP_CIPHER_CTX_free>> state_;
 };
 
-#ifdef __x86_64__
+#ifdef CAIRN_IPSEC_MB
 /// The library's table of functions for this processor. Without vector AES, which it uses only with AVX-512,
 /// they are no faster than OpenSSL's. Its own flags ignore whether the kernel has turned AVX-512 on.
 const IMB_MGR* ipsec_functions() {
@@ -134,7 +134,7 @@ class IpsecGcm final : public AesGcm {
 }  // namespace
 
 std::unique_ptr<AesGcm> AesGcm::fastest(Key key) {
-#ifdef __x86_64__
+#ifdef CAIRN_IPSEC_MB
   const OpenSslUse use;  // A child must not inherit the table half made.
   if (const IMB_MGR* functions = ipsec_functions()) return std::make_unique<IpsecGcm>(functions, key);
 #endif

@@ -47,11 +47,14 @@ Descriptor open_path(const fs::path& path, int flags) {
 /// What direct I/O on this file demands of memory, offsets and sizes. A file system that does not say asks
 /// for no more than the machine's page size.
 std::uint64_t direct_alignment(const Descriptor& file) {
+  // STATX_DIOALIGN, stx_dio_mem_align and stx_dio_offset_align, which headers before Linux 6.1 lack.
+  constexpr unsigned alignments = 0x2000;
+  constexpr std::size_t of_memory = 38, of_offsets = 39;
   struct statx status{};
-  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) != 0 ||
-      (status.stx_mask & STATX_DIOALIGN) == 0)
+  if (::statx(file.get(), "", AT_EMPTY_PATH, alignments, &status) != 0 || (status.stx_mask & alignments) == 0)
     return ::sysconf(_SC_PAGESIZE);
-  return std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
+  const auto words = std::bit_cast<std::array<std::uint32_t, 64>>(status);
+  return std::max(words[of_memory], words[of_offsets]);
 }
 
 class PosixHandle final : public Handle {

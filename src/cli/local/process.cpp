@@ -15,6 +15,7 @@
 
 #include "base/file.hpp"
 #include "base/result.hpp"
+#include "cli/common/spawn.hpp"
 
 namespace cairn::cli::local {
 namespace {
@@ -102,7 +103,7 @@ pid_t spawn_detached(std::vector<std::string> words, std::vector<std::string> va
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, log.get(), STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&files, log.get(), STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  close_other_descriptors(files);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);

@@ -15,6 +15,7 @@
 
 #include "base/result.hpp"
 #include "cli/common/output.hpp"
+#include "cli/common/spawn.hpp"
 #include "cli/write/children.hpp"
 #include "files/range_reader.hpp"
 #include "files/scan.hpp"
@@ -110,7 +111,7 @@ pid_t start_shell(std::string command, const Descriptor& input, const Descriptor
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  close_other_descriptors(files);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t signals;
