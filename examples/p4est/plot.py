@@ -39,7 +39,11 @@ def read_history(run: cairn.Run, last: cairn.Version, point: list[float]) -> dic
     history = {}
     for level in range(int(last.info.attributes["finest_level"]) + 1):
         cell = [int(coordinate * 2 ** level) for coordinate in point]
-        for sample in run.history(f"level/{level}/density", cell, last=last.id):
+        try:
+            samples = run.history(f"level/{level}/density", cell, last=last.id)
+        except cairn.NotFound:  # No version has had this level.
+            continue
+        for sample in samples:
             if sample.value is not None and sample.version.step is not None and not sample.version.unfit:
                 history[sample.version.step] = sample.value
     return dict(sorted(history.items()))
@@ -74,7 +78,7 @@ def main() -> None:
 
     run = cairn.connect().run(options.run)
     for version in run.follow(timeout=600):
-        if (step := version.info.step or 0) >= options.step and not version.info.unfit:
+        if (step := version.info.step or 0) >= options.step and not (version.info.unfit or version.info.abandoned):
             break
     else:
         sys.exit(f"{run.name} saved nothing for ten minutes, and did not reach step {options.step}")

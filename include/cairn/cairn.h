@@ -163,6 +163,8 @@ typedef struct cairn_version_info {
   const double* time;
   const uint64_t* base;
   const cairn_version_times* times;
+  const uint64_t* parent;  ///< The version that it continues, or NULL.
+  bool abandoned;          ///< The run has gone back: the newest version does not descend from it.
 } cairn_version_info;
 
 typedef struct cairn_store cairn_store;
@@ -409,7 +411,8 @@ typedef struct cairn_sample_list {
   const cairn_sample* const* samples;
 } cairn_sample_list;
 
-/// The cell at `at` in each committed version from `first` to `last`, in ID order.
+/// The cell at `at` in each committed version from `first` to `last` that is not abandoned, in ID order.
+/// Gives CAIRN_NOT_FOUND if there are such versions and none has the array.
 CAIRN_API cairn_code cairn_history(const cairn_run* run, const char* array, uint32_t dimensions,
                                    const int64_t* at, uint64_t first, uint64_t last,
                                    const cairn_sample_list** history);

@@ -240,7 +240,7 @@ class CAIRN_API Run {
 
   /// Empty only if there surely is none.
   std::optional<VersionId> newest() const;
-  /// Throws Refused if there are versions and every one is unfit.
+  /// The restart point. Throws Refused if there are versions and every one is unfit or abandoned.
   std::optional<VersionId> newest_fit() const;
   /// Throws NotFound unless the version is committed.
   Version open(VersionId version) const;
@@ -251,7 +251,8 @@ class CAIRN_API Run {
   /// Every ID's latest attempt, in ID order. Throws NotFound if the run was never written.
   std::vector<VersionInfo> versions() const;
 
-  /// One cell in each committed version from `first` to `last`, in ID order.
+  /// One cell in each committed version from `first` to `last` that is not abandoned, in ID order. Throws
+  /// NotFound if there are such versions and none has the array.
   std::vector<Sample> history(std::string_view array, const Point& at, VersionId first = 0,
                               VersionId last = ~VersionId{0}) const;
 

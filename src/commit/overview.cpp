@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "commit/ledger/line.hpp"
 #include "commit/room/room.hpp"
 #include "commit/versions/waiting.hpp"
 
@@ -68,8 +69,8 @@ RunStatus status_of(const CoordinatorState& state, const std::string& name) {
   return status;
 }
 
-std::vector<TimelineEntry> timeline_of(const OpenVersions& versions, std::vector<Cursor> heap,
-                                       std::size_t most) {
+std::vector<TimelineEntry> timeline_of(const Ledger& ledger, const OpenVersions& versions,
+                                       std::vector<Cursor> heap, std::size_t most) {
   std::vector<TimelineEntry> timeline;
   std::ranges::make_heap(heap, {}, recency);
   while (!heap.empty() && timeline.size() < most) {
@@ -78,7 +79,8 @@ std::vector<TimelineEntry> timeline_of(const OpenVersions& versions, std::vector
     const Record& record = stored.state == State::open ? versions.all().at(stored.txn).record : stored;
     // Records from before times were kept have no place on it.
     const bool timed = record.times.opened > 0ms;
-    if (timed) timeline.push_back({record.run, describe(record)});
+    if (timed)
+      timeline.push_back({record.run, describe(RunLine(ledger, ledger.run(record.run)).shown(record))});
     if (timed && heap.back().next()) {
       std::ranges::push_heap(heap, {}, recency);
     } else {
@@ -102,7 +104,8 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
   std::ranges::partial_sort(runs, runs.begin() + listed, std::greater(), recency);
   for (const Cursor& run : runs | std::views::take(listed))
     activity.runs.push_back(status_of(state, run.record().run));
-  activity.timeline = timeline_of(versions, std::move(runs), std::min(options.timeline, most_in_timeline));
+  activity.timeline =
+      timeline_of(state.ledger, versions, std::move(runs), std::min(options.timeline, most_in_timeline));
 }
 
 }  // namespace

@@ -153,6 +153,8 @@ Json json_of(const VersionInfo& info) {
           {"step", info.step ? Json(*info.step) : Json()},
           {"time", info.time ? Json(*info.time) : Json()},
           {"base", info.base ? Json(*info.base) : Json()},
+          {"parent", or_null(info.parent)},
+          {"abandoned", info.abandoned},
           {"attributes", info.attributes},
           {"reason", info.reason},
           {"times", json_of(info.times)}};

@@ -125,6 +125,28 @@ def test_history_through_a_change_of_dimensions(run: cairn.Run) -> None:
         run.history("u", [1, 1, 1])
 
 
+def test_history_follows_the_line_and_refuses_a_misspelt_name(run: cairn.Run) -> None:
+    def save(step: int, history: Literal["check", "branch"] = "check") -> None:
+        with run.begin_next(step=step, history=history) as tx:
+            tx.put_box("density", [0], np.array([step]))
+            tx.put("notes", b"a block")
+
+    for step in (60, 80, 100):
+        save(step)
+    run.open(1)
+    save(90, "branch")
+    save(95)
+    assert [one.value for one in run.history("density", [0])] == [60, 90, 95]
+    assert [(info.parent, info.abandoned) for info in run.versions()] == [
+        (None, False), (1, True), (2, True), (1, False), (4, False)]
+    assert run.open(3).info.abandoned
+    for name in ("densty", "notes"):
+        with pytest.raises(cairn.NotFound, match=name):
+            run.history(name, [0])
+    assert [one.value for one in run.history("density", [7])] == [None] * 3
+    assert run.history("density", [0], first=6) == []
+
+
 def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
     name = b"\xffid"
     with run.begin(1, step=10) as tx:

@@ -156,6 +156,11 @@ void Oracle::take_commit(Book& book, const Record& record) {
     demand(other.readable() ? other.version < record.version
                             : other.state != State::open || other.version > record.version,
            "P3: {} commits while version {} is {}", name_of(record), other.version, name_of(other.state));
+    if (!other.readable() || other.version <= record.parent) continue;
+    // No job here branches.
+    demand(once_unfit_.contains({other.run, other.version}) || passed_over_.contains(txn),
+           "{} abandons version {}, which was never unfit", name_of(record), other.version);
+    if (passed_over_.insert(txn).second) ++world_.counts["versions abandoned"];
   }
   const Index& index = world_.tiers.index(record.root);
   demand(index.authors.size() == record.ranks, "P2: {} commits without all its ranks", name_of(record));
@@ -179,6 +184,7 @@ void Oracle::take_prune(Book& book, const Record& record) {
     demand(!waiting || !other.base || other.base->txn != record.txn, "{} is pruned under its heir {}",
            name_of(record), other.version);
   }
+  replaced &= restart_point(book, record.run) != record.txn;
   demand(record.state == State::persisted && !record.pinned && replaced, "{} is pruned, but must be spared",
          name_of(record));
 }
@@ -282,12 +288,27 @@ void Oracle::take_owner(Book& book, const std::string& run, const std::string& o
   note_choice(book, run);
 }
 
-void Oracle::note_choice(Book& book, const std::string& run) {
-  std::pair<VersionId, TxnId> best{0, TxnId::none};
+// It goes from parent to parent, where the coordinator goes from fork to fork.
+TxnId Oracle::restart_point(const Book& book, const std::string& run) {
+  std::map<VersionId, const Record*> committed;
+  std::optional<VersionId> next;
   for (const auto& [txn, record] : book.records) {
-    if (record.run == run && record.readable() && !record.unfit) best = std::max(best, {record.version, txn});
+    if (record.run != run || record.revision == 0) continue;
+    if (const Record*& holder = committed[record.version]; holder == nullptr || holder->order < record.order)
+      holder = &record;
+    if (record.readable()) next = std::max(next, std::optional(record.version));
   }
-  book.choices[book.owners[run]].insert(best.second);
+  for (auto entry = committed.rbegin(); entry != committed.rend() && next; ++entry) {
+    const Record& record = *entry->second;
+    if (record.version > next) continue;
+    if (record.readable() && !record.unfit) return record.txn;
+    next = record.parent;
+  }
+  return TxnId::none;
+}
+
+void Oracle::note_choice(Book& book, const std::string& run) {
+  book.choices[book.owners[run]].insert(restart_point(book, run));
 }
 
 void Oracle::recovering() const {
@@ -398,8 +419,8 @@ void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, con
   const TxnId got = answer.records.empty() ? TxnId::none : answer.records[0].txn;
   world_.trace("a rank of job {} restarts from {}", claim.job, label(got));
   ++world_.counts["restarts"];
-  demand(book.choices[claim.job].contains(got),
-         "job {} restarts from {}, which was not the newest fit version", claim.job, label(got));
+  demand(book.choices[claim.job].contains(got), "job {} restarts from {}, which was not the restart point",
+         claim.job, label(got));
   if (!answer.status.ok()) return;  // Every version was unfit, so nothing was picked.
   const TxnId first = book.picks.try_emplace(claim.job, got).first->second;
   demand(first == got || given_up_.contains(first) || given_up_.contains(got),

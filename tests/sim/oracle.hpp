@@ -92,6 +92,7 @@ class Oracle {
   void check_racks(const commit::Record& record);
   void take_owner(Book& book, const std::string& run, const std::string& owner);
   void take_founding(Book& book, Incarnation incarnation);
+  static TxnId restart_point(const Book& book, const std::string& run);
   void note_choice(Book& book, const std::string& run);
   bool names_flaw(TxnId txn, std::string_view reason);
 
@@ -107,6 +108,7 @@ class Oracle {
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;
   std::set<std::pair<std::string, VersionId>> once_unfit_;
+  std::set<TxnId> passed_over_;  ///< A later version has continued an earlier one.
   std::map<TxnId, std::map<commit::PartyId, Flaw>> flaws_;
   std::set<TxnId> aborted_for_flaw_;
 };

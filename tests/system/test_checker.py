@@ -19,7 +19,7 @@ def call(start: float, op: str, version: int = 0, result: Any = None, error: str
 def info(version: int, state: str = "committed", job: str = "a", attempt: int = 0,
          **labels: Any) -> dict[str, Any]:
     return {"version": version, "state": state, "job": job, "attempt": attempt, "step": 10 * version,
-            "base": 0, "unfit": False, "pinned": False, **labels}
+            "base": 0, "unfit": False, "pinned": False, "abandoned": False, **labels}
 
 
 def blocks(version: int) -> dict[str, list[int]]:
@@ -70,6 +70,8 @@ GOOD = [
     *(call(1005, "store", result={"stamp": [1, 1, stamp], "digest": str(stamp)}) for stamp in (8, 9, 9)),
 ]
 
+GOES_BACK = saved(60, 5, run="h", job="b")  # That job has restarted from version 3.
+
 BAD = {
     "acknowledged, never read": ("acknowledged_is_read_at_the_end", saved(60, 5, job="b")[:-1]),
     "a listing omits a commit": ("saved_stays_saved", [call(60, "versions", 3, [])]),
@@ -102,6 +104,13 @@ BAD = {
     "a wrong sample": ("history_is_exact",
                        [call(60, "history", 4, [{**info(4), "cell": 7}], row=0, run="h")]),
     "a sample left out": ("history_is_exact", [call(60, "history", 4, [], row=0, run="h")]),
+    "an abandoned sample": ("history_is_exact",
+                            [*GOES_BACK, call(70, "history", 4, row=0, run="h", result=[
+                                {**HEIRS[4], "cell": None}, {**info(5, job="b"), "cell": None}])]),
+    "abandoned, but not marked so": ("labels_are_exact", [*GOES_BACK, call(70, "open", 4, HEIRS[4], run="h")]),
+    "abandoned without cause": ("labels_are_exact", [call(60, "open", 1, info(1, abandoned=True))]),
+    "an array denied": ("absence_is_true",
+                        [call(60, "history", 2, error="not_found", message="none has an array", run="h")]),
     "the pinned is pruned": ("prunes_keep_to_the_rule", [call(60, "prune", result=[2], run="h")]),
     "the newest is pruned": ("prunes_keep_to_the_rule", [call(60, "outcome", 4, info(4, "pruned"), run="h")]),
     "back from a prune": ("prunes_keep_to_the_rule", [call(60, "open", 1, info(1), run="h")]),
@@ -147,6 +156,12 @@ BAD = {
 def test_a_right_history_passes() -> None:
     assert check(GOOD) == []
     assert report(GOOD)
+
+
+def test_an_abandoned_version_may_be_left_out() -> None:
+    assert check([*GOOD, *GOES_BACK, call(70, "open", 4, {**HEIRS[4], "abandoned": True}, run="h"),
+                  call(70, "history", 4, [{**info(5, job="b"), "cell": None}], row=0, run="h"),
+                  call(71, "history", 4, error="not_found", message="none has an array", run="h")]) == []
 
 
 @pytest.mark.parametrize("name", BAD)

@@ -67,16 +67,24 @@ def exact_bytes(facts: Facts) -> Findings:
                 yield f"the transaction wrote {block}", call
 
 
+def due_samples(facts: Facts, call: Call) -> set[int]:
+    """The versions that a history may not leave out."""
+    first = call.args["version"]
+    return {version for version in range(first, min(first + 10, facts.newest_before(call)) + 1)
+            if version in facts.visible[call.run] and not facts.is_pruned(call.run, version, call)
+            and not facts.may_be_abandoned(call.run, version, call)}
+
+
 def history_is_exact(facts: Facts) -> Findings:
     for call in (call for call in facts.of("history") if call.ok):
         for (txn, _), sample in zip(described(call), call.result):
             row = facts.contents[txn].get(f"grid/{call.args['row']}")
             if sample["cell"] != (row and row[3]):
                 yield f"version {txn.version} holds {row}", call
-        given, first = {sample["version"] for sample in call.result}, call.args["version"]
-        for version in set(range(first, min(first + 10, facts.newest_before(call)) + 1)) - given:
-            if version in facts.visible[call.run] and not facts.is_pruned(call.run, version, call):
-                yield f"version {version} is left out", call
+            if facts.is_abandoned(call.run, txn.version, call):
+                yield f"version {txn.version} is abandoned", call
+        for version in due_samples(facts, call) - {sample["version"] for sample in call.result}:
+            yield f"version {version} is left out", call
 
 
 def prunes_keep_to_the_rule(facts: Facts) -> Findings:
@@ -98,6 +106,9 @@ def labels_are_exact(facts: Facts) -> Findings:
                 continue
             if (info["step"], info["base"]) != (10 * txn.version, facts.bases.get(txn, 0)):
                 yield f"version {txn.version} has the wrong step or base", call
+            if (not facts.may_be_abandoned(txn.run, txn.version, call) if info["abandoned"]
+                    else facts.is_abandoned(txn.run, txn.version, call)):
+                yield f"version {txn.version} has abandoned = {info['abandoned']}", call
             for name in ("unfit", "pinned"):
                 mark = facts.marks.get((txn.run, txn.version, name))
                 if (not facts.may_be_marked(txn.run, txn.version, name, call) if info[name]
@@ -217,6 +228,11 @@ def absence_is_true(facts: Facts) -> Findings:
         elif call.op == "outcome":
             if call.txn in facts.committed and facts.before(facts.committed[call.txn], call):
                 yield "this attempt had committed", call
+        elif call.op == "history" and "has an array" in call.message:
+            due = due_samples(facts, call)
+            if any(key.startswith("grid/") for txn, content in facts.contents.items()
+                   if txn.run == call.run and txn.version in due for key in content):
+                yield "a version has the array", call
         elif call.op in ("versions", "prune", "history"):
             if facts.newest_before(call):
                 yield "this run had a committed version", call

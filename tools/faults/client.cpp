@@ -30,10 +30,12 @@ Json describe(std::string_view block) {
 }
 
 Json describe(const cairn::VersionInfo& info) {
-  return {{"version", info.version},      {"job", info.job},           {"attempt", info.attempt},
-          {"reason", info.reason},        {"buffered", info.buffered}, {"state", cairn::name_of(info.state)},
-          {"unfit", info.unfit},          {"pinned", info.pinned},     {"base", info.base.value_or(0)},
-          {"step", info.step.value_or(0)}};
+  return {{"version", info.version},       {"job", info.job},
+          {"attempt", info.attempt},       {"reason", info.reason},
+          {"buffered", info.buffered},     {"state", cairn::name_of(info.state)},
+          {"unfit", info.unfit},           {"pinned", info.pinned},
+          {"base", info.base.value_or(0)}, {"step", info.step.value_or(0)},
+          {"abandoned", info.abandoned}};
 }
 
 Json describe(std::optional<cairn::VersionId> version) { return version ? Json(*version) : Json(); }

@@ -68,6 +68,7 @@ class Facts:
         for call in sorted(calls, key=lambda call: call.end):
             self.learn(call)
         self.late_unfit_marks = self.spread_late_marks()
+        self.abandoned = self.find_forks()
         self.origins = self.inherit()
         self.contents = {txn: {key: put.result[key] for key, put in origins.items()}
                          for txn, origins in self.origins.items()}
@@ -132,15 +133,40 @@ class Facts:
             spread[txn.run, txn.version] += spread[txn.run, self.bases[txn]] + late
         return spread
 
+    def find_forks(self) -> dict[tuple[str, int], Call]:
+        """A job's first version abandons those after its restart. Each maps to the first sight of that."""
+        first: dict[tuple[str, str], int] = {}
+        for txn in sorted(self.committed):
+            first.setdefault((txn.run, txn.job), txn.version)
+        abandoned = {}
+        for call in (call for call in self.of("restart") if call.ok):
+            fork, seen = first.get((call.run, call.args["job"]), 0), self.visible[call.run]
+            for version in range(version_given(call) + 1, fork if fork in seen else 0):
+                if (mark := self.marks.get((call.run, version, "unfit"))) and mark.ok:
+                    abandoned[call.run, version] = seen[fork]
+        return abandoned
+
+    def may_be_abandoned(self, run: str, version: int, by: Call) -> bool:
+        """No job here branches, so only an unfit version is ever passed over."""
+        return self.may_be_marked(run, version, "unfit", by) and self.may_be_followed(run, version, 1, by)
+
+    def is_abandoned(self, run: str, version: int, by: Call) -> bool:
+        return (run, version) in self.abandoned and self.before(self.abandoned[run, version], by)
+
+    def may_be_followed(self, run: str, version: int, count: int, by: Call) -> bool:
+        """Whether that many later versions can have committed before the call ended."""
+        ids = self.ids.get(run, [])
+        in_time = (later for later in ids[bisect.bisect_right(ids, version):]
+                   if self.earliest[run][later] < by.end)
+        return len(list(itertools.islice(in_time, count))) == count
+
     def may_be_pruned(self, run: str, version: int, by: Call) -> bool:
         """Whether the rule allowed that before the call ended. Only the newest version is ever pinned."""
         prune, pin = self.first_prune.get(run), self.marks.get((run, version, "pinned"))
         if not prune or self.before(by, prune) or keeps_its_step(prune, version) or pin and pin.ok:
             return False
-        ids = self.ids.get(run, [])
-        in_time = (later for later in ids[bisect.bisect_right(ids, version):]
-                   if self.earliest[run][later] < by.end)
-        return len(list(itertools.islice(in_time, prune.args["keep_last"]))) == int(prune.args["keep_last"])
+        return (self.may_be_followed(run, version, prune.args["keep_last"], by)
+                or self.may_be_abandoned(run, version, by))
 
     def is_pruned(self, run: str, version: int, by: Call) -> bool:
         """The one excuse for an absence: the rule allowed a prune, and the store says that it made one."""

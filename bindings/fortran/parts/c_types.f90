@@ -57,7 +57,8 @@ module cairn_c_types
     integer(c_int32_t) :: ranks, attempt
     type(c_ptr) :: job, reason
     integer(c_size_t) :: attribute_count
-    type(c_ptr) :: attributes, step, time, base, times
+    type(c_ptr) :: attributes, step, time, base, times, parent
+    logical(c_bool) :: abandoned
   end type
 
   type, bind(c) :: c_store_options

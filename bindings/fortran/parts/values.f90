@@ -49,6 +49,8 @@ module cairn_values
     integer(int64), allocatable :: step, base  !< Allocated if the version has one, as is `time`.
     real(real64), allocatable :: time
     type(cairn_version_times) :: times
+    integer(int64), allocatable :: parent  !< The version that it continues, if any.
+    logical :: abandoned = .false.  !< The run has gone back: the newest version does not descend from it.
   end type
 
   type :: cairn_block_info
@@ -219,7 +221,7 @@ contains
     type(c_version_info), pointer :: theirs
     type(c_attribute), pointer :: attributes(:)
     type(c_version_times), pointer :: times
-    integer(int64), pointer :: step, base
+    integer(int64), pointer :: step, base, parent
     real(real64), pointer :: time
     integer :: i
 
@@ -229,6 +231,7 @@ contains
     info%buffered = theirs%buffered
     info%unfit = theirs%unfit
     info%pinned = theirs%pinned
+    info%abandoned = theirs%abandoned
     info%bytes = theirs%bytes
     info%stored_bytes = theirs%stored_bytes
     info%blocks = theirs%blocks
@@ -245,9 +248,11 @@ contains
     call c_f_pointer(theirs%step, step)
     call c_f_pointer(theirs%time, time)
     call c_f_pointer(theirs%base, base)
+    call c_f_pointer(theirs%parent, parent)
     if (c_associated(theirs%step)) info%step = step
     if (c_associated(theirs%time)) info%time = time
     if (c_associated(theirs%base)) info%base = base
+    if (c_associated(theirs%parent)) info%parent = parent
     call c_f_pointer(theirs%times, times)
     info%times = cairn_version_times(times%opened_ms, times%arrived_ms, times%finished_ms, times%decided_ms, &
       times%persisted_ms, times%room_wait_ms, times%last_rank)

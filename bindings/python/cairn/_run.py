@@ -76,7 +76,7 @@ class Run:
         return self._native.newest()
 
     def newest_fit(self) -> int | None:
-        """Raises Refused if there are versions and every one is unfit."""
+        """The restart point. Raises Refused if there are versions and every one is unfit or abandoned."""
         return self._native.newest_fit()
 
     def open(self, version: int | None = None) -> Version:
@@ -118,7 +118,10 @@ class Run:
 
     def history(self, array: Name, at: Iterable[int], first: int = 0,
                 last: int | None = None) -> list[Sample]:
-        """One cell in each committed version from `first` to `last`, in ID order."""
+        """One cell in each committed version from `first` to `last` that is not abandoned, in ID order.
+
+        Raises NotFound if there are such versions and none has the array.
+        """
         return [Sample(version_info(fields), None if raw is None else np.frombuffer(raw, DTYPES[kind]).item())
                 for fields, kind, raw in self._native.history(array, at, first, last)]
 

@@ -120,6 +120,10 @@ class VersionInfo:
     time: float | None
     base: int | None
     times: VersionTimes
+    parent: int | None
+    """The version that it continues, which may have been pruned."""
+    abandoned: bool
+    """The run has gone back: the newest version does not descend from it."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -68,7 +68,9 @@ py::object to_python(const VersionInfo& info) {
                  {"step", info.step},
                  {"time", info.time},
                  {"base", info.base},
-                 {"times", info.times}});
+                 {"times", info.times},
+                 {"parent", info.parent},
+                 {"abandoned", info.abandoned}});
 }
 
 py::object to_python(const WriteStats& stats) {

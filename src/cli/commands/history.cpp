@@ -58,7 +58,7 @@ void history(const Arguments& arguments) {
 
 Command history_command() {
   return {"history",
-          "Print one cell of an array in each version",
+          "Print one cell of an array in each version that is not abandoned",
           {run_parameter,
            {"ARRAY", "The array's name"},
            {"CELL", "Its coordinates, with commas between them"},

@@ -22,6 +22,7 @@ void list_runs(const Arguments& arguments) {
 
 std::string notes_on(const VersionInfo& info) {
   std::string notes;
+  if (info.abandoned) notes += "  abandoned";
   if (info.unfit) notes += "  unfit";
   if (info.pinned) notes += "  pinned";
   if (info.base) notes += fmt::format("  base={}", *info.base);
@@ -40,11 +41,12 @@ void list_versions(const Arguments& arguments) {
     for (const VersionInfo& info : versions) array.add(json_of(info));
     return array.finish();
   }
-  constexpr std::string_view row = "{:>10}  {:<9}  {:<8}  {:>10}  {:>10}  {:>10}{}";
-  print_line(row, "VERSION", "STATE", "BUFFERED", "SIZE", "STORED", "BLOCKS", "");
+  constexpr std::string_view row = "{:>10}  {:<9}  {:<8}  {:>10}  {:>10}  {:>10}  {:>10}{}";
+  print_line(row, "VERSION", "STATE", "BUFFERED", "SIZE", "STORED", "BLOCKS", "PARENT", "");
   for (const VersionInfo& info : versions) {
     print_line(row, info.version, name_of(info.state), info.buffered ? "yes" : "no", format_size(info.bytes),
-               format_size(info.stored_bytes), info.blocks, notes_on(info));
+               format_size(info.stored_bytes), info.blocks, info.parent ? std::to_string(*info.parent) : "-",
+               notes_on(info));
   }
 }
 

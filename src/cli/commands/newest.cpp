@@ -13,7 +13,7 @@ void newest(const Arguments& arguments) {
 Command newest_command() {
   return {"newest",
           "Print the ID of the newest committed version",
-          {run_parameter, {"--fit", "Skip versions that are marked unfit"}, archive_parameter},
+          {run_parameter, {"--fit", "Skip versions that are unfit or abandoned"}, archive_parameter},
           {"cairn newest supernova"},
           newest};
 }

@@ -7,7 +7,7 @@
 namespace cairn::cli {
 namespace {
 
-const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions"};
+const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions that are not abandoned"};
 const Parameter keep_every{"--keep-every K",
                            "Keep the versions whose step, or ID if they have none, is a multiple of K"};
 
@@ -38,14 +38,23 @@ void prune(const Arguments& arguments) {
   if (report.pruned.empty()) print_line("nothing to prune");
 }
 
+commit::Rule stored_rule(const Run& run) {
+  return client::RunHandle::of(run).context->ask(commit::query::GetRule{run.name()}).rule;
+}
+
 void tell_spared(const Run& run, const Retention& rule) {
-  // The run may not have been written yet.
-  auto left = attempt([&] { return run.prune(rule, true).pruned; });
-  if (!left.ok() || left.value().empty()) return;
+  // The rule is set, so a failure here is not the command's.
+  auto left = attempt([&] {
+    const std::optional<VersionId> spared_up_to = stored_rule(run).spared_up_to;
+    if (!spared_up_to) return std::ptrdiff_t{0};
+    return std::ranges::count_if(run.prune(rule, true).pruned,
+                                 [&](VersionId version) { return version <= spared_up_to; });
+  });
+  if (!left.ok() || left.value() == 0) return;
   tell(fmt::format(
       "{} versions that an earlier rule kept are left; to delete them, run `cairn prune` with these "
       "flags",
-      left.value().size()));
+      left.value()));
 }
 
 void retain(const Arguments& arguments) {
@@ -64,13 +73,15 @@ void retain(const Arguments& arguments) {
   if (!rule) return print_line("keeps every version");
   if (rule->keep_last > 0) print_line("keeps the last {} fit versions", rule->keep_last);
   if (rule->keep_every == 0) return;
-  if (client::RunHandle::of(run).context->ask(commit::query::GetRule{run.name()}).rule.counts_steps) {
+  const commit::Rule stored = stored_rule(run);
+  if (stored.counts_steps) {
     print_line("keeps the steps that are multiples of {}; a version with no step counts by its ID",
                rule->keep_every);
   } else {
     print_line("keeps the steps and the IDs that are multiples of {}, as an earlier release set the rule",
                rule->keep_every);
   }
+  if (!stored.follows_line) print_line("keeps those of abandoned versions too, until it is set again");
 }
 
 }  // namespace

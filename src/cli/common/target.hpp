@@ -8,8 +8,8 @@
 namespace cairn::cli {
 
 inline const Parameter run_parameter{"RUN", "The run's name"};
-inline const Parameter version_parameter{"VERSION",
-                                         "An ID, newest, or restart for the newest that is not unfit"};
+inline const Parameter version_parameter{
+    "VERSION", "An ID, newest, or restart for the newest that is not unfit or abandoned"};
 inline const Parameter json_parameter{"--json", "Print JSON"};
 inline const Parameter archive_parameter{
     "--archive URL", "Read with no cluster: s3://BUCKET/PREFIX, a directory, or a file with an [archive]"};

@@ -34,6 +34,7 @@ std::shared_ptr<client::Writer> admit(client::RunHandle& run, const commit::Repo
     throw;
   }
   context.begun.note(run.name, me, version);
+  context.note_begun(run.name, version);
   context.keep(writer);
   run.claim(run.report_of(me));
   return {make_process_owned<WriterHandle>(run.context, writer), writer.get()};
@@ -44,7 +45,9 @@ std::shared_ptr<client::Writer> admit(client::RunHandle& run, const commit::Repo
 Transaction Run::begin(VersionId version, const Participant& given, const WriteOptions& options) const {
   handle_->context->session.require_cluster("writing a version");
   const Participant me = handle_->completed(given);
-  return Transaction(admit(*handle_, handle_->report_of(me), version, me, options));
+  commit::Report report = handle_->report_of(me);
+  report.source = handle_->context->last_opened(name());
+  return Transaction(admit(*handle_, report, version, me, options));
 }
 
 Transaction Run::begin_next(const Participant& given, WriteOptions options) const {
@@ -61,6 +64,7 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
   if (me.ranks == 1) lone.lock();
   const VersionId begun = context.begun.highest(name(), me);
   commit::Report report = handle_->report_of(me);
+  report.source = context.last_opened(name());
   if (options.step)
     report.next_step = {*options.step, options.history, context.highest_opened(name()), begun};
 

@@ -27,7 +27,7 @@ double as_double(const Sample& sample) {
   return wide;
 }
 
-/// An array may change its dimensions between versions. A cell that fits it in none is a mistake.
+/// An array may come and go, or change its dimensions. A name or a cell that fits no version is a mistake.
 struct Fit {
   std::atomic<bool> found = false;
   std::atomic<std::size_t> other_dimensions = 0;
@@ -69,8 +69,14 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
     if (records.empty()) break;
     next.after = records.back().version;
     std::erase_if(records, [last](const commit::Record& record) {
-      return record.version > last || !record.readable();
+      return record.version > last || !record.readable() || record.abandoned;
     });
+    // The run may have gone back since the last page.
+    for (const commit::Record& record : records) {
+      while (record.fork && record.fork->version == record.version && !history.empty() &&
+             history.back().version.version > record.parent)
+        history.pop_back();
+    }
     std::vector<std::optional<Sample>> samples(records.size());
     crew.for_each(records.size(), [&](std::size_t i, unsigned) {
       samples[i] = read_sample(std::make_shared<client::VersionReader>(handle_->context, records[i], false),
@@ -84,6 +90,9 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
     fail(Errc::invalid, "the array {} has {} dimensions, but the cell has {}", quote(array),
          fit.other_dimensions.load(), at.size());
   }
+  if (!fit.found && !history.empty())
+    fail(Errc::not_found, "none of {} versions of run {} has an array {}", history.size(), quote(name()),
+         quote(array));
   return history;
 }
 

@@ -37,7 +37,9 @@ const cairn_version_info* Arena::view(const VersionInfo& info) {
                                   .step = pointer_to(info.step),
                                   .time = pointer_to(info.time),
                                   .base = pointer_to(info.base),
-                                  .times = &keep(times_of(info.times))});
+                                  .times = &keep(times_of(info.times)),
+                                  .parent = pointer_to(info.parent),
+                                  .abandoned = info.abandoned});
 }
 
 cairn_name_list Arena::view(const std::vector<std::string>& names) {

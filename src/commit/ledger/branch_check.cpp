@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
+#include "commit/ledger/line.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -15,23 +16,6 @@ bool same_job(const auto& a, const auto& b) {
   return a.origin.empty() || b.origin.empty() ? a.job == b.job : a.origin == b.origin;
 }
 
-bool saved_by(const Record& record, const Report& report) {
-  // One launch can span several batch jobs.
-  return same_job(record, report) || (record.job == report.job && record.version <= report.next_step->begun);
-}
-
-template <class Wanted>
-const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run, const Wanted& wanted) {
-  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
-    if (const Record& record = ledger.at(txn); !record.unfit && wanted(record)) return &record;
-  }
-  return nullptr;
-}
-
-const Record* restart_point(const Ledger& ledger, const Ledger::Run& run) {
-  return newest_fit(ledger, run, [](const Record&) { return true; });
-}
-
 /// The job's own open version that this one will follow, if that has a step.
 const Record* open_before(const Ledger& ledger, const Ledger::Run& run, const Report& report) {
   if (!report.writing) return nullptr;
@@ -41,17 +25,33 @@ const Record* open_before(const Ledger& ledger, const Ledger::Run& run, const Re
   return record.step && record.job == report.job && saved_by(record, report) ? &record : nullptr;
 }
 
-/// Whether the job has saved or read a version from `lowest` up.
-bool has_reached(const Ledger& ledger, const Ledger::Run& run, const Report& report, VersionId lowest) {
-  const auto saved = [&](TxnId txn) {
-    return ledger.at(txn).revision > 0 && saved_by(ledger.at(txn), report);
+/// Whether the job has saved or read that version or a later one on the run's line. Without one, any will do.
+bool has_reached(const Ledger& ledger, const Ledger::Run& run, const Report& report, const Record* point) {
+  const RunLine line(ledger, run);
+  const VersionId lowest = point == nullptr ? 0 : point->version;
+  // Versions that are lost lie beyond the line's end.
+  const auto counts = [&](VersionId version) {
+    return point == nullptr ||
+           (version >= lowest && (line.contains(version) || version > run.readable.rbegin()->first));
   };
-  const auto read = [&](const Start& start) { return start.version >= lowest && same_job(start, report); };
-  return report.next_step->opened >= lowest ||
+  const auto took = [&](const std::optional<Source>& source) { return source && counts(source->version); };
+  const auto saved = [&](TxnId txn) {
+    const Record& record = ledger.at(txn);
+    return record.revision > 0 && saved_by(record, report) && counts(record.version);
+  };
+  const auto read = [&](const Start& start) {
+    return same_job(start, report) && (counts(start.version) || took(start.restored));
+  };
+  return (report.next_step->opened && counts(*report.next_step->opened)) || took(report.source) ||
          std::any_of(run.attempts.lower_bound(lowest), run.attempts.end(),
                      [&](const auto& tried) { return std::ranges::any_of(tried.second, saved); }) ||
          std::ranges::any_of(run.starts, read) ||
          std::ranges::any_of(run.more_starts, [&](const auto& entry) { return read(entry.second); });
+}
+
+VersionId highest_under_way(const Ledger::Run& run) {
+  const auto& highest = run.open.empty() ? run.readable : run.open;
+  return highest.empty() ? 0 : highest.rbegin()->first;
 }
 
 std::string described(const Record& record) {
@@ -70,6 +70,25 @@ Status refusal(const Report& report, std::string_view why, std::string_view advi
 
 }  // namespace
 
+bool saved_by(const Record& record, const Report& report) {
+  // One launch can span several batch jobs.
+  return same_job(record, report) ||
+         (record.job == report.job && (!report.next_step || record.version <= report.next_step->begun));
+}
+
+std::optional<Source> last_restored(const Ledger::Run& run, const std::string& job,
+                                    const std::string& origin) {
+  const Start asker{job, origin};
+  std::optional<Source> last;
+  const auto take = [&](const Start& start) {
+    if (start.restored && same_job(start, asker) && (!last || start.restored->next >= last->next))
+      last = start.restored;
+  };
+  std::ranges::for_each(run.more_starts | std::views::values, take);
+  std::ranges::for_each(run.starts, take);
+  return last;
+}
+
 Status check_history(const Ledger& ledger, const Report& report) {
   if (!report.next_step || report.next_step->history == History::branch) return {};
   const NextStep& next = *report.next_step;
@@ -77,7 +96,7 @@ Status check_history(const Ledger& ledger, const Report& report) {
   const Record* pending = open_before(ledger, run, report);
   const Record* point = pending != nullptr ? pending : restart_point(ledger, run);
   if (point == nullptr) return {};
-  const bool continues = pending != nullptr || has_reached(ledger, run, report, point->version);
+  const bool continues = pending != nullptr || has_reached(ledger, run, report, point);
 
   const Record* stepped =
       point->step ? point
@@ -87,7 +106,7 @@ Status check_history(const Ledger& ledger, const Report& report) {
     return refusal(report, "it already has " + described(*stepped));
   if (continues) return {};
   if (next.history == History::trust) {
-    if (!has_reached(ledger, run, report, 0)) return {};
+    if (!has_reached(ledger, run, report, nullptr)) return {};
     return refusal(report, "this job's state is older than its restart point, " + described(*point));
   }
   return refusal(report, "this job has neither saved nor read its restart point, " + described(*point),
@@ -103,26 +122,34 @@ Status check_history_again(const Ledger& ledger, const Record& version, const Re
 
 void note_start(Ledger& ledger, const std::string& name, const Start& start, bool restores) {
   const Ledger::Run& run = ledger.run(name);
-  const Record* point = restart_point(ledger, run);
+  const RunLine line(ledger, run);
+  const Record* point = line.newest_fit();
   const auto its_own = [&](const Start& known) {
     return known.job == start.job && known.origin == start.origin;
   };
-  const auto covers = [&](const Start& known) {
-    return known.version >= start.version && known.restores >= restores && its_own(known);
+  // An abandoned version counts for less than any other, whatever its ID.
+  const auto height = [&](VersionId version) { return std::pair(line.contains(version), version); };
+  const auto reaches = [&](VersionId version) {
+    return point != nullptr && height(version) >= height(point->version);
   };
-  const bool counts = restores || (point != nullptr && start.version >= point->version);
-  if (!counts || std::ranges::any_of(run.starts, covers)) return;
-  std::vector<Start> starts = run.starts;
   Start noted{start.job, start.origin, start.version, restores};
+  if (restores) noted.restored = {start.version, highest_under_way(run) + 1};
+  const auto covers = [&](const Start& known) {
+    return its_own(known) && height(known.version) >= height(start.version) &&
+           (!restores || last_restored(run, start.job, start.origin) == noted.restored);
+  };
+  if ((!restores && !reaches(start.version)) || std::ranges::any_of(run.starts, covers)) return;
+  std::vector<Start> starts = run.starts;
   if (const auto own = std::ranges::find_if(starts, its_own); own != starts.end()) {
-    noted.version = std::max(noted.version, own->version);
+    noted.version = std::ranges::max(noted.version, own->version, {}, height);
+    if (!restores) noted.restored = own->restored;
     noted.restores |= own->restores;
     starts.erase(own);
   }
   starts.push_back(noted);
   // Of those that matter least, the oldest goes. So jobs that only look never push out one that has restored.
   const auto weight = [&](const Start& known) {
-    return std::pair(point == nullptr || known.version >= point->version, known.restores);
+    return std::pair(point == nullptr || reaches(known.version), known.restores);
   };
   const auto needed = [&](const Start& known) { return weight(known) == std::pair(true, true); };
   for (auto next = run.more_starts.begin(); next != run.more_starts.end();) {

@@ -7,6 +7,12 @@
 
 namespace cairn::commit {
 
+/// Whether the record is of the job that reports.
+bool saved_by(const Record& record, const Report& report);
+/// The version that a job has last restored, or restarted from.
+std::optional<Source> last_restored(const Ledger::Run& run, const std::string& job,
+                                    const std::string& origin);
+
 /// Why the report's save would begin a second history, if it would. A report with no NextStep passes.
 Status check_history(const Ledger& ledger, const Report& report);
 /// The same for an open version that is next to commit, if another job's has committed since it opened.

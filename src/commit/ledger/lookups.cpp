@@ -2,6 +2,7 @@
 
 #include "base/serial.hpp"
 #include "base/text.hpp"
+#include "commit/ledger/line.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -27,16 +28,24 @@ void check_owner(const Ledger& ledger, const std::string& run, const std::string
 }
 
 Answer Lookups::found(TxnId txn) const {
-  return txn == TxnId::none ? Answer{} : Answer{.records = {ledger.at(txn)}};
+  if (txn == TxnId::none) return {};
+  const Record& record = ledger.at(txn);
+  return {.records = {RunLine(ledger, ledger.run(record.run)).shown(record)}};
 }
 
 TxnId Lookups::newest(const std::string& run, bool fit) const {
   const auto& readable = ledger.run(run).readable;
-  for (auto entry = readable.rbegin(); entry != readable.rend(); ++entry) {
-    if (!fit || !ledger.at(entry->second).unfit) return entry->second;
-  }
   if (readable.empty()) return TxnId::none;
-  fail(Errc::refused, "every version of run {} is unfit; mark one fit, or start afresh under a new name",
+  if (!fit) return readable.rbegin()->second;
+  if (const Record* point = restart_point(ledger, ledger.run(run))) return point->txn;
+  if (std::ranges::all_of(readable, [this](const auto& entry) { return ledger.at(entry.second).unfit; })) {
+    fail(Errc::refused, "every version of run {} is unfit; mark one fit, or start afresh under a new name",
+         quote(run));
+  }
+  fail(Errc::refused,
+       "every version of run {} is unfit or abandoned; mark one fit that is not abandoned, or restore one by "
+       "its "
+       "ID and save with --history branch (in a program, the option history)",
        quote(run));
 }
 
@@ -82,18 +91,21 @@ Answer Lookups::operator()(const query::Outcome& query) const {
 }
 
 Answer Lookups::operator()(const query::ByTxn& query) const {
-  return ledger.find(query.txn) == nullptr ? Answer{} : found(query.txn);
+  // Nodes store what they get, so it is the record as it is.
+  const Record* record = ledger.find(query.txn);
+  return record == nullptr ? Answer{} : Answer{.records = {*record}};
 }
 
 Answer Lookups::operator()(const query::Versions& query) const {
   const Ledger::Run& run = ledger.run(query.run);
   check_exists(ledger, query.run);
+  const RunLine line(ledger, run);
   Page<Record> page;
   auto entry = query.after ? run.attempts.upper_bound(*query.after) : run.attempts.begin();
   for (; entry != run.attempts.end() && !page.full(); ++entry) {
     const auto readable = run.readable.find(entry->first);
     const TxnId txn = readable == run.readable.end() ? entry->second.back() : readable->second;
-    if (ledger.at(txn).state != State::pruned) page.add(ledger.at(txn));
+    if (ledger.at(txn).state != State::pruned) page.add(line.shown(ledger.at(txn)));
   }
   return {.records = std::move(page.items)};
 }

@@ -23,7 +23,7 @@ struct Lookups {
 
   /// An answer with that record, or with none for TxnId::none.
   Answer found(TxnId txn) const;
-  /// Throws Refused if it must be fit and the run has only unfit ones.
+  /// With `fit` it is the restart point, and throws Refused if the run has versions but no such point.
   TxnId newest(const std::string& run, bool fit) const;
 
   Answer operator()(const query::Newest& query) const;

@@ -2,13 +2,15 @@
 
 #include <ranges>
 
+#include "commit/ledger/line.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
 namespace {
 
 // The versions that no rule may take, each with its first reason.
-std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const Ledger::Run& run) {
+std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const Ledger::Run& run,
+                                                    const RunLine& line) {
   std::map<VersionId, std::string> reasons;
   const auto spare_newest = [&](bool fit, bool persisted, const char* reason) {
     for (const auto& [version, txn] : std::views::reverse(run.readable)) {
@@ -22,6 +24,9 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   // A restart needs these if the whole buffer is lost.
   spare_newest(false, true, "it is the newest that is persisted");
   spare_newest(true, true, "it is the newest that is fit and persisted");
+  if (const Record* point = line.newest_fit()) reasons.emplace(point->version, "it is the restart point");
+  if (const Record* point = line.newest_fit(&Record::archived))
+    reasons.emplace(point->version, "it is the newest on the run's line that is fit and persisted");
   // If the archive can give none, the packs of this one may yet be drained again or put back.
   if (const Record* fallback =
           run.readable.empty() ? nullptr : fallback_of(ledger, ledger.at(run.readable.begin()->second).run))
@@ -42,7 +47,12 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
     reasons.emplace(version, "it is not yet persisted");
     spare_base_of(record);
   }
-  for (const auto& [version, txn] : run.open) spare_base_of(ledger.at(txn));
+  for (const auto& [version, txn] : run.open) {
+    const Record& record = ledger.at(txn);
+    spare_base_of(record);
+    if (record.fork && record.parent)
+      reasons.emplace(*record.parent, fmt::format("version {} goes back to it", version));
+  }
   // An heir can be lost while it is being published as persisted, and a recovery would then bring it back.
   for (const TxnId txn : ledger.unpublished()) {
     const Record* heir = &ledger.at(txn);
@@ -72,40 +82,61 @@ bool divides(std::uint64_t unit, std::int64_t step) {
   return (step < 0 ? 0 - bits : bits) % unit == 0;
 }
 
-// A mark can be taken back, so an unfit version stays until a fit one has its step.
-std::set<VersionId> multiples(const Ledger& ledger, const Ledger::Run& run, std::uint64_t unit,
-                              bool counts_steps) {
+// A mark can be taken back, and so can a fork. So an unfit or abandoned version stays until a fit one on the
+// line has its step. To a rule that does not follow the line, no version is abandoned.
+std::set<VersionId> multiples(const Ledger& ledger, const Ledger::Run& run, const RunLine& line,
+                              const Rule& rule) {
   std::set<VersionId> kept;
+  const std::uint64_t unit = rule.keep->keep_every;
   if (unit == 0) return kept;
-  std::set<std::int64_t> fit_steps;
-  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+  const auto on_line = [&](VersionId version) { return !rule.follows_line || line.contains(version); };
+  std::map<std::int64_t, VersionId> last_fit;
+  for (const auto& [version, txn] : run.readable) {
+    if (const Record& record = ledger.at(txn); record.step && !record.unfit && on_line(version))
+      last_fit[*record.step] = version;
+  }
+  for (const auto& [version, txn] : run.readable) {
     const Record& record = ledger.at(txn);
-    if ((!record.step || !counts_steps) && version % unit == 0) kept.insert(version);
+    if ((!record.step || !rule.counts_steps) && version % unit == 0) kept.insert(version);
     if (!record.step || !divides(unit, *record.step)) continue;
-    if (!record.unfit) fit_steps.insert(*record.step);
-    if (!record.unfit || !fit_steps.contains(*record.step)) kept.insert(version);
+    const auto fit = last_fit.find(*record.step);
+    if (fit == last_fit.end() || (on_line(version) && (!record.unfit || fit->second < version)))
+      kept.insert(version);
   }
   return kept;
 }
 
-PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& rule, bool counts_steps) {
-  const auto reasons = protected_versions(ledger, run);
-  const auto kept = multiples(ledger, run, rule.keep_every, counts_steps);
-  PruneReport report;
-  // Unfit versions do not count, and stay for as long as an older fit one is among the last. One that the
-  // archive has lost takes the place of no sound one.
+// Unfit versions do not count, and stay for as long as an older fit one is among the last. One that the
+// archive has lost takes the place of no sound one.
+void keep_last(const Ledger& ledger, const Ledger::Run& run, std::uint64_t count,
+               const std::function<bool(VersionId)>& among, std::set<VersionId>& kept) {
   std::uint64_t fit_later = 0;
   std::uint64_t sound_later = 0;
-  const auto is_sound = [](const Record& record) { return !record.unfit && !record.loss; };
-  for (const auto& [version, txn] : run.readable) {
-    fit_later += ledger.at(txn).unfit ? 0 : 1;
-    sound_later += is_sound(ledger.at(txn)) ? 1 : 0;
-  }
-  for (const auto& [version, txn] : run.readable) {
+  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+    if (sound_later >= count) return;
+    if (!among(version)) continue;
     const Record& record = ledger.at(txn);
-    if (!record.unfit) --fit_later;
-    if (is_sound(record)) --sound_later;
-    if ((is_sound(record) ? sound_later : fit_later) < rule.keep_last || kept.contains(version)) continue;
+    const bool sound = !record.unfit && !record.loss;
+    if (sound || fit_later < count) kept.insert(version);
+    fit_later += record.unfit ? 0 : 1;
+    sound_later += sound ? 1 : 0;
+  }
+}
+
+PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Rule& rule, bool standing) {
+  const RunLine line(ledger, run);
+  const auto reasons = protected_versions(ledger, run, line);
+  std::set<VersionId> kept = multiples(ledger, run, line, rule);
+  if (!rule.follows_line)
+    kept.merge(multiples(ledger, run, line, {.keep = rule.keep, .counts_steps = true, .follows_line = true}));
+  keep_last(
+      ledger, run, rule.keep->keep_last, [&](VersionId version) { return line.contains(version); }, kept);
+  // Nobody has seen what a standing rule is about to take, so a wrong turn must not cost the old line at
+  // once.
+  if (standing) keep_last(ledger, run, rule.keep->keep_last, [](VersionId) { return true; }, kept);
+  PruneReport report;
+  for (const auto& [version, txn] : run.readable) {
+    if (kept.contains(version)) continue;
     if (const auto reason = reasons.find(version); reason != reasons.end()) {
       report.spared.emplace_back(*reason);
     } else {
@@ -113,6 +144,10 @@ PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Retention& 
     }
   }
   return report;
+}
+
+PruneReport plan_order(const Ledger& ledger, const std::string& run, const Retention& keep) {
+  return plan(ledger, ledger.run(run), {.keep = keep, .counts_steps = true, .follows_line = true}, false);
 }
 
 /// A `next` of 0 is no end.
@@ -139,7 +174,7 @@ void check(const Retention& rule) {
 Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
   check(query.rule);
   const Ledger::Run& run = ledger.run(query.run);
-  Answer answer{.prune = plan(ledger, run, query.rule, true)};
+  Answer answer{.prune = plan_order(ledger, query.run, query.rule)};
   const auto next =
       std::ranges::next(run.readable.lower_bound(query.from), query::PlanPrune::page, run.readable.end());
   if (next != run.readable.end()) answer.next_id = next->first;
@@ -150,7 +185,7 @@ Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
 
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
   check(order.rule);
-  PruneReport report = plan(state.ledger, state.ledger.run(order.run), order.rule, true);
+  PruneReport report = plan_order(state.ledger, order.run, order.rule);
   keep_page(report, order.from, order.next);
   const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
   const auto& attempts = state.ledger.run(order.run).attempts;
@@ -167,7 +202,7 @@ void replace_rule(CoordinatorState& state, const std::string& name, const std::o
   Ledger& ledger = state.ledger;
   const Ledger::Run& run = ledger.run(name);
   const Rule& old = run.rule;
-  Rule rule{keep, old.revision + 1, old.spared_up_to, true};
+  Rule rule{keep, old.revision + 1, old.spared_up_to, true, true};
   const bool narrower = keep && old.revision > 0 && !keeps_all_of(*keep, old);
   if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
   // A recovery forgets the rules, and with them what they spared.
@@ -183,8 +218,7 @@ void apply_rules(CoordinatorState& state, PackAudit& audit) {
   for (const std::string& run : runs) {
     const Rule rule = state.ledger.run(run).rule;
     if (!rule.keep) continue;
-    std::vector<VersionId> due =
-        plan(state.ledger, state.ledger.run(run), *rule.keep, rule.counts_steps).pruned;
+    std::vector<VersionId> due = plan(state.ledger, state.ledger.run(run), rule, true).pruned;
     std::erase_if(due, [&](VersionId version) { return version <= rule.spared_up_to; });
     if (due.empty() || !audit.knows_fallback(run)) continue;
     for (const VersionId version : due) prune(state, run, version);

@@ -87,23 +87,20 @@ std::string explain_restart_point(const Record& record) {
 
 }  // namespace
 
-const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
-                         const std::function<bool(const Record&)>& wanted) {
-  for (const auto& [version, txn] : run.readable | std::views::reverse) {
-    if (const Record& record = ledger.at(txn); !record.unfit && wanted(record)) return &record;
-  }
-  return nullptr;
-}
-
 const Record* fallback_of(const Ledger& ledger, const std::string& run) {
   const Record* best = nullptr;
-  // Marking a lost version unfit gives it up.
-  const auto worth = [](const Record* record) { return std::pair(record->archived(), !record->unfit); };
+  std::optional<RunLine> line;  // As the archive has it.
+  const auto worth = [&](const Record* record) {
+    return std::tuple(record->archived(), !record->unfit, line->contains(record->version));
+  };
   for (const auto& [version, txn] : ledger.run(run).readable | std::views::reverse) {
     const Record* record = &ledger.at(txn);
-    if (record->state != State::persisted || (record->loss && record->unfit)) continue;
+    if (record->state != State::persisted) continue;
+    if (!line) line.emplace(ledger, ledger.run(run), record);
+    // Marking a lost version unfit gives it up.
+    if (record->loss && record->unfit) continue;
     if (best == nullptr || worth(record) > worth(best)) best = record;
-    if (best->archived() && !best->unfit) break;
+    if (worth(best) == std::tuple(true, true, true)) break;
   }
   return best;
 }
@@ -175,7 +172,7 @@ void describe_archive_losses(const Ledger& ledger, Health& health) {
   health.unpersisted_versions += std::ranges::count(only_buffered(ledger), State::persisted, &Record::state);
   health.drain_backlog_bytes += bytes_to_drain_again(ledger);
   for (const auto& [name, run] : ledger.runs()) {
-    const Record* point = newest_fit(ledger, run, [](const Record&) { return true; });
+    const Record* point = restart_point(ledger, run);
     if (point != nullptr && point->loss && ++health.restart_points_lost <= most_named)
       health.problems.push_back(explain_restart_point(*point));
   }

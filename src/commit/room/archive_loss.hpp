@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/core/state.hpp"
+#include "commit/ledger/line.hpp"
 #include "commit/protocol/queries.hpp"
 #include "commit/room/room.hpp"
 
@@ -25,10 +26,6 @@ std::uint64_t bytes_to_drain_again(const Ledger& ledger);
 
 /// Counts what the buffer keeps for them as unpersisted.
 Room with_kept(const CoordinatorState& state, Room room);
-
-/// The run's newest fit version among those that are `wanted`, or null.
-const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
-                         const std::function<bool(const Record&)>& wanted);
 
 /// The version that the run would go on from if the buffer were lost. Nothing of the run is deleted until
 /// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is

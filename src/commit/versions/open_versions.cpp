@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/versions/picks.hpp"
@@ -41,6 +42,20 @@ std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version,
                  "ranks {} and {} go on from different calls of restart. Call it in all ranks with a higher "
                  "attempt; a rank that only looks must give rank 0 of 1",
                  version.pick->second, rank);
+}
+
+/// One rank may read for all. The lowest that has read decides the parent, whenever it joins.
+void take_source(Ledger& ledger, OpenVersion& version, const Report& report) {
+  const Writing& writing = *report.writing;
+  if (!report.source || writing.txn != TxnId::none || (version.reader && *version.reader <= writing.rank))
+    return;
+  version.reader = writing.rank;
+  Record record = ledger.at(version.record.txn);
+  choose_parent(ledger, report, record);
+  if ((!record.fork && writing.options.history != History::branch) || record == ledger.at(record.txn)) return;
+  version.record.parent = record.parent;
+  version.record.fork = record.fork;
+  ledger.save(record);
 }
 
 std::optional<Status> check_same_communicator(OpenVersion& version, const Report& report) {
@@ -95,6 +110,7 @@ TxnId OpenVersions::open(const Report& report) {
                 .origin = report.origin};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
+  choose_parent(state_.ledger, report, record);
   do {
     record.txn = make_txn(state_.settings.incarnation, state_.random());
   } while (state_.ledger.find(record.txn) != nullptr);
@@ -103,6 +119,7 @@ TxnId OpenVersions::open(const Report& report) {
   state_.events.emplace_back(event::Changed{record});
   OpenVersion& version = versions_.try_emplace(record.txn, record).first->second;
   version.rank_nonce = version.build_nonces = nonces_per_block;
+  if (report.source) version.reader = writing.rank;
   version.damages = state_.roster.damages();
   version.watched = true;
   version.bytes_known = true;
@@ -156,6 +173,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
   }
 
   state_.parties.admit(party, txn);
+  if (holder == nullptr) take_source(state_.ledger, version, report);
   // Ranks that a launcher starts through ssh do not know their batch job.
   if (version.record.origin.empty()) version.record.origin = report.origin;
   version.answered |= !party.told;
@@ -279,6 +297,7 @@ void OpenVersions::commit(TxnId txn) {
   require(run.readable.empty() || run.readable.rbegin()->first < record.version,
           "versions commit in ID order");
   state_.ledger.end_restart(record.run);
+  settle_parent(state_.ledger, version.options.history, record);
   record.state = State::committed;
   // Its base may have been marked while it was open.
   record.unfit = record.base && state_.ledger.at(record.base->txn).unfit;

@@ -45,7 +45,8 @@ _Static_assert(AT(version, 0, 8) && AT(state, 8, 4) && AT(buffered, 12, 1) && AT
                    AT(pinned, 14, 1) && AT(bytes, 16, 8) && AT(stored_bytes, 24, 8) && AT(blocks, 32, 8) &&
                    AT(ranks, 40, 4) && AT(attempt, 44, 4) && AT(job, 48, 8) && AT(reason, 56, 8) &&
                    AT(attribute_count, 64, 8) && AT(attributes, 72, 8) && AT(step, 80, 8) &&
-                   AT(time, 88, 8) && AT(base, 96, 8) && AT(times, 104, 8),
+                   AT(time, 88, 8) && AT(base, 96, 8) && AT(times, 104, 8) && AT(parent, 112, 8) &&
+                   AT(abandoned, 120, 1),
                "");
 #undef T
 #define T cairn_store_options

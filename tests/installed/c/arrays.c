@@ -94,5 +94,6 @@ int main(void) {
   CHECK(first->type == CAIRN_F64 && !history->samples[1]->covered &&
         history->samples[1]->version->version == 2);
   cairn_free(history);
+  FAILS(cairn_history(run, "roh", 2, (int64_t[]){3, 1}, 0, UINT64_MAX, &history), CAIRN_NOT_FOUND, "roh");
   cairn_close_run(run);
 }

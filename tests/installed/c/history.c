@@ -23,5 +23,14 @@ int main(void) {
   OK(save("c-history", "resumed", 3000, CAIRN_HISTORY_TRUST));
   OK(save("c-history", "fresh", 10, CAIRN_HISTORY_BRANCH));
   OK(save("c-history", "fresh", 20, CAIRN_HISTORY_CHECK));
+
+  cairn_run* run = open_run("c-history");
+  const cairn_version_list* list;
+  OK(cairn_list_versions(run, &list));
+  CHECK(list->count == 5 && list->versions[2]->abandoned && *list->versions[2]->parent == 2);
+  CHECK(list->versions[3]->parent == NULL && !list->versions[3]->abandoned &&
+        *list->versions[4]->parent == 4);
+  cairn_free(list);
+  cairn_close_run(run);
   return 0;
 }

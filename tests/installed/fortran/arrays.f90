@@ -112,6 +112,8 @@ contains
     call commit_and_open()
     call cairn_open_array(version, 'psi', array, stat, message)
     call failed(cairn_not_found, 'psi')
+    call cairn_history(run, 'psi', [3, 5], samples, stat=stat, errmsg=message)
+    call failed(cairn_not_found, 'psi')
     call cairn_history(run, 'rho', [3, 5], samples)
     call check(size(samples) == 2 .and. samples(1)%value == 305, 'a history')
     call check(samples(1)%covered .and. .not. samples(2)%covered, 'an erased box')

@@ -2,6 +2,7 @@
 program history
   use checks
   implicit none
+  type(cairn_version_info), allocatable :: infos(:)
 
   call start('fortran-history')
   call cairn_begin_next(run, tx, cairn_participant(job='real'), step=1000)
@@ -17,6 +18,9 @@ program history
   call cairn_begin_next(run, tx, heir('fresh'), step=10, history=cairn_history_branch)
   call commit_and_open()
   call check(version%info%step == 10, 'the new history is the newest')
+  call cairn_list_versions(run, infos)
+  call check(all(infos%abandoned .eqv. [.true., .true., .false.]), 'the old line is abandoned')
+  call check(infos(2)%parent == 1 .and. .not. allocated(infos(3)%parent), 'parents')
 
 contains
 

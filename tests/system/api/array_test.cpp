@@ -299,6 +299,7 @@ TEST_F(Arrays, HistoryFollowsACellThroughChangesOfMesh) {
   }
   EXPECT_EQ(run.history("T", {5}, 7, 9).size(), 3);
   EXPECT_THROW(run.history("T", {5, 5}), Invalid);
+  EXPECT_THROW(run.history("t", {5}), NotFound);
 
   // Whenever a prune overtakes it, a version is either there and right, or left out.
   ASSERT_TRUE(run.persist(39));

@@ -43,6 +43,13 @@ TEST(GoldenBytes, LaterFieldsOfAManifest) {
   EXPECT_EQ(parse_log_payload(format::unhex(golden)).records, std::vector{record});
 }
 
+TEST(GoldenBytes, TheEndOfARecordNamesItsParent) {
+  Record record = sample_record();
+  record.parent = 8;
+  record.fork = Fork{7, 2};
+  EXPECT_TRUE(hex(encode_stored(record)).ends_with("0108010307010200"));
+}
+
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}, true})),
             "010f036a6f620108018780808080804001");
@@ -54,10 +61,15 @@ TEST(GoldenBytes, CatalogRecords) {
       hex(encode_stored(RankCalls{"r", {"j", 1, 2, Counted::restores}, 3, 4, 5, 6, 7, 8, 9ms, 10, true})),
       "0111017205016a010201030405060708090a01");
   EXPECT_FALSE(decode_stored<RankCalls>(format::unhex("0110017205016a010201030405060708090a")).ready);
-  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true})), "01080102036404010901");
+  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true, true})), "0109010203640401090101");
+  const auto lineless = decode_stored<Rule>(format::unhex("01080102036404010901"));
+  EXPECT_TRUE(lineless.counts_steps && !lineless.follows_line);
   const auto by_id = decode_stored<Rule>(format::unhex("010701020364040109"));
   EXPECT_TRUE(by_id.keep == Retention(3, 100) && by_id.spared_up_to == 9U && !by_id.counts_steps);
-  EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true}})), "010109036a6f620262790701");
+  EXPECT_EQ(hex(encode_stored(std::vector{Start{"job", "by", 7, true, Source{5, 8}}})),
+            "01010d036a6f62026279070101020508");
+  const Start start = decode_stored<std::vector<Start>>(format::unhex("010109036a6f620262790701")).at(0);
+  EXPECT_TRUE(start.version == 7 && start.restores && !start.restored);
   const auto earlier = decode_stored<Rule>("\x01\x05\x01\x02\x03\x64\x04");
   EXPECT_TRUE(earlier.keep == Retention(3, 100) && earlier.revision == 4 && !earlier.spared_up_to);
   EXPECT_EQ(hex(encode_stored(ClusterRecord{5,

@@ -13,7 +13,7 @@ class KeepEvery : public testing::Test, public Rig {
  protected:
   /// A new coordinator finds persisted versions with these steps, under the IDs from 1, and this rule.
   void load(const Rule& rule, const std::vector<std::optional<std::int64_t>>& steps,
-            const std::set<VersionId>& unfit = {}) {
+            const std::set<VersionId>& unfit = {}, const std::optional<Fork>& fork = {}) {
     Ledger ledger(catalog);
     for (VersionId id = 1; id <= steps.size(); ++id) {
       Record record = sample_record();
@@ -22,6 +22,7 @@ class KeepEvery : public testing::Test, public Rig {
       record.published = record.revision;
       record.step = steps[id - 1];
       record.unfit = unfit.contains(id);
+      if (fork && id >= fork->version) record.fork = fork;
       ledger.save(record);
     }
     ledger.save("run", rule);
@@ -55,6 +56,41 @@ TEST_F(KeepEvery, OfAnEarlierReleaseLosesNothingEvenWhenItIsSetAgain) {
   EXPECT_THAT(kept(), ElementsAre(2, 3, 6, 7));
   EXPECT_TRUE(ask(query::SetRule{"run", {every_third, 2}}).rule.counts_steps);
   EXPECT_THAT(kept(), ElementsAre(2, 3, 6, 7));
+}
+
+/// The run has gone back from step 100 to 60.
+class AfterAFork : public KeepEvery {
+ protected:
+  void load(const Rule& rule, const std::set<VersionId>& unfit = {}) {
+    KeepEvery::load(rule, {50, 60, 80, 90, 100, 70, 80}, unfit, Fork{6, 2});
+    settle();
+  }
+
+  PruneReport planned(const Retention& rule) { return ask(query::PlanPrune{"run", rule}).prune; }
+};
+
+TEST_F(AfterAFork, APruneCountsOnlyTheLine) {
+  load({});
+  EXPECT_THAT(planned({3}).pruned, ElementsAre(1, 3, 4, 5));
+  EXPECT_THAT(planned({1, 20}).pruned, ElementsAre(1, 3, 4, 6));
+}
+
+TEST_F(AfterAFork, APruneSparesTheRestartPointAndTheNewestFit) {
+  load({}, {6, 7});
+  EXPECT_THAT(planned({0, 1000}).pruned, ElementsAre(1, 3, 4, 6));
+}
+
+TEST_F(AfterAFork, ARuleLeavesAnAbandonedVersionUntilEnoughHaveFollowed) {
+  load({Retention{3}, 1, {}, true, true});
+  EXPECT_THAT(kept(), ElementsAre(2, 5, 6, 7));
+}
+
+TEST_F(AfterAFork, ARuleOfAnEarlierReleaseKeepsBothReadingsUntilItIsSetAgain) {
+  constexpr Retention rule{3, 20};
+  load({rule, 1, {}, true});
+  EXPECT_THAT(kept(), ElementsAre(2, 3, 5, 6, 7));
+  EXPECT_TRUE(ask(query::SetRule{"run", {rule, 2}}).rule.follows_line);
+  EXPECT_THAT(kept(), ElementsAre(2, 5, 6, 7));
 }
 
 }  // namespace

@@ -1,0 +1,43 @@
+// A run's current line: its newest version, that one's parent, and so on back. The other versions are
+// abandoned. Each record names the last fork on its own line, so the walk takes a step for each fork and
+// needs no record between two.
+#pragma once
+
+#include <functional>
+
+#include "commit/ledger/ledger.hpp"
+
+namespace cairn::commit {
+
+class RunLine {
+ public:
+  /// The current one.
+  RunLine(const Ledger& ledger, const Ledger::Run& run);
+  /// As it was when that version committed. Null gives an empty one.
+  RunLine(const Ledger& ledger, const Ledger::Run& run, const Record* last);
+
+  /// For the ID of a version that has committed.
+  bool contains(VersionId version) const;
+  /// Its newest readable version that is fit and `wanted`, or null.
+  const Record* newest_fit(const std::function<bool(const Record&)>& wanted = {}) const;
+  /// The record as a client is to see it: with its parent, and whether it is abandoned.
+  Record shown(Record record) const;
+
+ private:
+  const Ledger& ledger_;
+  const Ledger::Run& run_;
+  std::map<VersionId, VersionId> stretches_;  ///< The last ID and the first of each part between forks.
+};
+
+/// The run's newest readable version, or null.
+const Record* newest_of(const Ledger& ledger, const Ledger::Run& run);
+/// The record under which that ID has last committed, whatever has become of it since. Null if there is none.
+const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, VersionId version);
+
+/// The newest fit version on the run's current line among those that are `wanted`, or null.
+const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
+                         const std::function<bool(const Record&)>& wanted);
+/// The same among all.
+const Record* restart_point(const Ledger& ledger, const Ledger::Run& run);
+
+}  // namespace cairn::commit

@@ -1,0 +1,17 @@
+// Decides which version a new one continues: see "Parents" in docs/versions.md. Whether it goes back is
+// decided as it opens, when its job's state is known. Which of the versions before it have committed is known
+// only later.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::commit {
+
+/// Sets an open version's parent from a rank's report, and its fork if it goes back. The parent may be open
+/// too.
+void choose_parent(const Ledger& ledger, const Report& report, Record& record);
+/// Makes them final, for a version that is about to commit and still has the `order` of its opening.
+void settle_parent(const Ledger& ledger, History history, Record& record);
+
+}  // namespace cairn::commit

@@ -1,0 +1,102 @@
+"""After a job goes back, restarts, retention and listings follow the new line."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import REFUSED, Start, block
+from test_history import BatchJob, settles_on, steps
+
+
+def line(cluster: Cluster, run: str, *flags: object) -> dict[int, tuple[int | None, bool]]:
+    return {entry["version"]: (entry["parent"], entry["abandoned"])
+            for entry in cluster.json("ls", run, *flags)}
+
+
+def go_back(cluster: Cluster, run: str, top: Path) -> BatchJob:
+    """From step 100 to 60, and on to 70 and 85."""
+    BatchJob(cluster, run, top, 101).save(60, 80, 100)
+    job = BatchJob(cluster, run, top, 102)
+    job.restore(1)
+    job.save(70, flags=("--history", "branch"))
+    job.save(85)
+    return job
+
+
+def test_a_restart_does_not_return_to_the_abandoned_line(shared: Cluster, run: str, tmp_path: Path) -> None:
+    go_back(shared, run, tmp_path)
+    assert line(shared, run) == {1: (None, False), 2: (1, True), 3: (2, True), 4: (1, False), 5: (4, False)}
+    rows = [row.split() for row in shared.run("ls", run).text.splitlines()]
+    assert rows[0][-1] == "PARENT" and rows[3][-3:] == ["2", "abandoned", "step=100"]
+    for version in (4, 5):
+        shared.run("mark", run, version, "unfit")
+    assert [shared.run("newest", run, *flags).text for flags in ((), ("--fit",))] == ["5\n", "1\n"]
+    job = BatchJob(shared, run, tmp_path, 103)
+    job.restore(3)
+    job.refused(120)
+    job.restore()
+    assert (job.folder / "state").read_text() == "101 60"
+    job.save(65)
+    assert [version for version, (_, abandoned) in line(shared, run).items() if not abandoned] == [1, 6]
+
+
+def test_one_command_returns_to_an_abandoned_line(shared: Cluster, run: str, tmp_path: Path) -> None:
+    go_back(shared, run, tmp_path)
+    shared.run("put", run, "next", "--base", 3, "--step", 100, "--history", "branch")
+    assert [version for version, (_, abandoned) in line(shared, run).items() if abandoned] == [4, 5]
+    assert shared.run("get", run, "restart", "state").out == b"101 100"
+
+
+def test_a_fresh_start_that_is_unfit_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(100)
+    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))
+    shared.run("mark", run, 2, "unfit")
+    assert "unfit or abandoned" in shared.run("get", run, "restart", "state", code=REFUSED).err
+
+
+def test_plain_puts_abandon_nothing(shared: Cluster, run: str) -> None:
+    for version in (1, 5):
+        shared.run("put", run, version, block(shared, "key", b"x"), "--step", 10 - version)
+    shared.run("mark", run, 5, "unfit")
+    shared.run("put", run, "next", "--base", 1)
+    assert line(shared, run) == {1: (None, False), 5: (1, False), 6: (5, False)}
+
+
+@pytest.mark.parametrize("command, kept", [("prune", [60, 70, 85]), ("retain", [60, 100, 70, 85])])
+def test_the_last_versions_are_those_of_the_line(shared: Cluster, run: str, tmp_path: Path, command: str,
+                                                 kept: list[int]) -> None:
+    job = go_back(shared, run, tmp_path)
+    shared.run("persist", run, "newest")
+    assert "are left" not in shared.run(command, run, "--keep-last", 3).err
+    settles_on(shared, run, kept)
+    if command == "retain":
+        job.save(90)
+        settles_on(shared, run, [70, 85, 90])
+
+
+def test_the_line_outlives_its_fork_the_coordinator_and_the_catalog(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    go_back(cluster, "r", tmp_path)
+    for version in (1, 3):
+        cluster.run("mark", "r", version, "pinned")
+    cluster.run("persist", "r", "newest")
+    cluster.run("prune", "r", "--keep-last", 1)
+    assert steps(cluster, "r") == [60, 100, 85]
+    cluster.run("mark", "r", 5, "unfit")
+    archive = ("--archive", cluster.dir / "cluster.toml")
+
+    def check(*flags: object) -> None:
+        assert line(cluster, "r", *flags) == {1: (None, False), 3: (2, True), 5: (4, False)}
+        assert cluster.run("get", "r", "restart", "state", *flags).out == b"101 60"
+
+    wait_for("the mark", lambda: bool(cluster.json("ls", "r", *archive)[-1]["unfit"]))
+    check(*archive)
+    cluster.kill(cluster.coordinator())
+    check()
+    cluster.down()
+    for node in range(4):
+        shutil.rmtree(cluster.node_dir(node))
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    check()

@@ -1,0 +1,252 @@
+// Which version a new one continues, and what follows from that.
+#include "commit/ledger/line.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Saving {
+  std::string job = "second";
+  History history = History::check;
+  std::optional<Source> source;
+  bool judged = true;  ///< It has its ID from the store.
+  std::optional<VersionId> base;
+};
+
+/// Job "first" has saved steps 60, 80 and 100 as versions 1 to 3.
+class Lines : public testing::Test, public Rig {
+ protected:
+  Lines() {
+    log_answers = true;
+    for (VersionId id = 1; id <= 3; ++id) save(id, static_cast<std::int64_t>(40 + 20 * id), {"first"});
+  }
+
+  Report begin(VersionId id, std::optional<std::int64_t> step, const Saving& how, std::uint32_t rank = 0,
+               std::uint32_t ranks = 1) {
+    Report writer = writer_of(++parties_, id, rank, ranks);
+    writer.job = how.job;
+    writer.take_over = true;
+    writer.source = how.source;
+    writer.writing->options = {.step = step, .base = how.base, .history = how.history, .allow_empty = true};
+    if (step && how.judged) writer.next_step = {*step, how.history};
+    report(0, writer);
+    settle();
+    writer.writing->txn = verdicts.at(writer.party).txn;
+    writer.admitted = true;
+    return writer;
+  }
+
+  Verdict end(const Report& writer) {
+    report(0, finished(writer));
+    settle();
+    return verdicts.at(writer.party);
+  }
+
+  void save(VersionId id, std::optional<std::int64_t> step, const Saving& how = {}) {
+    const Verdict verdict = end(begin(id, step, how));
+    ASSERT_EQ(verdict.state, State::committed) << verdict.ending.message;
+  }
+
+  std::string refusal(VersionId id, std::int64_t step, const Saving& how = {}) {
+    return verdicts.at(begin(id, step, how).party).ending.message;
+  }
+
+  void change_coordinator() {
+    fail_over();
+    settle();
+  }
+
+  void restore(VersionId id, const std::string& job = "second") {
+    ask(query::Started{"run", {job, "", id}, true});
+  }
+  Record shown(VersionId id) { return ask(query::Open{"run", id}).records.at(0); }
+  void mark(VersionId id, bool unfit = true) { ask(query::Mark{shown(id).txn, {unfit}}); }
+  VersionId point() { return ask(query::Newest{"run", true}).records.at(0).version; }
+
+  std::vector<VersionId> abandoned() {
+    std::vector<VersionId> ids;
+    for (const Record& record : ask(query::Versions{"run"}).records) {
+      if (record.abandoned) ids.push_back(record.version);
+    }
+    return ids;
+  }
+
+  const Saving branch{.history = History::branch};
+
+ private:
+  PartyId parties_ = 0;
+};
+
+TEST_F(Lines, ABranchContinuesWhatItsJobRestoredLast) {
+  restore(3);
+  restore(1);
+  change_coordinator();
+  save(4, 90, branch);
+  save(5, 95);
+  change_coordinator();
+  EXPECT_EQ(shown(1).parent, std::nullopt);
+  EXPECT_EQ(shown(4).parent, 1);
+  EXPECT_EQ(shown(5).parent, 4);
+  EXPECT_THAT(abandoned(), ElementsAre(2, 3));
+  mark(5);
+  mark(4);
+  EXPECT_EQ(point(), 1);
+  EXPECT_EQ(ask(query::Newest{"run"}).records.at(0).version, 5);
+}
+
+TEST_F(Lines, AJobsOwnSaveOutdatesItsRestore) {
+  restore(1);
+  save(4, 70, branch);
+  save(5, 110, branch);
+  EXPECT_EQ(shown(5).parent, 4);
+  restore(1);
+  save(6, 120, branch);
+  EXPECT_THAT(abandoned(), ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(Lines, AnUnknownBranchGoesByItsBaseOrItsStep) {
+  save(4, 100, branch);
+  EXPECT_EQ(shown(4).parent, 2);
+  save(5, 200, {.job = "third", .history = History::branch, .base = 3});
+  EXPECT_THAT(abandoned(), ElementsAre(4));
+  save(6, std::nullopt, {"fourth", History::branch});
+  save(7, 300, {"fifth", History::branch});
+  EXPECT_THAT(abandoned(), ElementsAre(4));
+}
+
+TEST_F(Lines, AFreshStartAbandonsAll) {
+  restore(3);
+  save(4, 10, branch);
+  EXPECT_EQ(shown(4).parent, std::nullopt);
+  EXPECT_THAT(abandoned(), ElementsAre(1, 2, 3));
+  mark(4);
+  EXPECT_THAT(ask(query::Newest{"run", true}).status.message, HasSubstr("unfit or abandoned"));
+}
+
+TEST_F(Lines, ALookOrABaseAbandonsNothing) {
+  restore(1, "first");
+  save(4, 110, {.job = "first", .source = Source{1}, .base = 1});
+  save(5, std::nullopt, {.source = Source{1}});
+  save(6, 5, {.job = "third", .judged = false});
+  mark(6);
+  save(7, std::nullopt, {"fourth"});
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, AnOwnIdGoesBackWithAReadAndALowerStep) {
+  save(4, 70, {.source = Source{1}, .judged = false});
+  EXPECT_THAT(abandoned(), ElementsAre(2, 3));
+}
+
+TEST_F(Lines, ARestartAbandonsTheUnfitVersionsThatItSkips) {
+  mark(3);
+  restore(2);
+  save(4, std::nullopt);
+  mark(3, false);
+  mark(4);
+  EXPECT_EQ(point(), 2);
+}
+
+TEST_F(Lines, AJobThatGoesOnFromItsUnfitVersionKeepsItOnTheLine) {
+  mark(3);
+  save(4, 120, {"first"});
+  EXPECT_EQ(shown(4).parent, 3);
+}
+
+TEST_F(Lines, AnAbandonedVersionIsNoStartForAnOrdinarySave) {
+  save(4, 70, branch);
+  mark(4);
+  restore(3, "third");
+  EXPECT_THAT(refusal(5, 110, {"third"}), HasSubstr("second history"));
+  EXPECT_THAT(refusal(5, 110, {"third", History::trust}), HasSubstr("second history"));
+  restore(1, "third");
+  save(5, 70, {"third"});
+  EXPECT_THAT(abandoned(), ElementsAre(2, 3, 4));
+}
+
+TEST_F(Lines, AnOpenVersionAbandonsNothing) {
+  const Report writer = begin(4, 70, branch);
+  EXPECT_THAT(abandoned(), IsEmpty());
+  ask(query::Abort{writer.writing->txn, "no"});
+  restore(3);
+  save(5, 110);
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, AVersionTakesThePlaceOfItsAbortedParent) {
+  restore(1);
+  const Report first = begin(4, 70, branch);
+  const Report second = begin(5, 110, {});
+  const Report third = begin(6, 120, {});
+  ask(query::Abort{first.writing->txn, "no"});
+  change_coordinator();
+  end(third);
+  EXPECT_EQ(end(second).state, State::committed);
+  EXPECT_EQ(shown(5).parent, 1);
+  EXPECT_EQ(shown(6).parent, 5);
+  EXPECT_THAT(abandoned(), ElementsAre(2, 3));
+}
+
+TEST_F(Lines, VersionsThatOpenOutOfOrderFormOneLine) {
+  mark(3);
+  restore(2);
+  const Report higher = begin(5, 120, {.judged = false});
+  save(4, 100, {.judged = false});
+  end(higher);
+  EXPECT_EQ(shown(5).parent, 4);
+  EXPECT_THAT(abandoned(), ElementsAre(3));
+}
+
+TEST_F(Lines, OneRankMayReadForAll) {
+  const Report early = begin(4, 90, branch, 1, 2);
+  const Report reader = begin(4, 90, {.history = History::branch, .source = Source{1}}, 0, 2);
+  change_coordinator();
+  end(early);
+  EXPECT_EQ(end(reader).state, State::committed);
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ALostBranchLeavesTheOldLine) {
+  save(4, 70, branch);
+  ask(query::Lose{shown(4).txn, "gone"});
+  EXPECT_THAT(abandoned(), IsEmpty());
+  restore(3);
+  save(5, 110);
+  EXPECT_EQ(shown(5).parent, 3);
+}
+
+TEST_F(Lines, OutlivesTheRecordOfItsFork) {
+  save(4, 70, branch);
+  save(5, 80);
+  Ledger ledger({});
+  for (const VersionId id : {1, 2, 3, 5}) ledger.save(shown(id));
+  const RunLine line(ledger, ledger.run("run"));
+  EXPECT_TRUE(line.contains(1) && line.contains(5));
+  EXPECT_FALSE(line.contains(2) || line.contains(3));
+}
+
+TEST(RecordsOfAnEarlierRelease, ContinueTheirPredecessors) {
+  Ledger ledger({});
+  for (const auto& [id, state] : {std::pair(1, State::pruned), {3, State::lost}, {4, State::persisted}}) {
+    Record record = sample_record();
+    record.txn = make_txn(1, id << 16);
+    record.version = id;
+    record.state = state;
+    ledger.save(record);
+  }
+  const Ledger::Run& run = ledger.run("run");
+  const Record shown = RunLine(ledger, run).shown(*newest_of(ledger, run));
+  EXPECT_EQ(shown.parent, 1);
+  EXPECT_FALSE(shown.abandoned);
+}
+
+}  // namespace
+}  // namespace cairn::commit
