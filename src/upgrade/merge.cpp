@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/limits.hpp"
+
 namespace cairn::upgrade {
 namespace {
 
@@ -10,6 +12,13 @@ using commit::Record;
 
 auto progress(const Record& record) {
   return std::tuple(record.revision, record.published, record.swept, record.state != State::open);
+}
+
+std::string diverged_run(const Record& record) {
+  const std::string suffix = fmt::format(".diverged-{:x}", number_of(record.txn));
+  std::size_t kept = std::min(record.run.size(), limits::run_name_bytes - suffix.size());
+  while ((static_cast<unsigned char>(record.run[kept]) & 0xc0) == 0x80) --kept;  // Inside a character.
+  return record.run.substr(0, kept) + suffix;
 }
 
 }  // namespace
@@ -49,7 +58,7 @@ void Merge::add(const Record& theirs) {
   if (theirs.state == State::open || (ours != nullptr && progress(*ours) >= progress(theirs))) return;
   if (theirs.readable() && (ours == nullptr || !ours->readable())) {
     // An abort may have deleted its shards, so any rival that another member has comes first.
-    if ((ours != nullptr && ours->state == State::aborted) || !obstacle(theirs).empty()) {
+    if ((ours != nullptr && ours->state == State::aborted) || lacks_base(theirs) || is_displaced(theirs)) {
       Record& known = contested_[theirs.txn];
       if (progress(theirs) > progress(known)) known = theirs;
       return;
@@ -70,12 +79,15 @@ void Merge::keep(const Record& theirs) {
   ledger_.save(theirs);
 }
 
-std::string Merge::obstacle(const Record& theirs) const {
-  if (ledger_.run(theirs.run).readable.contains(theirs.version)) return "its ID was written again";
-  if (const Record* base = theirs.base ? ledger_.find(theirs.base->txn) : nullptr;
-      theirs.base && (base == nullptr || !(base->readable() || base->state == State::pruned)))
-    return "its base is gone";
-  return {};
+bool Merge::lacks_base(const Record& theirs) const {
+  const Record* base = theirs.base ? ledger_.find(theirs.base->txn) : nullptr;
+  return theirs.base && (base == nullptr || !(base->readable() || base->state == State::pruned));
+}
+
+bool Merge::is_displaced(const Record& theirs) const {
+  const Record* base = theirs.base ? ledger_.find(theirs.base->txn) : nullptr;
+  return ledger_.run(theirs.run).readable.contains(theirs.version) ||
+         (base != nullptr && base->run != theirs.run);
 }
 
 void Merge::add_run(const std::string& name, const Ledger::Run& theirs) {
@@ -108,26 +120,41 @@ const Record* Merge::find_in_doubt(Term last) const {
   return oldest != nullptr && oldest->state == State::open ? oldest : nullptr;
 }
 
-void Merge::settle_contested() {
+std::vector<TxnId> Merge::settle_contested() {
+  std::vector<TxnId> moved;
   std::multimap<VersionId, Record> records;  // A base comes before its heirs.
   for (const auto& [txn, record] : contested_) records.emplace(record.version, record);
   for (auto& [version, record] : records) {
     const Record* ours = ledger_.find(record.txn);
     if (ours != nullptr && progress(*ours) >= progress(record)) continue;
-    const std::string why = obstacle(record);
-    if (why.empty()) {
+    const bool baseless = lacks_base(record);
+    if (!baseless && !is_displaced(record)) {
       keep(record);
       continue;
     }
-    findings_[record.txn] =
-        fmt::format("{} may have been acknowledged, but is lost: {}", name_of(record), why);
-    // The nodes' notes of it would otherwise halt the catalog. What is persisted, the archive keeps.
+    const std::string name = name_of(record);
+    findings_[record.txn] = fmt::format("{} may have been acknowledged, but is lost: {}", name,
+                                        baseless ? "its base is gone" : "its ID was written again");
+    // What is persisted, the archive keeps.
     if (record.state != State::committed || (ours != nullptr && ours->revision > 0)) continue;
-    record.state = State::lost;
-    record.ending = {Errc::lost, findings_.at(record.txn)};
+    // The nodes' notes of it would otherwise halt the catalog, or undo this in a recovery.
     ++record.revision;
+    if (baseless) {
+      record.state = State::lost;
+      record.ending = {Errc::lost, findings_.at(record.txn)};
+    } else {
+      const Record* base = record.base ? &ledger_.at(record.base->txn) : nullptr;
+      const bool follows =
+          base != nullptr && base->run != record.run && !ledger_.run(base->run).readable.contains(version);
+      record.run = follows ? base->run : diverged_run(record);
+      record.order = ledger_.next_order();
+      findings_[record.txn] =
+          fmt::format("{} is kept as {}, since its run has gone another way", name, name_of(record));
+      moved.push_back(record.txn);
+    }
     ledger_.save(record);
   }
+  return moved;
 }
 
 void Merge::restore_invariants() {
@@ -162,8 +189,14 @@ void Merge::restore_invariants() {
 }
 
 Merge::Merged Merge::finish() && {
-  settle_contested();
+  const std::vector<TxnId> moved = settle_contested();
   restore_invariants();
+  // That may have given their bases later turns.
+  for (const TxnId txn : moved) {
+    Record record = ledger_.at(txn);
+    record.order = ledger_.next_order();
+    ledger_.save(record);
+  }
   for (catalog::Change& change : ledger_.take_changes())
     records_[change.key] = std::move(change.value).value();
   const auto sentences = std::views::values(findings_);

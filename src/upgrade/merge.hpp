@@ -36,10 +36,12 @@ class Merge {
   void add_run(const std::string& name, const commit::Ledger::Run& theirs);
   void add_grant(const commit::Grant& theirs);
   void add_members(const Membership& theirs);
-  /// Why the version cannot be taken as committed, or nothing.
-  std::string obstacle(const commit::Record& theirs) const;
+  bool lacks_base(const commit::Record& theirs) const;
+  /// Whether its run has another version under its ID, or no longer has its base's line.
+  bool is_displaced(const commit::Record& theirs) const;
   void keep(const commit::Record& theirs);
-  void settle_contested();
+  /// Returns the versions that it has moved to other runs, each after its base.
+  std::vector<TxnId> settle_contested();
   void restore_invariants();
 
   KeyValues records_;

@@ -173,7 +173,10 @@ void DrainPlan::check_borrowed() {
     const bool drained = drained_.contains(txn);
     if (drained || draining_.contains(txn)) {
       --left;
-      const bool checked = !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
+      // A commit that an upgrade has displaced has its base in another run.
+      const Record* base = record.base ? state_.ledger.find(record.base->txn) : nullptr;
+      const bool lent = base == nullptr || base->run == record.run || base->state != State::committed;
+      const bool checked = lent && !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
       if (drained && !checked) unchecked_.insert(txn);
     }
     if (!drained) held_up.insert(record.run);

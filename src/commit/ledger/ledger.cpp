@@ -142,12 +142,22 @@ const Record* Ledger::find(const std::string& run_name, VersionId version, const
 }
 
 void Ledger::index(const Record& record) {
+  // An upgrade gives a displaced commit a run of its own. The first has it as open or aborted.
+  if (const Record* old = find(record.txn); old != nullptr && old->run != record.run) {
+    Run& left = runs_.at(old->run);
+    if (old->state == State::open) left.open.erase(old->version);
+    std::erase(left.attempts.at(old->version), record.txn);
+    if (left.attempts.at(old->version).empty()) left.attempts.erase(old->version);
+    std::erase_if(left.heirs, [&](const auto& heir) { return heir.second == record.txn; });
+    records_.erase(record.txn);
+  }
   Run& run = runs_[record.run];
   const auto [place, fresh] = records_.try_emplace(record.txn);
   if (fresh) {
     if (run.attempts.empty()) spellings_.emplace(folded_name(record.run), record.run);
     run.attempts[record.version].push_back(record.txn);
-    if (record.base) run.heirs.emplace(record.base->txn, record.txn);
+    if (const Record* base = record.base ? find(record.base->txn) : nullptr; record.base)
+      (base != nullptr ? runs_.at(base->run) : run).heirs.emplace(record.base->txn, record.txn);
     if (record.base && !records_.contains(record.base->txn) &&
         (record.readable() || record.state == State::pruned))
       run.unknown_base = std::max(run.unknown_base, record.base_id());

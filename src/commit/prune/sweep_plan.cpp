@@ -27,10 +27,9 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
 
   Patch patch{{top->txn}};
   if (base != nullptr) patch.kept.push_back(base->root);
-  const auto& heirs = ledger.run(pruned.run).heirs;
   std::vector<TxnId> ended{top->txn};
   for (std::size_t next = 0; next < ended.size(); ++next) {
-    const auto [first, end] = heirs.equal_range(ended[next]);
+    const auto [first, end] = ledger.run(ledger.at(ended[next]).run).heirs.equal_range(ended[next]);
     for (auto entry = first; entry != end; ++entry) {
       const Record& heir = ledger.at(entry->second);
       if (heir.gone_for_good() || heir.state == State::lost) ended.push_back(heir.txn);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "commit/prune/sweep_plan.hpp"
+
 namespace cairn::upgrade {
 namespace {
 
@@ -171,18 +173,52 @@ TEST(Merge, NoWrongBitInOneMemberChangesWhatTheOthersAgreeOn) {
   EXPECT_GT(decodable, 1000);
 }
 
-TEST(Merge, NamesACommitThatCannotBeKept) {
+TEST(Merge, NamesACommitWhoseBaseIsGone) {
   Record heir = version(2, State::committed, 2);
   heir.base = commit::Base{1, TxnId{1}};
-  const std::map<std::string, Record> rivals{{"written again", version(2, State::persisted, 1, 1)},
-                                             {"base is gone", version(1, State::lost, 1)}};
-  for (const auto& [why, rival] : rivals) {
-    const auto merged = merge(with_versions({rival}), with_versions({heir}));
-    const Ledger ledger(merged.records);
-    EXPECT_EQ(ledger.at(heir.txn).state, State::lost);
-    EXPECT_EQ(ledger.at(rival.txn), rival);
-    EXPECT_THAT(merged.findings, ElementsAre(HasSubstr(why)));
-  }
+  const Record base = version(1, State::lost, 1);
+  const auto merged = merge(with_versions({base}), with_versions({heir}));
+  const Ledger ledger(merged.records);
+  EXPECT_EQ(ledger.at(heir.txn).state, State::lost);
+  EXPECT_EQ(ledger.at(base.txn), base);
+  EXPECT_THAT(merged.findings, ElementsAre(HasSubstr("base is gone")));
+}
+
+TEST(Merge, GivesDisplacedCommitsARunOfTheirOwnAndKeepsWhatTheyBorrow) {
+  const Record base = version(1, State::persisted, 1);
+  const Record rival = version(2, State::persisted, 7, 1);
+  Record second = version(2, State::committed, 2);
+  second.base = commit::Base{1, base.txn};
+  Record third = version(3, State::committed, 3);
+  third.base = commit::Base{2, second.txn};
+  const KeyValues theirs = with_versions({base, second, third});
+  const auto merged = merge(with_versions({base, version(2, State::aborted, 2), rival}), theirs);
+  EXPECT_THAT(merged.findings, ElementsAre(HasSubstr("is kept as version 2 of run \"sim.diverged-2\""),
+                                           HasSubstr("is kept as version 3 of run \"sim.diverged-2\"")));
+  EXPECT_EQ(merge(merged.records, theirs).records, merged.records);
+  Ledger ledger(merged.records);
+  EXPECT_EQ(ledger.at(rival.txn), rival);
+  EXPECT_EQ(ledger.run("sim").readable.size(), 2);
+  EXPECT_EQ(ledger.run("sim.diverged-2").readable.size(), 2);
+  EXPECT_THAT(drain_order(ledger), ElementsAre(2, 3));
+
+  const auto kept_after_pruning = [&](TxnId txn) {
+    Record record = ledger.at(txn);
+    record.state = State::pruned;
+    record.published = ++record.revision;
+    ledger.save(record);
+    return commit::patch_of(ledger, record).kept.size();
+  };
+  EXPECT_EQ(kept_after_pruning(base.txn), 1);
+  EXPECT_EQ(kept_after_pruning(second.txn), 1);
+  EXPECT_EQ(kept_after_pruning(third.txn), 0);
+}
+
+TEST(Merge, ADisplacedCommitsRunHasAValidName) {
+  std::vector records{version(1, State::committed, 1), version(1, State::persisted, 1, 1)};
+  for (Record& record : records) record.run = std::string(243, 'a') + "\u00e9\u00e9\u00e9\u00e9\u00e9\u00e9";
+  const Ledger ledger(merge(with_versions({records[1]}), with_versions({records[0]})).records);
+  EXPECT_EQ(ledger.at(records[0].txn).run, std::string(243, 'a') + ".diverged-1");
 }
 
 TEST(Merge, KeepsACommitThatWasAlsoAbortedWithItsHeir) {
@@ -200,7 +236,8 @@ TEST(Merge, AnAbortedCommitYieldsToARivalThatIsAddedLater) {
   merge.add(first);
   merge.add(rival);
   const Ledger ledger(std::move(merge).finish().records);
-  EXPECT_EQ(ledger.at(first.txn).state, State::lost);
+  EXPECT_EQ(ledger.at(first.txn).state, State::committed);
+  EXPECT_EQ(ledger.at(first.txn).run, "sim.diverged-1");
   EXPECT_EQ(ledger.at(rival.txn), rival);
 }
 
