@@ -168,8 +168,9 @@ def test_a_job_that_another_has_followed_stays_fenced(cluster: Cluster, archive:
     persist(cluster, archive, "r", 2, "--job", "new", "--take-over")
     lose(cluster)
     recover(cluster)
-    assert "for good" in put(cluster, "r", 3, KiB, "--job", "old", code=REFUSED).err
-    put(cluster, "r", 3, KiB, "--job", "new")
+    for job in ("old", "new"):
+        assert "for good" in put(cluster, "r", 3, KiB, "--job", job, code=REFUSED).err
+    put(cluster, "r", 3, KiB, "--job", "next")
 
 
 def test_a_backup_in_the_order_of_names_has_no_gap(cluster: Cluster, archive: Path, tmp_path: Path) -> None:

@@ -38,9 +38,29 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
         entries_with_the_fence(archive)[0].unlink()
     cluster.up()
     cluster.run("recover", "--yes")
-    assert "the-heir" in put(cluster, "r", 3, KiB, "--job", "old", code=REFUSED).err
-    put(cluster, "r", 3, KiB, "--job", "third", "--take-over")
-    assert "for good" in put(cluster, "r", 4, KiB, "--job", "the-heir", code=REFUSED).err
+    for job in ("old", "the-heir"):
+        assert "new job token" in put(cluster, "r", 3, KiB, "--job", job, code=REFUSED).err
+    put(cluster, "r", 3, KiB, "--job", "third")
+
+
+@pytest.mark.parametrize("catalogs_left", [0, 1, 2])
+def test_a_fence_that_only_lost_catalogs_had_holds(start: Start, tmp_path: Path, catalogs_left: int) -> None:
+    """Two of four members have every write, so only then does the owner of the other run keep it."""
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+    persist(cluster, "r", "--job", "old")
+    persist(cluster, "other", "--job", "owner")
+    archive.rename(tmp_path / "away")
+    cluster.kill(0)
+    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "the-heir", "--take-over")
+    cluster.kill(1, 2, 3)
+    cluster.wipe(*NODES[catalogs_left:])
+    (tmp_path / "away").rename(archive)
+    cluster.up()
+    cluster.run("recover", "--yes")
+    put(cluster, "r", 2, KiB, "--job", "old", code=REFUSED)
+    put(cluster, "other", 2, KiB, "--job", "owner", code=0 if catalogs_left == 2 else REFUSED)
+    put(cluster, "r", 2, KiB, "--job", "new")
 
 
 def test_a_fence_that_cannot_be_logged_holds_up_no_cold_start(start: Start, tmp_path: Path) -> None:

@@ -225,7 +225,7 @@ def test_a_disk_from_before_the_recovery_brings_nothing_back(cluster: Cluster) -
         cluster.wipe(*range(6))
     cluster.up()
     cluster.run("recover", "--yes")
-    put(cluster, "r", 1, 9 * MiB + 1, "--job", "job")
+    put(cluster, "r", 1, 9 * MiB + 1, "--job", "next")
     cluster.wait_healthy()
     cluster.roll_back(0, old)
     cluster.up()

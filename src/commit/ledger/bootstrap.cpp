@@ -374,7 +374,7 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   const std::set<std::string> given_up = restore_versions(ledger, remains);
   take_logged_fences(ledger, remains);
-  restore_fences(ledger);
+  fence_owners(ledger, remains.last_incarnation);
   const std::vector<std::string> ruled = allow_for_lag(ledger, remains.revoked);
   // Of the adopted records and the log, the later says whether an earlier gap is still in doubt.
   const bool adopted_later = ledger.survivors().log_position >= remains.doubt_known_to;

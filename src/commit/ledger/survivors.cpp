@@ -42,6 +42,7 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
   Ledger fresh({});
   Survivors survivors = survivors_of(old, adopted.incarnation);
   survivors.behind |= adopted.behind;
+  survivors.whole &= adopted.whole;
   fresh.save(std::move(survivors));
   if (old.cluster().gap_in_doubt)
     fresh.save(ClusterRecord{.founded_over_gap = old.cluster().founded_over_gap, .gap_in_doubt = true});
@@ -61,26 +62,16 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
   return records;
 }
 
-void restore_fences(Ledger& ledger) {
-  std::set<TxnId> adopted;
-  for (const Record& record : ledger.survivors().versions) adopted.insert(record.txn);
+void fence_owners(Ledger& ledger, Incarnation last_logged) {
+  const Survivors& survivors = ledger.survivors();
+  if (survivors.whole && survivors.incarnation >= last_logged && !is_behind(ledger)) return;
   for (const auto& [name, run] : ledger.runs()) {
-    if (run.readable.empty()) continue;
-    const Record& newest = ledger.at(run.readable.rbegin()->second);
-    std::set<std::string> jobs;
-    for (const auto& [version, txns] : run.attempts) {
-      if (version <= newest.version) jobs.insert(ledger.at(txns.back()).job);
-    }
-    // Adopted records that have the newest version also know who has taken the run since.
-    std::string owner = run.record.owner;
-    if (!run.fenced.contains(newest.job) && (owner.empty() || !adopted.contains(newest.txn))) {
-      if (!owner.empty()) jobs.insert(owner);
-      owner = newest.job;
-    }
+    std::set<std::string> jobs{run.record.owner};
+    for (const auto& [version, txns] : run.attempts) jobs.insert(ledger.at(txns.back()).job);
     for (const std::string& job : jobs) {
-      if (job != owner && !run.fenced.contains(job)) ledger.fence(name, job);
+      if (!job.empty() && !run.fenced.contains(job)) ledger.fence(name, job);
     }
-    if (owner != run.record.owner) ledger.save(name, RunRecord{owner});
+    if (!run.record.owner.empty()) ledger.save(name, RunRecord{});
   }
 }
 

@@ -9,9 +9,9 @@ namespace cairn::commit {
 /// compared them with the archive's log. Throws Corrupt, or Refused for a newer format.
 catalog::Records carry_over(const catalog::Adopted& adopted);
 
-/// Call it once the versions are restored. A job that wrote a version owned the run, so each that another has
-/// followed is fenced.
-void restore_fences(Ledger& ledger);
+/// Call it once the versions are restored. Only the whole records of the last catalog to serve show that a
+/// run's owner has not been fenced. Without them, every job that is known to have owned a run loses it.
+void fence_owners(Ledger& ledger, Incarnation last_logged);
 
 /// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
 /// of a rule. So their credentials and rules end. Returns the runs of those rules, in quotes.

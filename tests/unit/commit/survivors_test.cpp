@@ -30,16 +30,17 @@ class Surviving : public testing::Test {
     old.save(ClusterRecord{11, true, 3, "it has halted"});
     old.save("r", Rule{Retention{1}, 1});
     old.fence("r", "fenced");
+    old.save("r", RunRecord{"owner"});
     old.save(Grant{credential, "ada"});
     remains.last_incarnation = 1;
   }
 
   Ledger recover(bool behind = false) {
-    catalog::Adopted adopted{1, behind};
+    catalog::Adopted adopted{1, behind, {}, whole};
     for (const catalog::Change& change : old.take_changes())
       adopted.records[change.key] = change.value.value();
     // The first recovery dies before its catalog is founded.
-    Ledger fresh(carry_over({2, false, carry_over(adopted)}));
+    Ledger fresh(carry_over({2, false, carry_over(adopted), true}));
     EXPECT_FALSE(fresh.cluster().founded);
     remains.allow_for(fresh.survivors());
     found(fresh, remains, Membership(4));
@@ -56,6 +57,7 @@ class Surviving : public testing::Test {
 
   Ledger old{{}};
   Remains remains;
+  bool whole = true;
 };
 
 TEST_F(Surviving, MarksAndCommitsThatOnlyTheyHaveAreKept) {
@@ -92,6 +94,30 @@ TEST(SurvivingAnOlderArchive, ItsDiscardedVersionsStayGoneBeforeTheMend) {
   EXPECT_EQ(ledger.at(kept.txn).state, State::persisted);
   EXPECT_FALSE(ledger.at(kept.txn).unfit);
   EXPECT_TRUE(ledger.cluster().log_lacks_records);
+}
+
+TEST_F(Surviving, WholeRecordsKeepTheOwner) {
+  old.save(version(1, State::committed));
+  const Ledger fresh = recover();
+  EXPECT_EQ(fresh.run("r").record.owner, "owner");
+  EXPECT_EQ(fresh.cluster().ancestors, (Ancestors{{11, 3}}));
+}
+
+TEST_F(Surviving, TooFewMembersFenceEveryJob) {
+  old.save(version(1, State::committed));
+  whole = false;
+  const Ledger fresh = recover();
+  EXPECT_EQ(fresh.run("r").record.owner, "");
+  EXPECT_EQ(fresh.run("r").fenced, (std::set<std::string>{"fenced", "owner", sample_record().job}));
+}
+
+TEST_F(Surviving, RecordsThatAreBehindFenceTheOwner) {
+  EXPECT_TRUE(recover(true).run("r").fenced.contains("owner"));
+}
+
+TEST_F(Surviving, RecordsOfAReplacedCatalogFenceTheOwner) {
+  remains.last_incarnation = 2;
+  EXPECT_TRUE(recover().run("r").fenced.contains("owner"));
 }
 
 TEST_F(Surviving, RestoresForWhichTheListHadNoRoomAreKept) {
