@@ -11,6 +11,7 @@
 #include "node/host_limits.hpp"
 #include "node/hosts/coordinator_host.hpp"
 #include "node/identity/archive_check.hpp"
+#include "node/identity/blank_folder.hpp"
 #include "node/identity/folder_check.hpp"
 #include "node/network_threads.hpp"
 #include "node/recovery/folder_mounts.hpp"
@@ -55,6 +56,7 @@ class Node {
     stager_.stop();
     housekeeper_.stop();
     registry_.stop();
+    met_.stop();
     orders_.stop();
     checks_.stop();
     recoveries_.stop();
@@ -112,6 +114,7 @@ class Node {
         next_reminder = after(commit::timing::map_reminder);
         for (const NodeId down : node_.links().map()->down_nodes()) registry_.compare_with(down);
       }
+      met_.note_map();
       recoveries_.guard();
       if (registry_.tenure() != Tenure::active) office_.hand_over();
     }
@@ -217,6 +220,7 @@ class Node {
   OwnArchive own_archive_{node_, router_};
   ArchiveWatch archive_watch_{node_, own_archive_, router_};
   MapStore registry_{node_, router_};
+  MetNodes met_{node_, router_, [this] { return relay_.contact().in_touch; }};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
   OutcomeHandler housekeeper_{node_, catalog_, router_};
@@ -245,6 +249,8 @@ class Node {
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
   check_host_limits(config, self);
   while (!stop.stop_requested()) {
+    await_folder(config, self, stop);
+    if (stop.stop_requested()) break;
     OwnDisks disks(config, self);
     disks.check();
     for (const std::string& why : disks.unmounted()) spdlog::error("{}", why);

@@ -25,7 +25,7 @@ def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_
     config.write_text(re.sub(r'(?m)^folder = "', f'folder = "{point}/', config.read_text()))
     for node in range(4):
         cluster.start_node(node, "unshare", "-rm")
-    cluster.wait_status("the empty folders", lambda status: "the catalog is lost" in str(status["problems"]))
+    cluster.wait_status("the empty folders", lambda status: "is blank" in str(status["problems"]))
 
     for node in range(4):
         subprocess.run(["nsenter", f"-t{cluster.group(node)}", "-U", "-m", "--preserve-credentials",
@@ -80,6 +80,12 @@ class Hosts:
         for node in nodes:
             self.cluster.start_node(node, "unshare", "-rm", "sh", "-c", f'{before} && exec "$@"', "sh")
 
+    def call_new(self, *nodes: int) -> None:
+        """The operator's wrong word that the bare folders are on new disks."""
+        for node in nodes:
+            (self.point / f"node-{node}").mkdir()
+            (self.point / f"node-{node}/new").touch()
+
     def mount(self, *nodes: int) -> None:
         for node in nodes:
             subprocess.run(["nsenter", f"-t{self.cluster.group(node)}", "-U", "-m", "--preserve-credentials",
@@ -96,6 +102,7 @@ def test_the_other_nodes_know_a_bare_folder(start: Start, tmp_path: Path, first:
     cluster = hosts.cluster
     cluster.kill(*hosts.all)
     hosts.archive.rename(tmp_path / "away")
+    hosts.call_new(*late)
     if first == "the bare":
         hosts.boot(*late, mounted=False)
         cluster.wait_status("their start", lambda status: all(
@@ -119,6 +126,7 @@ def test_the_archive_knows_that_all_folders_are_bare(start: Start, tmp_path: Pat
     hosts.archive.rename(tmp_path / "away")
     put(cluster, "r", 1, 4 * MiB)
     cluster.kill(*hosts.all)
+    hosts.call_new(*hosts.all)
     hosts.boot(*hosts.all, mounted=False)
     cluster.wait_status("their start", lambda status: all(node["reachable"] for node in status["nodes"]))
     (tmp_path / "away").rename(hosts.archive)

@@ -10,6 +10,7 @@ namespace {
 // Two recoveries at once would fight, so every client tries the nodes in the same order.
 NodeId first_to_answer(Links& links, Retry& retry) {
   for (NodeId node = 0;; node = (node + 1) % links.size()) {
+    if (node == 0) admit_blank_folders(links);
     if (links.book().at(node).retired()) continue;
     const auto reply = await(links.start(node, Lane::small, protocol::Recover{}, {10s, 2s}));
     if (reply.ok()) return node;
@@ -27,6 +28,11 @@ Incarnation require_disks(Links& links, Retry& retry, bool gone) {
 }
 
 }  // namespace
+
+void admit_blank_folders(Links& links) {
+  for (const NodeId node : present_nodes(*links.book().read()))
+    links.call(node, Lane::small, protocol::Recover{}, {10s, 2s}, [](const Result<protocol::Recovered>&) {});
+}
 
 void report_new_catalog(const commit::Health& health, RecoverReport& report) {
   report.rebuilt_catalog = true;

@@ -19,6 +19,9 @@ struct RequireDisks {
   bool gone = false;  ///< The nodes are first to give those disks up.
 };
 
+/// The operator's word to every node that waits on a blank folder. It does not wait for them.
+void admit_blank_folders(Links& links);
+
 /// Says in the report that the catalog is new, and what that may have cost.
 void report_new_catalog(const commit::Health& health, RecoverReport& report);
 

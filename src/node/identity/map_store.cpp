@@ -19,6 +19,15 @@ void log_retirement(NodeId node) { spdlog::info("node {} has retired, and may be
 
 }  // namespace
 
+void add_to_members(Membership& members, const Membership& other) {
+  if (first_misplaced(members, other)) return;
+  for (NodeId node = 0; node < other.size(); ++node) {
+    if (node == members.size()) members.push_back(other[node]);
+    if (other[node].retired() && other[node].address == members[node].address)
+      members[node].tenure = Tenure::retired;
+  }
+}
+
 MapStore::MapStore(Resources& node, net::Router& router) : node_(node), file_(map_file(node.own().folder)) {
   if (const auto loaded = attempt([this] { load(); }); !loaded.ok()) {
     if (loaded.code() == Errc::refused) raise(loaded.failure());
@@ -65,15 +74,9 @@ commit::ClusterMap MapStore::list_as_map() const {
   return map;
 }
 
-// An old list is the start of today's, and no retirement is undone, so two files add up.
 void MapStore::add_to_list(const Membership& other) {
   Membership members = *node_.book.read();
-  if (first_misplaced(members, other)) return;
-  for (NodeId node = 0; node < other.size(); ++node) {
-    if (node == members.size()) members.push_back(other[node]);
-    if (other[node].retired() && other[node].address == members[node].address)
-      members[node].tenure = Tenure::retired;
-  }
+  add_to_members(members, other);
   if (members != *node_.book.read()) learn(members, {});
 }
 

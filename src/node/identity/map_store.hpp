@@ -15,6 +15,9 @@ inline std::filesystem::path map_file(const std::filesystem::path& node_folder) 
   return node_folder / "map";
 }
 
+/// An old list is the start of today's, and no retirement is undone, so two lists add up.
+void add_to_members(Membership& members, const Membership& other);
+
 /// Safe on many threads.
 class MapStore {
  public:

@@ -5,6 +5,7 @@
 #include "base/interrupt.hpp"
 #include "base/threads.hpp"
 #include "client/cluster/protocol.hpp"
+#include "client/cluster/recover.hpp"
 
 namespace cairn::node {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr Millis answer_wait = 10s;
 
 std::map<NodeId, Status> absent_nodes(client::Links& links, const std::set<NodeId>& stopped) {
+  client::admit_blank_folders(links);
   std::map<NodeId, Status> absent;
   const auto replies = links.ask_all(protocol::GetStatus{}, {10s, 2s});
   for (NodeId node = 0; node < replies.size(); ++node) {

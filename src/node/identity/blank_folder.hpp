@@ -1,0 +1,40 @@
+// A folder on a bare mount point looks like one on a new disk, and the mount would hide whatever it took.
+// Parity covers two such folders. So a node that has had a folder starts on a blank one by itself only if all
+// other such nodes but one answer and have theirs.
+#pragma once
+
+#include <set>
+
+#include "node/common/file_chores.hpp"
+#include "node/common/resources.hpp"
+
+namespace cairn::node {
+
+/// Gives the operator's word in advance. It does nothing to a folder that a node has used.
+void allow_blank_folder(const std::filesystem::path& folder);
+
+/// Returns once the node may start on its folder, or at the stop. Until then it writes nothing there, and
+/// refuses every call with the reason.
+void await_folder(const ClusterConfig& config, NodeId self, const std::stop_token& stop);
+
+/// Remembers which nodes have had a folder, and tells those that start on a blank one. Safe on many threads.
+class MetNodes {
+ public:
+  /// Make it before the folder gets a map.
+  MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch);
+
+  /// Call it often. It does not wait.
+  void note_map();
+  void stop() { chores_.stop(); }
+
+ private:
+  std::set<NodeId> met() const;
+
+  Resources& node_;
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  std::set<NodeId> met_;
+  FileChores chores_;
+};
+
+}  // namespace cairn::node
