@@ -50,7 +50,7 @@ export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret
 umask 077
 mkdir -p "$folder"
 {
-  printf 'secret = "%s"\ntls = "%s"\n' "$secret" "$tls"
+  printf 'cluster = "bench-%s"\nsecret = "%s"\ntls = "%s"\n' "$archive" "$secret" "$tls"
   printf '[archive]\nurl = "s3://cairn"\nendpoint = "%s"\ntls = "off"\n' "$endpoint"
   IFS=, read -ra hosts <<<"$buffers"
   for i in "${!hosts[@]}"; do

@@ -140,11 +140,23 @@ ArchiveConfig read_archive(const ConfigTable& top) {
   return archive;
 }
 
+std::string read_cluster_name(const ConfigTable& top) {
+  std::string name = top.text("cluster", "");
+  if (name.empty()) {
+    top.reject(
+        "cluster",
+        "is missing, so another cluster could answer for this one. Put a line such as cluster = \"NAME\", "
+        "with a name that no "
+        "other cluster has, at the top of every node's cluster.toml, start the nodes, and copy it to the top "
+        "of each client's file. For a local cluster, `cairn up DIR` adds it to the files in DIR");
+  }
+  return name;
+}
+
 ClusterConfig read_cluster(const ConfigTable& top) {
   top.allow_only({"format", "cluster", "secret", "tls", "node_memory", "lease", "replace_after", "scrub_rate",
                   "archive", "node"});
   ClusterConfig config;
-  config.name = top.text("cluster", "");
   config.secret = top.text("secret");
   if (config.secret.size() < min_secret_bytes) {
     top.reject("secret", fmt::format("must have at least {} characters", min_secret_bytes));
@@ -157,6 +169,7 @@ ClusterConfig read_cluster(const ConfigTable& top) {
   config.tls = top.tls("tls", config.tls);
   config.archive = read_archive(top);
   config.nodes = read_nodes(top);
+  config.name = read_cluster_name(top);
   top.demand_private();
   return config;
 }
@@ -174,13 +187,6 @@ std::string tls_lines(Tls setting) {
       "network on\n"
       "# which nobody can read or change others' packets.\ntls = \"{}\"\n\n",
       name_of(setting));
-}
-
-std::string name_lines(const std::string& name) {
-  if (name.empty()) return "";
-  return fmt::format(
-      "# Tells this cluster from others on the same hosts. Never give it to another.\ncluster = {}\n",
-      toml_string(name));
 }
 
 /// The shortest spelling that loses nothing.
@@ -251,8 +257,7 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   }
   if (top.has("archive")) return read_cluster(top).for_clients();
   top.allow_only({"format", "cluster", "secret", "tls", "nodes"});
-  ClientConfig config{
-      .secret = top.text("secret"), .tls = top.tls("tls", Tls::on), .cluster = top.text("cluster", "")};
+  ClientConfig config{.secret = top.text("secret"), .tls = top.tls("tls", Tls::on)};
   if (config.secret.empty()) top.reject("secret", "must not be empty");
   std::set<Address> seen;
   top.each_text("nodes", [&](const std::string& text) {
@@ -261,6 +266,7 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
     if (!seen.insert(config.nodes.back()).second) fail(Errc::invalid, "{} is listed twice", text);
   });
   check_node_count(top, "nodes", seen.size());
+  config.cluster = read_cluster_name(top);
   top.demand_private();
   return config;
 }
@@ -298,6 +304,12 @@ std::string to_toml(const NodeConfig& node) {
   if (!node.host.empty()) text += fmt::format("host = {}\n", toml_string(node.host));
   if (!node.rack.empty()) text += fmt::format("rack = {}\n", toml_string(node.rack));
   return text;
+}
+
+std::string name_lines(const std::string& name) {
+  return fmt::format(
+      "# Tells this cluster from others on the same hosts. Never give it to another.\ncluster = {}\n",
+      toml_string(name));
 }
 
 std::string to_toml(const ClientConfig& config) {

@@ -88,6 +88,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& file);
 ArchiveConfig find_archive(const std::string& name);
 
 /// Commented text that loads as `config`. It holds the secrets, so keep it from other users.
+std::string name_lines(const std::string& name);  ///< The line `cluster`, and its comment.
 std::string to_toml(const ClientConfig& config);
 std::string to_toml(const ClusterConfig& config);
 /// Parts of those: one [[node]] table, and the list of `nodes`.

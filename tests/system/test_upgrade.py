@@ -1,6 +1,7 @@
 """Clusters of 0.1.0 and 0.2.0 upgrade with everything. tests/upgrade/write_old.py made the samples."""
 
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -12,20 +13,21 @@ from conftest import clean_up
 from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
 from faults.sample import own_subnet
 from faults.tarball import unpack
-from support import REFUSED, UNAVAILABLE, block, members, whole_status
+from support import INVALID, REFUSED, UNAVAILABLE, block, members, whole_status
 
 Open = Callable[[str], Cluster]
+NAME = 'cluster = "old"\n'
 
 
 @pytest.fixture
 def old(tmp_path: Path) -> Iterator[Open]:
-    """old(sample) unpacks it, on loopback addresses of its own."""
+    """old(sample) unpacks it, on loopback addresses of its own, and names the cluster as an operator must."""
     cluster = Cluster(tmp_path / "cluster")
 
     def open_sample(sample: str) -> Cluster:
         unpack(ROOT / "tests" / "upgrade" / f"{sample}.tar.xz", cluster)
         config = cluster.dir / "cluster.toml"
-        config.write_text(config.read_text().replace("127.77.1.", subnet))
+        config.write_text(NAME + config.read_text().replace("127.77.1.", subnet))
         (cluster.dir / "logs").mkdir()
         cluster.env["CAIRN_CONFIG"] = str(config)
         return cluster
@@ -67,7 +69,13 @@ def check_everything(cluster: Cluster, first_release: bool = False) -> None:
     ("0.2.0-three-voters", [0, 1, 2, 3])])
 def test_up_upgrades_a_killed_cluster(old: Open, sample: str, nodes: list[int]) -> None:
     cluster = old(sample)
+    config, client = cluster.dir / "cluster.toml", cluster.dir / "client.toml"
+    config.write_text(config.read_text().removeprefix(NAME))
+    assert "cairn up" in cluster.run("node", "--node", nodes[0], code=INVALID).err
     cluster.up()
+    client.write_text(re.sub(r"(?m)^cluster = .*", "", client.read_text()))
+    cluster.up()
+    cluster.run("newest", "sim", "--config", client)
     cluster.wait_healthy()
     assert members(cluster) == nodes
     assert not notices(cluster)
@@ -172,6 +180,24 @@ def test_a_commit_that_the_other_members_aborted_is_lost_only_with_its_shards(ol
         cluster.wait_status("the advice", lambda status: "cairn recover" in str(status["problems"]))
         assert "lost: version 3 of sim" in cluster.run("recover", "--yes").text
         cluster.wait_healthy()
+
+
+def test_a_commit_whose_id_the_other_members_wrote_again_gets_a_run_of_its_own(old: Open) -> None:
+    cluster = old("0.2.0-diverged")
+    odd = int((cluster.dir / "odd-node").read_text())
+    record = b"\x03sim\x03\x06second\x00\x01"
+    for node in set(range(5)) - {odd}:
+        (database,) = cluster.node_dir(node).glob("catalog/member-*/member/snap/db")
+        aborted = database.read_bytes().replace(record + b"\x00", record + b"\x04")
+        database.write_bytes(aborted.replace(b"\x03sim\x02\x06second", b"\x03sim\x03\x06second"))
+    start_nodes(cluster, *range(5))
+    (report,) = wait_for("the report", lambda: list(cluster.dir.glob("node-*/catalog/diverged.txt")))
+    (run,) = re.findall(r'is kept as version 3 of run "(sim.diverged-\w+)"', report.read_text())
+    assert "is lost" not in report.read_text()
+    assert cluster.run("get", "sim", 3, "k").text == "sim 2\n"
+    assert cluster.run("get", run, 3, "k").text == "sim 3\n"
+    cluster.run("persist", run, 3)
+    cluster.run("verify", run, 3, "--archive", cluster.dir / "archive")
 
 
 @pytest.mark.parametrize("way_on", ["it returns", "it is given up"])

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held, keep_unpersisted,
+from support import (INVALID, REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held, keep_unpersisted,
                      newest, put, shard_files, start_rank, whole_status)
 
 SMALL = ("--capacity", "256MiB")
@@ -309,7 +309,8 @@ def test_a_twin_on_all_the_ports_answers_no_client(start: Start, tmp_path: Path)
         assert "another cluster" in cluster.run("newest", "r", "--config", file, code=REFUSED).err
     # The files of earlier releases name no cluster.
     nameless = re.sub(r"(?m)^cluster = .*", "", (cluster.dir / "client.toml").read_text())
-    put(twin, "own", 1, 1000, "--config", private_file(tmp_path / "nameless.toml", nameless))
+    file = private_file(tmp_path / "nameless.toml", nameless)
+    assert 'cluster = "NAME"' in cluster.run("newest", "r", "--config", file, code=INVALID).err
 
 
 def test_nodes_start_with_an_archive_from_before_their_recovery(start: Start, tmp_path: Path) -> None:

@@ -6,11 +6,13 @@
 
 #include "base/membership.hpp"
 #include "base/units.hpp"
+#include "cli/admin/config_edit.hpp"
 #include "cli/admin/members.hpp"
 #include "cli/admin/setup.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/waiting.hpp"
 #include "cli/local/resize.hpp"
+#include "node/identity/blank_folder.hpp"
 #include "upgrade/old_catalog.hpp"
 
 namespace cairn::cli {
@@ -64,6 +66,10 @@ class Starter {
     for (auto& [node, process] : nodes_) {
       process.check_alive();
       if (process.started_here() || process.running()) continue;
+      // One that was put elsewhere may be on a disk that is not mounted.
+      if (const auto own = folder_.path() / Folder::node_name(node);
+          own == settings_.config.nodes[node].folder)
+        node::allow_blank_folder(own);
       process.start("cairn", {"node", "--config", folder_.cluster_file(), "--node", std::to_string(node)});
     }
   }
@@ -103,11 +109,11 @@ void create_cluster(const Folder& folder, const Request& request, Ports& ports, 
   }
 }
 
-/// Nodes of 0.1.0 and 0.2.0 cannot serve beside this release's. Each upgrades its folder at its next start.
-void stop_old_nodes(const Folder& folder, const ClusterConfig& config) {
+/// Nodes of 0.3.0 and earlier cannot serve beside this release's. Each upgrades its folder at its next start.
+void stop_old_nodes(const Folder& folder, const ClusterConfig& config, bool was_nameless) {
   std::vector<Process> old;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (folder.node(node).running() && upgrade::is_old(config.nodes[node].folder))
+    if (folder.node(node).running() && (was_nameless || upgrade::is_old(config.nodes[node].folder)))
       old.push_back(folder.node(node));
   }
   if (old.empty()) return;
@@ -174,8 +180,9 @@ void up(const Arguments& arguments) {
   const Instant deadline = after(timeout);
   Ports ports;
   if (!exists(folder.cluster_file())) create_cluster(folder, request, ports, deadline);
+  const bool was_nameless = name_cluster(folder.cluster_file(), request.fresh.name);
   const Settings settings = update_settings(folder, request, ports);
-  stop_old_nodes(folder, settings.config);
+  stop_old_nodes(folder, settings.config, was_nameless);
   ClusterStatus status = start_and_wait(folder, settings, deadline);
   if (has_unlisted_node(status, settings.config) &&
       Members(folder.cluster_file(), until(deadline)).catch_up())

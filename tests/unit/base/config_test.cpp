@@ -20,6 +20,7 @@ using testing::Not;
 
 const std::string cluster_text = R"(secret = "0123456789abcdef"
 lease = "2s"
+cluster = "lab"
 [archive]
 url = "slow"
 [[node]]
@@ -141,24 +142,24 @@ TEST_F(Config, MistakesNameTheFileAndLine) {
       {"\"2s\"", "0", "line 2: lease: must be at least 1s"},
       {"\"2s\"", "2s", "line 2: not valid TOML"},
       {"lease = \"2s\"", "format = 2\nnovelty = 1", "line 2: format: written for a newer Cairn"},
-      {"\"slow\"", "\"ftp://x\"", "line 4: url: must be s3://"},
-      {"\"slow\"", "\"s3://b\"\naccess_key = \"k\"", "line 5: access_key: give both"},
-      {"b0:7420", "b0", "line 6: address: 'b0' is not an address"},
-      {"\"b0:7420\"", "[]", "line 6: address: must be text"},
-      {"folder = \"disk\"\n", "", "line 5: folder: missing"},
-      {"\"disk\"", "\"~/disk\"", "line 7: folder: ~ is not expanded"},
-      {"1048576", "1048575", "line 12: capacity: must be at least 1 MiB"},
-      {"1048576", "-1", "line 12: capacity: '-1' is not a size"},
-      {"b1:7420", "b0:7420", "line 10: address: b0:7420 is used twice"},
-      {"9000", "7420", "line 19: http_port: b3:7420 is used twice"},
-      {"b3:7420", "b1:8000", "line 20: folder: another node"},
-      {"\"disk\"", "\"disk\"\ndisks = [\"/a\", \"/a/\"]", "line 8: disks: /a/ is used twice"},
-      {"\"disk\"", "\"disk\"\ndisks = \"/a\"", "line 8: disks: must be a list"},
-      {"\"disk\"", "\"disk\"\nretired = 1", "line 8: retired: must be true or false"},
-      {"\"disk\"", "\"disk\"\nretired = true", "line 5: node: a cluster has 4 to 1024 nodes, not 3"},
-      {"9000", "70000", "line 19: http_port: a port is from 1 to 65535"},
+      {"\"slow\"", "\"ftp://x\"", "line 5: url: must be s3://"},
+      {"\"slow\"", "\"s3://b\"\naccess_key = \"k\"", "line 6: access_key: give both"},
+      {"b0:7420", "b0", "line 7: address: 'b0' is not an address"},
+      {"\"b0:7420\"", "[]", "line 7: address: must be text"},
+      {"folder = \"disk\"\n", "", "line 6: folder: missing"},
+      {"\"disk\"", "\"~/disk\"", "line 8: folder: ~ is not expanded"},
+      {"1048576", "1048575", "line 13: capacity: must be at least 1 MiB"},
+      {"1048576", "-1", "line 13: capacity: '-1' is not a size"},
+      {"b1:7420", "b0:7420", "line 11: address: b0:7420 is used twice"},
+      {"9000", "7420", "line 20: http_port: b3:7420 is used twice"},
+      {"b3:7420", "b1:8000", "line 21: folder: another node"},
+      {"\"disk\"", "\"disk\"\ndisks = [\"/a\", \"/a/\"]", "line 9: disks: /a/ is used twice"},
+      {"\"disk\"", "\"disk\"\ndisks = \"/a\"", "line 9: disks: must be a list"},
+      {"\"disk\"", "\"disk\"\nretired = 1", "line 9: retired: must be true or false"},
+      {"\"disk\"", "\"disk\"\nretired = true", "line 6: node: a cluster has 4 to 1024 nodes, not 3"},
+      {"9000", "70000", "line 20: http_port: a port is from 1 to 65535"},
       {cluster_text.substr(cluster_text.rfind("[[node]]")), "",
-       "line 5: node: a cluster has 4 to 1024 nodes"},
+       "line 6: node: a cluster has 4 to 1024 nodes"},
       {"secret = \"0123456789abcdef\"", "", "secret is missing"},
   };
   for (const auto& [from, to, expected] : cases) {
@@ -200,6 +201,14 @@ TEST_F(Config, AClustersFileServesAClientButNotTheReverse) {
   const ClientConfig client = load_client_config(file_with(cluster_text));
   EXPECT_EQ(client.nodes.at(3), (Address{"b3", 7420}));
   EXPECT_THAT(complaint(load_cluster_config, file_with(to_toml(client))), HasSubstr("a client's file"));
+}
+
+TEST_F(Config, AFileThatNamesNoClusterGetsTheUpgradeStep) {
+  EXPECT_THAT(complaint_after("cluster = \"lab\"", ""), HasSubstr("cluster = \"NAME\""));
+  for (const std::string line : {"", "cluster = ''\n"}) {
+    const fs::path file = file_with(line + "secret = 's'\nnodes = ['a:1', 'b:1', 'c:1', 'd:1']");
+    EXPECT_THAT(complaint(load_client_config, file), HasSubstr("each client's file"));
+  }
 }
 
 TEST_F(Config, AClientsBadNodeNamesItsLine) {
