@@ -15,7 +15,7 @@ COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 .NOTPARALLEL:
 
 build: configure
-	$(COMPILE) --target cairn cairn-object-service cairn_shared cairn_fortran
+	$(COMPILE) --target cairn cairn-mount cairn-object-service cairn_shared cairn_fortran
 
 all: test-packages configure
 	$(COMPILE)

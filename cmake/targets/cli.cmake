@@ -1,6 +1,6 @@
 # The `cairn` program. Everything but main is a library, which the unit tests link too.
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-list(FILTER cli_sources EXCLUDE REGEX "/src/cli/main\\.cpp$")
+list(FILTER cli_sources EXCLUDE REGEX "/src/cli/(mount_)?main\\.cpp$")
 add_library(cairn_cli STATIC ${cli_sources})
 target_link_libraries(cairn_cli PUBLIC cairn_node cairn_files CLI11::CLI11 nlohmann_json::nlohmann_json)
 

@@ -5,7 +5,7 @@ install(FILES packaging/cairn.1 DESTINATION share/man/man1)
 install(FILES CHANGELOG.md DESTINATION share/doc/cairn)
 
 # The bundle keeps the programs' libraries in lib/cairn. The older kind of search path serves their needs too.
-foreach(program cairn cairn-object-service)
+foreach(program cairn cairn-mount cairn-object-service)
   set_target_properties(${program} PROPERTIES INSTALL_RPATH $ORIGIN/../lib/cairn BUILD_WITH_INSTALL_RPATH ON)
   target_link_options(${program} PRIVATE LINKER:--disable-new-dtags)
 endforeach()

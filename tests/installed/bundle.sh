@@ -22,7 +22,7 @@ if ldd cairn/bin/* cairn/lib/libcairn.so |
 fi
 
 echo "== It holds no program but its own, and SQLite comes with its licence"
-diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-object-service)
+diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-mount cairn-object-service)
 ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite3-0
 
 echo "== It runs the main job, also after strip"

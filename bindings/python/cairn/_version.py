@@ -1,5 +1,6 @@
 """Reading a version."""
 
+import io
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Self
 
@@ -10,6 +11,7 @@ from ._array import Array
 from ._block import Block
 from ._errors import Invalid, NotFound
 from ._family import Family
+from ._file import RawFile
 from ._values import DTYPES, ArrayInfo, Key, Name, Values, array_info, version_info
 
 _PAGE_BLOCKS = 4096
@@ -79,6 +81,11 @@ class Version:
             raise Invalid(f"cannot read {key!r} from {offset} to {end} in chunks of {chunk_bytes} bytes; "
                           f"it has {whole}")
         return (self.read(key, at, min(chunk_bytes, end - at)) for at in range(offset, end, chunk_bytes))
+
+    def open(self, key: Name) -> io.BufferedReader:
+        """A block or a saved file as a seekable, read-only file, which fetches only what is read."""
+        block = self[key]
+        return io.BufferedReader(RawFile(self._native, block.key, block.nbytes))
 
     def array(self, name: Name) -> Array:
         """Raises NotFound if there is no such array. Arrays and blocks do not share their names."""

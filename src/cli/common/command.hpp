@@ -79,6 +79,7 @@ Command outcome_command();
 Command get_command();
 Command read_command();
 Command history_command();
+Command mount_command();
 Command newest_command();
 Command ls_command();
 Command persist_command();

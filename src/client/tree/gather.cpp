@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt.hpp"
 #include "base/result.hpp"
 #include "client/tree/tree.hpp"
 
@@ -146,7 +147,7 @@ Gather::Needs Gather::read_through_cache(Needs needs) const {
     fetch.run();
   }
   for (const auto& [need, chunk] : coming) {
-    const Buffer& bytes = chunk.get();
+    const Buffer& bytes = await(chunk);
     if (bytes.size() < need->second.to) continue;
     for (const auto& [skip, into] : need->second.copies)
       std::copy_n(bytes.data() + skip, into.size(), into.data());

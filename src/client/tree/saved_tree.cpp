@@ -131,11 +131,6 @@ bool is_hidden(const Entry& entry, const std::vector<Entry>& listed, const Block
   return first == listed.end() || !first->path.starts_with(inside);
 }
 
-Time time_at(std::chrono::nanoseconds since_1970) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(since_1970);
-  return {seconds.count(), static_cast<std::uint32_t>((since_1970 - seconds).count())};
-}
-
 std::optional<Time> time_of_put(std::string_view path, const Blocks& blocks) {
   const auto text = blocks.rest_after(put_time_prefix(path));
   std::int64_t count = 0;

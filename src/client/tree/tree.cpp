@@ -18,6 +18,11 @@ constexpr std::string_view rank_prefix = "rank-";
 
 }  // namespace
 
+Time time_at(std::chrono::nanoseconds since_1970) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(since_1970);
+  return {seconds.count(), static_cast<std::uint32_t>((since_1970 - seconds).count())};
+}
+
 std::uint64_t Entry::pieces() const {
   if (kind != Kind::file) return 0;
   return piece_bytes == 0 || size == 0 ? 1 : (size - 1) / piece_bytes + 1;

@@ -16,6 +16,8 @@ struct Time {
   bool operator==(const Time&) const = default;
 };
 
+Time time_at(std::chrono::nanoseconds since_1970);
+
 struct Properties {
   std::uint32_t mode = 0;
   Time modified;
