@@ -1,11 +1,13 @@
 """Fixtures that give a test clusters of its own. Programs come from $CAIRN_BUILD/bin."""
 
 import re
+import shlex
 import shutil
 import socket
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -13,7 +15,19 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 
 pytest.register_assert_rewrite("support")
 
+import deaths  # noqa: E402
+import queue_order  # noqa: E402
 from faults.cluster import Cluster  # noqa: E402
+
+
+def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
+    pluginmanager.register(deaths)
+    pluginmanager.register(queue_order)
+
+
+def pytest_xdist_setupnodes(specs: list[Any]) -> None:
+    for spec in specs:
+        spec.python = shlex.join([str(Path(__file__).with_name("isolated.sh")), sys.executable, "-B"])
 
 
 def clean_up(cluster: Cluster) -> list[str]:
@@ -51,9 +65,9 @@ def cluster(start: Callable[..., Cluster]) -> Cluster:
     return start("--nodes", 6, "--capacity", "768MiB")
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """One cluster for each pytest process, for tests that break nothing and use a run of their own."""
+    """One cluster for those of a file's tests that break nothing and use a run of their own."""
     cluster = Cluster(tmp_path_factory.mktemp("shared") / "cluster")
     try:
         cluster.up("--nodes", 5, "--capacity", "1GiB")

@@ -11,7 +11,7 @@ import time
 import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 T = TypeVar("T")
 
@@ -112,7 +112,10 @@ class Command:
 class Cluster:
     """Wherever a node's number is asked for, "archive" means the object service."""
 
+    open: ClassVar[set["Cluster"]] = set()
+
     def __init__(self, folder: Path):
+        Cluster.open.add(self)
         self.dir = folder
         self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml")}
         self.commands: list[Command] = []
@@ -252,6 +255,7 @@ class Cluster:
 
     def close(self) -> None:
         """Ends every process, whatever state the cluster is in."""
+        Cluster.open.discard(self)
         for command in self.commands:
             command.kill()
         self.kill(*(file.stem for file in self.dir.glob("*.pid")))

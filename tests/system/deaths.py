@@ -1,0 +1,70 @@
+"""A pytest plugin: a test fails at once if a signal that it did not send ends a process of its clusters."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+
+from faults.cluster import Cluster
+
+PR_SET_CHILD_SUBREAPER = 36
+sent: set[tuple[int, int]] = set()  # Processes and signals.
+
+
+def note_signal(event: str, args: tuple[Any, ...]) -> None:
+    if event in ("os.kill", "os.killpg"):
+        sent.add((abs(args[0]), args[1]))
+
+
+def pytest_configure() -> None:
+    # What `cairn up` leaves running then becomes this process's child, which is told how it ends.
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+    sys.addaudithook(note_signal)
+
+
+def exit_code(cluster: Cluster, name: str) -> int | None:
+    """As Popen gives it: a signal's number is negative."""
+    process = cluster.group(name)
+    if (started := cluster.started.get(name)) and started.pid == process and started.returncode is not None:
+        return started.returncode
+    end = os.waitid(os.P_PID, process, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    return None if end is None else end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
+
+
+def new_deaths(cluster: Cluster) -> Iterator[str]:
+    """An exit with an error is no death: many tests provoke one, and the log gives its reason."""
+    # These send SIGTERM, and later SIGKILL: the first to all, the second to what it started before a failure.
+    stopping = any(command.argv[1:2] in (["down"], ["up"]) and command.process.returncode is None
+                   for command in cluster.commands)
+    for file in cluster.dir.glob("*.pid"):
+        with contextlib.suppress(OSError, ValueError):  # It is being written or removed, or is no child.
+            if (code := exit_code(cluster, file.stem)) is None or code > 0:
+                continue
+            number = signal.Signals(-code) if code else signal.SIGTERM
+            death = cluster.group(file.stem), number
+            if death not in sent and not (stopping and number in (signal.SIGTERM, signal.SIGKILL)):
+                sent.add(death)
+                yield f"{file.stem} of {cluster.dir} died of {number.name}{'' if code else ' or SIGINT'}"
+
+
+def look(*_: object) -> None:
+    """As a signal's handler, this ends whatever wait the test is in."""
+    if found := [death for cluster in list(Cluster.open) for death in new_deaths(cluster)]:
+        pytest.fail(f"{'; '.join(found)}, which the test did not send")
+
+
+@pytest.fixture(autouse=True)
+def watch_for_deaths() -> Iterator[None]:
+    signal.signal(signal.SIGCHLD, look)
+    look()
+    yield
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    look()
+    with contextlib.suppress(ChildProcessError):
+        while process := os.waitpid(-1, os.WNOHANG)[0]:
+            sent.difference_update((process, number) for number in signal.Signals)

@@ -1,0 +1,32 @@
+"""What the tests rely on from the process that runs them."""
+
+import signal
+import subprocess
+
+import pytest
+
+from faults.cluster import Cluster
+from support import KiB, Start, check, put
+
+
+def wait_after_a_stray(cluster: Cluster, victim: int | str, number: signal.Signals) -> None:
+    """Another process sends the signal. Nothing but the death can end the wait within ten minutes."""
+    with subprocess.Popen(["sh", "-c", f"kill -{number:d} {cluster.group(victim)}; exec sleep 600"]) as stray:
+        try:
+            stray.wait()
+        finally:
+            stray.kill()
+
+
+@pytest.mark.parametrize("victim, name, number", [
+    ("archive", "archive", signal.SIGKILL), ("archive", "archive", signal.SIGTERM),
+    (1, "node-1", signal.SIGUSR2), (2, "node-2", signal.SIGKILL), (2, "node-2", signal.SIGTERM)])
+def test_a_death_that_no_test_ordered_ends_its_wait(start: Start, victim: int | str, name: str,
+                                                    number: signal.Signals) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    cluster.kill(2)
+    cluster.start_node(2)
+    put(cluster, "r", 1, KiB)
+    check(cluster, "r", 1, KiB)
+    with pytest.raises(pytest.fail.Exception, match=f"{name} of .* died of {number.name}"):
+        wait_after_a_stray(cluster, victim, number)
