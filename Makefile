@@ -1,10 +1,12 @@
 # Short names for the usual jobs. CMake does the work. Each target first installs the packages that are missing.
 #   PRESET=asan or tsan   builds and tests with a sanitizer, in build-asan or build-tsan
 #   JOBS=N                uses N cores
+#   WORKERS=N             runs N system tests at once; each has a whole cluster, and by default two cores
 #   PYTHON=PROGRAM        is the interpreter that `make wheel` builds for
 PRESET ?= release
 BUILD ?= $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
+WORKERS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
 PREFIX ?= /usr/local
 PYTHON ?= /usr/bin/python3
 
@@ -24,7 +26,7 @@ demo: build
 	scripts/demo.sh
 
 test: all
-	scripts/test.sh $(JOBS) $(PRESET)
+	scripts/test.sh $(JOBS) $(WORKERS) $(PRESET)
 
 lint: test-packages configure
 	scripts/lint.sh

@@ -3,6 +3,25 @@ if(CAIRN_TESTS)
   target_link_libraries(test_logger PRIVATE spdlog::spdlog)
 endif()
 
+# Linux shares the cores equally among sessions, so without its own a test would starve beside running clusters.
+function(cairn_test name program)
+  add_test(NAME ${name} COMMAND setsid --wait $<TARGET_FILE:${program}> ${ARGN})
+endfunction()
+
+# Lets CTest run a GoogleTest program as several tests at once, before all others.
+function(cairn_test_in_shards name program shards)
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
+    cairn_test(${name}_${shard} ${program})
+    set_tests_properties(${name}_${shard} PROPERTIES
+      COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
+endfunction()
+
+# These tests mostly wait.
+set(shards_of_archive 8)
+set(shards_of_net 4)
+
 # Makes the static library cairn_NAME from src/NAME, and the program NAME_test from tests/unit/NAME.
 # The other arguments are the libraries that it uses.
 function(cairn_part name)
@@ -17,7 +36,11 @@ function(cairn_part name)
     add_executable(${name}_test ${tests})
     target_include_directories(${name}_test PRIVATE tests)
     target_link_libraries(${name}_test PRIVATE cairn_${name} test_logger GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(shards_of_${name})
+      cairn_test_in_shards(${name} ${name}_test ${shards_of_${name}})
+    else()
+      cairn_test(${name} ${name}_test)
+    endif()
   endif()
 endfunction()
 

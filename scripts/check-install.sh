@@ -23,7 +23,9 @@ cairn up "$work/cluster" --nodes 4 --capacity 2GiB
 run_test() {
   local name=$1 start=$SECONDS code=0
   mkdir -p "$work/tests/$name"
-  env -C "$work/tests/$name" timeout 900 "$SOURCE/tests/installed/$name" >"$work/$name.log" 2>&1 || code=$?
+  # In a session of its own, it gets as large a share of the cores as each node.
+  env -C "$work/tests/$name" setsid --wait timeout 900 "$SOURCE/tests/installed/$name" >"$work/$name.log" 2>&1 ||
+    code=$?
   if ((code == 0)); then
     echo "ok      installed/$name ($((SECONDS - start)) s)"
     echo "$name" >>"$work/passed"

@@ -1,25 +1,44 @@
 #!/usr/bin/env bash
 # Runs the unit tests, the system tests, those of the installation and those of the known bugs, given the
-# cores and the preset. Run it as `make test`.
+# cores, the number of system tests to run at once, and the preset. Run it as `make test`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-cores=$1 preset=$2
+cores=$1 workers=$2 preset=$3
 
 CAIRN_MINIO=$(scripts/install-minio.sh)
 export CAIRN_MINIO
 [[ -n $CAIRN_MINIO ]] || export GTEST_FILTER='-*Minio*:RealS3.*'
 
-ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error
-# A system test runs a whole cluster, so each gets two cores.
-/usr/bin/python3 -m pytest tests/system -n $(((cores + 1) / 2))
+suite() {
+  local TIMEFORMAT="time    $1: %0R s, %0U + %0S core-seconds"
+  shift
+  time "$@"
+}
+
+# The known bugs' scripts need the wheel, which the installation's tests build.
+installed_and_known_bugs() {
+  suite installed scripts/check-install.sh &&
+    suite known-bugs /usr/bin/python3 -m pytest tests/known_bugs -n "$workers" --durations 10
+}
+
+failed=0
+log=$CAIRN_BUILD/installed-and-known-bugs.log
+: >"$log"
 # Other compilers and languages cannot load a library that needs a sanitizer's runtime.
-if [[ $preset == release ]]; then
-  scripts/check-install.sh
-  # These need the wheel, which that has built. They mostly wait.
-  /usr/bin/python3 -m pytest tests/known_bugs -n $(((cores + 1) / 2))
-fi
+{ [[ $preset != release ]] || installed_and_known_bugs; } >"$log" 2>&1 &
+beside=$!
+# They mostly wait, so with enough cores the others run meanwhile.
+((cores >= 8)) || wait $beside || failed=1
+
+suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error || failed=1
+suite system /usr/bin/python3 -m pytest tests/system -n "$workers" --dist loadgroup \
+  --times="$CAIRN_BUILD/system-times.txt" || failed=1
+((cores < 8)) || wait $beside || failed=1
+cat "$log"
 
 if [[ -z $CAIRN_MINIO ]]; then
   echo "NOTE: the archive tests against a real MinIO were skipped, as Debian has no package of it."
   echo "      To run them, install micromamba, or set CAIRN_MINIO to a minio program."
 fi
+((!failed)) || echo "Some tests FAILED: see above." >&2
+exit $failed
