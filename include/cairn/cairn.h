@@ -302,7 +302,8 @@ CAIRN_API cairn_code cairn_stats(const cairn_transaction* transaction, cairn_wri
 // ---- Reading blocks ----
 
 /// Claims the run and opens its newest fit version, the same for all ranks. Succeeds with NULL if there
-/// surely is no version. Gives CAIRN_REFUSED if every version is unfit, as cairn_newest_fit does.
+/// surely is no version. All ranks must call it at once. Gives CAIRN_REFUSED if some do not come within the
+/// store's timeout, or if every version is unfit.
 CAIRN_API cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me,
                                    cairn_version** version);
 CAIRN_API cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version** version);

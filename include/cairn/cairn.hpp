@@ -119,6 +119,7 @@ class CAIRN_API Version {
 
  private:
   friend class Run;
+  friend class client::RunHandle;
   explicit Version(std::shared_ptr<client::VersionReader> reader);
   std::shared_ptr<client::VersionReader> reader_;
   std::shared_ptr<files::NamedFiles> files_;
@@ -229,13 +230,11 @@ class CAIRN_API Run {
   Transaction begin_next(const Participant& me = {}, WriteOptions options = {}) const;
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
-  /// Claims the run and opens its newest fit version, the same for all ranks of the job. Empty only if
-  /// there surely is no version. Ranks that call it must do so equally often, with no commit under way.
-  /// Throws Refused if every version is unfit, or if the ranks might differ; all then raise their attempt.
+  /// Claims the run and opens its restart point, the same for all ranks of the job. Empty only if there
+  /// surely is no version. It returns once all ranks are in the call, and aborts their unfinished versions.
+  /// Throws Refused if some do not come within the Store's timeout, or if every version is unfit.
   std::optional<Version> restart(const Participant& me = {}) const;
-  /// The same without claiming the run. Throws Refused if the job was given a version that is no longer the
-  /// newest fit one. Its ranks then ask again with a higher attempt. Prunes spare the version while it is
-  /// open.
+  /// The same, but it claims and aborts nothing. Prunes spare the version while it is open.
   std::optional<Version> peek(const Participant& me = {}) const;
 
   /// Empty only if there surely is none.

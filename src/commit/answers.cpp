@@ -14,7 +14,6 @@
 #include "commit/versions/loss.hpp"
 #include "commit/versions/next_id.hpp"
 #include "commit/versions/open_losses.hpp"
-#include "commit/versions/tries.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -67,18 +66,7 @@ struct Answerer : Lookups {
     return *record;
   }
 
-  Answer operator()(const query::Restart& query) {
-    check_owner(ledger, query.run, query.asker.job);
-    Answer given = plans.picks.choose({*this, query.run, query.asker, turn, true});
-    if (given.records.empty()) return given;
-    const Record& picked = given.records.front();
-    if (RunRecord run = ledger.run(query.run).record; !run.pick || run.pick->txn != picked.txn) {
-      run.pick = {.txn = picked.txn};
-      state.ledger.save(query.run, run);
-    }
-    (*this)(query::Started{query.run, {query.asker.job, query.origin, picked.version}, true});
-    return given;
-  }
+  Answer operator()(const query::Meet& query) { return plans.meetings.outcome(query, caller); }
 
   Answer operator()(const query::Started& query) {
     check_job_token(query.start.job);
@@ -87,13 +75,6 @@ struct Answerer : Lookups {
     if (caller.allows(Access::write, query.run) &&
         ledger.run(query.run).readable.contains(query.start.version))
       note_start(state.ledger, query.run, query.start, query.restores);
-    return {};
-  }
-
-  Answer operator()(const query::Restoring& query) {
-    if (!caller.allows(Access::write, query.run)) return {};
-    if (query.ready) return {.waits_for = get_ready(state, query)};
-    count_restore(state, versions, query);
     return {};
   }
 
@@ -107,17 +88,10 @@ struct Answerer : Lookups {
     return {.waits_for = "other ranks are still reading"};
   }
 
-  Answer operator()(const query::Peek& query) {
-    Answer given = plans.picks.choose({*this, query.run, query.asker, turn});
-    for (const Record& picked : given.records)
-      plans.picks.note({query.run, picked.txn, query.asker.call, given.pick});
-    return given;
-  }
-
-  Answer operator()(const query::Reading& query) { return plans.picks.note(query), Answer{}; }
+  Answer operator()(const query::Reading& query) { return plans.readers.note(query), Answer{}; }
 
   Answer operator()(const query::NextId& query) {
-    // To abort is an order, which the late copy of a call must not give. A restart's turn outdates it too.
+    // To abort is an order, which the late copy of a call must not give.
     const bool in_turn = state.orders.use(serial::encode(std::pair(query.run, query.job)), turn);
     const NextChoice next = next_id(ledger, versions, query);
     if (!next.passed.empty() && !in_turn) return state.orders.send_back();
@@ -232,9 +206,10 @@ struct Answerer : Lookups {
 
 }  // namespace
 
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Ask& ask) {
+std::optional<Answer> answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans,
+                             Ticket ticket, const Ask& ask) {
   if (const std::string& halted = state.ledger.cluster().halted; !halted.empty()) {
-    return {.status = {Errc::unavailable, halted}};
+    return Answer{.status = {Errc::unavailable, halted}};
   }
   bool reached = false;
   Answer given;
@@ -245,6 +220,8 @@ Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plan
     check_spelling(state.ledger, lookups.caller, ask.query);
     if (state.uncompared && awaits_archive(ask.query)) return not_yet();
     check_gap(state.ledger, ask.query);
+    if (std::holds_alternative<query::Meet>(ask.query) && plans.meetings.hold(ticket, ask, lookups.caller))
+      return std::nullopt;
     given = state.orders.pass(state.ledger, ask, [&] {
       return std::visit(Answerer{lookups, state, versions, plans, ask.turn}, ask.query);
     });

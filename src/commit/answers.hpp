@@ -6,8 +6,7 @@
 #include "commit/prune/stray_plan.hpp"
 #include "commit/prune/sweep_plan.hpp"
 #include "commit/repair/repair_plan.hpp"
-#include "commit/versions/open_versions.hpp"
-#include "commit/versions/picks.hpp"
+#include "commit/versions/meetings.hpp"
 
 namespace cairn::commit {
 
@@ -18,11 +17,13 @@ struct Plans {
   const SweepPlan& sweep;
   const StrayPlan& strays;
   const MembershipChanges& turnover;
-  Picks& picks;
+  Meetings& meetings;
+  Readers& readers;
 };
 
 /// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map
-/// is left to the caller.
-Answer answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans, const Ask& ask);
+/// is left to the caller. Empty if a meeting holds the request.
+std::optional<Answer> answer(CoordinatorState& state, OpenVersions& versions, const Plans& plans,
+                             Ticket ticket, const Ask& ask);
 
 }  // namespace cairn::commit

@@ -177,7 +177,7 @@ void Coordinator::step() {
     share_room(state_, versions_);
     repair_.advance(versions_);
     apply_rules(state_, drain_.pack_audit());
-    picks_.advance();
+    readers_.advance();
     sweep_.advance();
     strays_.advance();
     attendance_.tell();
@@ -206,11 +206,15 @@ void Coordinator::tell_events() {
 }
 
 void Coordinator::answer_all() {
-  for (const auto& [ticket, ask] : std::exchange(asked_, {})) {
-    Answer reply = answer(state_, versions_, {drain_, repair_, sweep_, strays_, turnover_, picks_}, ask);
-    if (ask.map != state_.roster.map().stamp) reply.map = state_.roster.map().news_for(ask.map);
-    outbox_.add(ticket, std::move(reply));
-  }
+  const Plans plans{drain_, repair_, sweep_, strays_, turnover_, meetings_, readers_};
+  const auto reply = [&](Ticket ticket, const Ask& ask, std::optional<Answer> given) {
+    if (!given) given = answer(state_, versions_, plans, ticket, ask);
+    if (!given) return;
+    if (ask.map != state_.roster.map().stamp) given->map = state_.roster.map().news_for(ask.map);
+    outbox_.add(ticket, std::move(*given));
+  };
+  for (const auto& [ticket, ask] : std::exchange(asked_, {})) reply(ticket, ask, std::nullopt);
+  for (Meetings::Request& held : meetings_.advance()) reply(held.ticket, held.ask, std::move(held.answer));
 }
 
 }  // namespace cairn::commit

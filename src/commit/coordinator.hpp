@@ -7,9 +7,8 @@
 #include "commit/membership_changes.hpp"
 #include "commit/prune/stray_plan.hpp"
 #include "commit/prune/sweep_plan.hpp"
-#include "commit/versions/admission.hpp"
+#include "commit/versions/meetings.hpp"
 #include "commit/versions/open_copies.hpp"
-#include "commit/versions/picks.hpp"
 
 namespace cairn::commit {
 
@@ -48,7 +47,8 @@ class Coordinator {
   OpenVersions versions_;
   Admission admission_;
   OpenCopies attendance_{state_, versions_};
-  Picks picks_{state_, versions_};
+  Readers readers_{state_};
+  Meetings meetings_{state_, versions_, admission_, readers_};
   DrainPlan drain_;
   RepairPlan repair_;
   MembershipChanges turnover_{state_, versions_, repair_, drain_};

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import textwrap
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +32,16 @@ def save(run: cairn.Run, version: int = 1, /, **blocks: Any) -> cairn.Version:
         for key, values in blocks.items():
             tx.put(key, values)
     return run.open(version)
+
+
+def restart_all(run: cairn.Run, ranks: Sequence[cairn.Participant]) -> list[int | None]:
+    """The ID that each rank gets."""
+    with ThreadPoolExecutor(len(ranks)) as pool:
+        return [None if version is None else version.id for version in pool.map(run.restart, ranks)]
+
+
+def mpirun(ranks: int) -> list[str]:
+    return ["mpirun", "--oversubscribe", *["--allow-run-as-root"] * (os.geteuid() == 0), "-n", str(ranks)]
 
 
 def assert_same(got: Any, wanted: Any) -> None:

@@ -9,6 +9,8 @@ import pytest
 
 import cairn
 
+from .support import restart_all
+
 RANKS = [cairn.Participant(rank, 2, "job") for rank in (0, 1)]
 
 
@@ -56,7 +58,7 @@ def test_a_step_is_judged_against_the_jobs_open_version(run: cairn.Run) -> None:
 
 def test_one_rank_restarts_for_all(run: cairn.Run) -> None:
     assert not program(run, "run.begin_next(step=10).commit()")
-    assert run.restart(RANKS[0])
+    assert run.restart(cairn.Participant(0, 1, "job"))
     with cairn.connect() as store:
         other = store.run(run.name).begin_next(RANKS[1], step=20).commit_async()
         run.begin_next(RANKS[0], step=20).commit()
@@ -101,8 +103,7 @@ def test_a_skipped_step_costs_only_that_step(run: cairn.Run, first: int | None) 
 
 
 def test_a_lone_rank_saves_under_the_token_that_holds_the_run(run: cairn.Run) -> None:
-    for me in RANKS:
-        run.restart(me)
+    restart_all(run, RANKS)
     run.begin_next(cairn.Participant(0, 1), step=10).commit()
     assert run.outcome(1).job == "job"
 

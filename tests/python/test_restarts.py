@@ -1,13 +1,12 @@
 """Ranks that restart, go back or try again stay together, and a call that fails fences nobody."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import cairn
 
-from .support import save, script
+from .support import mpirun, restart_all, save, script
 
 RANKS = [cairn.Participant(rank, 2, "job") for rank in (0, 1)]
 
@@ -18,12 +17,6 @@ def save_old_job(store: cairn.Store, name: str, *versions: int) -> None:
             save(old, version, state=b"old").close()
 
 
-def restart(run: cairn.Run, me: cairn.Participant) -> int:
-    version = run.restart(me)
-    assert version is not None
-    return version.id
-
-
 def hand_in(run: cairn.Run, me: cairn.Participant, state: bytes) -> cairn.Commit:
     tx = run.begin_next(me, step=10, deadline=60)
     tx.put(str(me.rank), state)
@@ -32,16 +25,35 @@ def hand_in(run: cairn.Run, me: cairn.Participant, state: bytes) -> cairn.Commit
 
 def test_ranks_of_one_store_get_one_version_and_go_back_together(store: cairn.Store, run: cairn.Run) -> None:
     save_old_job(store, run.name, 1, 2)
-    assert restart(run, RANKS[0]) == 2
+    assert restart_all(run, RANKS) == [2, 2]
     run.mark(2, unfit=True)
-    assert restart(run, RANKS[1]) == 2
-    assert restart(cairn.connect().run(run.name), RANKS[0]) == restart(run, RANKS[1]) == 1
+    assert restart_all(cairn.connect().run(run.name), RANKS) == [1, 1]
+
+
+def test_a_rank_that_restarts_without_the_others_is_refused(run: cairn.Run) -> None:
+    hasty = cairn.connect(timeout=1).run(run.name)
+    pytest.raises(cairn.Refused, hasty.restart, RANKS[1]).match("rank 0 of 2 did not come")
+
+
+@pytest.mark.parametrize("ranks, root, first", [(3, 0, ""), (1, 0, ""), (3, 2, "cairn.mpi.participant(world)")])
+def test_one_rank_restarts_alone_and_all_save(run: cairn.Run, ranks: int, root: int, first: str) -> None:
+    for _ in range(2):
+        script(run, f"""
+            from mpi4py import MPI
+            world, step = MPI.COMM_WORLD, 0
+            {first}
+            if world.rank == {root} and (saved := run.restart(cairn.Participant(0, 1))):
+                step = saved.info.step
+            with run.begin_next(world, step=world.bcast(step, root={root}) + 100) as tx:
+                tx.put(str(world.rank), b"part")
+            """, mpirun(ranks))
+    assert [version.step for version in run.versions()] == [100, 200]
 
 
 def test_a_second_try_does_not_fill_in_the_first(run: cairn.Run) -> None:
-    assert [run.restart(me) for me in RANKS] == [None, None]
+    assert restart_all(run, RANKS) == [None, None]
     first = hand_in(run, RANKS[0], b"first")
-    assert [run.restart(me) for me in RANKS] == [None, None]
+    assert restart_all(run, RANKS) == [None, None]
     second = [hand_in(run, me, b"second") for me in reversed(RANKS)]
     pytest.raises(cairn.Aborted, first.wait)
     for commit in second:
@@ -82,6 +94,6 @@ def test_two_halves_of_a_launch_share_no_version(run: cairn.Run) -> None:
             except cairn.Aborted:
                 pass
         world.Barrier()
-        """, ["mpirun", "--oversubscribe", *["--allow-run-as-root"] * (os.geteuid() == 0), "-n", "4"])
+        """, mpirun(4))
     (version,) = run.versions()
     assert "another MPI communicator" in version.reason

@@ -15,7 +15,7 @@ import pytest
 
 import cairn
 
-from .support import PATIENCE_S, MiB, assert_same, noise, save, script
+from .support import PATIENCE_S, MiB, assert_same, mpirun, noise, save, script
 
 
 def test_leaving_the_block_commits_or_aborts(run: cairn.Run) -> None:
@@ -205,9 +205,6 @@ def test_bad_arguments(run: cairn.Run, arguments: Any, error: type[Exception], m
 
 
 def test_mpi_ranks_write_and_a_new_launch_restarts(run: cairn.Run) -> None:
-    def mpirun(ranks: int) -> list[str]:
-        return ["mpirun", "--oversubscribe", *["--allow-run-as-root"] * (os.geteuid() == 0), "-n", str(ranks)]
-
     script(run, """
         from mpi4py import MPI
         comm = MPI.COMM_WORLD

@@ -29,24 +29,42 @@ Job::Job(World& world, const Script& script)
 }
 
 void Job::restart(Rank& rank, std::uint32_t number) {
-  Rank::Party& party = rank.join(claim_, {});
-  party.advance = [this, &rank, number, &party] {
-    if (!party.verdict) return;
-    party.advance = [] {};
-    if (party.decided()) return kill(true);
-    ask(world_, rank, commit::query::Restart{claim_.run, {claim_.job, 0, number, size_, rank.number}},
-        [this](const commit::Answer& answer, Incarnation incarnation) { restarted(answer, incarnation); });
-  };
+  commit::query::Meet question{claim_.run, claim_.job, 0, number, size_, {Choice::restart_point, true, true}};
+  question.take_over = claim_.take_over;
+  size_ > 1 ? meet(rank, question) : hold_run(rank, [=, this, &rank] { meet(rank, question); });
 }
 
-void Job::restarted(const commit::Answer& answer, Incarnation incarnation) {
-  // A job that finds every version unfit goes on from nothing.
-  const bool all_unfit =
-      answer.status.code == Errc::refused && answer.status.message.starts_with("every version");
-  if (!answer.status.ok() && !all_unfit) return kill(true);
-  world_.oracle.restarted(incarnation, claim_, answer);
-  ++restarted_;
-  last_ = std::max(last_, world_.oracle.newest(claim_.run).version);
+void Job::meet(Rank& rank, const commit::query::Meet& question) {
+  ask(world_, rank, question, [=, this, &rank](const commit::Answer& answer, Incarnation incarnation) {
+    commit::query::Meet next = question;
+    if (!answer.waits_for.empty()) {
+      if (answer.meeting != 0) next.named = answer.meeting;
+      return meet(rank, next);
+    }
+    const bool all_unfit =
+        answer.status.code == Errc::refused && answer.status.message.starts_with("every version");
+    if (!answer.status.ok() && !all_unfit) return kill(true);
+    if (question.agenda.choice != Choice::none) world_.oracle.restarted(incarnation, claim_, answer);
+    // A job that finds every version unfit goes on from nothing.
+    next.agenda.choice = Choice::none;
+    next.named = 0;
+    if (all_unfit) return meet(rank, next);
+    const auto go_on = [this] {
+      ++restarted_;
+      last_ = std::max(last_, world_.oracle.newest(claim_.run).version);
+    };
+    size_ > 1 ? hold_run(rank, go_on) : go_on();
+  });
+}
+
+void Job::hold_run(Rank& rank, const Schedule::Action& then) {
+  Rank::Party& party = rank.join(claim_, {});
+  party.advance = [this, &party, then] {
+    if (!party.verdict) return;
+    const Schedule::Action next = party.decided() ? Schedule::Action([this] { kill(true); }) : then;
+    party.advance = [] {};
+    next();
+  };
 }
 
 void Job::kill(bool loudly) {

@@ -24,6 +24,8 @@ class Job {
   std::uint32_t run() const { return script_.run; }
 
  private:
+  using Choice = commit::query::Choice;
+
   struct Attempt {
     VersionId version = 0;
     std::uint32_t number = 0;
@@ -31,7 +33,8 @@ class Job {
   };
 
   void restart(Rank& rank, std::uint32_t number);
-  void restarted(const commit::Answer& answer, Incarnation incarnation);
+  void meet(Rank& rank, const commit::query::Meet& question);
+  void hold_run(Rank& rank, const Schedule::Action& then);
   void tick();
   void begin(VersionId version, std::uint32_t number);
   void begin(Rank& rank, const commit::Report& report, Writer** slot);

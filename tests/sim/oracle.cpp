@@ -64,8 +64,7 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
       change.key.starts_with("survivors/") || change.key.starts_with("starts/") ||
-      change.key.starts_with("pick/") || change.key.starts_with("calls/") ||
-      change.key.starts_with("reading/"))
+      change.key.starts_with("meeting/") || change.key.starts_with("reading/"))
     return;
   const std::string& value = *change.value;
   if (change.key.starts_with("txn/")) {
@@ -308,7 +307,12 @@ TxnId Oracle::restart_point(const Book& book, const std::string& run) {
 }
 
 void Oracle::note_choice(Book& book, const std::string& run) {
-  book.choices[book.owners[run]].insert(restart_point(book, run));
+  const TxnId point = restart_point(book, run);
+  book.choices[book.owners[run]].insert(point);
+  const auto is_version = [&](const auto& entry) {
+    return entry.second.run == run && entry.second.readable();
+  };
+  if (point == TxnId::none && std::ranges::any_of(book.records, is_version)) book.once_all_unfit.insert(run);
 }
 
 void Oracle::recovering() const {
@@ -419,9 +423,12 @@ void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, con
   const TxnId got = answer.records.empty() ? TxnId::none : answer.records[0].txn;
   world_.trace("a rank of job {} restarts from {}", claim.job, label(got));
   ++world_.counts["restarts"];
+  if (!answer.status.ok()) {
+    return demand(book.once_all_unfit.contains(claim.run),
+                  "job {} is wrongly told that every version is unfit", claim.job);
+  }
   demand(book.choices[claim.job].contains(got), "job {} restarts from {}, which was not the restart point",
          claim.job, label(got));
-  if (!answer.status.ok()) return;  // Every version was unfit, so nothing was picked.
   const TxnId first = book.picks.try_emplace(claim.job, got).first->second;
   demand(first == got || given_up_.contains(first) || given_up_.contains(got),
          "the ranks of job {} restart from different versions", claim.job);

@@ -81,6 +81,7 @@ class Oracle {
     std::set<TxnId> attested;  ///< At its founding.
     /// By job, as each took its run: the versions that its restart may get, and the one that it got.
     std::map<std::string, std::set<TxnId>> choices;
+    std::set<std::string> once_all_unfit;  ///< Runs.
     std::map<std::string, TxnId> picks;
   };
 

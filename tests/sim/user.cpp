@@ -31,7 +31,7 @@ void send(World& world, Process& asker, Node& node, const std::shared_ptr<Questi
   };
   world.schedule.send(
       asker, node.process,
-      [&node, &asker, hear, ask = commit::Ask{.query = question->query, .turn = question->turn}] {
+      [&node, &asker, hear, ask = commit::Ask{.query = question->query, .turn = question->turn, .hold = 1s}] {
         node.office().ask(ask, asker, hear);
       });
 }

@@ -115,15 +115,14 @@ def test_a_member_that_was_killed_counts_again(cluster: Cluster) -> None:
     check(cluster, "r", 1, MiB)
 
 
-def test_a_fence_and_a_restarts_choice_outlive_the_coordinator(cluster: Cluster) -> None:
+def test_a_fence_and_a_restarts_claim_outlive_the_coordinator(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB, "--job", "old")
     with job_of(cluster, "r", 2, "new") as job:
-        succeed(job.step("restart", [0]))
-        cluster.run("mark", "r", 1, "--unfit")
+        succeed(job.step("restart"))
         cluster.kill(cluster.coordinator())
         assert "new" in put(cluster, "r", 2, 100, "--job", "third", code=REFUSED).err
         put(cluster, "r", 2, 100, "--job", "old", "--take-over", code=REFUSED)
-        assert succeed(job.step("restart", [1]))[0]["version"] == 1
+        assert [opened["version"] for opened in succeed(job.step("restart"))] == [1, 1]
 
 
 def test_a_writer_that_dies_with_the_coordinator_is_still_noticed(cluster: Cluster) -> None:

@@ -35,17 +35,6 @@ def test_a_new_run_restarts_from_nothing(shared: Cluster, run: str) -> None:
     shared.run("get", run, "restart", "data", code=NOT_FOUND)
 
 
-def test_a_late_rank_restarts_from_the_same_version_and_reads_alone(shared: Cluster, run: str) -> None:
-    put(shared, run, 1, 100)
-    put(shared, run, 2, 100)
-    with job_of(shared, run, 2) as job:
-        opened, early = succeed(job.step("restart", [0]) + job.step("read", [0]))
-        shared.run("mark", run, 2, "--unfit")
-        again, late = succeed(job.step("restart", [1]) + job.step("read", [1]))
-    assert opened["version"] == again["version"] == 2
-    assert early == late == digests(shared, run, 2)
-
-
 def test_a_restart_that_races_a_commit_agrees_with_its_outcome(shared: Cluster, run: str) -> None:
     saved = None
     for version in range(1, 11):

@@ -91,23 +91,6 @@ def test_a_restore_that_is_refused_takes_no_run_over(shared: Cluster, run: str, 
     assert list(tmp_path.iterdir()) == [tmp_path / "used"]
 
 
-def test_a_restore_that_is_refused_in_one_rank_takes_no_run_over(shared: Cluster, run: str,
-                                                                 tmp_path: Path) -> None:
-    def restore(rank: int, deadline: str) -> tuple[object, ...]:
-        return ("restore", run, "restart", tmp_path / f"{rank}", "--per", "rank", "--rank", rank,
-                "--ranks", 2, "--job", "heir", "--take-over", "--deadline", deadline)
-
-    put(shared, run, 1, 100, "--job", "owner")
-    (tmp_path / "0/used").mkdir(parents=True)
-    shared.run(*restore(0, "2s"), code=REFUSED)
-    assert "was not taken over" in shared.run(*restore(1, "2s"), code=REFUSED).err
-    put(shared, run, 2, 100, "--job", "owner")
-    (tmp_path / "0/used").rmdir()
-    for rank in (0, 1):
-        assert shared.run(*restore(rank, "60s")).text == ("" if rank else "2\n")
-    assert "for good" in start_put(shared, run, 3, 100, "--job", "owner").finish(REFUSED).err
-
-
 def test_a_restore_behind_a_link_that_leads_nowhere_takes_no_run_over(shared: Cluster, run: str,
                                                                       tmp_path: Path) -> None:
     put(shared, run, 1, 100, "--job", "owner")
@@ -127,16 +110,6 @@ def test_a_restore_into_a_read_only_file_system_takes_no_run_over(shared: Cluste
     put(shared, run, 2, 100, "--job", "owner")
 
 
-def test_a_restore_whose_restart_point_is_outdated_takes_no_run_over(shared: Cluster, run: str,
-                                                                     tmp_path: Path) -> None:
-    restore = ("restore", run, "restart", tmp_path, "--per", "rank", "--ranks", 2, "--job", "other")
-    put(shared, run, 1, 100, "--job", "owner")
-    shared.run(*restore, "--rank", 0)
-    put(shared, run, 2, 100, "--job", "owner")
-    assert "no longer the newest" in shared.run(*restore, "--rank", 1, "--take-over", code=REFUSED).err
-    put(shared, run, 3, 100, "--job", "owner")
-
-
 def test_overlapping_puts_on_the_newest_drop_no_key(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 100)
     keys = set()
@@ -147,14 +120,6 @@ def test_overlapping_puts_on_the_newest_drop_no_key(shared: Cluster, run: str) -
         assert saved and {command.code for command in puts.values()} <= {0, REFUSED}
         keys |= saved
     assert keys <= {entry["key"] for entry in shared.json("ls", run, "newest")}
-
-
-def test_a_late_rank_does_not_restore_where_the_first_found_nothing(shared: Cluster, run: str,
-                                                                    tmp_path: Path) -> None:
-    restore = ("restore", run, "restart", tmp_path, "--per", "rank", "--ranks", 2, "--job", "new", "--rank")
-    shared.run(*restore, 0, code=NOT_FOUND)
-    put(shared, run, 1, 100)
-    shared.run(*restore, 1, code=REFUSED)
 
 
 def test_a_restore_of_the_restart_point_is_spared_until_it_ends(cluster: Cluster, tmp_path: Path) -> None:

@@ -1,93 +1,111 @@
-"""New processes and commands that go back under one token share no version with an earlier try."""
+"""The ranks of a job restart in a meeting, and no version mixes what they did before and after it."""
 
-from pathlib import Path
+from concurrent.futures import Future
 
 import pytest
-from faults.cluster import Cluster
-from support import ABORTED, NOT_FOUND, REFUSED, block, commit, fail, job_of, put, succeed
-from trees import write
+from faults.client import Job
+from faults.cluster import Cluster, wait_for
+from faults.history import Call
+from support import Start, begin_and_put, commit, digests, fail, info, job_of, put, succeed
 
 
-def team(rank: int, attempt: int = 0) -> tuple[object, ...]:
-    return "--rank", rank, "--ranks", 2, "--job", "job", "--attempt", attempt
+def enter(cluster: Cluster, job: Job) -> list[Future[Call]]:
+    """Returns once the store holds the restarts of all ranks but the last two."""
+    size = len(job.ranks)
+    calls = [job.send(rank, "restart") for rank in range(size - 2)]
+    with job_of(cluster, job.run, 1, job.token, timeout_s=1) as probe:
+        me = {"run": job.run, "job": job.token, "attempt": 0, "rank": size - 2, "ranks": size}
+        absent = f": rank {size - 1} of {size} did not come"
+        wait_for("the ranks", lambda: absent in probe.ranks[0].call("restart", **me).message)
+    return calls
 
 
-def save_step(cluster: Cluster, run: str, code: int, attempt: int = 0) -> str:
-    """Returns the errors of both ranks."""
-    ranks = [cluster.spawn("put", run, "next", block(cluster, f"part{rank}", b"x"), "--step", 10,
-                           *team(rank, attempt)) for rank in (0, 1)]
-    return "".join(rank.finish(code).err for rank in ranks)
+def let_in_the_rest(job: Job, waiting: list[Future[Call]]) -> set[int]:
+    """Returns the versions that all ranks get."""
+    calls = job.step("restart", list(range(len(waiting), len(job.ranks))))
+    calls += [rank.receive(call) for rank, call in zip(job.ranks, waiting)]
+    return {opened["version"] for opened in succeed(calls)}
 
 
-def test_a_new_process_begins_a_try_that_the_others_must_join(shared: Cluster, run: str) -> None:
+def save_next(job: Job, version: int) -> list[Call]:
+    return job.step("begin-next", version=version) + job.step("put", version=version, sizes={"state": 100})
+
+
+def test_ranks_wait_for_the_last_and_get_what_is_the_restart_point_then(shared: Cluster, run: str) -> None:
+    for version in (1, 2):
+        put(shared, run, version, 100)
+    with job_of(shared, run, 3) as job:
+        waiting = enter(shared, job)
+        shared.run("mark", run, 2, "unfit")
+        assert not waiting[0].done()
+        assert let_in_the_rest(job, waiting) == {1}
+        assert succeed(job.step("read")) == [digests(shared, run, 1)] * 3
+
+
+def test_a_restart_that_lacks_ranks_names_them_and_changes_nothing(shared: Cluster, run: str) -> None:
+    with job_of(shared, run, 2, "owner") as owner, job_of(shared, run, 3, timeout_s=2) as job:
+        begin_and_put(owner, 1)
+        for rank, absent in enumerate(("1-2", "0, 2", "0-1")):
+            (error,) = fail(job.step("restart", [rank], take_over=True), "refused")
+            assert f"ranks {absent} of 3 did not come" in error
+        succeed(commit(owner, 1))
+
+
+def test_a_rank_that_died_in_its_call_does_not_count_until_it_is_replaced(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 100)
-    with job_of(shared, run, 2, "job") as job, job_of(shared, run, 2, "job") as spare:
+    with job_of(shared, run, 3) as job, job_of(shared, run, 3, timeout_s=2) as hasty:
+        enter(shared, job)
+        job.ranks[0].kill()
+        assert all("did not come" in error for error in fail(hasty.step("restart", [1, 2]), "refused"))
+        with job_of(shared, run, 1) as spare:
+            job.ranks[0], spare.ranks[0] = spare.ranks[0], job.ranks[0]
+        assert let_in_the_rest(job, []) == {1}
+
+
+@pytest.mark.parametrize("who", ["coordinator", "home"])
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_a_meeting_outlives_a_node(start: Start, who: str, fault: str) -> None:
+    cluster = start("--nodes", 5, "--capacity", "256MiB")
+    cluster.wait_healthy()
+    put(cluster, "r", 1, 100)
+    # Each rank picks its node at random.
+    with job_of(cluster, "r", 16) as job:
+        waiting = enter(cluster, job)
+        node = (cluster.coordinator() + (who == "home")) % 5
+        if fault == "killed":
+            cluster.kill(node)
+            assert let_in_the_rest(job, waiting) == {1}
+            succeed(save_next(job, 2))
+        else:
+            with cluster.paused(node):
+                assert let_in_the_rest(job, waiting) == {1}
+                succeed(save_next(job, 2))
+            cluster.wait_healthy()
+        succeed(commit(job, 2))
+
+
+def test_a_rank_that_alone_calls_again_is_refused_and_mixes_no_tries(shared: Cluster, run: str) -> None:
+    put(shared, run, 1, 100)
+    with job_of(shared, run, 3) as job, job_of(shared, run, 3, timeout_s=1) as hasty:
         succeed(job.step("restart"))
-        job.ranks[1].kill()
-        job.ranks[1], spare.ranks[1] = spare.ranks[1], job.ranks[1]
-        succeed(job.step("restart", [1]) + job.step("begin", [1], version=2))
-        assert "different calls of restart" in fail(job.step("begin", [0], version=2), "aborted")[0]
-        succeed(job.step("abort", [1], version=2) + job.step("restart", [0]) + job.step("begin", version=3))
-        succeed(job.step("put", version=3, sizes={"state": 100}) + commit(job, 3))
+        fail(hasty.step("restart", [0]), "refused")
+        succeed(job.step("begin-next", [0], version=2, deadline_ms=600_000) + job.step("finish", [0], version=2))
+        fail(hasty.step("restart", [1, 2]), "refused")
+        assert info(shared, run, 2)["state"] == "open"
+        succeed(job.step("restart"))
+        assert "restarted" in fail(job.step("wait", [0], version=2), "aborted")[0]
+        succeed(save_next(job, 2) + commit(job, 2))
+    assert info(shared, run, 3)["step"] is not None and len(digests(shared, run, 3)) == 3
 
 
-def test_a_higher_attempt_does_not_let_a_replaced_process_into_the_new_try(shared: Cluster, run: str) -> None:
+@pytest.mark.parametrize("attempt", [0, 1])
+def test_a_replaced_process_does_not_join_the_new_try(shared: Cluster, run: str, attempt: int) -> None:
     put(shared, run, 1, 100)
     with job_of(shared, run, 3, "job") as job:
         succeed(job.step("restart"))
         job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
-        succeed(job.step("restart", attempt=1))
+        succeed(job.step("restart", attempt=attempt))
         job.ranks[1], job.ranks[2] = job.ranks[2], job.ranks[1]
-        succeed(job.step("begin", [0], version=2, attempt=1))
-        errors = fail(job.step("begin", [1], version=2, attempt=1), "aborted")
+        succeed(job.step("begin", [0], version=2, attempt=attempt))
+        errors = fail(job.step("begin", [1], version=2, attempt=attempt), "aborted")
         assert "different calls of restart" in errors[0]
-
-
-@pytest.mark.parametrize("attempt", [0, 1])
-def test_a_higher_attempt_does_not_hide_a_rank_that_has_not_gone_back(shared: Cluster, run: str,
-                                                                      attempt: int) -> None:
-    put(shared, run, 1, 100)
-    with job_of(shared, run, 2, "job") as job:
-        succeed(job.step("restart") + job.step("restart", [1], attempt=attempt))
-        succeed(job.step("begin", [1], version=2, attempt=1))
-        errors = fail(job.step("begin", [0], version=2, attempt=1), "aborted")
-        assert "different calls of restart" in errors[0]
-
-
-@pytest.mark.parametrize("version", ["restart", "1"])
-def test_a_rank_that_has_not_restored_shares_no_version_with_one_that_has(
-        shared: Cluster, run: str, tmp_path: Path, version: str) -> None:
-    def restore(rank: int, attempt: int) -> None:
-        shared.run("restore", run, version, tmp_path / str(rank), "--per", "rank", *team(rank, attempt))
-
-    put(shared, run, 1, 100)
-    restore(1, 0)
-    assert "rank 0 has restored less often" in save_step(shared, run, ABORTED)
-    restore(0, 1)
-    restore(1, 1)
-    save_step(shared, run, 0, attempt=1)
-
-
-@pytest.mark.parametrize("again", [(1,), (1, 0), (0, 1)], ids=str)
-def test_a_restore_that_failed_in_one_rank_may_be_repeated(shared: Cluster, run: str, tmp_path: Path,
-                                                           again: tuple[int, ...]) -> None:
-    def restore(rank: int, *flags: str, code: int = 0) -> None:
-        shared.run("restore", run, "restart", tmp_path / str(rank), "--per", "rank", *team(rank), *flags,
-                   code=code)
-
-    put(shared, run, 1, 100)
-    write(tmp_path / "1", {"extra": 1})
-    restore(0)
-    restore(1, code=REFUSED)
-    for rank in again:
-        restore(rank, "--extra", "keep")
-    save_step(shared, run, 0)
-
-
-@pytest.mark.parametrize("ranks, code", [((0,), 0), ((0, 1), 0), ((0, 1, 1), ABORTED), ((0, 1, 1, 0), 0),
-                                         ((0, 1, 1, 0, 1), ABORTED)], ids=str)
-def test_to_start_afresh_again_is_another_try(shared: Cluster, run: str, tmp_path: Path,
-                                              ranks: tuple[int, ...], code: int) -> None:
-    for rank in ranks:
-        shared.run("restore", run, "restart", tmp_path, "--per", "rank", *team(rank), code=NOT_FOUND)
-    assert ("rank 0 has restored less often" in save_step(shared, run, code)) == (code == ABORTED)

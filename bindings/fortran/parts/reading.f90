@@ -32,7 +32,7 @@ module cairn_reading
 contains
 
   !> Claims the run and opens its newest fit version, the same for all ranks. Not found only if there surely
-  !> is none.
+  !> is none. All ranks must call it at once.
   subroutine cairn_restart(run, version, found, me, stat, errmsg)
     type(cairn_run), intent(in) :: run
     type(cairn_version), intent(inout) :: version

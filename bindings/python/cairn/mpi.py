@@ -1,6 +1,5 @@
 """For mpi4py programs. Nothing here imports mpi4py or links MPI, so any build of them works."""
 
-import secrets
 import sys
 from typing import Any, Protocol
 
@@ -9,8 +8,6 @@ from ._errors import Invalid
 from ._values import Participant
 
 __all__ = ["Communicator", "participant"]
-
-_first_token: str | None = None
 
 
 class Communicator(Protocol):
@@ -31,7 +28,6 @@ def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False
     The job token is random for each launch, and always the same for one communicator. It is also the same for
     different communicators, if the first call was on one that contains them all, such as COMM_WORLD.
     """
-    global _first_token
     if not hasattr(comm, "bcast"):
         raise TypeError(f"expected a cairn.Participant or a communicator, not {type(comm).__name__}")
     if not comm:
@@ -40,7 +36,6 @@ def participant(comm: Communicator, *, attempt: int = 0, take_over: bool = False
         raise Invalid("an intercommunicator has two ranks 0; merge it first")
     if (mpi := sys.modules.get("mpi4py.MPI")) and mpi.COMM_WORLD.Get_size() == 1:
         _native.check_world_of_one()
-    token, root = comm.bcast((_first_token or f"mpi-{secrets.token_hex(12)}", _native.own_root()), root=0)
+    token, root = comm.bcast((_native.token_to_offer(), _native.own_root()), root=0)
     _native.note_root(token, comm.Get_rank(), root)
-    _first_token = _first_token or token
     return Participant(comm.Get_rank(), comm.Get_size(), token, attempt, take_over)

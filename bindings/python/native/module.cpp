@@ -11,6 +11,7 @@ PYBIND11_MODULE(_native, module) {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   prepare_calls();
   module.attr("VERSION") = CAIRN_VERSION;
+  module.def("token_to_offer", &cairn::client::token_to_offer);
   module.def("own_root", &cairn::client::own_root);
   module.def("note_root", &cairn::client::note_root);
   module.def("check_world_of_one", &cairn::client::check_world_of_one);

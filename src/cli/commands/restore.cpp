@@ -3,8 +3,8 @@
 #include "cli/common/json.hpp"
 #include "cli/common/output.hpp"
 #include "cli/write/writing.hpp"
+#include "client/api/meeting.hpp"
 #include "client/api/run_handle.hpp"
-#include "client/cluster/poll.hpp"
 #include "client/launch/launcher.hpp"
 
 namespace cairn::cli {
@@ -25,35 +25,16 @@ void check_before_take_over(const Arguments& arguments, const Run& run, const fi
                        *arguments.text("DIR"), me, options, neighbours.emplace(me, run.name(), any_version));
 }
 
-/// Nor must one that cannot begin in another rank's folder. Ranks may run in turn, so one that has not even
-/// started is waited for only briefly.
-void await_other_ranks(const Run& run, const commit::query::Asker& asker, Millis deadline) {
-  constexpr Millis start_grace = 5s;
-  const Instant all_started = after(std::min(start_grace, deadline / 2));
-  std::string reason;
-  const auto all_ready = [&] {
-    const commit::query::Restoring question{
-        .run = run.name(), .asker = asker, .ready = true, .impatient = Clock::now() >= all_started};
-    reason = client::RunHandle::of(run).context->ask(question).waits_for;
-    return reason.empty();
-  };
-  if (!client::poll(deadline, all_ready))
-    fail(Errc::refused,
-         "{}, so the run was not taken over; mend that, and restore in those ranks first, or in all at once",
-         reason);
-}
-
 Version pick(const Arguments& arguments, const Run& run, const files::Member& me,
-             const commit::query::Asker& asker, const files::RestoreOptions& options,
-             std::optional<files::Neighbours>& neighbours) {
+             const files::RestoreOptions& options, std::optional<files::Neighbours>& neighbours) {
   const std::string word = *arguments.text("VERSION");
   const bool several = me.participant.ranks > 1;
   if (word == "newest" && several && me.per != files::Per::job)
     fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
   client::RunHandle& handle = client::RunHandle::of(run);
   if (me.participant.take_over) check_before_take_over(arguments, run, me, options, neighbours);
-  if (me.participant.take_over && several && me.per != files::Per::job)
-    await_other_ranks(run, asker, options.deadline);
+  if (several && !handle.context->session.archive)
+    client::meet(run, me.participant, {.goes_back = true, .subject = word}, options.deadline);
   if (word != "restart") {
     if (me.participant.take_over) handle.take_run(handle.report_of(me.participant));
     const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
@@ -82,27 +63,12 @@ files::RestoreOptions restore_options(const Arguments& arguments, const files::M
 void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
                   const files::RestoreOptions& options) {
   const std::string folder = *arguments.text("DIR");
-  client::RunHandle& handle = client::RunHandle::of(run);
-  handle.restores = true;
-  const Participant& team = me.participant;
-  const commit::query::Asker asker{team.job, team.attempt, team.rank, team.ranks, random_u64() | 1};
-  // A later save cannot say which try it belongs to, so the store counts each rank's restores.
-  const auto count = [&](bool done) {
-    if (team.ranks > 1 && !handle.context->session.archive)
-      handle.context->ask(commit::query::Restoring{run.name(), asker, done});
-  };
-  count(false);
   std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
   // It lasts to the end, since the host's first rank may make its check after this one has gone on.
   std::optional<files::Neighbours> neighbours;
-  auto picked = attempt([&] { return pick(arguments, run, me, asker, options, neighbours); });
-  // To start afresh is to go back too.
-  const std::string word = *arguments.text("VERSION");
-  if (!picked.ok() && picked.code() == Errc::not_found && (word == "restart" || word == "newest"))
-    count(true);
+  const Version picked = pick(arguments, run, me, options, neighbours);
   const Version version = files::restore(
-      run, picked.value(), folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
-  count(true);
+      run, picked, folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
   const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
   note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
   progress.reset();

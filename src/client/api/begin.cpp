@@ -71,14 +71,14 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
   // The run is claimed only as the version opens, so that a call which is refused fences nobody.
   const commit::query::NextId question{name(),       me.job, me.attempt, me.ranks,
                                        options.step, begun,  me.rank,    options.history != History::branch,
-                                       report.pick};
+                                       report.ticket};
   for (VersionId id = context.ask(question).next_id;;) {
     try {
       return Transaction(admit(*handle_, report, id, me, options));
     } catch (const Refused&) {
       // A rank with another step may have opened this ID since it was given out, or another job committed it.
       if (context.ask(question).next_id == id) throw;
-      report.purpose = {me.attempt, me.ranks, options.base};
+      report.purpose = commit::Purpose{options.base};
       handle_->take_run(report);
       id = context.ask(question).next_id;
     }

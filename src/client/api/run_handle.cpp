@@ -21,7 +21,15 @@ Participant RunHandle::completed(const Participant& given) {
 std::string RunHandle::default_token() {
   context->session.owner.check();
   const std::lock_guard lock(mutex_);
-  return claims_.size() == 1 ? claims_.begin()->first : context->token;
+  if (claims_.size() == 1) return claims_.begin()->first;
+  const std::string shared = first_token();
+  return !shared.empty() && context->begun.ticket(name, {0, 1, shared}) ? shared : context->token;
+}
+
+std::string RunHandle::token_of_lone_restart(const Participant& me) {
+  const std::string token = completed(me).job;
+  const std::lock_guard lock(mutex_);
+  return claims_.contains(token) ? token : propose_token(token);
 }
 
 void RunHandle::note_shown(const commit::Record& record) {
@@ -47,7 +55,7 @@ commit::Report RunHandle::report_of(const Participant& me) const {
           .job = me.job,
           .take_over = me.take_over,
           .origin = origin_of(me),
-          .pick = context->begun.pick(name, me),
+          .ticket = context->begun.ticket(name, me).value_or(0),
           .brief = brief,
           .roots = roots_of(me.job, me.rank)};
 }

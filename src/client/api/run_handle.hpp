@@ -17,8 +17,11 @@ class RunHandle {
 
   /// With its count of ranks and its token filled in. Throws Invalid if they cannot be.
   Participant completed(const Participant& given);
-  /// The token by which this handle holds the run, or the Store's.
+  /// The token by which this handle holds the run, or its communicators' if this process has restarted the
+  /// run alone under that, or the Store's.
   std::string default_token();
+  /// For rank 0 of 1 with no token. It may ask for all the ranks of its MPI job, so they must be one job.
+  std::string token_of_lone_restart(const Participant& me);
   /// See commit::Record::origin.
   std::string origin_of(const Participant& me) const;
   /// What each party of that job says of itself.
@@ -26,6 +29,7 @@ class RunHandle {
 
   /// Opens a version, which a later save may then continue.
   std::shared_ptr<VersionReader> reader_of(const commit::Record& record, bool restarting) const;
+  static Version version_of(std::shared_ptr<VersionReader> reader) { return Version(std::move(reader)); }
 
   /// Keeps the job present as a writer of the run, between its versions too.
   std::shared_ptr<Home::Seat> claim(const commit::Report& report);
@@ -39,8 +43,7 @@ class RunHandle {
 
   const std::shared_ptr<Context> context;
   const std::string name;
-  bool brief = false;     ///< See commit::Report.
-  bool restores = false;  ///< It is a restore command's, whose process saves nothing.
+  bool brief = false;  ///< See commit::Report.
 
  private:
   std::mutex mutex_;

@@ -1,6 +1,5 @@
 #include <array>
 #include <mutex>
-#include <random>
 #include <set>
 
 #include "client/c/handles.hpp"
@@ -11,19 +10,6 @@ namespace cairn::c {
 namespace {
 
 using Token = std::array<char, 40>;
-
-Token random_token() {
-  std::random_device source;
-  Token token{};
-  fmt::format("mpi-{:08x}{:08x}{:08x}", source(), source(), source()).copy(token.data(), token.size() - 1);
-  return token;
-}
-
-/// The first token that this process was offered.
-Token keep_first(const Token& offered) {
-  static const Token first = offered;
-  return first;
-}
 
 const char* keep_for_good(const Token& token) {
   // Never destroyed, as a program may write its last version from an exit handler.
@@ -51,11 +37,13 @@ cairn_code cairn_agree_on_job(uint32_t rank, cairn_broadcast* broadcast, void* u
       Token token{};
       std::uint64_t root = 0;
     } sent;
-    if (rank == 0) sent = {keep_first(random_token()), cairn::client::own_root()};
+    if (rank == 0) {
+      cairn::client::token_to_offer().copy(sent.token.data(), sent.token.size() - 1);
+      sent.root = cairn::client::own_root();
+    }
     if (given(broadcast, "the broadcast")(reinterpret_cast<char*>(&sent), sizeof sent, user) != 0)
       cairn::fail(cairn::Errc::io, "the broadcast of the job token failed");
     sent.token.back() = 0;
-    keep_first(sent.token);
     result = keep_for_good(sent.token);
     cairn::client::note_root(result, rank, sent.root);
   });

@@ -2,6 +2,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/units.hpp"
+#include "commit/protocol/timing.hpp"
 
 namespace cairn::client {
 
@@ -40,7 +41,8 @@ void Session::await_map(const commit::MapStamp& stamp, const Patience& patience)
     retry.again({Errc::unavailable, "the latest map of the cluster has not come"});
 }
 
-commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller) {
+commit::Answer Session::ask(const commit::Query& query, const Patience& patience, CredentialId caller,
+                            Instant held_until) {
   owner.check();
   if (archive) return archive->ask(query, patience.timeout);
   const bool checked = seen && !std::holds_alternative<commit::query::Health>(query);
@@ -48,10 +50,14 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
   commit::Turn turn;
   for (Retry retry(patience);;) {
     const NodeId node = contact();
-    const Wait wait{std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
-    auto reply = await(links.start(node, Lane::small,
-                                   commit::Ask{query, links.map()->stamp, false, caller, marks, turn}, wait));
+    const Millis hold = std::min(until(held_until), commit::timing::longest_hold);
+    const Wait wait{hold + std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
+    const Instant was_held = after(wait.silence + commit::timing::node_silence);
+    auto reply = await(links.start(
+        node, Lane::small, commit::Ask{query, links.map()->stamp, false, caller, marks, turn, hold}, wait));
     if (!reply.ok()) {
+      // A node that was silent from the start, or had no coordinator, would have failed the call sooner.
+      if (hold > 0ms && Clock::now() > was_held) retry.renew();
       leave_contact(node);
       retry.again(reply.failure());
       continue;

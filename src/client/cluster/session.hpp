@@ -40,9 +40,9 @@ class Session {
   ~Session() { network.stop(); }
 
   /// Asks the coordinator, through any node. Throws the answer's failure. Only a node may ask for another
-  /// `caller`.
+  /// `caller`. A meeting may hold the question until `held_until`, which costs no patience.
   commit::Answer ask(const commit::Query& query, const Patience& patience,
-                     CredentialId caller = CredentialId::node);
+                     CredentialId caller = CredentialId::node, Instant held_until = {});
   /// Throws Refused if there is only an archive. `deed` is like "writing a version".
   void require_cluster(std::string_view deed) const;
   /// The node that this process uses when any would do.

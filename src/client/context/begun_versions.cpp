@@ -11,12 +11,11 @@ namespace {
 
 struct Rank {
   VersionId highest = 0;
-  commit::PickId pick = 0;
+  std::optional<commit::MeetingId> ticket;
 };
 
 struct Table {
   OwningProcess owner;
-  const std::uint64_t process = random_u64() | 1;
   std::mutex mutex;
   /// By cluster, run, job, rank and rank count.
   std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, Rank> ranks;
@@ -50,14 +49,13 @@ void BegunVersions::note(const std::string& run, const Participant& me, VersionI
   with_rank(cluster_, run, me, [&](Rank& rank) { rank.highest = std::max(rank.highest, version); });
 }
 
-commit::PickId BegunVersions::pick(const std::string& run, const Participant& me) const {
-  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.pick; });
+std::optional<commit::MeetingId> BegunVersions::ticket(const std::string& run, const Participant& me) const {
+  return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.ticket; });
 }
 
-void BegunVersions::note_pick(const std::string& run, const Participant& me, commit::PickId pick) const {
-  with_rank(cluster_, run, me, [&](Rank& rank) { rank.pick = pick; });
+void BegunVersions::note_ticket(const std::string& run, const Participant& me,
+                                commit::MeetingId ticket) const {
+  with_rank(cluster_, run, me, [&](Rank& rank) { rank.ticket = ticket; });
 }
-
-std::uint64_t BegunVersions::process() { return table().process; }
 
 }  // namespace cairn::client

@@ -18,11 +18,9 @@ class BegunVersions {
   /// 0 if it has begun none.
   VersionId highest(const std::string& run, const Participant& me) const;
   void note(const std::string& run, const Participant& me, VersionId version) const;
-  /// 0 if it has not restarted.
-  commit::PickId pick(const std::string& run, const Participant& me) const;
-  void note_pick(const std::string& run, const Participant& me, commit::PickId pick) const;
-  /// Random, never 0, and another in a forked child.
-  static std::uint64_t process();
+  /// Empty if it has not restarted. That of a lone rank is 0.
+  std::optional<commit::MeetingId> ticket(const std::string& run, const Participant& me) const;
+  void note_ticket(const std::string& run, const Participant& me, commit::MeetingId ticket) const;
 
  private:
   std::string cluster_;

@@ -18,10 +18,6 @@ std::optional<std::string> subject_of(const Ledger& ledger, const Question& ques
          record = ledger.find(first))
       first = record->base->txn;
     return serial::encode(first);
-  } else if constexpr (among<Question, Restoring>) {
-    // Its end counts only for the restore that is under way.
-    if (question.done) return std::nullopt;
-    return fmt::format("{}/{}/{}", question.run, question.asker.job, question.asker.rank);
   } else if constexpr (among<Question, SaveGrant, Revoke, Enlist, Retire, TakeOlderArchive>) {
     return "";
   } else {

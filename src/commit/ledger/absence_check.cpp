@@ -6,7 +6,7 @@ namespace cairn::commit {
 namespace {
 
 template <class Question>
-constexpr bool asks_for_newest = among<Question, query::Newest, query::Restart, query::Peek, query::Versions>;
+constexpr bool asks_for_newest = among<Question, query::Newest, query::Meet, query::Versions>;
 
 // Where a gap may hide a newer version, the recovery has marked the newest unfit.
 bool may_hide(const Ledger& ledger, const query::Open& query) {
@@ -44,6 +44,9 @@ void check_gap(const Ledger& ledger, const Query& query) {
     } else if constexpr (among<Question, query::Versions>) {
       if (ledger.run(question.run).attempts.empty()) doubt("version", question.run);
     } else if constexpr (asks_for_newest<Question>) {
+      if constexpr (among<Question, query::Meet>) {
+        if (question.agenda.choice == query::Choice::none) return;
+      }
       if (ledger.run(question.run).readable.empty()) doubt("version", question.run);
     }
   };

@@ -13,9 +13,7 @@ constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
 constexpr std::string_view rule_prefix = "rule/";
-constexpr std::string_view pick_prefix = "pick/";
-constexpr std::string_view calls_prefix = "calls/";
-constexpr std::string_view peeks_prefix = "peeks/";
+constexpr std::string_view meeting_prefix = "meeting/";
 constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view start_prefix = "start/";
 constexpr std::string_view reading_prefix = "reading/";
@@ -26,6 +24,9 @@ constexpr std::string_view survivors_prefix = "survivors/";
 constexpr std::string_view groups_key = "groups";
 constexpr std::string_view members_key = "members";
 
+/// Releases up to 0.4.0 kept these for launches, of which none outlives an upgrade.
+constexpr std::array<std::string_view, 3> former_prefixes{"pick/", "calls/", "peeks/"};
+
 constexpr std::size_t survivor_page_bytes = 256 * KiB;
 
 std::string key_of(std::string_view prefix, const Fence& fence) {
@@ -34,15 +35,10 @@ std::string key_of(std::string_view prefix, const Fence& fence) {
 
 std::string key_of(TxnId txn) { return fmt::format("{}{:016x}", txn_prefix, number_of(txn)); }
 
-std::string key_of(const JobPick& pick) {
-  return fmt::format("{}{}/{}/{}/{}/{}", pick_prefix, pick.run.size(), pick.run, pick.job, pick.attempt,
-                     pick.ranks);
-}
-
-std::string key_of(const RankCalls& calls) {
-  const TallyKey& key = calls.key;
-  return fmt::format("{}{}/{}/{}/{}/{}/{}/{}", calls_prefix, calls.run.size(), calls.run, key.job,
-                     key.attempt, key.ranks, static_cast<int>(key.counted), calls.rank);
+std::string key_of(const MeetingRecord& meeting) {
+  const MeetingKey& key = meeting.key;
+  return fmt::format("{}{}/{}/{}/{}/{}/{:d}", meeting_prefix, meeting.run.size(), meeting.run, key.job,
+                     key.attempt, key.ranks, key.goes_back);
 }
 
 std::string key_of(const std::string& run, const Start& start) {
@@ -73,13 +69,11 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
     } else if (key.starts_with(rule_prefix)) {
       runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
-    } else if (key.starts_with(pick_prefix)) {
-      const auto pick = decode_stored<JobPick>(value);
-      runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
-    } else if (key.starts_with(calls_prefix)) {
-      index(decode_stored<RankCalls>(value));
-    } else if (key.starts_with(peeks_prefix)) {
-      // Releases up to 0.3.0 kept these for launches, of which none outlives an upgrade.
+    } else if (key.starts_with(meeting_prefix)) {
+      const auto meeting = decode_stored<MeetingRecord>(value);
+      runs_[meeting.run].meetings[meeting.key] = meeting;
+    } else if (std::ranges::any_of(former_prefixes, [&](auto prefix) { return key.starts_with(prefix); })) {
+      changes_.push_back({key});
     } else if (key.starts_with(starts_prefix)) {
       runs_[key.substr(starts_prefix.size())].starts = decode_stored<std::vector<Start>>(value);
     } else if (key.starts_with(start_prefix)) {
@@ -234,39 +228,14 @@ void Ledger::save(const std::string& run, const Rule& rule) {
   changed_runs_.insert(run);
 }
 
-void Ledger::save(const JobPick& pick) {
-  changes_.push_back({key_of(pick), encode_stored(pick)});
-  runs_[pick.run].picks[{pick.job, pick.attempt, pick.ranks}] = pick;
+void Ledger::save(const MeetingRecord& meeting) {
+  changes_.push_back({key_of(meeting), encode_stored(meeting)});
+  runs_[meeting.run].meetings[meeting.key] = meeting;
 }
 
-void Ledger::drop(const JobPick& pick) {
-  changes_.push_back({key_of(pick)});
-  runs_[pick.run].picks.erase({pick.job, pick.attempt, pick.ranks});
-}
-
-void Ledger::index(const RankCalls& calls) {
-  Tally& tally = runs_[calls.run].tallies[calls.key];
-  const auto ended = [](const RankCalls& own) { return own.call == 0 ? own.processes : 0; };
-  const RankCalls old = std::exchange(tally.ranks[calls.rank], calls);
-  tally.all_ended += ended(calls);
-  tally.all_ended -= ended(old);
-  tally.unended += static_cast<int>(calls.call != 0) - static_cast<int>(old.call != 0);
-  tally.ready += static_cast<int>(calls.ready) - static_cast<int>(old.ready);
-  tally.most_processes = std::max(tally.most_processes, calls.processes);
-  tally.most_done = std::max(tally.most_done, calls.done);
-  tally.changed = std::max(tally.changed, calls.changed);
-  tally.changed_after = std::max(tally.changed_after, calls.changed_after);
-}
-
-void Ledger::save(const RankCalls& calls) {
-  changes_.push_back({key_of(calls), encode_stored(calls)});
-  index(calls);
-}
-
-void Ledger::drop(const std::string& run, const TallyKey& key) {
-  const auto dropped = runs_[run].tallies.extract(key);
-  if (dropped.empty()) return;
-  for (const auto& [rank, calls] : dropped.mapped().ranks) changes_.push_back({key_of(calls)});
+void Ledger::drop(const MeetingRecord& meeting) {
+  changes_.push_back({key_of(meeting)});
+  runs_[meeting.run].meetings.erase(MeetingKey(meeting.key));
 }
 
 void Ledger::set_being_read(const std::string& run, TxnId txn, bool read) {

@@ -16,19 +16,6 @@ constexpr std::string_view cluster_key = "cluster";
 
 class Ledger {
  public:
-  struct Tally {
-    std::map<std::uint32_t, RankCalls> ranks;
-    // The highest of each among those.
-    std::uint32_t most_processes = 0;
-    std::uint32_t most_done = 0;
-    Millis changed{0};
-    std::uint64_t changed_after = 0;
-    std::uint64_t all_ended = 0;  ///< The sum of `processes` of those whose last restore has succeeded.
-    // How many ranks have a restore that has not ended, and how many of those are ready.
-    std::uint32_t unended = 0;
-    std::uint32_t ready = 0;
-  };
-
   struct Run {
     RunRecord record;
     std::set<std::string> fenced;
@@ -41,9 +28,7 @@ class Ledger {
     /// borrows the packs of the versions up to it.
     std::optional<VersionId> unknown_base;
     Rule rule;
-    /// By job, attempt and rank count.
-    std::map<std::tuple<std::string, std::uint32_t, std::uint32_t>, JobPick> picks;
-    std::map<TallyKey, Tally> tallies;
+    std::map<MeetingKey, MeetingRecord> meetings;
     std::vector<Start> starts;  ///< Oldest first.
     /// By job and origin, the restores of the restart point for which that list has had no room.
     std::map<std::pair<std::string, std::string>, Start> more_starts;
@@ -96,11 +81,8 @@ class Ledger {
   void save(const Record& record);
   void save(const std::string& run, const RunRecord& record);
   void save(const std::string& run, const Rule& rule);
-  void save(const JobPick& pick);
-  void drop(const JobPick& pick);
-  void save(const RankCalls& calls);
-  /// Drops the calls of all its ranks.
-  void drop(const std::string& run, const TallyKey& key);
+  void save(const MeetingRecord& meeting);
+  void drop(const MeetingRecord& meeting);
   void set_being_read(const std::string& run, TxnId txn, bool read);
   void save(const std::string& run, const std::vector<Start>& starts);
   /// These two are for Run::more_starts.
@@ -126,7 +108,6 @@ class Ledger {
 
  private:
   void index(const Record& record);
-  void index(const RankCalls& calls);
 
   std::map<TxnId, Record> records_;
   std::map<std::string, Run> runs_;

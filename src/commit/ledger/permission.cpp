@@ -12,10 +12,12 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
     grant.demand(access);
     if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
   };
-  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
-                      query::Peek, Reading, Started, Restoring>) {
+  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise, Reading,
+                      Started>) {
     grant.demand(Access::read, question.run);
-  } else if constexpr (among<Question, Restart, Prune, SetRule, NextId, HasRead>) {
+  } else if constexpr (among<Question, Meet>) {
+    grant.demand(question.agenda.claims ? Access::write : Access::read, question.run);
+  } else if constexpr (among<Question, Prune, SetRule, NextId, HasRead>) {
     grant.demand(Access::write, question.run);
   } else if constexpr (among<Question, ByTxn, CheckArchived>) {
     by_txn(Access::read, question.txn);

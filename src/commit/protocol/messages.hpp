@@ -62,10 +62,8 @@ struct NextStep {
   VersionId begun = 0;              ///< The highest that this rank has begun.
 };
 
-/// The restart or the save that a claim is made for. It fences nobody if that will be refused.
+/// The save that a claim is made for. It fences nobody if that will be refused.
 struct Purpose {
-  std::uint32_t attempt = 0;
-  std::uint32_t ranks = 0;
   std::optional<VersionId> base;
 };
 
@@ -90,7 +88,7 @@ struct Report {
   std::optional<NextStep> next_step;          ///< A claim has that of the save that it is made for.
   CredentialId caller = CredentialId::owner;  ///< The home sets it for an issued credential.
   Date date;              ///< Until it is admitted, this tells it from a late copy. See Parties.
-  PickId pick = 0;        ///< What its rank's last restart gave its process, if anything.
+  MeetingId ticket = 0;   ///< The meeting in which its rank last went back in this process, if any.
   bool restarts = false;  ///< It is a claim that is made for a restart.
   bool brief = false;     ///< It is a command's, which holds the run for no longer than its work takes.
   bool left = false;      ///< It is gone because it has said so. The home sets this.

@@ -22,40 +22,41 @@ struct Next {
       TxnId::none;  ///< What the asker knows as version `after`. If that is gone, it fails with Lost.
 };
 
-/// One rank's call for its job's restart point. See picks.hpp.
-struct Asker {
+enum class Choice : std::uint8_t { none, newest, restart_point };
+
+/// What a meeting is for. Its ranks must agree on this.
+struct Agenda {
+  Choice choice = Choice::none;  ///< The version that all are given.
+  bool goes_back = false;        ///< It aborts the job's unfinished versions, and its ID becomes the ticket.
+  bool claims = false;           ///< It gives the run to the job, which must go back too.
+  std::string subject;           ///< Whatever else they must agree on.
+
+  bool operator==(const Agenda&) const = default;
+};
+
+/// One rank's request in a meeting of its job. Unless that has ended, the answer says what it `waits_for`,
+/// and has the ID to name if one has been drawn. See meetings.hpp.
+struct Meet {
+  std::string run;
   std::string job;
   std::uint32_t attempt = 0;
   std::uint32_t rank = 0;
   std::uint32_t ranks = 1;
-  std::uint64_t call = 0;     ///< Random, and the same in each repeat.
-  PickId named = 0;           ///< What this rank's last restart gave this process.
-  bool has_begun = false;     ///< This process has begun a version as this rank.
-  std::uint64_t process = 0;  ///< Random, and the same in all restarts of a program. Otherwise 0.
-};
-struct Restart {
-  std::string run;
-  Asker asker;
+  Agenda agenda;
+  MeetingId named = 0;  ///< The last that this call was given.
+  Status objection;     ///< Why this rank cannot go on.
+  // These three are as in a Report.
   std::string origin;
+  bool take_over = false;
+  bool brief = false;
+  std::uint64_t call = 0;  ///< Random. See Reading.
 };
 
-/// A job has read a version by other means than Restart. See history.hpp.
+/// A job has read a version by other means than a meeting that claims. See history.hpp.
 struct Started {
   std::string run;
   Start start;
   bool restores = false;  ///< The job takes its state from it, and does not only look.
-};
-
-/// One of several ranks begins to restore a version with a command, or has done so. See tries.hpp.
-struct Restoring {
-  std::string run;
-  Asker asker;
-  bool done = false;
-  /// Nothing stands in this rank's way, and it is about to take the run over. The answer says for whom it
-  /// must wait: the ranks that have begun and not said the same, and unless it is `impatient`, those yet to
-  /// begin.
-  bool ready = false;
-  bool impatient = false;
 };
 
 /// A rank of a save has read its share once. The answer waits until every rank has said so, or has finished.
@@ -67,17 +68,11 @@ struct HasRead {
   std::uint32_t rank = 0;
 };
 
-/// As Restart, for a job that need not own the run.
-struct Peek {
-  std::string run;
-  Asker asker;
-};
-/// The version that a Peek gave is still being read, or no longer.
+/// The version that a meeting gave without a claim is still being read, or no longer.
 struct Reading {
   std::string run;
   TxnId txn = TxnId::none;
   std::uint64_t call = 0;
-  PickId pick = 0;
   bool ended = false;
 };
 
@@ -90,8 +85,8 @@ struct NextId {
   std::optional<std::int64_t> step;
   VersionId after = 0;  ///< The highest that this rank has begun.
   std::uint32_t rank = 0;
-  bool rising = false;  ///< The job's steps rise, so a rank that is at a later one has skipped the earlier.
-  PickId pick = 0;      ///< See Report.
+  bool rising = false;   ///< The job's steps rise, so a rank that is at a later one has skipped the earlier.
+  MeetingId ticket = 0;  ///< See Report.
 };
 
 /// Fails with NotFound or Lost unless the version is readable.
@@ -222,12 +217,12 @@ struct GoOn {
 
 /// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
 using Query =
-    std::variant<query::Newest, query::Next, query::Restart, query::Open, query::Outcome, query::ByTxn,
+    std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
                  query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
                  query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
                  query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::Peek, query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive,
-                 query::GoOn, query::Reading, query::Restoring, query::MayEvict, query::HasRead>;
+                 query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive, query::GoOn,
+                 query::Reading, query::MayEvict, query::HasRead>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -277,7 +272,7 @@ struct Answer {
   std::optional<Status> checked;   ///< How a CheckArchived ended. What it found is in the record.
   std::optional<Turn> again_with;  ///< The order was not carried out, and is to be sent again with this.
   bool not_yet = false;            ///< The status will pass, so the asker is to take it as a failed call.
-  PickId pick = 0;
+  MeetingId meeting = 0;
   std::string waits_for;  ///< Why the query has no answer yet, and is to be asked again.
   /// From MayEvict: for how long each may be evicted. It is zero for one that is to be kept.
   std::map<TxnId, Millis> cleared;
@@ -293,6 +288,7 @@ struct Ask {
   CredentialId caller = CredentialId::node;  ///< The node that a client asks sets it.
   std::vector<HighWater> seen;
   Turn turn;
+  Millis hold{0};  ///< For how long a Meet may wait for the other ranks.
 };
 
 }  // namespace cairn::commit

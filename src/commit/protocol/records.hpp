@@ -142,50 +142,26 @@ struct RunRecord {
 using Fence = std::pair<std::string, std::string>;
 
 /// Random, and never 0.
-using PickId = std::uint64_t;
+using MeetingId = std::uint64_t;
 
-/// The version that all ranks of a job are given to restart from. See picks.hpp.
-struct JobPick {
-  std::string run;
+/// Who meets, and whether to go back.
+struct MeetingKey {
   std::string job;
   std::uint32_t attempt = 0;
   std::uint32_t ranks = 0;
-  PickId id = 0;
-  TxnId txn = TxnId::none;  ///< None if the run had no version.
-  Millis made{0};           ///< Since 1970.
-  /// The last Record::order when it was made, and when the first rank of the latest round asked.
-  std::uint64_t made_after = 0;
-  std::uint64_t asked_after = 0;
-  std::map<std::uint32_t, std::uint64_t> calls;  ///< Of some of the ranks that have had it in that round.
-  bool all_served = false;
-  bool claimed = false;  ///< A restart has had it, and not only peeks.
+  bool goes_back = false;
+
+  auto operator<=>(const MeetingKey&) const = default;
 };
 
-enum class Counted : std::uint8_t { restarts, restores };
-
-/// Whose calls are compared, and which.
-struct TallyKey {
-  std::string job;
-  std::uint32_t attempt = 0;
-  std::uint32_t ranks = 0;
-  Counted counted = Counted::restarts;
-
-  auto operator<=>(const TallyKey&) const = default;
-};
-
-/// How often one rank's programs have restarted, or its commands restored. See tries.hpp.
-struct RankCalls {
+/// The latest such meeting that has ended. See meetings.hpp.
+struct MeetingRecord {
   std::string run;
-  TallyKey key;
-  std::uint32_t rank = 0;
-  std::uint32_t processes = 0;      ///< That have made such a call.
-  std::uint32_t done = 0;           ///< Restarts after a process's first, or restores that succeeded.
-  std::uint64_t call = 0;           ///< The last restart, or the restore that has not ended.
-  std::uint64_t process = 0;        ///< Of that restart.
-  PickId pick = 0;                  ///< What that restart gave.
-  Millis changed{0};                ///< Since 1970.
-  std::uint64_t changed_after = 0;  ///< The last Record::order then.
-  bool ready = false;               ///< See query::Restoring.
+  MeetingKey key;
+  MeetingId id = 0;
+  TxnId txn = TxnId::none;  ///< The version that it chose, if any.
+  Millis date{0};           ///< Since 1970.
+  std::uint64_t order = 0;  ///< The last Record::order then.
 };
 
 /// The version that a job has last taken its state from.

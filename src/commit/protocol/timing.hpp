@@ -22,6 +22,9 @@ constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has jus
 /// The oldest date with which a report can bring in a party. Its client renews the date well before.
 constexpr Millis report_life = 30s;
 
+/// A rank that still waits for its meeting then asks again, so the requests of the dead do not pile up.
+constexpr Millis longest_hold = 30s;
+
 constexpr Millis reading_beat = 3s;
 constexpr Millis reading_life = 10s;  ///< Then the version that a silent reader restarts from may be pruned.
 

@@ -73,4 +73,15 @@ void check_report(const Report& report) {
   if (report.writing) check_writing(*report.writing);
 }
 
+void check_meet(const query::Meet& query) {
+  check_run_name(query.run);
+  check_job_token(query.job);
+  check_origin(query.origin);
+  check_rank(query.rank, query.ranks);
+  if (query.agenda.claims && !query.agenda.goes_back)
+    fail(Errc::invalid, "a meeting that claims must go back");
+  if (std::max(query.agenda.subject.size(), query.objection.message.size()) > limits::reason_bytes)
+    fail(Errc::invalid, "a meeting's subject or objection has over {} bytes", limits::reason_bytes);
+}
+
 }  // namespace cairn::commit

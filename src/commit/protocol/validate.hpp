@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/protocol/messages.hpp"
+#include "commit/protocol/queries.hpp"
 
 namespace cairn::commit {
 
@@ -13,6 +14,7 @@ void check_origin(std::string_view origin);
 void check_key(std::string_view key);
 void check_array_name(std::string_view array);
 void check_report(const Report& report);
+void check_meet(const query::Meet& query);
 void check_receipt(const Receipt& receipt);
 
 }  // namespace cairn::commit

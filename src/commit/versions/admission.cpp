@@ -7,7 +7,6 @@
 #include "commit/ledger/run_names.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
-#include "commit/versions/picks.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -53,10 +52,7 @@ Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::opti
 Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
   const auto& purpose = claim.purpose;
   if (claim.restarts) {
-    const auto checked = attempt([&] {
-      Lookups{ledger, grant_of(ledger, claim.caller)}.newest(claim.run, true);
-      if (purpose) check_first_restart(ledger, claim.run, claim.job, purpose->attempt, purpose->ranks);
-    });
+    const auto checked = attempt([&] { Lookups{ledger}.newest(claim.run, true); });
     return checked.ok() ? Status{} : checked.failure();
   }
   if (purpose) {
@@ -224,35 +220,41 @@ std::optional<Status> Admission::check_with_team(const Party& party) {
 }
 
 bool Admission::claim(Party& party) {
-  const Report& report = party.report;
+  const std::optional<Status> taken = take(party.report, party.arrived);
+  if (!taken) return waiting_.insert(party.report.party), false;
+  if (!taken->ok()) refuse(party, *taken);
+  return taken->ok();
+}
+
+std::optional<Status> Admission::claim_for_meeting(const Report& claim, Millis since) {
+  std::optional<Status> taken = take(claim, since);
+  if (taken && taken->ok() && state_.parties.count(claim.run, claim.job, Standing::present) == 0)
+    returns_by_[claim.run] = state_.now + timing::return_grace;
+  return taken;
+}
+
+std::optional<Status> Admission::take(const Report& report, Millis since) {
   const Ledger::Run& run = state_.ledger.run(report.run);
   const std::string owner = run.record.owner;
-  const auto owners = [&](Standing standing) { return state_.parties.count(report.run, owner, standing); };
   if (run.fenced.contains(report.job)) {
-    refuse(party, failure(Errc::refused,
-                          "job {} has lost run {} for good, and job {} has it now; use a new job token",
-                          quote(report.job), quote(report.run), quote(owner)));
-    return false;
+    return failure(Errc::refused, "job {} has lost run {} for good, {}; use a new job token",
+                   quote(report.job), quote(report.run),
+                   owner.empty() ? "as a recovery could not tell whether another job had taken it over"
+                                 : fmt::format("and job {} has it now", quote(owner)));
   }
-  if (owner == report.job) return note_owner(report), true;
+  if (owner == report.job) return note_owner(report), Status{};
 
-  if (!report.take_over && (owners(Standing::present) > 0 || may_return(report.run))) {
-    if (owners(Standing::present) > 0 && state_.now - party.arrived >= timing::exit_grace) {
-      refuse(party,
-             failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
-                     quote(report.run), quote(owner)));
-    } else {
-      waiting_.insert(report.party);
-    }
-    return false;
+  const bool alive = state_.parties.count(report.run, owner, Standing::present) > 0;
+  if (!report.take_over && (alive || may_return(report.run))) {
+    if (!alive || state_.now - since < timing::exit_grace) return std::nullopt;
+    return failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
+                   quote(report.run), quote(owner));
   }
   // A job whose call will be refused must not fence the one that goes on.
   if (Status refusal =
           report.admitted || report.writing ? Status{} : check_purpose(state_.ledger, versions_, report);
-      !refusal.ok()) {
-    refuse(party, std::move(refusal));
-    return false;
-  }
+      !refusal.ok())
+    return refusal;
   while (!run.open.empty()) {
     versions_.abort(run.open.begin()->second, Errc::aborted,
                     fmt::format("job {} took the run", quote(report.job)));
@@ -261,7 +263,7 @@ bool Admission::claim(Party& party) {
   inherited_.erase(report.run);
   returns_by_.erase(report.run);
   note_owner(report);
-  return true;
+  return Status{};
 }
 
 bool Admission::may_return(const std::string& name) const {
@@ -289,7 +291,6 @@ void Admission::release_deserted() {
     if (state_.parties.count(name, record.owner, Standing::present) > 0 || may_return(name)) return false;
     record.held = false;
     state_.ledger.save(name, record);
-    release_picks(state_.ledger, name, record.owner);
     return true;
   });
 }

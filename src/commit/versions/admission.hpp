@@ -13,6 +13,8 @@ class Admission {
   void consider(Party& party);
   /// Looks again at those who wait to see whether a run's owner is alive. Call it in every step.
   void reconsider();
+  /// As `take`, for a job whose ranks have met and are about to send their own claims.
+  std::optional<Status> claim_for_meeting(const Report& claim, Millis since);
 
  private:
   void continue_version(Party& party, const Record& record);
@@ -23,6 +25,8 @@ class Admission {
   std::optional<Status> check_with_team(const Party& party);
   /// Makes the party's job the owner if it may be. Otherwise refuses the party or lets it wait.
   bool claim(Party& party);
+  /// Makes the report's job the owner, or returns why not. Empty if it must wait, as it has `since` then.
+  std::optional<Status> take(const Report& report, Millis since);
   /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.
   bool may_return(const std::string& run) const;
   /// Stores that the report's job has the run, and whether a program may go on holding it.

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
-#include "commit/versions/picks.hpp"
+#include "commit/versions/tickets.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -40,14 +40,11 @@ std::string skipped_step(const OpenVersions& versions, const Record& other, cons
 }
 
 // It would hold up the new try until its deadline.
-std::string earlier_try(const OpenVersions& versions, const Record& other, const query::NextId& query,
-                        bool restarted) {
+std::string earlier_try(const OpenVersions& versions, const Record& other, const query::NextId& query) {
   if (other.state != State::open || other.ranks != query.ranks) return "";
   const OpenVersion& version = versions.all().at(other.txn);
   if (other.attempt < query.attempt && other.step && other.step == query.step && !version.finished())
     return fmt::format("attempt {} replaced it", query.attempt);
-  if (restarted && version.ranks.find(query.rank) == nullptr && version.watched)
-    return fmt::format("rank {} restarted without joining it", query.rank);
   return "";
 }
 
@@ -55,13 +52,14 @@ std::string earlier_try(const OpenVersions& versions, const Record& other, const
 
 NextChoice next_id(const Ledger& ledger, const OpenVersions& versions, const query::NextId& query) {
   std::map<TxnId, std::string> passed;
+  const MeetingId ticket = ticket_of(ledger, query.run, query.job, query.attempt, query.ranks, query.ticket);
   VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);
     if (tried == nullptr) return {id, std::move(passed)};
-    const bool restarted = begun_before(ledger, *tried, query.pick);
+    const bool restarted = begun_before(ledger, *tried, ticket);
     if (!restarted && !surely_another(*tried, query)) return {id, std::move(passed)};
-    std::string reason = earlier_try(versions, *tried, query, restarted);
+    std::string reason = earlier_try(versions, *tried, query);
     if (reason.empty() && !restarted) reason = skipped_step(versions, *tried, query);
     if (!reason.empty()) passed[tried->txn] = std::move(reason);
   }

@@ -6,8 +6,7 @@
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
 #include "commit/protocol/timing.hpp"
-#include "commit/versions/picks.hpp"
-#include "commit/versions/tries.hpp"
+#include "commit/versions/tickets.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -27,21 +26,20 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
   times.last_host = report.host;
 }
 
-/// A rank that has not restarted goes with any other, as one rank may restart for all.
+/// A rank with no ticket goes with any other, as one rank may restart for all.
 std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version, const Report& report) {
-  if (Status behind = check_restored(ledger, report); !behind.ok() && report.writing->txn == TxnId::none)
-    return behind;
-  const PickId pick = pick_of(ledger, report);
-  if (pick == 0) return std::nullopt;
-  const std::uint32_t rank = report.writing->rank;
-  if (begun_before(ledger, version.record, pick))
-    return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", rank);
-  if (!version.pick) version.pick = {pick, rank};
-  if (version.pick->first == pick) return std::nullopt;
+  const Writing& writing = *report.writing;
+  const MeetingId ticket =
+      ticket_of(ledger, report.run, report.job, writing.attempt, writing.ranks, report.ticket);
+  if (ticket == 0) return std::nullopt;
+  if (begun_before(ledger, version.record, ticket))
+    return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", writing.rank);
+  if (!version.ticket) version.ticket = {ticket, writing.rank};
+  if (version.ticket->first == ticket) return std::nullopt;
   return failure(Errc::aborted,
-                 "ranks {} and {} go on from different calls of restart. Call it in all ranks with a higher "
-                 "attempt; a rank that only looks must give rank 0 of 1",
-                 version.pick->second, rank);
+                 "ranks {} and {} go on from different calls of restart. Call it in all ranks, each in the "
+                 "process that will save",
+                 version.ticket->second, writing.rank);
 }
 
 /// One rank may read for all. The lowest that has read decides the parent, whenever it joins.
@@ -306,8 +304,6 @@ void OpenVersions::commit(TxnId txn) {
   record.commit_term = state_.settings.term;
   record.revision = 1;
   state_.announce(record);
-  drop_picks(state_.ledger, version.record);
-  forget_restores(state_.ledger, version.record);
   close(txn);
 }
 

@@ -16,7 +16,7 @@ struct OpenVersion {
   /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
   std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
-  std::optional<std::pair<PickId, std::uint32_t>> pick;        ///< Likewise.
+  std::optional<std::pair<MeetingId, std::uint32_t>> ticket;   ///< Likewise.
   std::set<std::uint64_t> roots;        ///< Those that all its ranks have named, if any has.
   std::set<CredentialId> callers;       ///< Of its ranks.
   std::optional<Report> judged;         ///< A rank's, if the version must continue the run's history.

@@ -35,6 +35,17 @@ std::string name_ranks(const Spans& spans) {
 
 }  // namespace
 
+std::string name_absent(const RankBits& present, std::uint32_t size) {
+  Spans absent;
+  std::uint32_t next = 0;
+  present.for_each([&](std::uint32_t rank) {
+    if (rank > next) absent.emplace_back(next, rank - 1);
+    next = rank + 1;
+  });
+  if (next < size) absent.emplace_back(next, size - 1);
+  return absent.empty() ? "" : name_ranks(absent);
+}
+
 void RankSet::update(const Report& report, NodeId home) {
   const Writing& writing = *report.writing;
   const bool fresh = find(writing.rank) == nullptr;
@@ -130,22 +141,20 @@ void RankSet::pass(Millis elapsed) {
 std::string RankSet::overdue(Millis limit) const {
   if (clock_ - all_progressed_ < limit) return {};
   all_progressed_ = ranks_.size() == size_ ? clock_ : 0ms;
-  Spans absent;
   Spans stalled;
   std::set<std::string> hosts;
-  std::uint32_t next = 0;
+  RankBits arrived;
   for (const auto& [number, rank] : present()) {
-    if (number > next) absent.emplace_back(next, number - 1);
-    next = number + 1;
+    arrived.insert(number);
     if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, progressed(rank));
     if (rank.finished_at || clock_ - progressed(rank) < limit) continue;
     append(stalled, number);
     if (hosts.size() < most_ranks_named) hosts.insert(quote(rank.host));
   }
-  if (next < size_) absent.emplace_back(next, size_ - 1);
 
   std::vector<std::string> parts;
-  if (!absent.empty()) parts.push_back(fmt::format("{} of {} (never arrived)", name_ranks(absent), size_));
+  if (const std::string absent = name_absent(arrived, size_); !absent.empty())
+    parts.push_back(fmt::format("{} of {} (never arrived)", absent, size_));
   if (!stalled.empty())
     parts.push_back(fmt::format("{} (on {})", name_ranks(stalled), fmt::join(hosts, ", ")));
   return fmt::format("{}", fmt::join(parts, " and "));

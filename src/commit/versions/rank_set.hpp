@@ -10,6 +10,9 @@
 
 namespace cairn::commit {
 
+/// Names those of `size` ranks that are not among `present`, as in "ranks 2, 5-9". Empty if there are none.
+std::string name_absent(const RankBits& present, std::uint32_t size);
+
 class RankSet {
  public:
   struct Rank {

@@ -73,7 +73,8 @@ void CoordinatorHost::ask(commit::Ask question, Callback<commit::Answer> reply) 
   if (std::exchange(question.forwarded, true) || contact.silence > commit::timing::out_of_touch) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
   }
-  node_.links().call(contact.coordinator.coordinator, Lane::small, question, {.timeout = 10s},
+  node_.links().call(contact.coordinator.coordinator, Lane::small, question,
+                     {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s},
                      std::move(reply));
 }
 

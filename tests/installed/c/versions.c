@@ -5,10 +5,11 @@ static void two_ranks(const cairn_run* run) {
   const cairn_attribute attributes[] = {{"solver", "ppm"}, {"code", "v2"}};
   const cairn_write_options options = {sizeof options, .step = &(int64_t){-7}, .time = &(double){0.5},
                                        .attribute_count = 2, .attributes = attributes};
-  cairn_participant me = {sizeof me, 0, 2, "job-1"};
+  cairn_participant me = {sizeof me, 0, 1, "job-1"};
   cairn_version* version;
   OK(cairn_restart(run, &me, &version));
   CHECK(version == NULL);
+  me.ranks = 2;
 
   cairn_run* other = open_run("c-versions");
   cairn_transaction *first, *second;

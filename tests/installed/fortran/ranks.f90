@@ -7,6 +7,7 @@ program ranks
   type(cairn_participant) :: me, alone
   type(cairn_array) :: array
   integer :: error, all_ranks(3), group, both, copy
+  logical :: found
 
   call cairn_mpi_participant(MPI_COMM_WORLD, me, stat, message)
   call failed(cairn_invalid, 'MPI_Init')
@@ -25,16 +26,18 @@ program ranks
   call MPI_Intercomm_create(group, 0, MPI_COMM_WORLD, 1 - min(me%rank, 1), 0, both, error)
   call cairn_mpi_participant(both, alone, stat, message)
   call failed(cairn_invalid, 'intercommunicator')
+  call start('fortran-ranks')
+  if (me%rank == 1) call cairn_restart(run, version, found, cairn_participant(0, 1))
   call MPI_Finalize(error)
 
-  call start('fortran-ranks')
   call cairn_begin(run, 1, tx, stat=stat, errmsg=message)
   call failed(cairn_invalid, 'rank 0 of 1')
   call cairn_begin(run, 1, tx, cairn_participant(job='job'), stat=stat, errmsg=message)
   call failed(cairn_invalid, 'rank 0 of 1')
   call cairn_begin(run, 1, tx, me)
   call cairn_put_box(tx, 'rank', [me%rank], [me%rank])
-  call commit_and_open()
+  call cairn_commit(tx)
+  call cairn_restart(run, version, found, me)
   call cairn_open_array(version, 'rank', array)
   call cairn_read(array, all_ranks, [0])
   call check(all(all_ranks == [0, 1, 2]), 'every rank''s cell')

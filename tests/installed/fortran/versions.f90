@@ -24,7 +24,7 @@ contains
 
     call cairn_newest(run, id, found)
     call check(.not. found, 'no version yet')
-    call cairn_restart(run, version, found, cairn_participant(0, 2, 'job-1'))
+    call cairn_restart(run, version, found, cairn_participant(0, 1, 'job-1'))
     call check(.not. found, 'no restart yet')
     call cairn_begin(run, 1, tx, cairn_participant(0, 2, 'job-1'), step=-7, time=0.5d0, &
       attributes=[cairn_attribute('solver', solver), cairn_attribute('code', 'v2')])

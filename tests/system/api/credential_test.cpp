@@ -186,11 +186,10 @@ TEST_F(Scoped, AVersionFailsIfItsShardsNamesAreTakenByOtherBytes) {
 TEST_F(Scoped, QueriesNeitherTouchNorNameAnotherRun) {
   Session& writer = holder(Access::write, mine);
   const TxnId txn = other.record.txn;
-  for (const commit::Query& question :
-       std::vector<commit::Query>{query::Newest{theirs}, query::Next{theirs}, query::Restart{theirs, {"job"}},
-                                  query::Open{theirs, 1}, query::Outcome{theirs, 1, "job"},
-                                  query::Versions{theirs}, query::PlanPrune{theirs}, query::Prune{theirs},
-                                  query::GetRule{theirs}, query::SetRule{theirs}, query::Advise{theirs}}) {
+  for (const commit::Query& question : std::vector<commit::Query>{
+           query::Newest{theirs}, query::Next{theirs}, query::Meet{theirs, "job"}, query::Open{theirs, 1},
+           query::Outcome{theirs, 1, "job"}, query::Versions{theirs}, query::PlanPrune{theirs},
+           query::Prune{theirs}, query::GetRule{theirs}, query::SetRule{theirs}, query::Advise{theirs}}) {
     EXPECT_EQ(ask(writer, question).code, Errc::refused) << question.index();
   }
   for (const commit::Query& question : std::vector<commit::Query>{
@@ -214,9 +213,10 @@ TEST_F(Scoped, AReaderChangesNothing) {
   EXPECT_EQ(put(reader, {own.segment.id, 0}), Errc::refused);
   EXPECT_EQ(call(reader, Evict{own.record.txn}).code(), Errc::refused);
   EXPECT_EQ(call(reader, PutKeys{1}).code(), Errc::refused);
-  for (const commit::Query& question :
-       std::vector<commit::Query>{query::Restart{mine, {"job"}}, query::Prune{mine}, query::SetRule{mine},
-                                  query::Abort{own.record.txn}, query::Mark{own.record.txn, {true}}}) {
+  for (const commit::Query& question : std::vector<commit::Query>{
+           query::Meet{.run = mine, .job = "job", .agenda = {.goes_back = true, .claims = true}},
+           query::Prune{mine}, query::SetRule{mine}, query::Abort{own.record.txn},
+           query::Mark{own.record.txn, {true}}}) {
     EXPECT_EQ(ask(reader, question).code, Errc::refused) << question.index();
   }
   EXPECT_EQ(Reporter(reader).report(writing(1, mine)).verdict->ending.code, Errc::refused);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "commit/ledger/ledger.hpp"
 #include "unit/commit/decoders.hpp"
 #include "unit/commit/samples.hpp"
 #include "unit/format/bytes.hpp"
@@ -50,17 +51,21 @@ TEST(GoldenBytes, TheEndOfARecordNamesItsParent) {
   EXPECT_TRUE(hex(encode_stored(record)).ends_with("0108010307010200"));
 }
 
+TEST(GoldenBytes, ThePicksAndCountsOfOldReleasesLoadAndAreDropped) {
+  Ledger ledger({{"pick/1/r/j/1/2", format::unhex("01100172016a010203040506070100080100")},
+                 {"calls/1/r/j/1/2/1/3", format::unhex("0111017205016a010201030405060708090a01")}});
+  const auto changes = ledger.take_changes();
+  ASSERT_EQ(changes.size(), 2);
+  for (const catalog::Change& change : changes) EXPECT_FALSE(change.value) << change.key;
+}
+
 TEST(GoldenBytes, CatalogRecords) {
   EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}, true})),
             "010f036a6f620108018780808080804001");
   const auto owned = decode_stored<RunRecord>(format::unhex("010e036a6f6201080187808080808040"));
   EXPECT_TRUE(owned.owner == "job" && owned.pick.value().txn == sample_txn && !owned.held);
-  EXPECT_EQ(hex(encode_stored(JobPick{"r", "j", 1, 2, 3, TxnId{4}, 5ms, 6, 7, {{0, 8}}, true, false})),
-            "01100172016a010203040506070100080100");
-  EXPECT_EQ(
-      hex(encode_stored(RankCalls{"r", {"j", 1, 2, Counted::restores}, 3, 4, 5, 6, 7, 8, 9ms, 10, true})),
-      "0111017205016a010201030405060708090a01");
-  EXPECT_FALSE(decode_stored<RankCalls>(format::unhex("0110017205016a010201030405060708090a")).ready);
+  EXPECT_EQ(hex(encode_stored(MeetingRecord{"r", {"j", 1, 2, true}, 3, TxnId{4}, 5ms, 6})),
+            "010c017205016a01020103040506");
   EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true, true})), "0109010203640401090101");
   const auto lineless = decode_stored<Rule>(format::unhex("01080102036404010901"));
   EXPECT_TRUE(lineless.counts_steps && !lineless.follows_line);

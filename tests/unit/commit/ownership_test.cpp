@@ -153,7 +153,7 @@ TEST_F(Ownership, AClaimForASaveThatWillBeRefusedFencesNobody) {
   rival.take_over = true;
   for (const VersionId base : {1, 7}) {
     rival.party = 10 + base;
-    rival.purpose = {0, 1, base};
+    rival.purpose = Purpose{base};
     wait(100ms);
     EXPECT_TRUE(verdicts.at(rival.party).refusal());
     EXPECT_EQ(owner(), "job");

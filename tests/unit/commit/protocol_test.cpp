@@ -30,15 +30,17 @@ class Protocol : public testing::Test, public Rig {
     Report claim = claim_of(3, "next");
     report(1, claim);
     settle();
-    EXPECT_EQ(restart(0), 2);
+    EXPECT_EQ(restart(), 2);
     ask(query::Mark{second, {true}});
     claim.admitted = true;
     ++claim.serial;
     return claim;
   }
 
-  VersionId restart(std::uint32_t rank, std::uint32_t ranks = 2) {
-    return ask(query::Restart{"run", {"next", 0, rank, ranks}}).records.at(0).version;
+  VersionId restart() {
+    const query::Meet alone{
+        .run = "run", .job = "next", .agenda = {query::Choice::restart_point, true, true}};
+    return ask(alone).records.at(0).version;
   }
 };
 
@@ -147,43 +149,12 @@ TEST_F(Protocol, AFormerHomeForgetsAWriterThatMoved) {
   EXPECT_EQ(relays[0].parties(), 0);
 }
 
-TEST_F(Protocol, ARestartsChoiceOutlivesTheCoordinatorAndAMark) {
-  const Report first = restart_then_mark();
-  relays[1] = Relay(1, 999, lease);
-  fail_over();
-  report(2, claim_of(4, "next"));
-  pass(500ms);
-  report(3, first);
-  settle();
-  EXPECT_EQ(verdicts.at(4).state, State::open);
-  EXPECT_EQ(restart(1), 2);
-}
-
-TEST_F(Protocol, ANewLaunchUnderAnOldTokenSeesTheMark) {
-  const PartyId first = restart_then_mark().party;
-  EXPECT_EQ(restart(1), 2);
-  relays[1].disconnected(first);
-  pass(lease + 1s);
-  report(2, claim_of(4, "next"));
-  settle();
-  for (const std::uint32_t rank : {1, 0})
-    EXPECT_EQ(ask(query::Restart{"run", {"next", 0, rank, 2, 7}}).records.at(0).version, 1);
-}
-
-TEST_F(Protocol, ARankThatTheLastLaunchNeverReachedIsRefusedAnUnfitVersion) {
-  relays[1].disconnected(restart_then_mark().party);
-  pass(lease + 1s);
-  report(2, claim_of(4, "next"));
-  settle();
-  EXPECT_EQ(ask(query::Restart{"run", {"next", 0, 1, 2, 7}}).status.code, Errc::refused);
-}
-
 TEST_F(Protocol, ALoneLaunchUnderAnOldTokenSeesTheMark) {
   relays[1].disconnected(restart_then_mark().party);
   pass(lease + 1s);
   report(2, claim_of(4, "next"));
   settle();
-  EXPECT_EQ(restart(0, 1), 1);
+  EXPECT_EQ(restart(), 1);
 }
 
 TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
@@ -197,21 +168,6 @@ TEST_F(Protocol, ADeposedCoordinatorLeavesALaterTermsVersionAlone) {
   slow_catalog = false;
   settle();
   EXPECT_EQ(verdicts.at(1).ending.code, Errc::outcome_unknown);
-}
-
-TEST_F(Protocol, ARestartsChoiceOutlivesTheResetOfItsOnlyConnection) {
-  pass(2 * lease);
-  const Report claim = restart_then_mark();
-  relays[1].disconnected(claim.party);
-  settle();
-  report(2, claim_of(4, "next"));
-  pass(200ms);
-  Report moved = claim;
-  moved.serial += 2;
-  report(3, moved);
-  pass(200ms);
-  EXPECT_TRUE(verdicts.contains(4));
-  EXPECT_EQ(restart(1), 2);
 }
 
 TEST_F(Protocol, ARivalWaitsForTheOwnersWritersToFindTheNewCoordinator) {

@@ -87,7 +87,7 @@ class Rig {
       most_bytes_at_once = std::max(most_bytes_at_once, bytes[node] += serial::encode(ruling).size());
       if (node != deaf) relays[node].receive(std::move(ruling));
     }
-    for (auto& [ticket, reply] : output.answers) answer = std::move(reply);
+    for (auto& [ticket, reply] : output.answers) answers[ticket] = answer = std::move(reply);
   }
 
   /// The write under way, if there is one, becomes durable.
@@ -131,7 +131,8 @@ class Rig {
   std::vector<Relay> relays;
   std::vector<NodeFacts> facts{nodes, NodeFacts{GiB}};
   std::map<PartyId, Verdict> verdicts;  ///< The last that each party heard.
-  Answer answer;
+  Answer answer;                        ///< The last.
+  std::map<Ticket, Answer> answers;
   std::optional<NodeId> deaf;
   bool slow_catalog = false;  ///< A write lasts until `end_write`.
   std::uint8_t shards_after_repair = nodes;

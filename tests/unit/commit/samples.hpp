@@ -67,14 +67,15 @@ inline std::vector<std::string> sample_conversation() {
   };
   Report rival = claim_of(4, "jog");
   rival.writing = writer_of(4, 3).writing;
-  return {message(0, 2, ReportNotice{writer_of(3, 2, 1, 2)}),
-          message(2, 0, sample_batch()),
-          message(0, 2, sample_notice()),
-          message(1, 0, Ask{query::Restart{"run", {"job", 0, 1, 2}}}),
-          message(0, 1, ReportNotice{finished(writer_of(2, 2, 0, 2), 2)}),
-          message(0, 3, ReportNotice{rival}),
-          message(1, 0, Ask{query::Versions{"run"}}),
-          message(3, 1, sample_ruling())};
+  return {
+      message(0, 2, ReportNotice{writer_of(3, 2, 1, 2)}),
+      message(2, 0, sample_batch()),
+      message(0, 2, sample_notice()),
+      message(1, 0, Ask{query::Meet{"run", "job", 0, 1, 2, {query::Choice::restart_point, true, true, "7"}}}),
+      message(0, 1, ReportNotice{finished(writer_of(2, 2, 0, 2), 2)}),
+      message(0, 3, ReportNotice{rival}),
+      message(1, 0, Ask{query::Versions{"run"}}),
+      message(3, 1, sample_ruling())};
 }
 
 }  // namespace cairn::commit

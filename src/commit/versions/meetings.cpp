@@ -1,0 +1,218 @@
+#include "commit/versions/meetings.hpp"
+
+#include "base/text.hpp"
+#include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/lookups.hpp"
+#include "commit/protocol/validate.hpp"
+
+namespace cairn::commit {
+namespace {
+
+constexpr std::size_t most_meeting_records = 65'536;
+
+const query::Meet& meet_of(const Ask& ask) { return std::get<query::Meet>(ask.query); }
+
+/// One who cannot save has nothing to go back from.
+MeetingKey meeting_of(const query::Meet& query, const Grant& caller) {
+  return {query.job, query.attempt, query.ranks,
+          query.agenda.goes_back && caller.allows(Access::write, query.run)};
+}
+
+void check_agreement(const std::vector<const Ask*>& asks) {
+  const query::Meet& first = meet_of(*asks.front());
+  for (const Ask* ask : asks) {
+    if (const query::Meet& other = meet_of(*ask); !other.objection.ok())
+      fail(Errc::refused, "rank {} cannot go on, so no rank does: {}", other.rank, other.objection.message);
+  }
+  for (const Ask* ask : asks) {
+    if (const query::Meet& other = meet_of(*ask); other.agenda != first.agenda) {
+      fail(Errc::invalid, "ranks {} and {} of job {} make different calls; make the same in all ranks",
+           first.rank, other.rank, quote(first.job));
+    }
+  }
+}
+
+void make_room_for_meeting(CoordinatorState& state, const std::string& run) {
+  const auto& records = state.ledger.run(run).meetings;
+  // An earlier coordinator's clock may have been far from this one's, so a day must also pass in this term.
+  for (auto next = records.begin(); next != records.end() && state.now > std::chrono::days(1);) {
+    if (const MeetingRecord& old = next++->second; state.date() - old.date > std::chrono::weeks(1))
+      state.ledger.drop(old);
+  }
+  const auto worth = [](const auto& entry) { return std::pair(entry.first.goes_back, entry.second.date); };
+  if (records.size() >= most_meeting_records)
+    state.ledger.drop(std::ranges::min_element(records, {}, worth)->second);
+}
+
+}  // namespace
+
+const MeetingRecord* Meetings::ended(const query::Meet& query, const Grant& caller) const {
+  const auto& records = state_.ledger.run(query.run).meetings;
+  const auto found = records.find(meeting_of(query, caller));
+  return found != records.end() && found->second.id == query.named ? &found->second : nullptr;
+}
+
+bool Meetings::hold(Ticket ticket, const Ask& ask, const Grant& caller) {
+  const query::Meet& query = meet_of(ask);
+  check_meet(query);
+  if (query.ranks == 1 || ended(query, caller) != nullptr) return false;
+  Meeting& meeting = meetings_[{query.run, meeting_of(query, caller)}];
+  if (query.named != 0 && query.named == meeting.refused.first) raise(meeting.refused.second);
+  meeting.held[query.rank].push_back({ticket, ask, state_.now + std::min(ask.hold, timing::longest_hold)});
+  meeting.came.insert(query.rank);
+  return true;
+}
+
+Answer Meetings::outcome(const query::Meet& query, const Grant& caller) {
+  if (query.agenda.claims) check_owner(state_.ledger, query.run, query.job);
+  const bool alone = query.ranks == 1;
+  const TxnId txn = alone ? choose(query) : ended(query, caller)->txn;
+  Answer answer{.meeting = alone ? 0 : query.named};
+  if (txn == TxnId::none) return answer;
+  const Record* chosen = state_.ledger.find(txn);
+  if (chosen == nullptr || !chosen->readable())
+    fail(Errc::lost, "the version that job {} was given is gone; call again in all ranks", quote(query.job));
+  if (!query.agenda.claims) readers_.note({query.run, txn, query.call});
+  if (query.agenda.claims && alone) note_restart(query, txn);
+  answer.records = {*chosen};
+  return answer;
+}
+
+std::vector<Meetings::Request> Meetings::advance() {
+  const bool due = state_.now - checked_ >= timing::node_beat;
+  if (due) checked_ = state_.now;
+  for (auto next = meetings_.begin(); next != meetings_.end();) {
+    auto& [key, meeting] = *next;
+    if (meeting.held.size() == key.second.ranks && (due || meeting.obstacle.empty()) && !state_.halted())
+      convene(key, meeting);
+    if (due) expire(key, meeting);
+    const bool awaited =
+        (meeting.id != 0 || meeting.refused.first != 0) && state_.now - meeting.drawn < timing::longest_hold;
+    next = meeting.held.empty() && !awaited ? meetings_.erase(next) : std::next(next);
+  }
+  return std::exchange(released_, {});
+}
+
+void Meetings::convene(const Key& key, Meeting& meeting) {
+  const auto names_it = [id = meeting.id](const Request& request) {
+    return id != 0 && meet_of(request.ask).named == id;
+  };
+  std::vector<const Ask*> asks;
+  for (const auto& [rank, requests] : meeting.held) {
+    const std::size_t before = asks.size();
+    for (const Request& request : requests) {
+      if (names_it(request)) asks.push_back(&request.ask);
+    }
+    if (asks.size() > before) continue;
+    // Only live calls come back, so this also clears out the requests of the dead.
+    const MeetingId id = state_.random() | 1;
+    let_go(meeting, Answer{.meeting = id, .waits_for = "other calls of the same ranks keep coming"},
+           [](const Request&) { return true; });
+    meeting = {.id = id, .drawn = state_.now, .refused = meeting.refused};
+    return;
+  }
+  auto concluded = attempt([&] { return conclude(key, meeting, asks); });
+  meeting.obstacle = concluded.ok() ? concluded.value() : "";
+  if (!meeting.obstacle.empty()) return;
+  let_go(meeting, concluded.ok() ? std::nullopt : std::optional(Answer{concluded.failure()}), names_it);
+  if (!concluded.ok()) meeting.refused = {meeting.id, concluded.failure()};
+  meeting.id = 0;
+  meeting.came = {};
+  for (const auto& [rank, requests] : meeting.held) meeting.came.insert(rank);
+}
+
+std::string Meetings::conclude(const Key& key, const Meeting& meeting, const std::vector<const Ask*>& asks) {
+  check_agreement(asks);
+  const query::Meet& query = meet_of(*asks.front());
+  const TxnId txn = choose(query);
+  if (query.agenda.claims) {
+    Report claim{.run = query.run, .job = query.job, .caller = asks.front()->caller, .brief = query.brief};
+    claim.take_over = std::ranges::any_of(asks, [](const Ask* ask) { return meet_of(*ask).take_over; });
+    const std::optional<Status> claimed = admission_.claim_for_meeting(claim, meeting.drawn);
+    if (!claimed) {
+      return fmt::format("job {}, which has run {}, may still have a live writer",
+                         quote(state_.ledger.run(query.run).record.owner), quote(query.run));
+    }
+    if (!claimed->ok()) raise(*claimed);
+  }
+  if (std::string obstacle = key.second.goes_back ? end_earlier_try(key) : ""; !obstacle.empty())
+    return obstacle;
+  std::set<std::string_view> origins;
+  for (const Ask* ask : asks) {
+    const query::Meet& own = meet_of(*ask);
+    if (query.agenda.claims && txn != TxnId::none && origins.insert(own.origin).second)
+      note_restart(own, txn);
+  }
+  make_room_for_meeting(state_, query.run);
+  // Last, since a new coordinator that finds it takes the rest as done.
+  state_.ledger.save(
+      MeetingRecord{query.run, key.second, meeting.id, txn, state_.date(), state_.ledger.last_order()});
+  return "";
+}
+
+std::string Meetings::end_earlier_try(const Key& key) {
+  const auto& [run, team] = key;
+  std::string obstacle;
+  for (const auto open = state_.ledger.run(run).open; const auto& [id, txn] : open) {
+    const OpenVersion& version = versions_.all().at(txn);
+    const Record& record = version.record;
+    if (record.job != team.job || record.ranks != team.ranks || record.attempt > team.attempt) continue;
+    if (version.finished() && version.trouble.ok()) {
+      obstacle = fmt::format("{} has yet to commit", name_of(record));
+    } else {
+      versions_.abort(txn, Errc::aborted, "its job restarted or restored before it had committed");
+    }
+  }
+  return obstacle;
+}
+
+TxnId Meetings::choose(const query::Meet& query) const {
+  if (query.agenda.choice == query::Choice::none) return TxnId::none;
+  return Lookups{state_.ledger}.newest(query.run, query.agenda.choice == query::Choice::restart_point);
+}
+
+void Meetings::note_restart(const query::Meet& query, TxnId txn) {
+  Ledger& ledger = state_.ledger;
+  if (RunRecord run = ledger.run(query.run).record; !run.pick || run.pick->txn != txn) {
+    run.pick = {.txn = txn};
+    ledger.save(query.run, run);
+  }
+  note_start(ledger, query.run, {query.job, query.origin, ledger.at(txn).version}, true);
+}
+
+void Meetings::expire(const Key& key, Meeting& meeting) {
+  const auto is_over = [this](const Request& request) { return request.until <= state_.now; };
+  RankBits present;
+  bool any_over = false;
+  for (const auto& [rank, requests] : meeting.held) {
+    present.insert(rank);
+    for (const Request& request : requests) {
+      any_over |= is_over(request);
+      // Its rank may now be refused, so the others must not go on.
+      if (is_over(request) && meet_of(request.ask).named == meeting.id) meeting.id = 0;
+    }
+  }
+  if (!any_over) return;
+  const auto lacks = [size = key.second.ranks](const RankBits& ranks, std::string_view how) {
+    const std::string absent = name_absent(ranks, size);
+    return absent.empty() ? "" : fmt::format("{} of {} {}", absent, size, how);
+  };
+  // The ranks give up one after another, and the last is to name the same cause as the first.
+  std::string reason = lacks(meeting.came, "did not come");
+  if (reason.empty()) reason = meeting.obstacle;
+  if (reason.empty()) reason = lacks(present, "left before the others came");
+  let_go(meeting, Answer{.waits_for = reason.empty() ? "the store has halted" : reason}, is_over);
+}
+
+void Meetings::let_go(Meeting& meeting, const std::optional<Answer>& answer,
+                      const std::function<bool(const Request&)>& chosen) {
+  for (auto next = meeting.held.begin(); next != meeting.held.end();) {
+    std::vector<Request>& requests = next->second;
+    const auto going = std::ranges::partition(requests, std::not_fn(chosen));
+    for (Request& request : going) released_.emplace_back(std::move(request)).answer = answer;
+    requests.erase(going.begin(), going.end());
+    next = requests.empty() ? meeting.held.erase(next) : std::next(next);
+  }
+}
+
+}  // namespace cairn::commit
