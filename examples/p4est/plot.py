@@ -78,7 +78,8 @@ def main() -> None:
 
     run = cairn.connect().run(options.run)
     for version in run.follow(timeout=600):
-        if (step := version.info.step or 0) >= options.step and not (version.info.unfit or version.info.abandoned):
+        info = version.info
+        if (step := info.step or 0) >= options.step and not info.unfit and not info.abandoned:
             break
     else:
         sys.exit(f"{run.name} saved nothing for ten minutes, and did not reach step {options.step}")

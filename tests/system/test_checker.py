@@ -107,7 +107,8 @@ BAD = {
     "an abandoned sample": ("history_is_exact",
                             [*GOES_BACK, call(70, "history", 4, row=0, run="h", result=[
                                 {**HEIRS[4], "cell": None}, {**info(5, job="b"), "cell": None}])]),
-    "abandoned, but not marked so": ("labels_are_exact", [*GOES_BACK, call(70, "open", 4, HEIRS[4], run="h")]),
+    "abandoned, but not marked so": ("labels_are_exact",
+                                     [*GOES_BACK, call(70, "open", 4, HEIRS[4], run="h")]),
     "abandoned without cause": ("labels_are_exact", [call(60, "open", 1, info(1, abandoned=True))]),
     "an array denied": ("absence_is_true",
                         [call(60, "history", 2, error="not_found", message="none has an array", run="h")]),

@@ -48,7 +48,7 @@ def test_one_command_returns_to_an_abandoned_line(shared: Cluster, run: str, tmp
     assert shared.run("get", run, "restart", "state").out == b"101 100"
 
 
-def test_a_fresh_start_that_is_unfit_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
+def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))
     shared.run("mark", run, 2, "unfit")
