@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks that each of these files under src includes only its own folder and those before it in the manual."""
+"""Checks that each of these files in src includes only its own folder and those before it in the manual."""
 
 import re
 import sys

@@ -160,6 +160,7 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{claim.term, node_.self}));
   }
   held->serve(catalog_, writer_, stop);
+  catalog_.require_term();  // A hand-over may be done before the next tick, and is then the true reason.
 }
 
 }  // namespace cairn::node
