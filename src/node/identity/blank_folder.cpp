@@ -52,7 +52,8 @@ class FolderCensus {
       : config_(config), self_(self), network_(network), members_(membership_of(config.nodes)) {}
 
   /// The other nodes that keep this one from starting: they have had a folder, and do not show one.
-  std::set<NodeId> take(const std::stop_token& stop) {
+  std::set<NodeId> take(const Membership& heard, const std::stop_token& stop) {
+    add_to_members(members_, heard);
     std::map<NodeId, Acquaintances> answers;
     // An old configuration lacks nodes.
     for (std::size_t asked = 0; std::exchange(asked, members_.size()) != members_.size();)
@@ -141,31 +142,50 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
 
   std::mutex mutex;
   std::string problem;
-  const auto refuse = [&](const std::shared_ptr<net::Peer>& peer, const net::Incoming& in,
-                          const net::Respond&) {
-    const CredentialId caller = peer->credential();
-    if (in.type == protocol::Recover::type && (caller == CredentialId::node || caller == CredentialId::owner))
+  // An old configuration may list only nodes that have retired. The others then find this one, and give it
+  // their map.
+  Membership heard = membership_of(config.nodes);
+  const auto members = [&] {
+    const std::lock_guard lock(mutex);
+    return heard;
+  };
+  net::Router router;
+  net::serve_now<protocol::GetKeptMap>(
+      router, [&](const protocol::GetKeptMap&) { return commit::ClusterMap{.members = members()}; });
+  net::serve_now<protocol::KeepMap>(router, [&](const protocol::KeepMap& request) {
+    const std::lock_guard lock(mutex);
+    add_to_members(heard, request.map.members);
+    return Done{};
+  });
+  const auto receive = [&](const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
+    const bool is_node = peer->credential() == CredentialId::node;
+    if (is_node && (in.type == protocol::GetKeptMap::type || in.type == protocol::KeepMap::type))
+      return router.route(peer, std::move(in), std::move(respond));
+    if (in.type == protocol::Recover::type && (is_node || peer->credential() == CredentialId::owner))
       admitted = true;
     const std::lock_guard lock(mutex);
     fail(Errc::unavailable, "{}", problem);
   };
   net::Network network(config.secret, 1, config.tls);
   FolderCensus census(config, self, network);
+  bool listens = false;
   do {
-    const std::set<NodeId> doubted = census.take(stop);
+    const std::set<NodeId> doubted = census.take(members(), stop);
     if (doubted.empty()) return;
     std::string why = fmt::format(
         "node {} waits, since its folder {} is blank, and {} more nodes have a blank one or do not answer, "
-        "such as {}. Mount "
-        "the disks, or start those nodes. If the disks are new, run `cairn recover --yes`",
+        "such as {}. Mount the disks, or start those nodes. If the disks are new, run `cairn recover --yes`",
         self, own.folder.string(), doubted.size(), fmt::join(doubted | std::views::take(4), ", "));
     if (!census.archive_trouble().empty())
       why += ". A new cluster starts once its archive answers: " + census.archive_trouble();
-    const std::lock_guard lock(mutex);
-    if (!std::exchange(problem, why).empty()) continue;
+    {
+      const std::lock_guard lock(mutex);
+      problem = why;
+    }
+    if (std::exchange(listens, true)) continue;
     spdlog::warn("{}", why);
     network.listen(own.address,
-                   {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
+                   {.on_message = receive, .name = name_in(membership_of(config.nodes), self, config.name)});
   } while (sleep_for(census.rest(), stop) && waits());
 }
 
