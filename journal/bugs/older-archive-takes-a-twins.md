@@ -6,4 +6,4 @@
 - **Fix.** The shared version must be of the last incarnation that has any in the log. The task carries the 256 oldest logged versions of each incarnation.
 - **Test.** `test_the_archive_of_a_cluster_that_was_recovered_from_a_copy_is_refused`, and `test_a_backup_from_between_two_recoveries_is_taken` for what must still pass.
 - **Cost.** The whole log is read. A true backup is refused if the cluster has gone back from every version of its last incarnation.
-- **Still open:** `older-archive-takes-an-idle-trials`. A trial cluster that has persisted nothing passes, as its log is just like a backup from right after a recovery. The original passes too, for a cluster that was itself recovered from a copy: that is just what a later backup looks like after going back.
+- **Later.** An idle trial's archive still passed, and so did the original for a cluster that was recovered from a copy. [The log now names its ancestors](../ancestors.md).

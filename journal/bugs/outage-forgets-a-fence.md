@@ -3,5 +3,8 @@
 - **Found by** a developer (a model), on reading [the fix that logs fences](lost-catalogs-forget-a-fence.md): `outage-forgets-a-fence`.
 - **How it shows.** A job takes a run over in an outage of the archive, or within a minute before every disk is lost. After `recover`, the old job saves again.
 - **Cause.** Only the lost disks knew of the fence.
-- **Still open.** The recovery is given the very same archive and empty disks as if nobody had taken the run, and then the old job must be able to go on. So only a claim that waits for the archive would mend it,
-  and no job could then restart in an outage. An entry for each fence at once would shorten the minute but not end it, at one more entry for every launch; that was not tried.
+- **Why it stayed open.** The recovery is given the very same archive and empty disks as if nobody had taken the run. A claim that waits for the archive would mend it, but no job could then restart in an outage.
+- **Fix.** The other side gives way: a recovery fences every job that it knows, unless it has the whole records of the last catalog to serve. That takes a member of every quorum, no sign that they are behind,
+  and no later incarnation in the log. A first trial fenced only where no catalog was left, but one member of four may lack the fence just as well. The guess of the owner from the newest version is gone.
+- **Cost.** A job that outlives the buffer needs a new token. A token that never reached the archive is still not known.
+- **Tests.** `test_a_fence_that_only_lost_catalogs_had_holds`, `Surviving.*Fence*`.

@@ -6,5 +6,4 @@
 - **Fix.** If the archive does not name the old catalog, and both have logged versions, they must share one. Otherwise the recovery is refused before it changes a catalog or the log.
 - **Test.** `test_a_recovery_knows_an_archive_by_its_versions_after_a_purge` in `test_discarded_versions.py`.
 - **Cost.** Such a recovery reads the records and the log once more. It is also refused a true ancestor's or successor's log that has only other versions; on empty folders it goes on.
-- **Still open:** `purged-stranger-passes-for-a-successor`. The nodes halt, where they should exit 7, and serve again with the right url. A starting node may have no catalog to compare, and one that has missed a recovery must start on just such an archive.
-  A catalog that has logged no version has nothing to compare either, so its `recover` is not refused.
+- **Later.** The nodes still halted on a purged stranger's archive, where they should exit 7. [The log now names its ancestors](../ancestors.md).

@@ -6,5 +6,6 @@
 - **Fix.** The version is kept, with its heirs. If its shards are gone after all, status says so, and `recover` gives it up. Such commits are judged last, so that a rival under the same ID comes first.
 - **Tests.** `test_a_commit_that_the_other_members_aborted_is_lost_only_with_its_shards`, `Merge.KeepsACommitThatWasAlsoAborted*`, `Merge.AnAbortedCommitYields*`.
 - **Cost.** Where the shards are gone, the run needs a `recover` after the upgrade.
-- **What is left.** `upgrade-gives-up-a-rewritten-commit`. If two versions were acknowledged under one ID, only one can hold it, and another ID for the first would be an answer that no writer gave.
-  If the base was given up, so were the borrowed bytes. Both losses precede the upgrade, which names them.
+- **Later: two versions under one ID.** Only one can hold it, and another ID would be an answer that no writer gave. So the displaced one keeps its ID in a run `RUN.diverged-TXN`, and its heirs follow it.
+  A first trial moved only those with no base, since a sweep looked for heirs in the base's own run and would have deleted what the moved one borrows. The ledger now lists an heir in its base's run.
+  The moved record gets a higher revision, or a node's note would put it back in a recovery. If the base was given up, so were the borrowed bytes, and the upgrade names that loss.

@@ -42,7 +42,8 @@ def test_bad_arguments(tmp_path: Path, args: list[str], named: str) -> None:
         for each in unused:
             each.bind(("127.0.0.1", 0))
         nodes = [f"127.0.0.1:{each.getsockname()[1]}" for each in unused]
-        (tmp_path / "client.toml").write_text(f'cluster = "c"\nsecret = "0123456789abcdef"\nnodes = {nodes}\n')
+        (tmp_path / "client.toml").write_text(
+            f'cluster = "c"\nsecret = "0123456789abcdef"\nnodes = {nodes}\n')
         assert named in nowhere.run(*args, code=INVALID).err
 
 

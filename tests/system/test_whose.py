@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (INVALID, REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held, keep_unpersisted,
-                     newest, put, shard_files, start_rank, whole_status)
+from support import (INVALID, REFUSED, UNAVAILABLE, MiB, Start, check, copy_in_use, drain_held,
+                     keep_unpersisted, newest, put, shard_files, start_rank, whole_status)
 
 SMALL = ("--capacity", "256MiB")
 HEADING = "\n[[node]]\n"

@@ -1,0 +1,43 @@
+# The log names its ancestors
+
+Each recovery draws a new `founding`, so an archive that another founding wrote last may be a successor's, a backup or a stranger's.
+Release 0.4.0 guessed: from incarnation numbers, from the heads of earlier incarnations, and from versions that log and catalog share.
+Testers (models) showed each guess wrong:
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| A stranger that was recovered, and whose first head a purge took | Nodes halt as if replaced, and `recover` may take it over | Nodes exit 7 |
+| A trial that was recovered from our backup, and has persisted nothing | `--older-archive` takes it | Exit 7 |
+| The original, for a cluster that was recovered from a copy | `--older-archive` takes it, even while it is in use | Exit 7 if it has any entry beyond the copy |
+| A true backup, after a purge hid one of its versions from a recovery | `recover` refuses it | Taken |
+| A backup from between two returns to an earlier one | Nodes exit 7 | The same, by rule: its log cannot be told from the trial's |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Better guesses | Each of the three was added to mend the one before. An idle cluster has no versions to compare |
+| One name from `init` that recoveries keep | A trial on a copy has it too |
+| Only the parent | A purge takes the entries that name the grandparent |
+| The set of all foundings | Tried first, in 21 lines. It still takes the original for a backup |
+| **The foundings, each with the position of its fork** | Chosen. 2 bytes an entry, and 10 to 13 more for each recovery |
+
+A founding's list is the union of what it takes in: the log's writers and their lists, the heads, the surviving catalog and its list, and the names in the nodes' folders.
+The last two were not in the first design. Without the catalog's list, the documented detour over an empty archive ends with the backup refused.
+Without the folders' names, a node that restarts between the first entry and its new name would call the archive a stranger's. Such a name has the fork 0, so it makes no log a backup.
+
+## An upgraded catalog
+
+Its list is found by the log's audit, which reads the whole log anyway. Doing it in the first publication would have put a scan before a cold start's first answer.
+The audit gives the list only if the log ends with this catalog's entry, since it may run on a node with a wrong `url`.
+
+## What is left of the guesses
+
+`recover --yes` no longer compares versions. Where a log has no list and its writer is not in ours, it refuses, and the way round is the empty archive.
+`--older-archive` still compares them for such a log, since a purge may have taken an ancestor's name before the upgrade.
+
+A node that starts on an ancestor's log still waits for most of all nodes. A list in its folder would not let it go on alone: a trial's folder lists our founding too, and its catalog would outrank ours.
+
+## The cost
+
+`--older-archive` used to take a backup that the cluster had gone back from, and dropped those versions from its log. That backup is the same log as the original in use, so it is refused now.

@@ -1,0 +1,30 @@
+# Many blank folders wait
+
+A bare mount point and a new disk look the same. The nodes [remember mounts](../docs/operations.md#several-disks), but only once they have run on them. A tester (a model) moved six folders to
+new disks and started three nodes before their mounts. They served, and the mounts then hid three shards of each new segment, of which parity covers two.
+An empty disk that was mounted once over three folders left those nodes waiting for it for good.
+
+| Option | Verdict |
+|---|---|
+| Every blank folder waits for a file `new` | Tried, and ends both. But each replaced disk then needs an operator |
+| Count the nodes that say that they are blank | Unsafe. Nodes start one by one, so the first two go on. With the third waiting, segments commit with one parity shard, and two hidden ones lose them |
+| **Count those that are blank or silent** | Chosen. A node goes on if at most one other fails to show a folder |
+| Also count a folder as blank for some time after its node has gone on | Three disks that are replaced in turn would need an operator, and no time is right |
+
+So three bare folders still pass if their nodes start in turn, each while all others run, on mounts that no node remembers. Each step is then exactly a replaced disk.
+
+## Which nodes count
+
+"A cluster that has served" was the first thought, and is wrong. A new cluster serves once five nodes run, and the other 59 would then wait. So would three added nodes.
+The question is whether *that node* has served. Each node notes in `met` those that its maps have shown as up. A record in the catalog would have cost a write and a new map at each first start,
+and could not be read without a coordinator. A node that was long down may not have met the blank one, so "never met" counts only if a node that has a coordinator is among those who say so.
+A folder of an earlier release counts all its members as met.
+
+If nobody has met anyone, the archive says whether the cluster is new. The nodes are asked first, so that a replaced disk needs no archive, and a wrong `url` lets nothing pass.
+
+## The word
+
+`recover` sends its probe to all nodes, and again in each round of its roll call, since tests and scripts start it before the nodes listen. A waiting node takes that only from the owner or another node.
+It writes nothing while it waits, which is why three stray mounts leave no trace. `cairn up` writes the file `new` in the folders that it makes itself.
+
+The first version refused every other call. A wiped node whose file listed only retired nodes then waited for ever, as the coordinator could no longer give it the map. It now takes the list of members from that.
