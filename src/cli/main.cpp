@@ -28,13 +28,13 @@ unknown, 7 refused, 1 anything else.)";
 std::vector<Command> all_commands() {
   std::vector<Command> commands;
   for (const auto describe :
-       {up_command,         down_command,    init_command,    node_command,    add_command,
-        replace_command,    retire_command,  wait_command,    put_command,     save_command,
-        restore_command,    outcome_command, get_command,     read_command,    history_command,
-        mount_command,      newest_command,  ls_command,      persist_command, evict_command,
-        stage_command,      abort_command,   mark_command,    prune_command,   retain_command,
-        verify_command,     watch_command,   recover_command, status_command,  advise_command,
-        credential_command, bench_command}) {
+       {up_command,      down_command,       init_command,    node_command,    add_command,
+        replace_command, retire_command,     wait_command,    put_command,     save_command,
+        restore_command, exec_command,       outcome_command, get_command,     read_command,
+        history_command, mount_command,      newest_command,  ls_command,      persist_command,
+        evict_command,   stage_command,      abort_command,   mark_command,    prune_command,
+        retain_command,  verify_command,     watch_command,   recover_command, status_command,
+        advise_command,  credential_command, bench_command}) {
     Command& command = commands.emplace_back(describe());
     command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
     if (std::ranges::none_of(command.parameters,
@@ -83,7 +83,10 @@ void declare(CLI::App& app, const Command& command) {
   parser.footer(footer);
   parser.callback([options, command] {
     std::map<std::string, std::vector<std::string>> values;
-    for (const auto& [name, option] : options) values[name] = option->results();
+    for (const auto& [name, option] : options) {
+      values[name] = option->results();
+      for (std::string& word : values[name]) std::erase(word, '\0');
+    }
     const Arguments arguments(std::move(values));
     refuse_unexpanded_homes(command, arguments);
     run_minding_prunes([&] { command.run(arguments); });
@@ -99,6 +102,11 @@ std::vector<std::string> words_to_parse(int argc, char** argv) {
     name += words[name].find('=') == std::string::npos ? 2 : 1;
   }
   if (name < words.size()) std::rotate(words.begin(), words.begin() + name, words.begin() + name + 1);
+  // The parser would take [a,b] for two words. No word has a zero of its own, and this one is taken off
+  // later.
+  for (std::string& word : words) {
+    if (word.starts_with('[')) word += '\0';
+  }
   std::ranges::reverse(words);
   return words;
 }

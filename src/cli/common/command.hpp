@@ -75,6 +75,7 @@ Command wait_command();
 Command put_command();
 Command save_command();
 Command restore_command();
+Command exec_command();
 Command outcome_command();
 Command get_command();
 Command read_command();

@@ -59,15 +59,6 @@ std::string launch_advice(const Arguments& arguments) {
   fail(error.code(), "{}{}", error.what(), of_ranks ? launch_advice(arguments) : "");
 }
 
-History history_of(const Arguments& arguments) {
-  const std::string word = arguments.text("--history").value_or("check");
-  const std::map<std::string, History> choices{
-      {"check", History::check}, {"trust", History::trust}, {"branch", History::branch}};
-  if (!choices.contains(word))
-    fail(Errc::invalid, "--history must be check, trust or branch, not '{}'", word);
-  return choices.at(word);
-}
-
 /// Outside a batch job, only a token ties a command to the one before it.
 void check_job_is_known(const Arguments& arguments) {
   if (new_version_of(arguments) || !arguments.has("--step") || arguments.has("--job") ||
@@ -200,6 +191,15 @@ files::Member member_of(const Arguments& arguments) {
   me.threads =
       alone || me.per == files::Per::host ? std::clamp(std::thread::hardware_concurrency(), 4U, 16U) : 2;
   return me;
+}
+
+History history_of(const Arguments& arguments) {
+  const std::string word = arguments.text("--history").value_or("check");
+  const std::map<std::string, History> choices{
+      {"check", History::check}, {"trust", History::trust}, {"branch", History::branch}};
+  if (!choices.contains(word))
+    fail(Errc::invalid, "--history must be check, trust or branch, not '{}'", word);
+  return choices.at(word);
 }
 
 WriteOptions options_of(const Arguments& arguments) {

@@ -22,6 +22,7 @@ std::optional<VersionId> new_version_of(const Arguments& arguments);
 Participant participant_of(const Arguments& arguments);
 /// Also reads --per.
 files::Member member_of(const Arguments& arguments);
+History history_of(const Arguments& arguments);
 /// All but the base.
 WriteOptions options_of(const Arguments& arguments);
 

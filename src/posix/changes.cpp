@@ -1,0 +1,115 @@
+#include "posix/changes.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/result.hpp"
+#include "base/text.hpp"
+
+namespace cairn::posix {
+namespace {
+
+bool is_truncation(const files::Write& write) { return write.extent.kind == files::Extent::Kind::truncation; }
+
+bool is_same_call(const files::Write& a, const files::Write& b) {
+  return a.epoch == b.epoch && a.digest == b.digest && a.extent.kind == b.extent.kind &&
+         a.extent.offset == b.extent.offset;
+}
+
+void check_truncation(const SizeChange& cut, std::span<const SizeChange> same_epoch, std::string_view name) {
+  for (const SizeChange& other : same_epoch) {
+    if (other.rank == cut.rank || (other.truncates ? other.size == cut.size : other.size <= cut.size))
+      continue;
+    fail(
+        Errc::refused,
+        "rank {} truncated {} to {} bytes and rank {} took it to {}, in no known order; put a barrier of all "
+        "ranks between the two",
+        cut.rank, quote(name), cut.size, other.rank, other.size);
+  }
+}
+
+}  // namespace
+
+std::uint64_t final_size(const std::vector<SizeChange>& changes, std::string_view name) {
+  std::map<std::uint64_t, std::vector<SizeChange>> by_epoch;
+  for (const SizeChange& change : changes) by_epoch[change.epoch].push_back(change);
+  std::uint64_t size = 0;
+  for (const auto& [epoch, same_epoch] : by_epoch) {
+    for (const SizeChange& change : same_epoch) {
+      if (change.truncates) check_truncation(change, same_epoch, name);
+      size = change.truncates ? change.size : std::max(size, change.size);
+    }
+  }
+  return size;
+}
+
+void Changes::hear(files::Write write) {
+  for (const Reading& reading : readings) {
+    if (write.epoch > reading.epoch || !write.extent.touches(reading.range)) continue;
+    // Where all ranks write the same, this one's own call stands for the others.
+    const auto repeats = [&](const files::Write& mine) { return is_same_call(mine, write); };
+    if (std::ranges::any_of(std::span(own).subspan(told), repeats)) break;
+    fail(Errc::refused,
+         "this rank read {} at byte {} while rank {} was changing it; put a barrier of all ranks between the "
+         "write and the read",
+         quote(name), reading.range.offset, write.extent.rank);
+  }
+  changed = true;
+  heard.push_back(std::move(write));
+}
+
+std::size_t Changes::read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size,
+                               bool knows_all) const {
+  const files::Range range{offset, into.size()};
+  std::vector<const files::Write*> near;
+  for (const Writes* writes : {&heard, &own}) {
+    for (const files::Write& write : *writes) {
+      if (write.extent.touches(range)) near.push_back(&write);
+    }
+  }
+  // A rank's writes lie in memory in its own order.
+  std::ranges::sort(near, {}, [](const files::Write* write) { return std::pair(write->epoch, write); });
+  std::vector<files::Extent> extents;
+  extents.reserve(near.size());
+  for (const files::Write* write : near) extents.push_back(write->extent);
+  std::vector<files::Part> parts = files::locate(extents, range);
+  std::erase_if(parts, [&](const files::Part& part) { return is_truncation(*near[part.extent]); });
+
+  if (!knows_all && (parts.empty() || parts.front().range.offset != offset)) {
+    fail(Errc::refused,
+         "another rank may have written byte {} of {}, and has not shared it yet; put a barrier of all ranks "
+         "between the write and the read, or read collectively",
+         offset, quote(name));
+  }
+  if (!parts.empty()) size = std::max(size, parts.back().range.end());
+  into = into.first(offset < size ? std::min<std::uint64_t>(into.size(), size - offset) : 0);
+  std::ranges::fill(into, std::byte{0});
+  for (const files::Part& part : parts) {
+    const std::string& kept = near[part.extent]->kept;
+    if (kept.empty()) {
+      fail(
+          Errc::refused,
+          "byte {} of {} is on its way to the store, and cannot be read before the checkpoint's commit; read "
+          "it after the end, or keep this file out of --match",
+          part.range.offset, quote(name));
+    }
+    std::memcpy(&into[part.range.offset - offset], &kept[part.skip], part.range.size);
+  }
+  return into.size();
+}
+
+std::vector<SizeChange> Changes::size_changes() const {
+  std::vector<SizeChange> changes;
+  for (const files::Write& write : own) {
+    const bool truncates = is_truncation(write);
+    const std::uint64_t size = truncates ? write.extent.offset : write.extent.end();
+    if (!truncates && !changes.empty() && !changes.back().truncates && changes.back().epoch == write.epoch) {
+      changes.back().size = std::max(changes.back().size, size);
+    } else {
+      changes.push_back({write.epoch, write.extent.rank, truncates, size});
+    }
+  }
+  return changes;
+}
+
+}  // namespace cairn::posix

@@ -1,0 +1,55 @@
+// What one rank knows of one file's bytes before they are committed.
+#pragma once
+
+#include "base/file.hpp"
+#include "client/tree/written.hpp"
+
+namespace cairn::posix {
+
+using Writes = std::vector<files::Write>;
+
+/// A truncation, or how far one rank's writes reached between two of those in one epoch.
+struct SizeChange {
+  std::uint64_t epoch = 0;
+  std::uint32_t rank = 0;
+  bool truncates = false;
+  std::uint64_t size = 0;
+};
+
+/// Throws Refused if it depends on the order of two ranks within an epoch.
+std::uint64_t final_size(const std::vector<SizeChange>& changes, std::string_view name);
+
+struct Changes {
+  struct Reading {
+    files::Range range;
+    std::uint64_t epoch = 0;
+  };
+
+  std::string name;      ///< For messages.
+  bool changed = false;  ///< By this rank, or by one that has told it.
+  bool deleted = false;
+  bool made_here = false;  ///< This rank created or emptied it.
+  /// All ranks have opened it together to read it. They tell each other their writes at each meeting.
+  bool shared = false;
+  bool blind = false;                ///< All ranks have opened it together only to write, and tell nothing.
+  std::optional<bool> joined_first;  ///< Whether this rank set Mark::joined, once it has tried.
+  Descriptor pin;                    ///< Keeps the inode's number from passing to another stub.
+
+  Writes own;
+  std::size_t told = 0;  ///< How many of `own` the others have.
+  Writes heard;
+  std::vector<Reading> readings;  ///< Of a shared file, since the last meeting.
+
+  bool has_news() const { return shared && (told < own.size() || !readings.empty()); }
+  /// Throws Refused if this rank has read bytes that the write had already changed.
+  void hear(files::Write write);
+
+  /// Fills `into` from the writes that were kept, and returns how many bytes the file has there. It has at
+  /// least `size`. Unless this rank `knows_all` writes so far, a read must start in bytes that it knows.
+  /// Throws Refused otherwise, or if bytes were not kept.
+  std::size_t read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size, bool knows_all) const;
+
+  std::vector<SizeChange> size_changes() const;
+};
+
+}  // namespace cairn::posix

@@ -1,0 +1,63 @@
+// The stubs that stand for files of committed versions: the restart point's, and those that the job has
+// saved.
+#pragma once
+
+#include <cairn/cairn.hpp>
+
+#include "base/buffer.hpp"
+#include "client/tree/file_reader.hpp"
+#include "client/tree/saved_tree.hpp"
+#include "posix/stubs.hpp"
+
+namespace cairn::posix {
+
+struct CommittedFile {
+  VersionId version = 0;
+  std::string path;  ///< In that version. The program may have renamed it since.
+  std::uint64_t size = 0;
+};
+
+using CommittedFiles = std::map<FileId, CommittedFile>;
+
+class Committed {
+ public:
+  explicit Committed(Run run) : run_(std::move(run)) {}
+
+  /// Null unless the stub was committed.
+  const CommittedFile* find(FileId file) const;
+  const CommittedFiles& all() const { return files_; }
+
+  void start_from(const Version& version, CommittedFiles files);
+  void add(VersionId version, CommittedFiles files, const std::vector<FileId>& gone);
+
+  /// Returns how many bytes it read: fewer only at the end of the file.
+  std::size_t read(const CommittedFile& file, std::uint64_t offset, ByteSpan into);
+
+  /// Whether this rank has read a byte of the restart point.
+  bool has_read_start() const { return has_read_start_; }
+  const std::optional<VersionId>& start() const { return start_; }
+  /// The newest that this job has saved.
+  const std::optional<VersionId>& last() const { return last_; }
+
+  /// A file or folder of `version` has changed, so its end may have been no end. If it is this job's last,
+  /// this marks it unfit. Returns words for the message.
+  std::string doubt(VersionId version) const;
+
+ private:
+  struct Opened {
+    explicit Opened(const Version& version);
+
+    VersionId id;
+    files::SavedTree tree;
+    files::FileReader reader;
+  };
+
+  const Run run_;
+  CommittedFiles files_;
+  std::optional<VersionId> start_;
+  std::optional<VersionId> last_;
+  bool has_read_start_ = false;
+  std::optional<Opened> opened_;
+};
+
+}  // namespace cairn::posix

@@ -1,0 +1,100 @@
+#include "posix/draft.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+
+namespace cairn::posix {
+namespace {
+
+/// Serial HDF5 read back more than 16 MiB.
+constexpr std::uint64_t most_kept_bytes = 256 * MiB;
+
+struct News {
+  FileId file = 0;
+  std::string name;
+  Writes writes;
+};
+
+}  // namespace
+
+Draft::Draft(std::uint32_t rank, std::function<Transaction()> begin)
+    : begin_(std::move(begin)), log_(rank, put()) {}
+
+Changes& Draft::of(FileId file, const std::string& name) {
+  const auto [place, is_new] = files_.try_emplace(file);
+  if (is_new) place->second.name = name;
+  return place->second;
+}
+
+bool Draft::has_changed(FileId file) const {
+  const auto found = files_.find(file);
+  return found != files_.end() && found->second.changed;
+}
+
+bool Draft::has_changes() const {
+  return std::ranges::any_of(files_, [](const auto& file) { return file.second.changed; });
+}
+
+void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch,
+                  std::size_t keep) {
+  if (keep > 0 && kept_bytes_ < most_kept_bytes) {
+    files::Write head = log_.write(offset, bytes.first(keep), epoch);
+    head.kept = text_of(bytes.first(keep));
+    kept_bytes_ += keep + sizeof head;
+    files::fold(file.own, std::move(head));
+    offset += keep;
+    bytes = bytes.subspan(keep);
+  }
+  if (!bytes.empty()) files::fold(file.own, log_.write(offset, bytes, epoch));
+}
+
+void Draft::truncate(Changes& file, std::uint64_t size, std::uint64_t epoch) {
+  files::fold(file.own, log_.truncate(size, epoch));
+}
+
+bool Draft::has_news() const {
+  return std::ranges::any_of(files_, [](const auto& file) { return file.second.has_news(); });
+}
+
+void Draft::share(const Mpi& mpi) {
+  std::vector<News> own;
+  for (const auto& [id, file] : files_) {
+    if (!file.has_news()) continue;
+    const auto fresh = std::span(file.own).subspan(file.told);
+    own.push_back({id, file.name, {fresh.begin(), fresh.end()}});
+  }
+  auto all = mpi.gather_everywhere(own);
+  all[mpi.rank()].clear();
+  for (auto& from_rank : all) {
+    for (News& news : from_rank) {
+      Changes& file = of(news.file, news.name);
+      for (files::Write& write : news.writes) {
+        kept_bytes_ += write.kept.size() + sizeof write;
+        file.hear(std::move(write));
+      }
+    }
+  }
+  for (const News& news : own) {
+    Changes& file = files_.at(news.file);
+    file.told += news.writes.size();
+    file.readings.clear();
+  }
+}
+
+Transaction& Draft::transaction() {
+  if (!transaction_) transaction_ = begin_();
+  return *transaction_;
+}
+
+files::PutBlock Draft::put() {
+  return [this](const std::string& key, ByteView bytes) {
+    transaction().put(key, static_cast<const void*>(bytes.data()), bytes.size());
+  };
+}
+
+void Draft::abort(std::string_view reason) {
+  if (transaction_) transaction_->abort(reason);
+}
+
+}  // namespace cairn::posix

@@ -1,0 +1,46 @@
+// One rank's part of the checkpoint that is being written.
+#pragma once
+
+#include "posix/changes.hpp"
+#include "posix/mpi.hpp"
+#include "posix/stubs.hpp"
+
+namespace cairn::posix {
+
+class Draft {
+ public:
+  /// `begin` is called at the first need.
+  Draft(std::uint32_t rank, std::function<Transaction()> begin);
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  Changes& of(FileId file, const std::string& name);
+  /// Whether this rank knows that it is new or has changed.
+  bool has_changed(FileId file) const;
+  const std::map<FileId, Changes>& files() const { return files_; }
+  bool has_changes() const;
+
+  /// The first `keep` bytes also stay in memory, while there is room.
+  void write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep);
+  void truncate(Changes& file, std::uint64_t size, std::uint64_t epoch);
+
+  bool has_news() const;
+  /// All ranks tell each other their new writes to shared files.
+  void share(const Mpi& mpi);
+
+  Transaction& transaction();
+  files::PutBlock put();
+  /// No write may follow.
+  void finish_log() { log_.finish(); }
+  /// If the version is open, tells the store why it never will commit.
+  void abort(std::string_view reason);
+
+ private:
+  std::function<Transaction()> begin_;
+  std::optional<Transaction> transaction_;
+  files::Log log_;
+  std::map<FileId, Changes> files_;
+  std::uint64_t kept_bytes_ = 0;
+};
+
+}  // namespace cairn::posix

@@ -1,0 +1,127 @@
+#include "posix/hooks/descriptors.hpp"
+
+#include <fcntl.h>
+
+#include <atomic>
+#include <charconv>
+
+#include "base/text.hpp"
+
+namespace cairn::posix {
+namespace {
+
+enum class Use : std::uint8_t { other, checkpoint, end_file };
+
+/// Linux's usual bound. Only the pages that are used take memory.
+constexpr int most_descriptors = 1 << 20;
+constinit std::atomic<Use> uses[most_descriptors]{};
+constinit std::atomic<int> used_below = 0;
+
+/// An end file's is null, and shares only its count of copies.
+std::map<int, std::shared_ptr<OpenFile>>& files_by_descriptor() {
+  static auto* files = new std::map<int, std::shared_ptr<OpenFile>>;
+  return *files;
+}
+
+Use use_of(int descriptor) {
+  return descriptor < 0 || descriptor >= most_descriptors ? Use::other
+                                                          : uses[descriptor].load(std::memory_order_relaxed);
+}
+
+void enter(int descriptor, Use use, std::shared_ptr<OpenFile> file) {
+  if (descriptor >= most_descriptors) fail(Errc::refused, "the program has over a million descriptors");
+  files_by_descriptor()[descriptor] = std::move(file);
+  uses[descriptor] = use;
+  used_below = std::max(used_below.load(), descriptor + 1);
+}
+
+int give_descriptor(std::shared_ptr<OpenFile> file) {
+  const int descriptor = ::open(fmt::format("/proc/self/fd/{}", file->stub()).c_str(), O_PATH | O_CLOEXEC);
+  if (descriptor < 0) fail_errno("open " + quote(file->name()));
+  if (descriptor <= STDERR_FILENO)
+    fail(Errc::refused, "{} would become a standard stream", quote(file->name()));
+  enter(descriptor, Use::checkpoint, std::move(file));
+  return descriptor;
+}
+
+void watch_end_file(int descriptor) {
+  enter(descriptor, Use::end_file, std::shared_ptr<OpenFile>(std::make_shared<char>(), nullptr));
+}
+
+void note_close(Job& job, int descriptor) {
+  const auto closed = files_by_descriptor().extract(descriptor);
+  if (!closed) return;
+  uses[descriptor] = Use::other;
+  if (closed.mapped().use_count() > 1) return;
+  closed.mapped() ? closed.mapped()->close() : job.note_end();
+}
+
+/// Such paths would open the stub itself.
+void check_is_no_back_door(const char* call, std::string_view path) {
+  int descriptor = -1;
+  for (const std::string_view start : {"/proc/self/fd/", "/dev/fd/"}) {
+    if (path.starts_with(start))
+      std::from_chars(path.data() + start.size(), path.data() + path.size(), descriptor);
+  }
+  const auto stub = parse_stub(path.substr(path.rfind('/') + 1));
+  if (is_checkpoint_descriptor(descriptor) || (stub && !stub->leaf.empty() && is_own_stub(stub->owner)))
+    stop(call, quote(path) + " is a checkpoint's stub, which holds no bytes; open the file by its name");
+}
+
+}  // namespace
+
+bool is_checkpoint_descriptor(int descriptor) { return use_of(descriptor) == Use::checkpoint; }
+
+bool is_watched(int descriptor) { return use_of(descriptor) != Use::other; }
+
+OpenFile& file_of(int descriptor) { return *files_by_descriptor().at(descriptor); }
+
+void note_copy(int descriptor, int copy) {
+  enter(copy, use_of(descriptor), files_by_descriptor().at(descriptor));
+}
+
+void forget_open_files() { files_by_descriptor().clear(); }
+
+int refuse_call(const char* call, int descriptor, const char* way_on) {
+  return with_file(call, descriptor, [&](const OpenFile& file) -> int {
+    fail(Errc::refused,
+         "this call cannot work on {}, a checkpoint's file; {}, or keep the file out of --match",
+         quote(file.name()), way_on);
+  });
+}
+
+int open_path(const char* call, int folder, const char* path, int flags, mode_t mode,
+              const std::function<int()>& real) {
+  if (path != nullptr && !Inside::now() && job_runs()) check_is_no_back_door(call, path);
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+  const auto name = name_for_call(call, folder, path, writes && (flags & O_TMPFILE) != O_TMPFILE);
+  if (!name) return real();
+  const auto given = with_job(call, [&](Job& job) -> std::optional<int> {
+    if (!opens_stub(job, *name, flags)) return std::nullopt;
+    auto file = open_stub(job, *name, flags, mode);
+    return file ? give_descriptor(std::move(file)) : -1;
+  });
+  if (given) return *given;
+  const int descriptor = real();
+  if (descriptor >= 0 && writes) {
+    with_job(call, [&](Job& job) {
+      if (job.names.is_end(*name)) watch_end_file(descriptor);
+    });
+  }
+  return descriptor;
+}
+
+void before_close(const char* call, int descriptor) {
+  if (!is_watched(descriptor)) return;
+  if (is_child() && !is_forked()) return;  // The child of a vfork has its parent's table.
+  if (job_runs()) return with_job(call, [&](Job& job) { note_close(job, descriptor); });
+  uses[descriptor] = Use::other;
+}
+
+void before_closing_all(const char* call, unsigned first, unsigned last) {
+  for (unsigned descriptor = first; descriptor <= last && std::cmp_less(descriptor, used_below.load());
+       ++descriptor)
+    before_close(call, static_cast<int>(descriptor));
+}
+
+}  // namespace cairn::posix

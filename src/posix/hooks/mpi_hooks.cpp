@@ -1,0 +1,283 @@
+// The calls of MPI that start the job, order its writes, and hold its meetings.
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "base/text.hpp"
+#include "posix/hooks/hook.hpp"
+#include "posix/hooks/process.hpp"
+#include "posix/meeting.hpp"
+
+namespace cairn::posix {
+namespace {
+
+/// An MPI_File, which is a pointer in both families.
+using MpiFile = void*;
+
+struct FileUse {
+  bool for_all = false;
+  bool writes = false;
+};
+
+/// The checkpoints' files that are open through MPI. The job's lock guards it.
+std::map<MpiFile, FileUse>& mpi_files() {
+  static auto* files = new std::map<MpiFile, FileUse>;
+  return *files;
+}
+
+/// Only this thread holds meetings, so all ranks hold them in one order.
+thread_local bool started_mpi = false;
+thread_local bool is_in_hook = false;
+
+/// MPI's calls use each other, and only the outermost counts.
+class Outermost {
+ public:
+  Outermost() : was_(std::exchange(is_in_hook, true)) {}
+  ~Outermost() { is_in_hook = was_; }
+  Outermost(const Outermost&) = delete;
+  Outermost& operator=(const Outermost&) = delete;
+
+  explicit operator bool() const { return !was_ && !Inside::now(); }
+
+ private:
+  bool was_;
+};
+
+template <class Call>
+int during(MpiCall about, const Call& call) {
+  current_mpi_call = &about;
+  const int code = call();
+  current_mpi_call = nullptr;
+  return code;
+}
+
+void* needed_from_mpi(const char* name) {
+  const Inside inside;
+  void* address = find_in_mpi(name);
+  if (address == nullptr) stop(name, "the program has no shared MPI library with this call");
+  return address;
+}
+
+bool is_of_all(const char* call, Word communicator) {
+  return started_mpi && job_runs() &&
+         with_job(call, [&](Job& job) { return job.mpi.spans_all(communicator); });
+}
+
+void check_thread(const char* call) {
+  if (!started_mpi)
+    stop(call, "the thread that called MPI_Init has opened this checkpoint, and must make this call too");
+}
+
+void hold_meeting(const char* call) {
+  check_thread(call);
+  with_job(call, [](Job& job) {
+    check_children();
+    meet(job);
+  });
+}
+
+template <class Call>
+int initialise(const Call& call) {
+  const Outermost outermost;
+  if (!outermost || !awaits_mpi()) return call();
+  leave_environment();
+  const int code = call();
+  started_mpi = true;
+  if (code == 0) start_job();
+  return code;
+}
+
+/// For a call that no rank leaves before all have come.
+template <class Call>
+int meet_after(const char* name, Word communicator, const Call& call) {
+  const Outermost outermost;
+  if (!outermost || !started_mpi || !job_runs()) return call();
+  // Other ranks may look at a stub's size as soon as they are through.
+  with_job(name, [](Job& job) { job.publish_sizes(); });
+  const int code = call();
+  if (code == 0 && is_of_all(name, communicator)) hold_meeting(name);
+  return code;
+}
+
+/// For a call on a file that all ranks have open. What it does gets an epoch of its own.
+template <class Call>
+int meet_around(const char* name, MpiCall about, const Call& call) {
+  hold_meeting(name);
+  const int code = during(about, call);
+  hold_meeting(name);
+  return code;
+}
+
+std::optional<FileUse> use_of_file(const Outermost& outermost, MpiFile file) {
+  if (!outermost || !job_runs()) return std::nullopt;
+  const std::lock_guard lock(job_mutex());
+  const auto found = mpi_files().find(file);
+  return found == mpi_files().end() ? std::nullopt : std::optional(found->second);
+}
+
+/// MPI-IO takes a kind of file system before a colon.
+const char* without_prefix(const char* path) {
+  const std::size_t letters = std::strspn(path, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ2");
+  return letters > 1 && path[letters] == ':' ? path + letters + 1 : path;
+}
+
+using FileOpen = int (*)(Word, const char*, Word, Word, MpiFile*);
+
+int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode, Word info, MpiFile* file) {
+  constexpr const char* call = "MPI_File_open";
+  const Outermost outermost;
+  const auto name =
+      outermost && path != nullptr ? name_for_call(call, AT_FDCWD, without_prefix(path)) : std::nullopt;
+  if (!name || !with_job(call, [&](Job& job) { return job.names.matches(*name); }))
+    return real(communicator, path, mode, info, file);
+
+  const FileUse use{is_of_all(call, communicator), (mode & mode_read_only) == 0};
+  const auto [plain_path, hints] = with_job(call, [&](Job& job) {
+    if (use.writes && !use.for_all && job.settings.end == End::close) {
+      fail(Errc::refused,
+           "{} is not opened by all ranks, in the thread that called MPI_Init, so its close cannot end a "
+           "checkpoint; give another --end",
+           quote(*name));
+    }
+    return std::pair(job.mpi.abi().plain_prefix + std::string(without_prefix(path)),
+                     use.writes ? job.mpi.with_independent_hints(info) : info);
+  });
+  const MpiCall about{.opens_for_all = use.for_all, .opens_write_only = (mode & mode_write_only) != 0};
+  const auto open = [&, path = plain_path.c_str(), hints = hints] {
+    return real(communicator, path, mode, hints, file);
+  };
+  const int code = use.for_all ? meet_around(call, about, open) : during(about, open);
+  with_job(call, [&, hints = hints](Job& job) {
+    if (use.writes) job.mpi.free_info(hints);
+    if (code == 0) mpi_files()[*file] = use;
+  });
+  return code;
+}
+
+template <class Call>
+int change_file(const char* name, MpiFile file, const Call& call, bool closes = false) {
+  const Outermost outermost;
+  const auto use = use_of_file(outermost, file);
+  if (!use) return call();
+  if (closes) with_job(name, [&](Job&) { mpi_files().erase(file); });
+  return use->for_all ? meet_around(name, {}, call) : during({}, call);
+}
+
+/// A `collective` write is made by `own`, the independent call: Open MPI has aggregated against the hints.
+template <class Call, class OwnCall>
+int write_file(const char* name, MpiFile file, int count, Word type, bool collective, const Call& call,
+               const OwnCall& own) {
+  const Outermost outermost;
+  const auto use = use_of_file(outermost, file);
+  if (!use) return call();
+  const bool orders = collective && use->for_all;
+  if (orders) check_thread(name);
+  const std::uint64_t bytes = with_job(name, [&](Job& job) {
+    if (orders) ++job.epoch;
+    return job.mpi.bytes_in(count, type);
+  });
+  const int code = during({.bytes = bytes}, own);
+  if (orders) with_job(name, [](Job& job) { ++job.epoch; });
+  return code;
+}
+
+template <class Call, class OwnCall>
+int read_together(const char* name, MpiFile file, const Call& call, const OwnCall& own) {
+  const Outermost outermost;
+  const auto use = use_of_file(outermost, file);
+  if (!use || !use->writes) return call();
+  if (use->for_all) hold_meeting(name);
+  const int code = during({.follows_meeting = use->for_all}, own);
+  if (use->for_all) with_job(name, [](Job& job) { ++job.epoch; });
+  return code;
+}
+
+template <class Call>
+int set_atomicity(MpiFile file, int atomic, const Call& call) {
+  const Outermost outermost;
+  if (const auto use = use_of_file(outermost, file); use && use->writes && atomic != 0)
+    stop("MPI_File_set_atomicity",
+         "ranks see each other's writes to a checkpoint only after a barrier; use one");
+  return call();
+}
+
+template <class Call>
+int finalise(const Call& call) {
+  const Outermost outermost;
+  if (outermost && job_runs()) finish_job();
+  return call();
+}
+
+}  // namespace
+
+#define NEXT(name)                                                                                   \
+  ([] {                                                                                              \
+    static const auto real = reinterpret_cast<decltype(&cairn_hook_##name)>(needed_from_mpi(#name)); \
+    return real;                                                                                     \
+  }())
+
+#define FILE_TRANSFERS(P, form, parameters, ...)                                                             \
+  HOOK(int, P##MPI_File_write##form, UNWRAP parameters) {                                                    \
+    const auto call = [&] { return NEXT(P##MPI_File_write##form)(__VA_ARGS__); };                            \
+    return write_file("MPI_File_write" #form, file, count, type, false, call, call);                         \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_write##form##_all, UNWRAP parameters) {                                              \
+    return write_file(                                                                                       \
+        "MPI_File_write" #form "_all", file, count, type, true,                                              \
+        [&] { return NEXT(P##MPI_File_write##form##_all)(__VA_ARGS__); },                                    \
+        [&] { return NEXT(P##MPI_File_write##form)(__VA_ARGS__); });                                         \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_read##form##_all, UNWRAP parameters) {                                               \
+    return read_together(                                                                                    \
+        "MPI_File_read" #form "_all", file, [&] { return NEXT(P##MPI_File_read##form##_all)(__VA_ARGS__); }, \
+        [&] {                                                                                                \
+          static const auto own = needed_from_mpi("PMPI_File_read" #form);                                   \
+          return reinterpret_cast<decltype(&cairn_hook_##P##MPI_File_read##form##_all)>(own)(__VA_ARGS__);   \
+        });                                                                                                  \
+  }
+
+#define MPI_HOOKS(P)                                                                                         \
+  HOOK(int, P##MPI_Init, int* count, char*** words) {                                                        \
+    return initialise([&] { return NEXT(P##MPI_Init)(count, words); });                                      \
+  }                                                                                                          \
+  HOOK(int, P##MPI_Init_thread, int* count, char*** words, int wanted, int* given) {                         \
+    return initialise([&] { return NEXT(P##MPI_Init_thread)(count, words, wanted, given); });                \
+  }                                                                                                          \
+  HOOK(int, P##MPI_Finalize) {                                                                               \
+    return finalise([&] { return NEXT(P##MPI_Finalize)(); });                                                \
+  }                                                                                                          \
+  HOOK(int, P##MPI_Barrier, Word communicator) {                                                             \
+    return meet_after("MPI_Barrier", communicator, [&] { return NEXT(P##MPI_Barrier)(communicator); });      \
+  }                                                                                                          \
+  HOOK(int, P##MPI_Allreduce, void* in, void* out, int count, Word type, Word operation,                     \
+       Word communicator) {                                                                                  \
+    return meet_after("MPI_Allreduce", communicator, [&] {                                                   \
+      return NEXT(P##MPI_Allreduce)(in, out, count, type, operation, communicator);                          \
+    });                                                                                                      \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_open, Word communicator, const char* path, Word mode, Word info, MpiFile* file) {    \
+    return open_mpi_file(NEXT(P##MPI_File_open), communicator, path, mode, info, file);                      \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_close, MpiFile* file) {                                                              \
+    const auto call = [&] { return NEXT(P##MPI_File_close)(file); };                                         \
+    return change_file("MPI_File_close", file == nullptr ? nullptr : *file, call, true);                     \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_sync, MpiFile file) {                                                                \
+    return change_file("MPI_File_sync", file, [&] { return NEXT(P##MPI_File_sync)(file); });                 \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_set_size, MpiFile file, Word size) {                                                 \
+    return change_file("MPI_File_set_size", file, [&] { return NEXT(P##MPI_File_set_size)(file, size); });   \
+  }                                                                                                          \
+  HOOK(int, P##MPI_File_set_atomicity, MpiFile file, int atomic) {                                           \
+    return set_atomicity(file, atomic, [&] { return NEXT(P##MPI_File_set_atomicity)(file, atomic); });       \
+  }                                                                                                          \
+  FILE_TRANSFERS(P, , (MpiFile file, void* cells, int count, Word type, void* status), file, cells, count,   \
+                 type, status)                                                                               \
+  FILE_TRANSFERS(P, _at, (MpiFile file, Word at, void* cells, int count, Word type, void* status), file, at, \
+                 cells, count, type, status)
+
+// Fortran's bindings call the names with a P.
+MPI_HOOKS()
+MPI_HOOKS(P)
+
+}  // namespace cairn::posix

@@ -1,0 +1,252 @@
+// The calls that name a file by its path.
+#include <dirent.h>
+#include <fcntl.h>
+#include <glob.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdarg>
+#include <cstring>
+
+#include "base/text.hpp"
+#include "posix/hooks/descriptors.hpp"
+#include "posix/hooks/hook.hpp"
+
+namespace cairn::posix {
+namespace {
+
+/// Gives `call` the stub's path in place of the program's, if there is a stub.
+template <class Call>
+auto on_path(const char* name, int folder, const char* path, const Call& call) {
+  if (is_checkpoint_descriptor(folder) && job_runs()) with_job(name, [](Job& job) { job.publish_sizes(); });
+  const auto stub = stub_for_call(name, folder, path);
+  return call(stub ? stub->c_str() : path);
+}
+
+int remove_path(const char* call, int folder, const char* path, const std::function<int()>& real) {
+  const auto name = name_for_call(call, folder, path);
+  if (!name) return real();
+  return with_job(call, [&](Job& job) { return has_stub(job, *name) ? remove_stub(job, *name) : real(); });
+}
+
+int rename_path(const char* call, Place from, Place to, const RenameCall& real) {
+  from.name = name_for_call(call, from.folder, from.path);
+  to.name = name_for_call(call, to.folder, to.path, true);
+  if (!from.name && !to.name) return real(from.folder, from.path, to.folder, to.path);
+  return with_job(call, [&](Job& job) { return rename_named(job, from, to, real); });
+}
+
+void check_is_unmatched(const char* call, int folder, const char* path, const char* way_on) {
+  const auto name = name_for_call(call, folder, path);
+  if (!name) return;
+  with_job(call, [&](Job& job) {
+    if (job.names.matches(*name))
+      fail(Errc::refused, "this call cannot work on {}, which matches; {}, or keep it out of --match",
+           quote(*name), way_on);
+  });
+}
+
+constexpr const char* no_links = "write a copy";
+
+int truncate_path(const char* path, off_t size) {
+  const Descriptor file(::open(path, O_WRONLY | O_CLOEXEC));
+  return file ? ::ftruncate(file.get(), size) : -1;
+}
+
+/// The C library has made a real file, by a call that has no hook. If its name matches, a stub replaces it.
+int adopt_temporary(const char* call, int descriptor, const char* path, int flags) {
+  const auto name = descriptor < 0 ? std::nullopt : name_for_call(call, AT_FDCWD, path, true);
+  const auto discard = [&](Job& job) { return job.names.matches(*name) && ::unlink(path) == 0; };
+  if (!name || !with_job(call, discard)) return descriptor;
+  ::close(descriptor);
+  return ::open(path, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
+}
+
+/// Listings show the program's own names, and no stub of another job. ADIOS2 deletes what it does not know.
+dirent* next_entry(DIR* folder, dirent* (*real)(DIR*)) {
+  for (;;) {
+    dirent* entry = real(folder);
+    const auto stub =
+        entry == nullptr || Inside::now() || !job_runs() ? std::nullopt : parse_stub(entry->d_name);
+    if (!stub) return entry;
+    if (stub->leaf.empty() || !is_own_stub(stub->owner)) continue;
+    std::memmove(entry->d_name, stub->leaf.data(), stub->leaf.size());
+    entry->d_name[stub->leaf.size()] = 0;
+    return entry;
+  }
+}
+
+/// The C library's own listings pass no hook, unless it is told which functions to use.
+int with_hooked_listing(glob_t* found, int flags) {
+  if (!job_runs() || (flags & GLOB_ALTDIRFUNC) != 0) return flags;
+  found->gl_opendir = [](const char* path) -> void* { return ::opendir(path); };
+  found->gl_readdir = [](void* folder) { return ::readdir(static_cast<DIR*>(folder)); };
+  found->gl_closedir = [](void* folder) { ::closedir(static_cast<DIR*>(folder)); };
+  found->gl_stat = [](const char* path, struct stat* about) { return ::stat(path, about); };
+  found->gl_lstat = [](const char* path, struct stat* about) { return ::lstat(path, about); };
+  return flags | GLOB_ALTDIRFUNC;
+}
+
+char* resolve_path(const char* path, const std::function<char*(const char*)>& real) {
+  const auto stub = stub_for_call("realpath", AT_FDCWD, path);
+  char* resolved = real(stub ? stub->c_str() : path);
+  if (stub && resolved != nullptr) {
+    char* leaf = std::strrchr(resolved, '/') + 1;
+    const std::size_t size = parse_stub(leaf)->leaf.size();
+    std::memmove(leaf, leaf + 1, size);
+    leaf[size] = 0;
+  }
+  return resolved;
+}
+
+}  // namespace
+
+#define TAKE_MODE                                                          \
+  va_list rest;                                                            \
+  va_start(rest, flags);                                                   \
+  const mode_t mode = __OPEN_NEEDS_MODE(flags) ? va_arg(rest, mode_t) : 0; \
+  va_end(rest)
+
+#define OPENS(suffix)                                                                               \
+  HOOK(int, open##suffix, const char* path, int flags, ...) {                                       \
+    TAKE_MODE;                                                                                      \
+    return open_path("open", AT_FDCWD, path, flags, mode,                                           \
+                     [&] { return REAL(open##suffix)(path, flags, mode); });                        \
+  }                                                                                                 \
+  HOOK(int, openat##suffix, int folder, const char* path, int flags, ...) {                         \
+    TAKE_MODE;                                                                                      \
+    return open_path("openat", folder, path, flags, mode,                                           \
+                     [&] { return REAL(openat##suffix)(folder, path, flags, mode); });              \
+  }                                                                                                 \
+  HOOK(int, __open##suffix##_2, const char* path, int flags) {                                      \
+    return open_path("open", AT_FDCWD, path, flags, 0,                                              \
+                     [&] { return REAL(__open##suffix##_2)(path, flags); });                        \
+  }                                                                                                 \
+  HOOK(int, __openat##suffix##_2, int folder, const char* path, int flags) {                        \
+    return open_path("openat", folder, path, flags, 0,                                              \
+                     [&] { return REAL(__openat##suffix##_2)(folder, path, flags); });              \
+  }                                                                                                 \
+  HOOK(int, creat##suffix, const char* path, mode_t mode) {                                         \
+    return open_path("creat", AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC, mode,                   \
+                     [&] { return REAL(creat##suffix)(path, mode); });                              \
+  }                                                                                                 \
+  HOOK(int, mkstemp##suffix, char* path) {                                                          \
+    return adopt_temporary("mkstemp", REAL(mkstemp##suffix)(path), path, 0);                        \
+  }                                                                                                 \
+  HOOK(int, mkostemp##suffix, char* path, int flags) {                                              \
+    return adopt_temporary("mkostemp", REAL(mkostemp##suffix)(path, flags), path, flags);           \
+  }                                                                                                 \
+  HOOK(int, truncate##suffix, const char* path, off_t size) {                                       \
+    return stub_for_call("truncate", AT_FDCWD, path) ? truncate_path(path, size)                    \
+                                                     : REAL(truncate##suffix)(path, size);          \
+  }                                                                                                 \
+  HOOK(dirent*, readdir##suffix, DIR* folder) { return next_entry(folder, REAL(readdir##suffix)); } \
+  HOOK(int, glob##suffix, const char* pattern, int flags, void* on_error, glob_t* found) {          \
+    return REAL(glob##suffix)(pattern, with_hooked_listing(found, flags), on_error, found);         \
+  }
+OPENS()
+OPENS(64)
+
+// These only need the stub's path. `parameters` has one that is called `path`, and `arguments` passes it on.
+#define ON_PATH(Result, name, folder, parameters, arguments)                                     \
+  HOOK(Result, name, UNWRAP parameters) {                                                        \
+    return on_path(#name, folder, path, [&](const char* path) { return REAL(name) arguments; }); \
+  }
+
+// Programs that were built before glibc 2.33 call the names with an x.
+#define LOOKS(suffix)                                                                                      \
+  ON_PATH(int, stat##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                     \
+  ON_PATH(int, lstat##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                    \
+  ON_PATH(int, statfs##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                   \
+  ON_PATH(int, statvfs##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                  \
+  ON_PATH(int, fstatat##suffix, at, (int at, const char* path, void* about, int flags),                    \
+          (at, path, about, flags))                                                                        \
+  ON_PATH(int, __xstat##suffix, AT_FDCWD, (int form, const char* path, void* about), (form, path, about))  \
+  ON_PATH(int, __lxstat##suffix, AT_FDCWD, (int form, const char* path, void* about), (form, path, about)) \
+  ON_PATH(int, __fxstatat##suffix, at, (int form, int at, const char* path, void* about, int flags),       \
+          (form, at, path, about, flags))
+LOOKS()
+LOOKS(64)
+ON_PATH(int, statx, at, (int at, const char* path, int flags, unsigned mask, void* about),
+        (at, path, flags, mask, about))
+ON_PATH(int, access, AT_FDCWD, (const char* path, int how), (path, how))
+ON_PATH(int, eaccess, AT_FDCWD, (const char* path, int how), (path, how))
+ON_PATH(int, euidaccess, AT_FDCWD, (const char* path, int how), (path, how))
+ON_PATH(int, faccessat, at, (int at, const char* path, int how, int flags), (at, path, how, flags))
+ON_PATH(int, chmod, AT_FDCWD, (const char* path, mode_t mode), (path, mode))
+ON_PATH(int, fchmodat, at, (int at, const char* path, mode_t mode, int flags), (at, path, mode, flags))
+ON_PATH(int, chown, AT_FDCWD, (const char* path, uid_t owner, gid_t group), (path, owner, group))
+ON_PATH(int, utime, AT_FDCWD, (const char* path, const void* times), (path, times))
+ON_PATH(int, utimes, AT_FDCWD, (const char* path, const void* times), (path, times))
+ON_PATH(int, utimensat, at, (int at, const char* path, const void* times, int flags),
+        (at, path, times, flags))
+ON_PATH(int, mkdir, AT_FDCWD, (const char* path, mode_t mode), (path, mode))
+ON_PATH(int, mkdirat, at, (int at, const char* path, mode_t mode), (at, path, mode))
+ON_PATH(ssize_t, readlink, AT_FDCWD, (const char* path, char* into, size_t size), (path, into, size))
+
+HOOK(char*, realpath, const char* path, char* into) {
+  return resolve_path(path, [&](const char* real_path) {
+    // Before glibc 2.36, REAL finds the oldest realpath, which needs a buffer.
+    return into == nullptr ? ::canonicalize_file_name(real_path) : REAL(realpath)(real_path, into);
+  });
+}
+
+HOOK(char*, __realpath_chk, const char* path, char* into, size_t room) {
+  return resolve_path(path,
+                      [&](const char* real_path) { return REAL(__realpath_chk)(real_path, into, room); });
+}
+
+HOOK(int, unlink, const char* path) {
+  return remove_path("unlink", AT_FDCWD, path, [&] { return REAL(unlink)(path); });
+}
+
+HOOK(int, remove, const char* path) {
+  return remove_path("remove", AT_FDCWD, path, [&] { return REAL(remove)(path); });
+}
+
+HOOK(int, unlinkat, int at, const char* path, int flags) {
+  const auto real = [&] { return REAL(unlinkat)(at, path, flags); };
+  return (flags & AT_REMOVEDIR) != 0 ? real() : remove_path("unlinkat", at, path, real);
+}
+
+HOOK(int, renameat, int from_at, const char* from, int to_at, const char* to) {
+  return rename_path("renameat", {from_at, from}, {to_at, to}, REAL(renameat));
+}
+
+HOOK(int, rename, const char* from, const char* to) {
+  return rename_path(
+      "rename", {AT_FDCWD, from}, {AT_FDCWD, to},
+      [](int, const char* source, int, const char* target) { return REAL(rename)(source, target); });
+}
+
+HOOK(int, renameat2, int from_at, const char* from, int to_at, const char* to, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    check_is_unmatched("renameat2", from_at, from, "use rename");
+    check_is_unmatched("renameat2", to_at, to, "use rename");
+  }
+  return rename_path("renameat2", {from_at, from}, {to_at, to},
+                     [&](auto... places) { return REAL(renameat2)(places..., flags); });
+}
+
+HOOK(int, linkat, int from_at, const char* from, int to_at, const char* to, int flags) {
+  check_is_unmatched("linkat", from_at, from, no_links);
+  check_is_unmatched("linkat", to_at, to, no_links);
+  return REAL(linkat)(from_at, from, to_at, to, flags);
+}
+
+HOOK(int, link, const char* from, const char* to) {
+  for (const char* path : {from, to}) check_is_unmatched("link", AT_FDCWD, path, no_links);
+  return REAL(link)(from, to);
+}
+
+HOOK(int, symlinkat, const char* target, int at, const char* path) {
+  check_is_unmatched("symlinkat", at, path, no_links);
+  return REAL(symlinkat)(target, at, path);
+}
+
+HOOK(int, symlink, const char* target, const char* path) {
+  check_is_unmatched("symlink", AT_FDCWD, path, no_links);
+  return REAL(symlink)(target, path);
+}
+
+}  // namespace cairn::posix

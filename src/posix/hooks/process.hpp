@@ -1,0 +1,72 @@
+// The library's state in a process, and the way from a hook into it. It sleeps until MPI_Init returns.
+#pragma once
+
+#include <mutex>
+
+#include "posix/paths.hpp"
+
+namespace cairn::posix {
+
+/// Says why, and ends the whole job. The checkpoint that is being written is not saved.
+[[noreturn]] void stop(std::string_view call, std::string_view why);
+
+/// The library's own calls pass through its hooks. While this exists, they are left alone in this thread.
+class Inside {
+ public:
+  Inside() : was_(std::exchange(is_inside, true)) {}
+  ~Inside() { is_inside = was_; }
+  Inside(const Inside&) = delete;
+  Inside& operator=(const Inside&) = delete;
+
+  static bool now() { return is_inside; }
+
+ private:
+  static inline thread_local bool is_inside = false;
+  bool was_;
+};
+
+/// Whether `cairn exec` has started this program, and it has yet to call MPI_Init.
+bool awaits_mpi();
+/// Keeps the library out of the programs that this one starts.
+void leave_environment();
+/// All ranks call these, after MPI_Init and before MPI_Finalize.
+void start_job();
+void finish_job();
+
+/// Between those two, and not in a forked child.
+bool job_runs();
+/// Null before MPI_Init.
+const Mpi* running_mpi();
+bool is_forked();
+/// Also true in the child of a vfork, which shares this memory.
+bool is_child();
+/// A child cannot stop the job, so this has the rank do it at its next meeting. It returns -1, and sets
+/// errno.
+int refuse_in_child(const char* call);
+void check_children();
+
+std::recursive_mutex& job_mutex();
+/// Throws after MPI_Finalize.
+Job& current_job();
+
+/// Runs `work` on the job. If it throws, the job stops.
+template <class Work>
+auto with_job(const char* call, const Work& work) {
+  const std::lock_guard lock(job_mutex());
+  const Inside inside;
+  try {
+    return work(current_job());
+  } catch (const std::exception& error) {
+    stop(call, error.what());
+  }
+}
+
+/// The path's name, if the job is to handle this call. If no job runs and the call `writes` a file that
+/// matches, it stops the process.
+std::optional<std::string> name_for_call(const char* call, int folder, const char* path, bool writes = false);
+/// The path of the stub that stands for this one, if there is one.
+std::optional<std::string> stub_for_call(const char* call, int folder, const char* path);
+/// Whether a stub of this owner is this job's.
+bool is_own_stub(std::string_view owner);
+
+}  // namespace cairn::posix

@@ -1,0 +1,129 @@
+// The C library's streams make their file calls past the hooks, so a checkpoint's file gets a stream that
+// makes them here. Those of C++ make their own, on the stream's descriptor.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdarg>
+#include <cstdio>
+#include <cstring>
+
+#include "base/text.hpp"
+#include "posix/hooks/descriptors.hpp"
+#include "posix/hooks/hook.hpp"
+
+namespace cairn::posix {
+namespace {
+
+int flags_of(std::string_view mode) {
+  mode = mode.substr(0, mode.find(','));
+  const auto has = [&](char letter) { return mode.find(letter) != std::string_view::npos; };
+  const int making = mode.starts_with('w')   ? O_CREAT | O_TRUNC
+                     : mode.starts_with('a') ? O_CREAT | O_APPEND
+                                             : 0;
+  return making | (has('+') ? O_RDWR : making != 0 ? O_WRONLY : O_RDONLY) | (has('x') ? O_EXCL : 0);
+}
+
+int descriptor_in(void* cookie) { return static_cast<int>(reinterpret_cast<std::intptr_t>(cookie)); }
+
+FILE* stream_on(int descriptor, const char* mode) {
+  const cookie_io_functions_t calls{
+      [](void* cookie, char* into, size_t size) { return ::read(descriptor_in(cookie), into, size); },
+      [](void* cookie, const char* bytes, size_t size) {
+        return std::max<ssize_t>(0, ::write(descriptor_in(cookie), bytes, size));
+      },
+      [](void* cookie, off64_t* at, int from) {
+        *at = ::lseek(descriptor_in(cookie), *at, from);
+        return *at < 0 ? -1 : 0;
+      },
+      [](void* cookie) { return ::close(descriptor_in(cookie)); }};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is never followed.
+  FILE* stream = ::fopencookie(reinterpret_cast<void*>(std::intptr_t{descriptor}), mode, calls);
+  if (stream == nullptr) return nullptr;
+  stream->_fileno = descriptor;
+  if ((flags_of(mode) & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)) ::lseek(descriptor, 0, SEEK_END);
+  return stream;
+}
+
+FILE* open_stream(const char* path, const char* mode, FILE* (*real)(const char*, const char*)) {
+  FILE* stream = nullptr;
+  const int descriptor = open_path("fopen", AT_FDCWD, path, flags_of(mode), 0666, [&] {
+    stream = real(path, mode);
+    return stream == nullptr ? -1 : ::fileno(stream);
+  });
+  return stream != nullptr || descriptor < 0 ? stream : stream_on(descriptor, mode);
+}
+
+void check_reopening(const char* path, const char* mode, FILE* stream) {
+  if (is_checkpoint_descriptor(stream->_fileno))
+    refuse_call("freopen", stream->_fileno, "use fclose and fopen");
+  const bool writes = flags_of(mode) != O_RDONLY;
+  if (writes ? !name_for_call("freopen", AT_FDCWD, path, true) : !stub_for_call("freopen", AT_FDCWD, path))
+    return;
+  stop("freopen",
+       fmt::format("this call cannot work on {}; use fopen, or keep the file out of --match and --end",
+                   quote(path)));
+}
+
+int print_to(int descriptor, const char* format, va_list arguments) {
+  char* text = nullptr;
+  const int size = ::vasprintf(&text, format, arguments);
+  if (size < 0) return -1;
+  const ssize_t written = ::write(descriptor, text, size);
+  std::free(text);
+  return static_cast<int>(written);
+}
+
+}  // namespace
+
+#define STREAMS(suffix)                                                            \
+  HOOK(FILE*, fopen##suffix, const char* path, const char* mode) {                 \
+    return open_stream(path, mode, REAL(fopen##suffix));                           \
+  }                                                                                \
+  HOOK(FILE*, freopen##suffix, const char* path, const char* mode, FILE* stream) { \
+    check_reopening(path, mode, stream);                                           \
+    return REAL(freopen##suffix)(path, mode, stream);                              \
+  }
+STREAMS()
+STREAMS(64)
+
+HOOK(FILE*, fdopen, int fd, const char* mode) {
+  if (!is_checkpoint_descriptor(fd)) return REAL(fdopen)(fd, mode);
+  if (*mode == 'a') ::fcntl(fd, F_SETFL, ::fcntl(fd, F_GETFL) | O_APPEND);
+  return stream_on(fd, mode);
+}
+
+HOOK(int, fclose, FILE* stream) {
+  if (const int fd = stream->_fileno; is_watched(fd) && !is_checkpoint_descriptor(fd)) {
+    if (std::fflush(stream) != 0) stop("fclose", "the file that ends a checkpoint could not be written");
+    before_close("fclose", fd);
+  }
+  return REAL(fclose)(stream);
+}
+
+HOOK(int, vdprintf, int fd, const char* format, va_list arguments) {
+  return is_checkpoint_descriptor(fd) ? print_to(fd, format, arguments)
+                                      : REAL(vdprintf)(fd, format, arguments);
+}
+
+HOOK(int, __vdprintf_chk, int fd, int level, const char* format, va_list arguments) {
+  return is_checkpoint_descriptor(fd) ? print_to(fd, format, arguments)
+                                      : REAL(__vdprintf_chk)(fd, level, format, arguments);
+}
+
+HOOK(int, dprintf, int fd, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int size = cairn_hook_vdprintf(fd, format, arguments);
+  va_end(arguments);
+  return size;
+}
+
+HOOK(int, __dprintf_chk, int fd, int level, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int size = cairn_hook___vdprintf_chk(fd, level, format, arguments);
+  va_end(arguments);
+  return size;
+}
+
+}  // namespace cairn::posix

@@ -1,0 +1,78 @@
+#include "posix/job.hpp"
+
+#include <fcntl.h>
+
+#include "base/text.hpp"
+#include "posix/leftovers.hpp"
+#include "posix/open_file.hpp"
+#include "posix/restart.hpp"
+
+namespace cairn::posix {
+namespace {
+
+void check_folder_is_shared(const Job& job) {
+  refresh_folder(AT_FDCWD, job.names.home());
+  if (std::filesystem::exists(job.stubs.private_folder())) return;
+  fail(Errc::refused,
+       "this rank's working folder, {}, is not the one that rank 0 has; start all ranks in one folder of a "
+       "shared file system",
+       quote(job.settings.home));
+}
+
+}  // namespace
+
+Fingerprint fingerprint_of(const struct stat& about) {
+  return {about.st_ino, about.st_size, about.st_mtim.tv_sec, about.st_mtim.tv_nsec};
+}
+
+void fail_many_files(const std::string& one, const std::string& another) {
+  fail(Errc::refused,
+       "{} and {} are both new, but --end close is for a checkpoint of one file that all ranks close with "
+       "MPI_File_close; give --end the name of the file that is closed last",
+       quote(one), quote(another));
+}
+
+Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
+    : settings(settings),
+      names(names),
+      mpi(mpi),
+      me{mpi.rank(), mpi.ranks(), mpi.broadcast("exec-" + random_token(8)), 0, settings.take_over},
+      run(Store::connect({.config = settings.config, .timeout = settings.timeout}).run(settings.run)),
+      stubs(names, settings.run, me.job),
+      committed(run) {
+  const std::optional<Version> version = claim_run(*this);
+  if (me.rank == 0) {
+    for (const Found& file : move_in(names, stubs).real) old_real_files.insert(fingerprint_of(file.about));
+  }
+  mpi.barrier();
+  check_folder_is_shared(*this);
+  mpi.barrier();
+  if (version) {
+    committed.start_from(*version, mpi.broadcast(me.rank == 0 ? lay_out(*this, *version) : CommittedFiles{}));
+    step = version->info().step.value_or(0);
+  }
+  start_draft();
+}
+
+void Job::note_end() {
+  signs.ended = epoch;
+  signs.opened_after_end = false;
+}
+
+void Job::note_opening(const std::string& name) {
+  signs.opened = epoch;
+  signs.opened_name = name;
+  signs.opened_after_end = signs.ended > 0;
+}
+
+void Job::publish_sizes() const {
+  for (OpenFile* file : open_files) file->publish_size();
+}
+
+void Job::start_draft() {
+  draft.emplace(me.rank, [this] {
+    return run.begin_next(me, {.deadline = settings.deadline, .step = step + 1, .history = settings.history});
+  });
+}
+
+}  // namespace cairn::posix

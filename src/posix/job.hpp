@@ -1,0 +1,55 @@
+// One rank's state, from MPI_Init to MPI_Finalize. One lock guards all of it.
+#pragma once
+
+#include "posix/committed.hpp"
+#include "posix/draft.hpp"
+#include "posix/survey.hpp"
+
+namespace cairn::posix {
+
+class OpenFile;
+
+/// What this rank has seen of the end of the checkpoint that is being written. Epochs start at 1.
+struct Signs {
+  std::uint64_t ended = 0;        ///< The epoch of the last sign of an end.
+  std::uint64_t opened = 0;       ///< The last in which it began to write to a file,
+  std::string opened_name;        ///< which was this one.
+  bool opened_after_end = false;  ///< That came after this rank's own sign.
+  std::uint64_t held = 0;  ///< The epoch of the first meeting at which an open file held up the commit.
+};
+
+/// A real file's inode, size and time of change.
+using Fingerprint = std::tuple<std::uint64_t, std::int64_t, std::int64_t, std::int64_t>;
+Fingerprint fingerprint_of(const struct stat& about);
+
+/// Throws Refused for two files of a checkpoint that --end close is to end.
+[[noreturn]] void fail_many_files(const std::string& one, const std::string& another);
+
+struct Job {
+  /// All ranks make it together. It claims the run, and makes the restart point's files appear.
+  Job(const Settings& settings, const Names& names, const Mpi& mpi);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+
+  void note_end();
+  void note_opening(const std::string& name);
+  /// Gives the stubs the sizes that this rank's writes have reached.
+  void publish_sizes() const;
+  void start_draft();
+
+  const Settings& settings;
+  const Names& names;
+  const Mpi& mpi;
+  const Participant me;
+  const Run run;
+  Stubs stubs;
+  Committed committed;
+  std::optional<Draft> draft;  ///< Never empty.
+  std::int64_t step = 0;       ///< Of the last version.
+  std::uint64_t epoch = 1;     ///< Ranks count the calls that all of them make, which orders their writes.
+  Signs signs;
+  std::set<OpenFile*> open_files;
+  std::set<Fingerprint> old_real_files;  ///< In rank 0: those that matched before the job began.
+};
+
+}  // namespace cairn::posix

@@ -1,0 +1,236 @@
+#include "posix/open_file.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+
+namespace cairn::posix {
+namespace {
+
+constexpr std::uint64_t small_call_bytes = 64 * KiB;
+/// HDF5 reads this far past its metadata.
+constexpr std::uint64_t head_bytes = 512;
+
+int failing_with(int code) {
+  errno = code;
+  return -1;
+}
+
+void check_one_file(const Job& job, const Changes& file) {
+  for (const auto& [id, other] : job.draft->files()) {
+    if (&other != &file && other.changed && !other.deleted) fail_many_files(other.name, file.name);
+  }
+}
+
+}  // namespace
+
+OpenFile::OpenFile(Job& job, std::string name, Descriptor stub, int flags, bool created)
+    : job_(job),
+      name_(std::move(name)),
+      stub_(std::move(stub)),
+      flags_(flags),
+      for_all_(current_mpi_call != nullptr && current_mpi_call->opens_for_all),
+      reads_back_(may_read() && (current_mpi_call == nullptr || !current_mpi_call->opens_write_only)) {
+  id_ = look().st_ino;
+  if (for_all_) changes();
+  if (created) {
+    // The number may have been that of a committed file, which has been deleted.
+    if (job_.committed.find(id_) != nullptr) job_.stubs.set(Mark::emptied, id_);
+    changes().made_here = true;
+    change(false);
+  } else if (may_write() && (flags_ & O_TRUNC) != 0) {
+    if (truncate(0) != 0) fail_errno("truncate the stub of " + quote(name_));
+  } else if (may_write() && committed() == nullptr) {
+    begin_writing();
+  }
+  job_.open_files.insert(this);
+}
+
+OpenFile::~OpenFile() { job_.open_files.erase(this); }
+
+bool OpenFile::may_read() const { return (flags_ & O_ACCMODE) != O_WRONLY; }
+bool OpenFile::may_write() const { return (flags_ & O_ACCMODE) != O_RDONLY; }
+
+void OpenFile::set_flags(int flags) {
+  constexpr int settable = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
+  flags_ = (flags_ & ~settable) | (flags & settable);
+}
+
+struct stat OpenFile::look() const {
+  struct stat about{};
+  if (::fstat(stub_.get(), &about) != 0) fail_errno("look at the stub of " + quote(name_));
+  return about;
+}
+
+std::uint64_t OpenFile::size() const {
+  std::uint64_t size = look().st_size;
+  for (const OpenFile* other : job_.open_files) {
+    if (other->id_ == id_) size = std::max(size, other->unpublished_size_);
+  }
+  return size;
+}
+
+// One byte at the end can only grow the stub, whatever other ranks do meanwhile.
+void OpenFile::publish_size() {
+  if (unpublished_size_ > 0) write_at(stub_, bytes_of({"", 1}), std::exchange(unpublished_size_, 0) - 1);
+}
+
+Changes& OpenFile::changes() {
+  Changes& file = job_.draft->of(id_, name_);
+  file.shared |= for_all_ && reads_back_;
+  file.blind |= for_all_ && !reads_back_;
+  return file;
+}
+
+const CommittedFile* OpenFile::committed() {
+  const CommittedFile* file = job_.committed.find(id_);
+  if (file == nullptr || job_.draft->has_changed(id_)) return nullptr;
+  // Looking for the mark at each read would slow a restart. It is set before the stub changes.
+  const struct stat about = look();
+  if (fingerprint_of(about) == unmarked_at_) return file;
+  if (job_.stubs.has(Mark::emptied, id_)) return nullptr;
+  // A new stub may have a deleted one's number, and gets its mark a moment after it appears.
+  if (about.st_size == 0 && file->size > 0) return nullptr;
+  if (std::cmp_not_equal(about.st_size, file->size))
+    fail(Errc::refused, "another process has changed the stub of {}; leave checkpoints to the ranks",
+         quote(name_));
+  unmarked_at_ = fingerprint_of(about);
+  return file;
+}
+
+void OpenFile::begin_writing() {
+  if (!std::exchange(writing_, true)) job_.note_opening(name_);
+}
+
+Changes& OpenFile::change(bool empties) {
+  Changes& file = changes();
+  begin_writing();
+  if (!file.pin) {
+    if (const CommittedFile* old = committed()) {
+      if (!empties && look().st_size > 0) {
+        fail(Errc::refused,
+             "{} was committed in version {}, and cannot change unless it is first truncated or deleted. If "
+             "its checkpoint had not ended, give another --end{}",
+             quote(name_), old->version, job_.committed.doubt(old->version));
+      }
+      file.made_here = job_.stubs.set(Mark::emptied, id_);
+    }
+    file.changed = true;
+    file.pin = open_file(fmt::format("/proc/self/fd/{}", stub_.get()), O_PATH);
+    if (job_.settings.end == End::close) check_one_file(job_, file);
+  }
+  if (!for_all_ && (!file.made_here || file.shared) && !file.joined_first) {
+    file.joined_first = job_.stubs.set(Mark::joined, id_);
+    if (!*file.joined_first) job_.stubs.set(Mark::crowded, id_);
+  }
+  return file;
+}
+
+std::size_t OpenFile::bytes_to_keep(std::size_t size) const {
+  const std::uint64_t whole = current_mpi_call == nullptr ? 0 : current_mpi_call->bytes;
+  const std::uint64_t passed =
+      whole == 0 ? 0 : std::exchange(current_mpi_call->passed, current_mpi_call->passed + size);
+  // A first call is often a header that all ranks write, and what is kept can be compared.
+  if (std::max<std::uint64_t>(whole, size) <= small_call_bytes)
+    return reads_back_ || !has_written_ ? size : 0;
+  return reads_back_ && passed < head_bytes ? std::min<std::uint64_t>(size, head_bytes - passed) : 0;
+}
+
+ssize_t OpenFile::write(ByteView bytes, std::optional<off_t> offset) {
+  if (!may_write()) return failing_with(EBADF);
+  if (offset.value_or(0) < 0) return failing_with(EINVAL);
+  if (bytes.empty()) return 0;
+  const std::uint64_t at = (flags_ & O_APPEND) != 0 ? size() : offset ? *offset : position_;
+  if (bytes.size() > files::most_file_bytes - at) return failing_with(EFBIG);
+  job_.draft->write(change(false), at, bytes, job_.epoch, bytes_to_keep(bytes.size()));
+  has_written_ = true;
+  unpublished_size_ = std::max(unpublished_size_, at + bytes.size());
+  if (!offset) position_ = at + bytes.size();
+  return static_cast<ssize_t>(bytes.size());
+}
+
+void OpenFile::check_alone(const Changes& file) const {
+  const auto others_write = [&](const OpenFile* other) {
+    return other->id_ == id_ && other->for_all_ && other->may_write();
+  };
+  if ((file.made_here || file.shared) && !file.blind && std::ranges::none_of(job_.open_files, others_write) &&
+      !job_.stubs.has(file.joined_first.value_or(false) ? Mark::crowded : Mark::joined, id_)) {
+    return;
+  }
+  fail(Errc::refused,
+       "another rank or process has written to {}, and has not shared those bytes; read the file after the "
+       "checkpoint's end, or open it on all ranks with MPI_File_open",
+       quote(name_));
+}
+
+ssize_t OpenFile::read(ByteSpan into, std::optional<off_t> offset) {
+  if (!may_read()) return failing_with(EBADF);
+  if (offset.value_or(0) < 0) return failing_with(EINVAL);
+  const std::uint64_t at = offset ? *offset : position_;
+  into = into.first(std::min<std::uint64_t>(into.size(), files::most_file_bytes - at));
+  if (into.empty()) return 0;
+
+  std::size_t count = 0;
+  if (const CommittedFile* old = committed()) {
+    count = job_.committed.read(*old, at, into);
+  } else {
+    Changes& file = changes();
+    const bool is_shared = for_all_ && reads_back_ && job_.me.ranks > 1;
+    if (!is_shared && (job_.me.ranks > 1 || !file.changed)) check_alone(file);
+    const bool knows_all = !is_shared || (current_mpi_call != nullptr && current_mpi_call->follows_meeting);
+    count = file.read_back(at, into, size(), knows_all);
+    if (is_shared) file.readings.push_back({{at, into.size()}, job_.epoch});
+  }
+  if (!offset) position_ += count;
+  return static_cast<ssize_t>(count);
+}
+
+off_t OpenFile::seek(off_t by, int from) {
+  off_t to = 0;
+  if (from == SEEK_DATA || from == SEEK_HOLE) {
+    const auto end = static_cast<off_t>(size());
+    if (by < 0 || by >= end) return failing_with(ENXIO);
+    to = from == SEEK_DATA ? by : end;
+  } else {
+    if (from != SEEK_SET && from != SEEK_CUR && from != SEEK_END) return failing_with(EINVAL);
+    const std::uint64_t start = from == SEEK_SET ? 0 : from == SEEK_CUR ? position_ : size();
+    if (__builtin_add_overflow(start, by, &to) || to < 0) return failing_with(EINVAL);
+  }
+  position_ = to;
+  return to;
+}
+
+int OpenFile::truncate(off_t size) {
+  if (!may_write() || size < 0) return failing_with(EINVAL);
+  // HDF5 sets the size of a file that it has only read.
+  if (const CommittedFile* old = committed(); old != nullptr && size > 0 && std::cmp_equal(old->size, size))
+    return 0;
+  const bool was_made_here = changes().made_here;
+  Changes& file = change(size == 0);
+  job_.publish_sizes();
+  if (::ftruncate(stub_.get(), size) != 0) return -1;
+  // The rank that empties a committed file comes before all others, which wait for its mark.
+  if (size > 0 || was_made_here || !file.made_here) job_.draft->truncate(file, size, job_.epoch);
+  return 0;
+}
+
+int OpenFile::extend(off_t offset, off_t length) {
+  if (!may_write()) return failing_with(EBADF);
+  off_t end = 0;
+  if (offset < 0 || length <= 0 || __builtin_add_overflow(offset, length, &end)) return failing_with(EINVAL);
+  if (std::cmp_less_equal(end, size())) return 0;
+  job_.draft->write(change(false), end - 1, bytes_of({"", 1}), job_.epoch, 1);
+  unpublished_size_ = end;
+  return 0;
+}
+
+void OpenFile::close() {
+  publish_size();
+  if (writing_ && (job_.settings.end == End::close ? for_all_ : job_.names.is_end(name_))) job_.note_end();
+}
+
+}  // namespace cairn::posix

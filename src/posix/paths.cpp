@@ -1,0 +1,131 @@
+#include "posix/paths.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/text.hpp"
+
+namespace cairn::posix {
+namespace {
+
+std::optional<struct stat> about_path(int folder, const char* path) {
+  struct stat about{};
+  return ::fstatat(folder, path, &about, AT_SYMLINK_NOFOLLOW) == 0 ? std::optional(about) : std::nullopt;
+}
+
+std::optional<struct stat> about_path(const std::string& path) { return about_path(AT_FDCWD, path.c_str()); }
+
+void check_way_is_free(const Job& job, const std::string& name) {
+  if (!about_path(job.names.path_of(name))) return;
+  fail(Errc::refused,
+       "{} matches, and a real file of that name is in the way; move that away, or name it with --also if it "
+       "is "
+       "to stay real",
+       quote(name));
+}
+
+bool is_new(const Job& job, FileId file) {
+  return job.committed.find(file) == nullptr || job.draft->has_changed(file) ||
+         job.stubs.has(Mark::emptied, file);
+}
+
+/// Runs a call that deletes the stub at `name`, if there is one, and notes that the program meant to.
+int deleting(Job& job, const std::string& name, const std::function<int()>& call) {
+  const std::string path = job.stubs.path_of(name);
+  const auto about = about_path(path);
+  Descriptor pin(about && is_new(job, about->st_ino) ? ::open(path.c_str(), O_PATH | O_CLOEXEC) : -1);
+  if (call() != 0) return -1;
+  if (pin) {
+    Changes& file = job.draft->of(about->st_ino, name);
+    file.deleted = file.changed = true;
+    file.pin = std::move(pin);
+  }
+  return 0;
+}
+
+[[noreturn]] void fail_to_leave(const Place& from, const Place& to) {
+  fail(Errc::refused, "{} cannot become {}, which --match does not name; add a --match for that name",
+       quote(from.path), quote(to.path));
+}
+
+[[noreturn]] void fail_to_enter(const Place& from, const Place& to) {
+  fail(Errc::refused, "{} was written as a real file, and cannot become {}; add a --match for the first name",
+       quote(from.path), quote(to.path));
+}
+
+/// These return whether new files have moved, or nothing if the call has failed.
+std::optional<bool> rename_stub(Job& job, const Place& from, const Place& to, const RenameCall& call) {
+  if (!to.name || !job.names.matches(*to.name)) fail_to_leave(from, to);
+  check_way_is_free(job, *to.name);
+  const std::string source = job.stubs.path_of(*from.name);
+  const std::string target = job.stubs.path_of(*to.name);
+  const auto about = about_path(source);
+  const auto move = [&] { return call(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str()); };
+  if ((source == target ? move() : deleting(job, *to.name, move)) != 0) return std::nullopt;
+  return about && is_new(job, about->st_ino);
+}
+
+std::optional<bool> rename_real(Job& job, const Place& from, const Place& to, const RenameCall& call) {
+  const bool from_matches = from.name && job.names.matches(*from.name);
+  const bool to_matches = to.name && job.names.matches(*to.name);
+  std::vector<Found> stubs;
+  if (const auto about = about_path(from.folder, from.path)) {
+    if (to_matches && (!from_matches || has_stub(job, *to.name))) fail_to_enter(from, to);
+    if (from_matches && S_ISDIR(about->st_mode)) stubs = take_survey(job.names, job.stubs, *from.name).stubs;
+    if (!stubs.empty() && !to_matches) fail_to_leave(from, to);
+  }
+  if (call(from.folder, from.path, to.folder, to.path) != 0) return std::nullopt;
+  return std::ranges::any_of(stubs, [&](const Found& stub) { return is_new(job, stub.about.st_ino); });
+}
+
+}  // namespace
+
+bool has_stub(const Job& job, const std::string& name) {
+  return job.names.matches(name) && about_path(job.stubs.path_of(name));
+}
+
+bool opens_stub(const Job& job, const std::string& name, int flags) {
+  if (has_stub(job, name)) return true;
+  if (!job.names.matches(name) || (flags & (O_DIRECTORY | O_PATH)) != 0) return false;
+  const auto real = about_path(job.names.path_of(name));
+  if (!real) return (flags & O_CREAT) != 0;
+  if (S_ISDIR(real->st_mode) || (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL)) return false;
+  // Fortran opens for both what it only reads. If the file does change, the census sees that.
+  const bool may_only_read = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR && current_mpi_call == nullptr;
+  if ((flags & O_ACCMODE) != O_RDONLY && !may_only_read) check_way_is_free(job, name);
+  return false;
+}
+
+std::shared_ptr<OpenFile> open_stub(Job& job, const std::string& name, int flags, mode_t mode) {
+  const std::string path = job.stubs.path_of(name);
+  const int access = (flags & (O_ACCMODE | O_DIRECTORY | O_PATH)) | O_CLOEXEC;
+  const bool may_create = (flags & O_CREAT) != 0;
+  for (;;) {
+    Descriptor stub(may_create ? ::open(path.c_str(), access | O_CREAT | O_EXCL, mode) : -1);
+    const bool created = static_cast<bool>(stub);
+    if (may_create && !created && (errno != EEXIST || (flags & O_EXCL) != 0)) return nullptr;
+    if (!created) stub = Descriptor(::open(path.c_str(), access));
+    if (stub) return std::make_shared<OpenFile>(job, name, std::move(stub), flags, created);
+    // Otherwise another rank has deleted it between the two calls.
+    if (!may_create || errno != ENOENT) return nullptr;
+  }
+}
+
+int remove_stub(Job& job, const std::string& name) {
+  return deleting(job, name, [&] { return ::unlink(job.stubs.path_of(name).c_str()); });
+}
+
+int rename_named(Job& job, const Place& from, const Place& to, const RenameCall& call) {
+  const bool is_stub = from.name && has_stub(job, *from.name);
+  const auto moved_new = is_stub ? rename_stub(job, from, to, call) : rename_real(job, from, to, call);
+  if (!moved_new) return -1;
+  const bool ends = job.settings.end == End::rename ? *moved_new
+                                                    : to.name && job.names.is_end(*to.name) &&
+                                                          (*moved_new || !job.names.matches(*to.name));
+  if (ends) job.note_end();
+  return 0;
+}
+
+}  // namespace cairn::posix

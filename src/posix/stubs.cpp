@@ -1,0 +1,74 @@
+#include "posix/stubs.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/file.hpp"
+#include "base/result.hpp"
+#include "client/tree/digest.hpp"
+#include "client/tree/tree.hpp"
+
+namespace cairn::posix {
+namespace {
+
+constexpr std::string_view stub_infix = ".cairn-";
+constexpr std::size_t run_digits = 8;
+constexpr std::size_t job_digits = 12;
+
+}  // namespace
+
+std::optional<StubName> parse_stub(std::string_view leaf) {
+  constexpr std::size_t tail = stub_infix.size() + run_digits + job_digits;
+  if (leaf.size() < tail || leaf[0] != '.') return std::nullopt;
+  const std::size_t at = leaf.size() - tail;
+  const std::string_view owner = leaf.substr(at + stub_infix.size());
+  if (!leaf.substr(at).starts_with(stub_infix) || owner.find_first_not_of("0123456789abcdef") != owner.npos)
+    return std::nullopt;
+  return StubName{at == 0 ? "" : leaf.substr(1, at - 1), owner};
+}
+
+Stubs::Stubs(const Names& names, std::string_view run, std::string_view token)
+    : names_(names),
+      owner_(files::name_for(run).substr(0, run_digits) + files::name_for(token).substr(0, job_digits)) {}
+
+bool Stubs::is_of_this_run(std::string_view owner) const {
+  return owner.starts_with(std::string_view(owner_).substr(0, run_digits));
+}
+
+std::string Stubs::path_of(std::string_view name) const {
+  const std::string leaf = fmt::format(".{}{}{}", files::name_in_parent(name), stub_infix, owner_);
+  return names_.path_of(files::join(files::parent_of(name), leaf));
+}
+
+std::string Stubs::private_folder_of(std::string_view owner) const {
+  return names_.path_of(fmt::format("{}{}", stub_infix, owner));
+}
+
+std::string Stubs::path_of(Mark mark, FileId file) const {
+  return fmt::format("{}/mark-{}-{}-{}", private_folder(), commits_, file, static_cast<int>(mark));
+}
+
+bool Stubs::set(Mark mark, FileId file) const {
+  const std::string path = path_of(mark, file);
+  const Descriptor made(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!made && errno != EEXIST) fail_errno("create " + path);
+  return static_cast<bool>(made);
+}
+
+bool Stubs::has(Mark mark, FileId file) const {
+  refresh_folder(AT_FDCWD, private_folder());
+  const std::string path = path_of(mark, file);
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno != ENOENT) fail_errno("look for " + path);
+  return false;
+}
+
+void Stubs::forget_marks(bool removes) {
+  const std::string old = fmt::format("mark-{}-", commits_++);
+  if (!removes) return;
+  for (const auto& entry : std::filesystem::directory_iterator(private_folder())) {
+    if (entry.path().filename().native().starts_with(old)) std::filesystem::remove(entry);
+  }
+}
+
+}  // namespace cairn::posix

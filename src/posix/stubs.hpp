@@ -1,0 +1,52 @@
+// What a job keeps in the file system. A checkpoint's file is a hidden, sparse stub in its real folder: the
+// inode names the file for all ranks, and the size lets them append in turn.
+#pragma once
+
+#include <sys/stat.h>
+
+#include "posix/names.hpp"
+
+namespace cairn::posix {
+
+/// A stub's inode.
+using FileId = std::uint64_t;
+
+/// A stub's own name, taken apart.
+struct StubName {
+  std::string_view leaf;   ///< What the program calls it. Empty for a job's private folder.
+  std::string_view owner;  ///< Stands for a run, and then for one of its jobs.
+};
+std::optional<StubName> parse_stub(std::string_view leaf);
+
+/// What ranks tell each other about a file between two meetings, in empty files of the private folder.
+enum class Mark : std::uint8_t {
+  emptied,  ///< It was committed, and has been truncated to be written again.
+  joined,   ///< A rank that did not make it writes to it.
+  crowded,  ///< So does a second one.
+};
+
+class Stubs {
+ public:
+  Stubs(const Names& names, std::string_view run, std::string_view token);
+
+  const std::string& owner() const { return owner_; }
+  bool is_of_this_run(std::string_view owner) const;
+  std::string path_of(std::string_view name) const;
+  std::string private_folder() const { return private_folder_of(owner_); }
+  std::string private_folder_of(std::string_view owner) const;
+
+  /// Whether this call was the first to set it.
+  bool set(Mark mark, FileId file) const;
+  bool has(Mark mark, FileId file) const;
+  /// All ranks call it after a commit, and one `removes` the old marks.
+  void forget_marks(bool removes);
+
+ private:
+  std::string path_of(Mark mark, FileId file) const;
+
+  const Names& names_;
+  std::string owner_;
+  std::uint64_t commits_ = 0;
+};
+
+}  // namespace cairn::posix

@@ -1,0 +1,81 @@
+"""Jobs of programs that know nothing of Cairn, with and without `cairn exec`."""
+
+import os
+import subprocess
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+
+from faults.cluster import BIN, PATIENCE_S, Cluster
+
+PROGRAMS = Path(__file__).with_name("unchanged")
+preloadable = pytest.mark.skipif("-fsanitize" in (BIN.parent / "compile_commands.json").read_text(),
+                                 reason="other programs cannot load a library that needs a sanitizer")
+
+# This host only, by shared memory and loopback, with any number of ranks on any number of cores.
+OPEN_MPI = {"plm": "isolated", "pml": "ob1", "btl": "self,vader", "btl_vader_single_copy_mechanism": "none",
+            "oob_tcp_if_include": "lo", "mpi_yield_when_idle": "1", "odls_base_sigkill_timeout": "0"}
+ENVIRONMENT = {f"OMPI_MCA_{name}": value for name, value in OPEN_MPI.items()} | {
+    "UCX_TLS": "self,posix", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+LAUNCHERS = {
+    "openmpi": ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--host",
+                "localhost"],
+    "mpich": ["mpirun.mpich", "-launcher", "fork", "-hosts", "127.0.0.1", "-localhost", "127.0.0.1"],
+}
+
+
+@dataclass
+class Site:
+    """A working folder, and the run that its jobs write."""
+
+    cluster: Cluster
+    run: str
+    folder: Path
+    mpi: str = "openmpi"
+    env: Mapping[str, str] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.folder.mkdir(exist_ok=True)
+
+    def launch(self, ranks: int, *argv: object, succeeds: bool = True, **env: str) -> str:
+        """Returns all that the job printed."""
+        words = [*LAUNCHERS[self.mpi], "-n", str(ranks), *map(str, argv)]
+        env = {**self.cluster.env, **ENVIRONMENT, **self.env, **env}
+        with subprocess.Popen(words, env=env, cwd=self.folder, text=True, stdin=subprocess.DEVNULL,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as job:
+            try:
+                output, _ = job.communicate(timeout=PATIENCE_S)
+            finally:
+                job.terminate()  # Unlike a kill, this lets mpirun end its ranks.
+        assert (job.returncode == 0) == succeeds, output
+        return output
+
+    def exec(self, ranks: int, flags: Sequence[object], *argv: object, succeeds: bool = True,
+             **env: str) -> str:
+        command = [BIN / "cairn", "exec", self.run, *flags, "--", *argv]
+        return self.launch(ranks, *command, succeeds=succeeds, **env)
+
+    def saved(self) -> list[int]:
+        """The IDs of the committed versions."""
+        listing = self.cluster.run("ls", self.run, code=None)
+        if listing.code == 3:
+            return []
+        return [version["version"] for version in self.cluster.json("ls", self.run)
+                if version["state"] in ("committed", "persisted")]
+
+    def files(self, version: int) -> dict[str, bytes]:
+        target = self.folder.with_name(f"{self.folder.name}-{version}")
+        if not target.exists():
+            self.cluster.run("restore", self.run, version, target)
+        return files_in(target)
+
+    def left(self) -> list[str]:
+        """All that is in the folder."""
+        return sorted(os.listdir(self.folder))
+
+
+def files_in(folder: Path, start: str = "") -> dict[str, bytes]:
+    named = {str(file.relative_to(folder)): file for file in folder.rglob("*") if file.is_file()}
+    return {name: file.read_bytes() for name, file in named.items() if name.startswith(start)}

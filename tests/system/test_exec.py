@@ -1,0 +1,94 @@
+"""`cairn exec` on programs that know nothing of it. Each is killed, and restarted on fewer ranks."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from exec_support import PROGRAMS, Site, files_in, preloadable
+from faults.cluster import Cluster
+
+pytestmark = preloadable
+
+ONE_FILE = ["--match", "chk*", "--end", "close", "--restart", "{name}"]
+FOLDERS = ["--match", "chk*", "--end", "rename", "--restart", "{name}"]
+PARTS = ["--match", "chk*.info", "--match", "chk*", "--end", "chk*.info", "--restart", "{name}"]
+ROMIO = {"OMPI_MCA_io": "romio321"}
+
+
+def build(folder: Path, mpi: str, source: str, *flags: str) -> Path:
+    compiler = {".c": "mpicc", ".cpp": "mpicxx", ".F90": "mpifort"}[Path(source).suffix]
+    subprocess.run([f"{compiler}.{mpi}", "-O1", "-D_FORTIFY_SOURCE=2", "-DOMPI_SKIP_MPICXX",
+                    PROGRAMS / source, *flags, "-o", folder / "program"], check=True)
+    return folder / "program"
+
+
+def check_restart(site: Site, flags: list[str], program: list[object], first: str) -> None:
+    """`first` is the name of the first checkpoint."""
+    plain = Site(site.cluster, site.run, site.folder.with_name("plain"), site.mpi, site.env)
+    plain.launch(4, *program, 1)
+    plain.launch(3, *program, 2, first)
+
+    site.exec(4, flags, *program, 2, succeeds=False, DIE_AT="2")
+    assert len(site.saved()) == 1
+    assert not [file for file in site.folder.rglob("[!.]*") if file.is_file() and ".cairn-" not in str(file)]
+    site.exec(3, [*flags, "--take-over"], *program, 2)
+    for step, version in enumerate(site.saved(), 1):
+        expected = files_in(plain.folder, f"chk{step}")
+        assert sum(map(len, expected.values())) > 50_000
+        assert site.files(version) == expected
+    assert len(site.saved()) == 2 and site.left() == []
+
+
+@pytest.mark.parametrize("env", [{}, ROMIO], ids=["ompio", "romio"])
+def test_h5py(shared: Cluster, run: str, tmp_path: Path, env: dict[str, str]) -> None:
+    site = Site(shared, run, tmp_path / "job", env=env)
+    check_restart(site, ONE_FILE, [sys.executable, PROGRAMS / "fields.py"], "chk1.h5")
+
+
+@pytest.mark.parametrize(("mpi", "source", "flags", "exec_flags", "first"), [
+    pytest.param("openmpi", "netcdf.c", ["-lpnetcdf"], ONE_FILE, "chk1.nc", id="pnetcdf"),
+    pytest.param("openmpi", "forest.c", ["-lp4est", "-lsc"], ONE_FILE, "chk1.p4est", id="p4est"),
+    pytest.param("openmpi", "view.c", [], ONE_FILE, "chk1", id="c-openmpi"),
+    pytest.param("mpich", "view.c", [], ONE_FILE, "chk1", id="c-mpich"),
+    pytest.param("mpich", "folders.cpp", ["-std=c++17"], FOLDERS, "chk1", id="cpp-mpich"),
+    pytest.param("openmpi", "units.F90", ["-DMPI_MODULE=mpi"], PARTS, "chk1.info", id="fortran-openmpi"),
+    pytest.param("mpich", "units.F90", ["-DMPI_MODULE=mpi_f08"], PARTS, "chk1.info", id="fortran-mpich"),
+])
+def test_a_compiled_program(shared: Cluster, run: str, tmp_path: Path, mpi: str, source: str,
+                            flags: list[str], exec_flags: list[str], first: str) -> None:
+    program = build(tmp_path, mpi, source, *flags)
+    check_restart(Site(shared, run, tmp_path / "job", mpi), exec_flags, [program], first)
+
+
+def test_lammps(shared: Cluster, run: str, tmp_path: Path) -> None:
+    lammps = ["lmp", "-in", PROGRAMS / "in.melt", "-log", "none", "-screen", "none", "-var", "last"]
+    plain = Site(shared, run, tmp_path / "plain")
+    plain.launch(4, *lammps, 50)
+    plain.launch(3, *lammps, 60, "-var", "from", 40)
+
+    site = Site(shared, run, tmp_path / "job")
+    flags = ["--match", "chk.*.base", "--match", "chk.*", "--end", "chk.*", "--restart", "-var from {number}"]
+    site.exec(4, flags, *lammps, 50)
+    site.exec(3, flags, *lammps, 60)
+    assert [site.files(version) for version in site.saved()] == [
+        files_in(plain.folder, f"chk.{step}.") for step in (20, 40, 60)]
+    assert sorted(site.files(3)) == ["chk.60.0", "chk.60.1", "chk.60.2", "chk.60.base"] and site.left() == []
+
+
+def test_it_restarts_from_a_version_that_save_wrote(shared: Cluster, run: str, tmp_path: Path) -> None:
+    program = build(tmp_path, "openmpi", "view.c")
+    plain = Site(shared, run, tmp_path / "plain")
+    plain.launch(2, program, 2)
+    (tmp_path / "first").mkdir()
+    shutil.copy(plain.folder / "chk1", tmp_path / "first")
+    shared.run("save", run, 7, tmp_path / "first", "--step", 100)
+
+    assert "a real file of that name is in the way" in plain.exec(1, ONE_FILE, program, 2, succeeds=False)
+    site = Site(shared, run, tmp_path / "job")
+    # The words pass through a script, which is not yet the MPI program.
+    site.exec(3, [*ONE_FILE, "--take-over"], "bash", "-c", '"$@"; exit', "bash", program, 2)
+    assert {version["version"]: version["step"] for version in shared.json("ls", run)} == {7: 100, 8: 101}
+    assert shared.run("get", run, 8, "chk2").out == (plain.folder / "chk2").read_bytes()

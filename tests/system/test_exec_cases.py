@@ -1,0 +1,183 @@
+"""What `cairn exec` does with each kind of call, and what it refuses. See unchanged/calls.py."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from exec_support import PROGRAMS, Site, files_in, preloadable
+from faults.cluster import BIN, Cluster
+
+pytestmark = preloadable
+
+CASES = [sys.executable, PROGRAMS / "calls.py"]
+BY_MARKER = ["--match", "chk*", "--end", "done"]
+BY_CLOSE = ["--match", "chk*", "--end", "close"]
+
+
+@pytest.fixture
+def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
+    return Site(shared, run, tmp_path / "job")
+
+
+def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:
+    output = site.exec(2, flags, *CASES, case, succeeds=False)
+    assert "was given" not in output and "Traceback" not in output, output
+    return output
+
+
+@pytest.mark.parametrize(("case", "versions"), [
+    ("many_calls", 1), ("random_turns", 1), ("same_bytes", 1), ("shared_reads", 1), ("one_name_again", 3),
+    ("numbers_are_used_again", 4)])
+def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: str, versions: int) -> None:
+    plain = Site(site.cluster, site.run, tmp_path / "plain")
+    plain.launch(2, *CASES, case)
+    site.exec(2, BY_MARKER, *CASES, case)
+    assert site.saved() == list(range(1, versions + 1)) and site.left() == ["done"]
+    assert site.files(versions) == files_in(plain.folder, "chk") != {}
+
+
+@pytest.mark.parametrize(("case", "words"), [
+    ("race", "ranks 0 and 1"),
+    ("race_with_truncation", "rank 0 truncated \"chk\" to 5 bytes and rank 1 took it to 10"),
+    ("read_of_bulk", "pread: byte 9999 of \"chk\" is on its way to the store"),
+    ("unshared_for_its_maker", "rank 0: pread: another rank or process has written to \"chk\""),
+    ("unshared_for_another", "rank 1: pread: another rank or process has written to \"chk\""),
+    ("unshared_in_mpi", "rank 1: pread: another rank may have written byte 0"),
+    ("stale_in_mpi", "this rank read \"chk\" at byte 0 while rank 0 was changing it"),
+    ("atomic_mode", "MPI_File_set_atomicity: "),
+    ("mapped", "mmap: this call cannot work on \"chk\""),
+    ("sent", "sendfile: this call cannot work on \"chk\""),
+    ("as_output", "dup2: this call cannot work on \"chk\""),
+    ("reopened", "freopen: this call cannot work on \"chk\""),
+    ("by_its_descriptor", "is a checkpoint's stub"),
+    ("linked", "symlink: this call cannot work on \"chk.b\""),
+    ("by_a_child", "\"chk.b\" matches, but was made or changed behind the library's back"),
+    ("by_a_raw_call", "\"chk.b\" matches, but was made or changed behind the library's back"),
+    ("by_a_fork", "a child process has used a checkpoint's open file"),
+    ("as_a_childs_output", "a child process has used a checkpoint's open file"),
+    ("copied_by_a_child", "\"chk.copy/a\" matches, but was made or changed behind the library's back"),
+    ("deleted_by_a_child", "\"chk/a\" was written, but another process has deleted or moved it"),
+    ("renamed_out", "rename: \"chk\" cannot become \"other\""),
+    ("renamed_in", "rename: \"other\" was written as a real file"),
+    ("opened_after_the_end", "\"chk.2a\" was opened for writing after the sign"),
+    ("never_closed", "\"chk.log\" is open for writing, so the checkpoint that has ended is not saved"),
+    ("never_ended", "the sign that --end names did not follow"),
+    ("left_open", "MPI_Finalize: \"chk\" is still open for writing"),
+    ("nothing_matches", "the program has written no file that --match \"chk*\" names"),
+    ("before_mpi", "\"chk\" matches, but is written before a call of MPI_Init"),
+    ("without_mpi", "the program has ended without a call of MPI_Init"),
+    ("file_for_each_rank", "is not opened by all ranks"),
+    ("second_file", "are both new, but --end close is for a checkpoint of one file"),
+])
+def test_a_refusal_says_why_and_saves_nothing(site: Site, case: str, words: str) -> None:
+    flags = BY_CLOSE if case in ("file_for_each_rank", "second_file") else BY_MARKER
+    assert words in refusal(site, case, flags)
+    assert site.saved() == []
+
+
+def test_a_write_after_mpi_is_refused(site: Site) -> None:
+    assert "\"chk.late\" matches, but is written after MPI_Finalize" in refusal(site, "after_mpi")
+    assert site.left() == ["done"]
+
+
+@pytest.mark.parametrize(("case", "words"), [("file_grows", "\"chk.1\" was committed in version 2"),
+                                             ("folder_grows", "the folder \"chk.1\" has new files")])
+def test_a_checkpoint_that_goes_on_after_its_end_is_unfit(site: Site, case: str, words: str) -> None:
+    assert words in refusal(site, case)
+    assert site.saved() == [1, 2] and site.cluster.run("newest", site.run, "--fit").text == "1\n"
+
+
+def test_a_job_that_has_not_read_the_restart_point_saves_only_as_a_branch(site: Site) -> None:
+    site.exec(2, BY_MARKER, *CASES, "one_checkpoint")
+    assert "has not read the restart point, version 1" in refusal(site, "one_checkpoint")
+    assert "--match names no file of the restart point" in refusal(
+        site, "one_checkpoint", ["--match", "other", "--end", "done", "--take-over"])
+    assert site.saved() == [1]
+    site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
+    assert len(site.saved()) == 2
+
+
+def test_a_real_file_in_the_way_is_kept(site: Site) -> None:
+    (site.folder / "chk").write_text("precious")
+    assert "open: \"chk\" matches, and a real file of that name is in" in refusal(site, "one_checkpoint")
+    assert (site.folder / "chk").read_text() == "precious"
+
+
+def test_side_files_go_back_with_the_restart(site: Site) -> None:
+    flags = [*BY_MARKER, "--also", "*.out"]
+    site.exec(2, flags, *CASES, "with_side_files")
+    (site.folder / "notes.out").write_text("what a dead job had added")
+    site.exec(2, flags, *CASES, "with_side_files")
+    assert site.files(2) == {"chk": b"whole", "notes.out": b"start whole"}
+
+
+def test_only_the_rename_of_new_files_is_an_end(site: Site) -> None:
+    site.exec(2, ["--match", "chk*", "--end", "rename"], *CASES, "rotation")
+    assert [site.files(version) for version in site.saved()] == [{"chk": b"first"}, {"chk": b"second"}]
+
+
+def test_the_programs_arguments_pass_unchanged(site: Site) -> None:
+    words = ["[a,b]", "", "--", "--help", "--end", "-x", "a b", "++", "%%"]
+    assert f"was given {words}" in site.exec(2, BY_MARKER, *CASES, "arguments", *words)
+
+
+def test_the_next_job_clears_up_only_after_its_own_run(site: Site) -> None:
+    (site.folder / "chk.mine").mkdir()
+    other = Site(site.cluster, site.run + "-other", site.folder)
+    refusal(other, "left_open")
+    others = site.left()
+    refusal(site, "folder_grows")
+    assert {"chk.0", "chk.1"} < set(site.left())
+    site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
+    assert site.left() == others and len(others) == 4
+
+
+def test_ranks_that_do_not_share_their_folder_are_refused(site: Site) -> None:
+    (site.folder / "1").mkdir()
+    (site.folder / "0").mkdir()
+    output = site.launch(2, "sh", "-c", 'cd $OMPI_COMM_WORLD_RANK && exec "$@"', "sh", BIN / "cairn", "exec",
+                         site.run, *BY_MARKER, "--", *CASES, "one_checkpoint", succeeds=False)
+    assert "is not the one that rank 0 has" in output and site.saved() == []
+
+
+def test_a_restart_point_that_has_changed_is_refused(site: Site) -> None:
+    site.exec(1, BY_MARKER, *CASES, "one_checkpoint")
+    script = f'"$0" put {site.run} 2 chk=done --ranks 1 --allow-empty && exec "$@"'
+    output = site.exec(1, [*BY_MARKER, "--restart", "{name}"], "sh", "-c", script, BIN / "cairn", *CASES,
+                       "one_checkpoint", succeeds=False)
+    assert "has changed since the program was given its arguments" in output
+
+
+def test_a_blank_that_has_two_values_is_refused(site: Site) -> None:
+    site.cluster.run("put", site.run, 1, f"chk.1={__file__}", f"chk.2={__file__}")
+    for blank, values in ("{name}", '"chk.1" and "chk.2"'), ("{number}", '"1" and "2"'):
+        failed = site.cluster.run("exec", site.run, *BY_MARKER, "--restart", blank, "--", "true", code=7)
+        assert f"gives both {values} for {blank}" in failed.err
+
+
+def test_programs_that_it_cannot_serve_are_refused(site: Site, tmp_path: Path) -> None:
+    def compile_c(name: str, text: str, *flags: str) -> Path:
+        subprocess.run(["cc", "-x", "c", "-", "-x", "none", *flags, "-o", tmp_path / name], input=text,
+                       text=True, check=True)
+        return tmp_path / name
+
+    def error_of(program: object, code: int) -> str:
+        return site.cluster.run("exec", site.run, *BY_MARKER, "--", program, code=code).err
+
+    assert "is linked statically" in error_of(compile_c("static", "int main() {}", "-static"), 2)
+    assert "there is no program" in error_of("no-such-program", 2)
+    library = compile_c("libserial.so", "int MPI_Init() { return 0; }", "-shared", "-fPIC")
+    serial = compile_c("serial", "int MPI_Init(); int main() { return MPI_Init(); }", os.fspath(library))
+    assert "neither Open MPI nor of MPICH's family" in error_of(serial, 4)
+
+
+@pytest.mark.parametrize(("flags", "words"), [
+    (["--end", "close"], "give --match"), (["--match", "chk*"], "give --end"),
+    (["--match", "../chk*", "--end", "close"], "inside the working folder"),
+    (["--match", "chk*", "--end", "/done"], "inside the working folder")])
+def test_bad_flags_are_refused(site: Site, flags: list[str], words: str) -> None:
+    assert words in site.cluster.run("exec", site.run, *flags, "--", "true", code=2).err

@@ -1,0 +1,458 @@
+"""Small programs for two ranks, which know nothing of Cairn: calls.py NAME. See test_exec_cases.py."""
+
+import ctypes
+import fcntl
+import glob
+import mmap
+import os
+import random
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import mpi4py
+
+mpi4py.rc.initialize = False
+mpi4py.rc.finalize = False
+from mpi4py import MPI  # noqa: E402
+
+WORLD = MPI.COMM_WORLD
+LIBC = ctypes.CDLL(None)
+LIBC.fopen.restype = LIBC.fdopen.restype = ctypes.c_void_p
+LARGE = 1 << 20
+CASES: dict[str, Callable[[], object]] = {}
+
+
+def case(work: Callable[[], object]) -> Callable[[], object]:
+    CASES[work.__name__] = work
+    return work
+
+
+def first_alone(work: Callable[[], object]) -> Callable[[], object]:
+    """A case for rank 0, which ends a checkpoint after it."""
+    def whole() -> None:
+        if WORLD.rank == 0:
+            work()
+        end()
+    CASES[work.__name__] = whole
+    return work
+
+
+def end() -> None:
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        Path("done").write_text("")
+    WORLD.Barrier()
+
+
+@contextmanager
+def in_turn() -> Iterator[None]:
+    """Rank 0 and then rank 1, by a message that the library does not see."""
+    if WORLD.rank == 1:
+        WORLD.recv(source=0)
+    yield
+    if WORLD.rank == 0:
+        WORLD.send(None, dest=1)
+
+
+def create(name: str = "chk") -> int:
+    return os.open(name, os.O_CREAT | os.O_RDWR, 0o644)
+
+
+def open_together(name: str = "chk", mode: int = MPI.MODE_RDWR) -> MPI.File:
+    return MPI.File.Open(WORLD, name, MPI.MODE_CREATE | mode)
+
+
+def save(name: str = "chk", text: str = "whole") -> None:
+    if WORLD.rank == 0:
+        Path(name).parent.mkdir(exist_ok=True)
+        Path(name).write_text(text)
+    end()
+
+
+def got(data: object) -> None:
+    print("was given", repr(data), flush=True)
+
+
+# These work, and give the same files as without the library.
+
+@first_alone
+def many_calls() -> None:
+    os.makedirs("chk/empty")
+    folder = os.open("chk", os.O_RDONLY)
+    file = os.open("at", os.O_CREAT | os.O_RDWR, 0o640, dir_fd=folder)
+    copy = os.dup(file)
+    os.write(file, b"one ")
+    os.close(file)
+    os.writev(copy, [b"two ", b"three"])
+    LIBC.dprintf(copy, b" %d", 4)
+    os.pwritev(copy, [b"O"], 0)
+    os.posix_fallocate(copy, 0, 40)
+    fcntl.flock(copy, fcntl.LOCK_EX)
+    assert os.pread(copy, 99, 0) == b"One two three 4".ljust(40, b"\0") and os.stat("chk/at").st_size == 40
+    os.close(copy)
+
+    template = ctypes.create_string_buffer(b"chk/temporaryXXXXXX")
+    stream = ctypes.c_void_p(LIBC.fdopen(LIBC.mkstemp(template), b"w"))
+    LIBC.fputs(b"by stdio, and more", stream)
+    LIBC.fclose(stream)
+    os.rename(template.value, "chk/stdio")
+    os.truncate("chk/stdio", 8)
+    Path("chk/none").touch()
+    Path("chk/gone").write_bytes(bytes(LARGE))
+    os.remove("chk/gone")
+    Path("chk/replaced").write_text("old and long")
+    Path("chk/new").write_text("new")
+    os.replace("chk/new", "chk/replaced")
+    with open(Path.cwd() / "chk/../chk/replaced", "a") as text:
+        text.write(" and appended")
+    assert sorted(os.listdir("chk")) == ["at", "empty", "none", "replaced", "stdio"]
+    assert glob.glob("chk/s*") == ["chk/stdio"] and not glob.glob(".*")
+    assert subprocess.run(["printenv", "LD_PRELOAD"], capture_output=True).stdout.strip() == b""
+
+
+@case
+def random_turns() -> None:
+    """Ranks write over each other and truncate, with a barrier between their turns."""
+    choice = random.Random(1)
+    file = create()
+    for _ in range(200):
+        WORLD.Barrier()
+        turn, at = choice.randrange(2), choice.randrange(40 * LARGE)
+        data = choice.randbytes(choice.randrange(99999))
+        cuts = choice.randrange(20) == 0
+        if WORLD.rank == turn:
+            os.ftruncate(file, at) if cuts else os.pwrite(file, data, at)
+    os.close(file)
+    end()
+
+
+@case
+def same_bytes() -> None:
+    file = create()
+    os.pwrite(file, b"header", 0)
+    os.pwrite(file, b"x" * LARGE, 100)
+    os.close(file)
+    end()
+
+
+@case
+def shared_reads() -> None:
+    file, data = open_together(), bytearray(6)
+    file.Write_at(WORLD.rank * 4, b"ab" if WORLD.rank == 0 else b"cd")
+    WORLD.Barrier()
+    file.Read_at_all(2, data)
+    assert data[:4] == b"\0\0cd"
+    WORLD.Barrier()
+    file.Write_at(10 + WORLD.rank, bytes([WORLD.rank + 1]))
+    WORLD.Barrier()
+    file.Read_at(10, data)
+    assert data[:2] == b"\1\2"
+    file.Close()
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        with open("chk", "r+b") as alone:
+            alone.write(alone.read()[::-1])
+    end()
+
+
+@case
+def one_name_again() -> None:
+    for text in ("the first and longest", "second", "the third"):
+        with in_turn():
+            with open("chk", "w" if WORLD.rank == 0 else "a") as file:
+                file.write(text)
+        end()
+        assert Path("chk").read_text() == 2 * text
+        WORLD.Barrier()
+
+
+@case
+def numbers_are_used_again() -> None:
+    """A child deletes each checkpoint, so the next may get its inode."""
+    for number in range(4):
+        if WORLD.rank == 0:
+            subprocess.run("rm -rf chk", shell=True, check=True)
+        save("chk/file", str(number) * (9 - number))
+        assert Path("chk/file").read_text() == str(number) * (9 - number)
+        WORLD.Barrier()
+
+
+@case
+def with_side_files() -> None:
+    if WORLD.rank == 0:
+        with open("notes.out", "a") as notes:
+            notes.write(Path("chk").read_text() if os.path.exists("chk") else "start ")
+    save()
+
+
+@case
+def rotation() -> None:
+    """For --end rename. Moving the old checkpoint aside ends nothing."""
+    for text in ("first", "second"):
+        if WORLD.rank == 0:
+            Path("chk.new").write_text(text)
+            if os.path.exists("chk"):
+                os.rename("chk", "chk.old")
+        WORLD.Barrier()
+        if WORLD.rank == 0:
+            os.rename("chk.new", "chk")
+        WORLD.Barrier()
+
+
+@case
+def one_checkpoint() -> None:
+    save()
+
+
+@case
+def arguments() -> None:
+    if WORLD.rank == 0:
+        got(sys.argv[2:])
+    save()
+
+
+# These are refused.
+
+@case
+def race() -> None:
+    file = create()
+    with in_turn():
+        os.pwrite(file, bytes([WORLD.rank]) * LARGE, 0)
+    os.close(file)
+    end()
+
+
+@case
+def race_with_truncation() -> None:
+    file = create()
+    with in_turn():
+        os.ftruncate(file, 5) if WORLD.rank == 0 else os.pwrite(file, b"x", 9)
+    os.close(file)
+    end()
+
+
+@first_alone
+def read_of_bulk() -> None:
+    file = create()
+    os.write(file, b"x" * LARGE)
+    got(os.pread(file, 8, 9999))
+
+
+def read_in_turn(reader: int) -> None:
+    """Rank 0 makes the file."""
+    with in_turn():
+        file = create()
+        os.pwrite(file, b"old", 0) if WORLD.rank == 0 else None
+    WORLD.Barrier()
+    if WORLD.rank == reader:
+        WORLD.recv(source=1 - reader)
+        got(os.pread(file, 3, 0))
+    else:
+        os.pwrite(file, b"new", 0)
+        WORLD.send(None, dest=reader)
+    end()
+
+
+@case
+def unshared_for_its_maker() -> None:
+    read_in_turn(0)
+
+
+@case
+def unshared_for_another() -> None:
+    read_in_turn(1)
+
+
+@case
+def unshared_in_mpi() -> None:
+    file, data = open_together(), bytearray(3)
+    with in_turn():
+        file.Write_at(0, b"new") if WORLD.rank == 0 else got((file.Read_at(0, data), data))
+    file.Close()
+    end()
+
+
+@case
+def stale_in_mpi() -> None:
+    file = open_together()
+    file.Write_at(0, b"old")
+    WORLD.Barrier()
+    with in_turn():
+        file.Write_at(0, b"new") if WORLD.rank == 0 else file.Read_at(0, bytearray(3))
+    file.Close()
+    end()
+
+
+@case
+def atomic_mode() -> None:
+    open_together().Set_atomicity(True)
+
+
+@first_alone
+def mapped() -> None:
+    file = create()
+    os.ftruncate(file, 4096)
+    got(mmap.mmap(file, 4096)[:3])
+
+
+@first_alone
+def sent() -> None:
+    shutil.copyfile(__file__, "chk")
+
+
+@first_alone
+def as_output() -> None:
+    os.dup2(create(), 1)
+
+
+@first_alone
+def reopened() -> None:
+    LIBC.freopen(b"chk", b"w", ctypes.c_void_p(LIBC.fopen(b"/dev/null", b"w")))
+
+
+@first_alone
+def by_its_descriptor() -> None:
+    got(Path(f"/proc/self/fd/{create()}").read_bytes())
+
+
+@first_alone
+def linked() -> None:
+    Path("chk.a").write_text("a")
+    os.symlink("chk.a", "chk.b")
+
+
+@first_alone
+def by_a_child() -> None:
+    Path("chk.a").write_text("a")
+    subprocess.run("echo b > chk.b", shell=True, check=True)
+
+
+@first_alone
+def by_a_raw_call() -> None:
+    Path("chk.a").write_text("a")
+    LIBC.__open(b"chk.b", os.O_CREAT | os.O_WRONLY, 0o644)
+
+
+@first_alone
+def by_a_fork() -> None:
+    file = create()
+    if os.fork() == 0:
+        LIBC.write(file, b"lost", 4)
+        os._exit(0)
+    os.wait()
+    os.close(file)
+
+
+@first_alone
+def as_a_childs_output() -> None:
+    with open("chk", "w") as file:
+        try:
+            subprocess.run(["echo", "lost"], stdout=file)
+        except OSError:
+            pass
+
+
+@first_alone
+def copied_by_a_child() -> None:
+    os.mkdir("chk")
+    Path("chk/a").write_text("a")
+    subprocess.run(["cp", "-r", "chk", "chk.copy"], check=True)
+
+
+@first_alone
+def deleted_by_a_child() -> None:
+    os.mkdir("chk")
+    Path("chk/a").write_text("a")
+    subprocess.run(["rm", "-r", "chk"], check=True)
+
+
+@first_alone
+def renamed_out() -> None:
+    Path("chk").write_text("a")
+    os.rename("chk", "other")
+
+
+@first_alone
+def renamed_in() -> None:
+    Path("other").write_text("a")
+    os.rename("other", "chk")
+
+
+@case
+def opened_after_the_end() -> None:
+    if WORLD.rank == 0:
+        for name in ("chk.1a", "chk.1b", "done", "chk.2a"):
+            Path(name).write_text("part")
+    WORLD.Barrier()
+
+
+@case
+def never_closed() -> None:
+    create("chk.log")
+    save("chk.1")
+    save("chk.2")
+
+
+@case
+def never_ended() -> None:
+    Path(f"chk.{WORLD.rank}").write_text("part")
+
+
+@case
+def left_open() -> None:
+    create()
+    end()
+
+
+@case
+def nothing_matches() -> None:
+    save("other")
+
+
+@case
+def file_for_each_rank() -> None:
+    MPI.File.Open(MPI.COMM_SELF, f"chk.{WORLD.rank}", MPI.MODE_CREATE | MPI.MODE_WRONLY).Close()
+
+
+@case
+def second_file() -> None:
+    file = open_together("chk.a")
+    if WORLD.rank == 1:
+        Path("chk.b").write_text("b")
+    file.Close()
+
+
+@case
+def file_grows() -> None:
+    save("chk.0")
+    save("chk.1", "half")
+    if WORLD.rank == 1:
+        with open("chk.1", "a") as file:
+            file.write("the rest")
+    end()
+
+
+@case
+def folder_grows() -> None:
+    save("chk.0/a")
+    save("chk.1/a")
+    save("chk.1/b")
+
+
+def main(name: str) -> None:
+    if name == "before_mpi":
+        Path("chk").write_text("early")
+    if name != "without_mpi":
+        MPI.Init()
+        CASES.get(name, save)()
+        MPI.Finalize()
+    if name == "after_mpi":
+        Path("chk.late").write_text("late")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
