@@ -12,15 +12,6 @@ namespace {
 
 using Store = std::shared_ptr<X509_STORE>;
 
-/// What libcurl was built to use.
-std::string built_in(CURLINFO what) {
-  const std::unique_ptr<CURL, void (*)(CURL*)> easy(curl_easy_init(), curl_easy_cleanup);
-  curl_easy_setopt(easy.get(), CURLOPT_NOSIGNAL, 1L);
-  const char* path = nullptr;
-  curl_easy_getinfo(easy.get(), what, &path);
-  return path != nullptr ? path : "";
-}
-
 /// Null if there are none to be had. The folder may be empty.
 Store parse(const std::string& file, const std::string& folder) {
   Store store(X509_STORE_new(), X509_STORE_free);
@@ -40,13 +31,13 @@ Store parsed_once(const std::string& named) {
   // Never destroyed: OpenSSL may have been cleaned up by then.
   static auto& by_name = *new std::map<std::string, Parsed>;
 
-  const std::string file = named.empty() ? built_in(CURLINFO_CAINFO) : named;
+  const std::string file = named.empty() ? system_authorities() : named;
   std::error_code missing;
   const auto changed = std::filesystem::last_write_time(file, missing);
   const std::lock_guard lock(mutex);
   Parsed& parsed = by_name[named];
   if (!parsed.store || parsed.changed != changed)
-    parsed = {changed, parse(file, named.empty() ? built_in(CURLINFO_CAPATH) : "")};
+    parsed = {changed, parse(file, named.empty() ? "/etc/ssl/certs" : "")};
   return parsed.store;
 }
 
@@ -62,10 +53,10 @@ CURLcode give_authorities(CURL*, void* context, void* file) {
 
 }  // namespace
 
-std::string foreign_authorities(const std::filesystem::path& root) {
+std::string system_authorities(const std::filesystem::path& root) {
   std::error_code ignored;
-  if (exists(root / "etc/ssl/certs/ca-certificates.crt", ignored)) return "";
-  for (const char* file : {"etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "etc/ssl/ca-bundle.pem"}) {
+  for (const char* file : {"etc/ssl/certs/ca-certificates.crt",
+                           "etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem", "etc/ssl/ca-bundle.pem"}) {
     if (exists(root / file, ignored)) return root / file;
   }
   return "";
@@ -75,6 +66,8 @@ std::string foreign_authorities(const std::filesystem::path& root) {
 void trust_authorities(void* easy, const std::string& file) {
   curl_easy_setopt(easy, CURLOPT_CAINFO, nullptr);
   curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
+  static const std::string& of_proxies = *new std::string(system_authorities());
+  if (!of_proxies.empty()) curl_easy_setopt(easy, CURLOPT_PROXY_CAINFO, of_proxies.c_str());
   curl_easy_setopt(easy, CURLOPT_SSL_CTX_FUNCTION, &give_authorities);
   curl_easy_setopt(easy, CURLOPT_SSL_CTX_DATA, &file);
 }

@@ -197,8 +197,7 @@ struct HttpClient::Connection {
   std::unique_ptr<CURL, OpenSslFree<curl_easy_cleanup>> easy{curl_easy_init()};
 };
 
-HttpClient::HttpClient(std::string ca_file, bool direct)
-    : ca_file_(ca_file.empty() ? foreign_authorities() : std::move(ca_file)), direct_(direct) {
+HttpClient::HttpClient(std::string ca_file, bool direct) : ca_file_(std::move(ca_file)), direct_(direct) {
   const OpenSslUse use;
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
   require(started == CURLE_OK, "libcurl starts");

@@ -45,13 +45,12 @@ TEST(Authorities, AreSoughtInOtherSystemsPlacesOnlyWithoutDebians) {
     write_file_durably(file, "");
     return file.string();
   };
-  EXPECT_EQ(foreign_authorities(root.path), "");
-  for (const char* name : {"etc/ssl/ca-bundle.pem", "etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem"}) {
+  EXPECT_EQ(system_authorities(root.path), "");
+  for (const char* name : {"etc/ssl/ca-bundle.pem", "etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+                           "etc/ssl/certs/ca-certificates.crt"}) {
     const std::string file = add(name);
-    EXPECT_EQ(foreign_authorities(root.path), file);
+    EXPECT_EQ(system_authorities(root.path), file);
   }
-  add("etc/ssl/certs/ca-certificates.crt");
-  EXPECT_EQ(foreign_authorities(root.path), "");
 }
 
 TEST_F(Settings, AwsBucketsAreVirtualHostsUnlessTheyHaveDots) {
