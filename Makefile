@@ -12,12 +12,14 @@ PYTHON ?= /usr/bin/python3
 
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
+COMPILE_PORTABLE := cmake --build "$(BUILD)/portable" -j $(JOBS)
+INSTALLED := cairn cairn-mount cairn-object-service cairn_shared cairn_fortran
 
-.PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure
+.PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure configure-portable
 .NOTPARALLEL:
 
 build: configure
-	$(COMPILE) --target cairn cairn-mount cairn-object-service cairn_shared cairn_fortran
+	$(COMPILE) --target $(INSTALLED)
 
 all: test-packages configure
 	$(COMPILE)
@@ -35,15 +37,16 @@ lint: test-packages configure
 install: build
 	cmake --install "$(BUILD)" --prefix "$(PREFIX)"
 
-bundle: build
+bundle: configure-portable
+	$(COMPILE_PORTABLE) --target $(INSTALLED)
 	scripts/bundle.sh
 
 deb: build
 	scripts/deb.sh
 
-wheel: configure
-	cmake -B "$(BUILD)" --log-level=WARNING -DCAIRN_PYTHON="$$("$(PYTHON)" -c 'import sys; print(sys.executable)')"
-	$(COMPILE) --target cairn_python
+wheel: configure-portable
+	cmake -B "$$(realpath "$(BUILD)/portable")" --log-level=WARNING -DCAIRN_PYTHON="$$("$(PYTHON)" -c 'import sys; print(sys.executable)')"
+	$(COMPILE_PORTABLE) --target cairn_python
 	"$(PYTHON)" -B bindings/python/backend/cairn_portable.py "$(BUILD)"
 
 clean:
@@ -57,3 +60,6 @@ test-packages:
 
 configure: packages
 	@test -f "$(BUILD)/build.ninja" || cmake --preset $(PRESET) -B "$(BUILD)"
+
+configure-portable: configure
+	@scripts/configure-portable.sh

@@ -44,6 +44,11 @@ function(cairn_part name)
   endif()
 endfunction()
 
+# With it, the site's updates of OpenSSL and curl reach the libraries. It is off because a program's own build
+# of either can then take their place, and because the wheel must work where there are none.
+# Turn it on in a package for one system. See journal/old-systems.md.
+option(CAIRN_SYSTEM_TLS "Let the libraries use the system's OpenSSL and curl, and no copies" OFF)
+
 # Every library that a host program loads needs this. As part of its link, it gets private copies of the
 # libraries that it uses, whichever those are, in `folder` beside it. See journal/host-symbols.md.
 function(cairn_isolate target folder)
@@ -55,6 +60,11 @@ function(cairn_isolate target folder)
   set_target_properties(${target} PROPERTIES BUILD_WITH_INSTALL_RPATH ON)
   # The script takes the build ID's segment. The client's work at exit needs its code after a dlclose.
   target_link_options(${target} PRIVATE LINKER:--as-needed LINKER:--build-id LINKER:-z,nodelete)
+  list(TRANSFORM CMAKE_PREFIX_PATH APPEND /lib OUTPUT_VARIABLE search)
+  list(JOIN search : search)
+  if(CAIRN_SYSTEM_TLS)
+    set(share --share=libssl --share=libcrypto --share=libcurl)
+  endif()
   add_custom_command(TARGET ${target} POST_BUILD VERBATIM
-    COMMAND ${script} $<TARGET_FILE:${target}> $<TARGET_FILE_DIR:${target}>/${folder})
+    COMMAND ${script} $<TARGET_FILE:${target}> $<TARGET_FILE_DIR:${target}>/${folder} --search=${search} ${share})
 endfunction()

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""Gives a shared library private copies of all that it uses, but for the C and C++ runtimes.
+"""Gives a shared library private copies of all that it uses, but for the C runtime.
 
-    isolate.py LIBRARY FOLDER
+    isolate.py LIBRARY FOLDER [--search FOLDERS] [--share NAME]...
 
 The loader has one namespace for files and one for symbols, and the host program comes first in both. So
 the copies, which go into FOLDER, get names that nothing else has, and so does each of their symbols.
 LIBRARY is changed in place, and must have been linked with FOLDER in its search path.
 """
 
+import argparse
 import hashlib
 import os
 import re
@@ -17,8 +18,11 @@ import sys
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-RUNTIMES = re.compile(r"lib(c|m|dl|rt|pthread|resolv|stdc\+\+|gcc_s|[a-z]+san)\.so|ld-linux")
-PT_LOAD, PT_NOTE, PF_R = 1, 4, 4
+RUNTIMES = re.compile(r"lib(c|m|dl|rt|pthread|resolv|gcc_s|[a-z]+san)\.so|ld-linux")
+# Exceptions and memory pass between a C++ program and the library, so both use the first C++ runtime's.
+PROCESS_WIDE = re.compile(rb"__cxa_|__gxx_personality|__dynamic_cast|_Z\w*10__cxxabiv1|_Zn[wa]|_Zd[la]|"
+                          rb"_ZSt9terminatev")
+PT_LOAD, PT_NOTE, PF_W, PF_R = 1, 4, 2, 4
 SHT_DYNAMIC, SHT_DYNSYM, SHT_GNU_VERNEED = 6, 11, 0x6FFFFFFE
 DT_NEEDED, DT_STRTAB, DT_STRSZ, DT_SONAME, DT_RUNPATH = 1, 5, 10, 14, 29
 HEADER = struct.Struct("<32xQQ8xH2xH")  # Where the segments and the sections are listed, and how many.
@@ -56,6 +60,10 @@ class Elf:
         return {self.string(name) for _, name, section in self.entries(SHT_DYNSYM, SYMBOL)
                 if name != 0 and (section != 0) == defined}
 
+    def needed(self) -> list[str]:
+        entries = self.entries(SHT_DYNAMIC, DYNAMIC)
+        return [self.string(name).decode() for _, tag, name in entries if tag == DT_NEEDED]
+
     def rename(self, position: int, names: Mapping[bytes, bytes]) -> None:
         """`position` holds the offset of a string."""
         if (old := self.string(*struct.unpack_from("<I", self.data, position))) in names:
@@ -81,11 +89,11 @@ class Elf:
                 DYNAMIC.pack_into(self.data, at, tag, value)
 
     def write(self, path: Path) -> None:
-        """The longer string table gets a last segment, in the place of a note's. Nothing else moves, and the
+        """The longer string table gets a last segment, in the place of another. Nothing else moves, and the
         table's section says where it is, so `strip` keeps the file loadable."""
         segments = [SEGMENT.unpack_from(self.data, self.segments_at + n * SEGMENT.size)
                     for n in range(self.segment_count)]
-        segments.remove([segment for segment in segments if segment[0] == PT_NOTE][-1])
+        drop_a_segment(segments)
         last = max(n for n, segment in enumerate(segments) if segment[0] == PT_LOAD)
         _, _, _, start, _, _, length, page = segments[last]
         offset, size = len(self.data), len(self.strings)
@@ -97,6 +105,18 @@ class Elf:
         self.replace_entries(DT_STRTAB, DT_STRTAB, address)
         self.replace_entries(DT_STRSZ, DT_STRSZ, size)
         path.write_bytes(self.data + self.strings)
+
+
+def drop_a_segment(segments: list[tuple[int, ...]]) -> None:
+    """Drops the last note, or else joins the first two segments, which hold the tables and the code."""
+    if notes := [segment for segment in segments if segment[0] == PT_NOTE]:
+        return segments.remove(notes[-1])
+    first, second = [segment for segment in segments if segment[0] == PT_LOAD][:2]
+    _, flags, offset, address, _, size, _, page = second
+    if (flags | first[1]) & PF_W or address != offset or any(first[2:4]):
+        sys.exit("a library has no room for another segment")
+    segments[segments.index(first)] = (PT_LOAD, flags, 0, 0, 0, offset + size, offset + size, page)
+    segments.remove(second)
 
 
 def symbols_of(files: Iterable[Elf], defined: bool) -> set[bytes]:
@@ -117,19 +137,29 @@ def private_symbol(name: bytes, tag: str) -> bytes:
     return stem + bytes(ord("A") + missing // 33**place % 33 for place in reversed(range(7)))
 
 
-def isolate(path: Path, folder: Path) -> None:
-    listing = subprocess.check_output(["ldd", path], text=True, env={"PATH": os.defpath})
+def isolate(path: Path, folder: Path, search: str, share: list[str]) -> None:
+    listing = subprocess.check_output(["ldd", path], text=True, env={"PATH": os.defpath, "LD_LIBRARY_PATH": search})
     library = Elf(path)
     path.unlink()  # A failure from here on leaves no library that is not isolated.
     if "not found" in listing:
         sys.exit(f"{path} lacks a library:\n{listing}")
-    needed = {Path(file).name: Elf(Path(file)) for file in re.findall(r"(/\S+) \(0x", listing)}
-    copies = {name: elf for name, elf in sorted(needed.items()) if not RUNTIMES.match(name)}
-    shared = symbols_of((elf for name, elf in needed.items() if name not in copies), defined=True)
+    found = {Path(file).name: Path(file) for file in re.findall(r"(/\S+) \(0x", listing)}
+    copies: dict[str, Elf] = {}
+    kept: dict[str, Elf] = {}
+    pending = library.needed()
+    for name in pending:
+        if name in kept or name in copies:
+            continue
+        if RUNTIMES.match(name) or name.partition(".so")[0] in share:
+            kept[name] = Elf(found[name])
+        else:
+            copies[name] = Elf(found[name])
+            pending += copies[name].needed()
+    provided = symbols_of(copies.values(), defined=True)
+    shared = symbols_of(kept.values(), defined=True) | set(filter(PROCESS_WIDE.match, provided))
     # Two builds of Cairn in one process share their copies only if those are the same.
     tag = hashlib.sha256(b"".join(elf.data for elf in copies.values())).hexdigest()[:16]
     files = {name.encode(): f"cairn-{tag}-{name}".encode() for name in copies}
-    provided = symbols_of(copies.values(), defined=True)
     # Also those that nothing defines: zstd, for one, calls a tracing hook if the program has it.
     wanted = symbols_of(copies.values(), defined=False)
     symbols = {name: private_symbol(name, tag) for name in (provided | wanted) - shared}
@@ -152,4 +182,9 @@ def isolate(path: Path, folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    isolate(Path(sys.argv[1]), Path(sys.argv[2]))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("path", type=Path)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--search", default="", help="where libraries lie that the loader would not find")
+    parser.add_argument("--share", action="append", default=[], help="a library to leave to the host")
+    isolate(**vars(parser.parse_args()))

@@ -16,7 +16,7 @@ trap '[[ ! -d $work/cluster ]] || "$PREFIX/bin/cairn" down "$work/cluster"; rm -
 names=("$@")
 (($# > 0)) || mapfile -t names < <(find tests/installed -maxdepth 1 -type f -executable -printf '%f\n' | sort)
 
-make install wheel PREFIX="$PREFIX" >"$work/install.log" || { cat "$work/install.log" && exit 1; }
+make install wheel bundle PREFIX="$PREFIX" >"$work/install.log" || { cat "$work/install.log" && exit 1; }
 export PATH=$PREFIX/bin:$PATH PKG_CONFIG_PATH=$PREFIX/lib/pkgconfig CMAKE_PREFIX_PATH=$PREFIX
 cairn up "$work/cluster" --nodes 4 --capacity 2GiB
 

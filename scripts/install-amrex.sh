@@ -3,12 +3,5 @@
 # Debian has no AMReX package. Without micromamba it prints nothing, and that test is skipped.
 set -euo pipefail
 
-prefix=$(realpath "$(dirname "$0")/..")/build-amrex
-if [[ -n ${CAIRN_AMREX:-} ]]; then
-  echo "$CAIRN_AMREX"
-elif [[ -d $prefix/lib/cmake/AMReX ]]; then
-  echo "$prefix"
-elif command -v micromamba >/dev/null; then
-  micromamba create -qy -p "$prefix" --override-channels -c conda-forge amrex=24.09 >&2
-  echo "$prefix"
-fi
+[[ -z ${CAIRN_AMREX:-} ]] || exec echo "$CAIRN_AMREX"
+exec "$(dirname "$0")/conda-prefix.sh" amrex amrex=24.09

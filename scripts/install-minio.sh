@@ -3,14 +3,7 @@
 # Debian has no MinIO package. Without micromamba it prints nothing, and those tests are skipped.
 set -euo pipefail
 
-prefix=$(realpath "$(dirname "$0")/..")/build-minio
-if [[ -n ${CAIRN_MINIO:-} ]]; then
-  echo "$CAIRN_MINIO"
-elif [[ -x $prefix/bin/minio ]]; then
-  echo "$prefix/bin/minio"
-elif command -v minio >/dev/null; then
-  command -v minio
-elif command -v micromamba >/dev/null; then
-  micromamba create -qy -p "$prefix" --override-channels -c conda-forge minio-server >&2
-  echo "$prefix/bin/minio"
-fi
+[[ -z ${CAIRN_MINIO:-} ]] || exec echo "$CAIRN_MINIO"
+! command -v minio || exit 0
+prefix=$("$(dirname "$0")/conda-prefix.sh" minio minio-server)
+echo "${prefix:+$prefix/bin/minio}"

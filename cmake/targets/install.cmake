@@ -18,7 +18,7 @@ target_compile_features(cairn_shared INTERFACE cxx_std_17)
 target_include_directories(cairn_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 cairn_isolate(cairn_shared cairn/${PROJECT_VERSION})
 
-# The bundle keeps the C++ runtime in lib/cairn.
+# The bundle keeps libgcc_s in lib/cairn.
 set_property(TARGET cairn_shared APPEND PROPERTY INSTALL_RPATH $ORIGIN/cairn)
 
 install(TARGETS cairn RUNTIME DESTINATION bin)

@@ -24,7 +24,9 @@ set_target_properties(cairn_python PROPERTIES
 if(CAIRN_SANITIZE)
   set_target_properties(cairn_python PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
-target_include_directories(cairn_python SYSTEM PRIVATE ${python_include} ${PYBIND11_INCLUDE})
+target_include_directories(cairn_python SYSTEM PRIVATE ${python_include})
+# This may be the host's whole folder of headers, which must not hide a sysroot's.
+target_compile_options(cairn_python PRIVATE -idirafter${PYBIND11_INCLUDE})
 target_compile_definitions(cairn_python PRIVATE CAIRN_VERSION="${PROJECT_VERSION}" NDEBUG)
 target_link_libraries(cairn_python PRIVATE cairn_client)
 target_link_options(cairn_python PRIVATE LINKER:--version-script=${exports})

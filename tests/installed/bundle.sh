@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The bundle, unpacked and run as on a host with nothing installed, by a user who is not root.
 set -euo pipefail
-env -C "$SOURCE" scripts/bundle.sh
 
 home=$(mktemp -d)
 cd "$home"
@@ -23,7 +22,7 @@ fi
 
 echo "== It holds no program but its own, and SQLite comes with its licence"
 diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-mount cairn-object-service)
-ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite3-0
+ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite*
 
 echo "== It runs the main job, also after strip"
 strip --strip-unneeded cairn/bin/* cairn/lib/libcairn.so.*.*.* cairn/lib/cairn/*.so* cairn/lib/cairn/*/*

@@ -10,4 +10,6 @@ if [[ -z $python ]]; then
 fi
 "$python" -m pip install --no-index --no-deps --target . --find-links "${CAIRN_BUILD:-$SOURCE/build}" cairn
 cp -r "$SOURCE/tests/installed/conda" .
+# The second needs conda's C++ runtime, so the first must not have loaded the system's.
+MPLCONFIGDIR=$PWD "$python" -c 'import cairn, matplotlib.pyplot'
 "$python" -m pytest conda

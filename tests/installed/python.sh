@@ -8,9 +8,9 @@ PATH=$PWD/env/bin:$PATH
 python -m pip install --no-index --find-links "${CAIRN_BUILD:-$SOURCE/build}" cairn
 cp -r "$SOURCE/tests/python" "$SOURCE/examples/minimal.py" .
 
-echo "== The wheel takes nothing but the C and C++ runtimes from the host"
+echo "== The wheel takes nothing but the C runtime from the host"
 if ldd env/lib/*/site-packages/cairn/_native.*.so | grep '=>' |
-  grep -vE "=> $PWD/env/|^\s+lib(c|m|dl|rt|pthread|resolv|stdc\+\+|gcc_s)\.so"; then
+  grep -vE "=> $PWD/env/|^\s+lib(c|m|dl|rt|pthread|resolv|gcc_s)\.so"; then
   exit 1
 fi
 

@@ -4,28 +4,30 @@ import platform
 import re
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
-from cairn_wheel import DIST_INFO, private_libraries, write_wheel
+from cairn_wheel import DIST_INFO, ROOT, private_libraries, write_wheel
 
 
-def licenses(copies: list[Path]) -> dict[str, Path]:
-    """Debian's record of each file's copyright and licence, and the texts that those refer to."""
-    folder = f"{platform.machine()}-linux-gnu"
-    originals = [re.sub(r"cairn-[0-9a-f]+-", f"*/{folder}/", copy.name) for copy in copies]
-    owners = subprocess.check_output(["dpkg-query", "-S", *originals], text=True)
-    files = {package: Path("/usr/share/doc", package, "copyright")
-             for package in re.findall(r"^[^:\s]+", owners, re.MULTILINE)}
-    files |= {f"common-licenses/{file.name}": file for file in Path("/usr/share/common-licenses").iterdir()}
-    return {f"{DIST_INFO}/licenses/{name}": file for name, file in sorted(files.items())}
+def oldest_glibc(files: list[Path]) -> int:
+    """The least N for which glibc 2.N has all that they need."""
+    versions = subprocess.check_output(["readelf", "--version-info", *files], text=True)
+    return max(map(int, re.findall(r"Name: GLIBC_2\.(\d+)", versions)))
 
 
-def pack(build: Path) -> Path:
+def pack(build: Path, folder: Path) -> Path:
     module = build / "lib/_native.so"
-    glibc = platform.libc_ver()[1].replace(".", "_")
-    return write_wheel(build, f"manylinux_{glibc}_{platform.machine()}", module,
-                       licenses(private_libraries(module)))
+    copies = private_libraries(module)
+    for old in folder.glob(f"cairn-*-cp{sys.version_info.major}{sys.version_info.minor}-*.whl"):
+        old.unlink()
+    with tempfile.TemporaryDirectory() as texts:
+        subprocess.run([ROOT / "packaging/licenses.py", build, texts, *copies], check=True)
+        licenses = {f"{DIST_INFO}/licenses/{file.relative_to(texts)}": file
+                    for file in sorted(Path(texts).rglob("*")) if file.is_file()}
+        tag = f"manylinux_2_{oldest_glibc([module, *copies])}_{platform.machine()}"
+        return write_wheel(folder, tag, module, licenses)
 
 
 if __name__ == "__main__":
-    print("Wrote", pack(Path(sys.argv[1])))
+    print("Wrote", pack(Path(sys.argv[1], "portable"), Path(sys.argv[1])))

@@ -32,6 +32,12 @@ def private_libraries(module: Path) -> list[Path]:
     return sorted(module.with_suffix(".libs").iterdir())
 
 
+def stripped(library: Path) -> bytes:
+    with tempfile.TemporaryDirectory() as stage:
+        subprocess.run(["strip", "-o", Path(stage, library.name), library], check=True)
+        return Path(stage, library.name).read_bytes()
+
+
 def record_line(name: str, content: bytes) -> str:
     digest = base64.urlsafe_b64encode(hashlib.sha256(content).digest()).rstrip(b"=").decode()
     return f"{name},sha256={digest},{len(content)}\n"
@@ -43,12 +49,9 @@ def write_wheel(folder: Path, platform: str, module: Path, extras: dict[str, Pat
     tag = f"{python}-{python}{sys.abiflags}-{platform}"
     sources = {f"cairn/{file.name}": file for file in sorted(PACKAGE.iterdir())
                if file.suffix in (".py", ".pyi", ".typed")}
-    sources |= {f"cairn/{file.relative_to(module.parent)}": file for file in private_libraries(module)}
     files = {name: file.read_bytes() for name, file in (sources | extras).items()}
-    with tempfile.TemporaryDirectory() as stage:
-        stripped = Path(stage, module.name)
-        subprocess.run(["strip", "-o", stripped, module], check=True)
-        files[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = stripped.read_bytes()
+    files |= {f"cairn/{file.relative_to(module.parent)}": stripped(file) for file in private_libraries(module)}
+    files[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = stripped(module)
     files[f"{DIST_INFO}/METADATA"] = metadata()
     files[f"{DIST_INFO}/WHEEL"] = (
         f"Wheel-Version: 1.0\nGenerator: cairn\nRoot-Is-Purelib: false\nTag: {tag}\n".encode())
