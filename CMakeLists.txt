@@ -17,6 +17,13 @@ set(CAIRN_SANITIZE "" CACHE STRING "A value for -fsanitize=, such as address,und
 option(CAIRN_TESTS "Build the tests and examples" ON)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  if(CMAKE_CXX_COMPILER_VERSION VERSION_LESS 14)
+    message(FATAL_ERROR "Cairn needs g++ 14 or clang 19, or later. Programs that use it may have g++ 8.")
+  endif()
+  # These misfire on optionals and variants, and on files that are compiled as one unit.
+  add_compile_options(-Wno-maybe-uninitialized -Wno-dangling-reference -Wno-subobject-linkage -Wno-psabi)
+endif()
 if(CAIRN_SANITIZE)
   add_compile_options(-fsanitize=${CAIRN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${CAIRN_SANITIZE})

@@ -13,17 +13,30 @@ namespace {
 constexpr std::size_t batch_pieces = 1024;
 constexpr std::size_t shared_bytes = 256 * KiB;
 
+using Chunk16 __attribute__((vector_size(16))) = long long;
+
+void store_around_caches(const std::byte* from, std::byte* to) {
+  Chunk16 chunk;
+  std::memcpy(&chunk, from, sizeof chunk);
+#if defined(__clang__)
+  __builtin_nontemporal_store(chunk, reinterpret_cast<Chunk16*>(to));
+#elif defined(__x86_64__)
+  __builtin_ia32_movntdq(reinterpret_cast<Chunk16*>(to), chunk);
+#else
+  std::memcpy(to, &chunk, sizeof chunk);
+#endif
+}
+
 /// Writing around the caches spares reading the old bytes first, as memcpy does for much larger copies.
 void copy_far(ByteView from, std::byte* to) {
-  using Line __attribute__((vector_size(64))) = std::uint64_t;
+  constexpr std::size_t line_bytes = 64;
   constexpr std::size_t prefetch_bytes = 2 * KiB;
-  std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % sizeof(Line));
+  std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % line_bytes);
   std::copy_n(from.data(), at, to);
-  for (; at + prefetch_bytes < from.size(); at += sizeof(Line)) {
+  for (; at + prefetch_bytes < from.size(); at += line_bytes) {
     __builtin_prefetch(&from[at + prefetch_bytes]);
-    Line line;
-    std::memcpy(&line, &from[at], sizeof line);
-    __builtin_nontemporal_store(line, reinterpret_cast<Line*>(to + at));
+    for (std::size_t in = 0; in < line_bytes; in += sizeof(Chunk16))
+      store_around_caches(&from[at + in], to + at + in);
   }
   std::copy_n(from.data() + at, from.size() - at, to + at);
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are otherwise unordered.

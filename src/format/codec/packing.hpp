@@ -81,7 +81,7 @@ CAIRN_KERNEL inline int to_codes(U* tile, std::size_t count) {
   using V = Vector<U>;
   V any{};
   for (std::size_t i = 0; i < count; i += lanes) any |= get<V>(tile + i);
-  const int shift = std::countr_zero(U{__builtin_reduce_or(any)});
+  const int shift = std::countr_zero(U{or_lanes(any)});
   if (shift == bits_of<U>) return shift;
   for (std::size_t i = 0; i < count; i += lanes) {
     const V residual = get<V>(tile + i);
@@ -107,14 +107,12 @@ template <class U>
 CAIRN_KERNEL inline std::byte* pack_groups(const U* codes, std::size_t count, std::uint8_t* side,
                                            std::byte* bits) {
   using Words = Vector<std::uint64_t>;
-  using Flags __attribute__((ext_vector_type(lanes))) = bool;
   // The lengths come first, so that no store's address has to wait for the values before it.
   std::uint8_t flips[tile_elements / lanes];
   for (std::size_t group = 0; group < count / lanes; ++group) {
     const auto all = get<Vector<U>>(codes + group * lanes);
-    flips[group] = __builtin_bit_cast(std::uint8_t, __builtin_convertvector(all > magnitude_mask<U>, Flags));
-    side[group] =
-        std::bit_width<U>(__builtin_reduce_or(all) & magnitude_mask<U>) | (flips[group] != 0 ? flipped : 0);
+    flips[group] = top_bits<U>(all);
+    side[group] = std::bit_width<U>(or_lanes(all) & magnitude_mask<U>) | (flips[group] != 0 ? flipped : 0);
   }
   for (std::size_t group = 0; group < count / lanes; ++group) {
     const auto all = get<Vector<U>>(codes + group * lanes);
@@ -126,12 +124,12 @@ CAIRN_KERNEL inline std::byte* pack_groups(const U* codes, std::size_t count, st
     const Words values = __builtin_convertvector(all & magnitude_mask<U>, Words);
     const Words starts = Words{0, 1, 2, 3, 4, 5, 6, 7} * length;
     if (length <= 8) {
-      put(bits, __builtin_reduce_or(values << starts));
+      put(bits, or_lanes(values << starts));
     } else {
       // Each word begins with the end of the value before it, and overwrites the end of the word before.
       const Words before = __builtin_shufflevector(values, Words{}, 8, 0, 1, 2, 3, 4, 5, 6);
       const Words words = values << (starts & 7) | before >> (length - (starts & 7));
-#pragma unroll
+#pragma GCC unroll 8
       for (std::size_t i = 0; i < lanes; ++i) put(bits + i * length / 8, std::uint64_t{words[i]});
     }
     bits += length;
@@ -147,12 +145,12 @@ CAIRN_KERNEL inline const std::byte* unpack_groups(U* codes, std::size_t count, 
     const unsigned length = *side & length_mask;
     if (*side <= 56) {
       BitReader in(bits);
-#pragma unroll
+#pragma GCC unroll 8
       for (std::size_t i = 0; i < lanes; ++i) group[i] = in.read<56>(length);
     } else {
       const std::uint64_t flips = (*side & flipped) != 0 ? get<std::uint8_t>(bits++) : 0;
       BitReader in(bits);
-#pragma unroll
+#pragma GCC unroll 8
       for (std::size_t i = 0; i < lanes; ++i)
         group[i] = in.read<bits_of<U>>(length) | flips >> i << (bits_of<U> - 1);
     }
@@ -172,8 +170,7 @@ struct LengthContext {
 
   template <class T>
   CAIRN_KERNEL static T median(T a, T b, T c) {
-    return __builtin_elementwise_min(__builtin_elementwise_max(a, __builtin_elementwise_min(b, c)),
-                                     __builtin_elementwise_max(b, c));
+    return least_of(greatest_of(a, least_of(b, c)), greatest_of(b, c));
   }
 
   std::size_t near;
@@ -196,14 +193,14 @@ CAIRN_KERNEL inline std::byte* pack_singly(const U* codes, std::size_t count, Le
   for (std::size_t i = 0; i < count; i += lanes) {
     const auto code = get<Vector<U>>(codes + i);
     const auto length = bit_lengths<U>(code & magnitude_mask<U>);
-    const auto rest = __builtin_elementwise_max(length, Vector<U>{} + 1) - 1;
+    const auto rest = greatest_of(length, Vector<U>{} + 1) - 1;
     put(lengths + i, __builtin_convertvector(length, Bytes));
     put(kept + i, __builtin_convertvector(rest, Bytes));
     put(rests + i, code & (((Vector<U>{} + 1) << rest) - 1));
     put(flips + i, __builtin_convertvector(code >> (bits_of<U> - 1), Bytes) * std::uint8_t{flipped});
   }
   BitWriter out(bits);
-#pragma unroll 4
+#pragma GCC unroll 4
   for (std::size_t i = 0; i < count; ++i) out.write<bits_of<U>>(rests[i], kept[i]);
 
   // Where the residuals are all of one size, the neighbours add only their own noise.

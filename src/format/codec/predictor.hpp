@@ -62,7 +62,7 @@ CAIRN_KERNEL inline std::array<std::uint32_t, predictors> sample_costs(const U* 
     }
     for (const V& sum : {twice, once, none})
       sums = sums << field_bits | __builtin_convertvector(sum, decltype(sums));
-    const std::uint64_t total = __builtin_reduce_add(sums);
+    const std::uint64_t total = add_lanes(sums);
     for (int x = 0; x < orders; ++x) cost[x] = static_cast<std::uint16_t>(total >> (x * field_bits));
   });
   return costs;
@@ -98,10 +98,10 @@ CAIRN_KERNEL inline void restore(U* values, std::size_t count, Grid grid, int pr
     U left = across<U, Y, Z>(values - 1, grid);
     U slope = left - across<U, Y, Z>(values - 2, grid);
     if (predictor % orders == 1) {
-#pragma unroll 4
+#pragma GCC unroll 4
       for (std::size_t i = 0; i < count; ++i) residuals[i] = left += residuals[i];
     } else if (predictor % orders == 2) {
-#pragma unroll 4
+#pragma GCC unroll 4
       for (std::size_t i = 0; i < count; ++i) residuals[i] = left += slope += residuals[i];
     }
     if ((Y == 0 || grid.row >= lanes) && (Z == 0 || grid.plane >= lanes)) {
@@ -109,7 +109,9 @@ CAIRN_KERNEL inline void restore(U* values, std::size_t count, Grid grid, int pr
         put(values + i, get<V>(residuals + i) - across<V, Y, Z, false>(values + i, grid));
       }
     } else {
+#ifdef __clang__
 #pragma clang loop vectorize(disable)
+#endif
       for (std::size_t i = 0; i < count; ++i)
         values[i] = residuals[i] - across<U, Y, Z, false>(values + i, grid);
     }

@@ -9,7 +9,7 @@
 #include <type_traits>
 
 // Functions that take or return vectors are always inlined, so their calling convention is never used.
-#pragma clang diagnostic ignored "-Wpsabi"
+#pragma GCC diagnostic ignored "-Wpsabi"
 
 /// Everything that `with_isa` reaches must have this, or it is compiled only for the baseline.
 #define CAIRN_KERNEL __attribute__((always_inline))
@@ -82,6 +82,55 @@ CAIRN_KERNEL inline void put(void* to, T value) {
   std::memcpy(to, &value, sizeof value);
 }
 
+/// Of two numbers, or lane by lane.
+template <class T>
+CAIRN_KERNEL inline T least_of(T a, T b) {
+  return a < b ? a : b;
+}
+
+template <class T>
+CAIRN_KERNEL inline T greatest_of(T a, T b) {
+  return a < b ? b : a;
+}
+
+#ifdef __clang__
+template <class V>
+CAIRN_KERNEL inline auto add_lanes(V value) {
+  return __builtin_reduce_add(value);
+}
+
+template <class V>
+CAIRN_KERNEL inline auto or_lanes(V value) {
+  return __builtin_reduce_or(value);
+}
+
+/// Each lane's top bit, the first lane's lowest.
+template <class U>
+CAIRN_KERNEL inline std::uint8_t top_bits(Vector<U> value) {
+  using Flags __attribute__((ext_vector_type(lanes))) = bool;
+  return __builtin_bit_cast(std::uint8_t, __builtin_convertvector(value >> (bits_of<U> - 1) != 0, Flags));
+}
+#else
+template <class V>
+CAIRN_KERNEL inline auto add_lanes(V value) {
+  auto total = value[0];
+  for (std::size_t lane = 1; lane < sizeof value / sizeof total; ++lane) total += value[lane];
+  return total;
+}
+
+template <class V>
+CAIRN_KERNEL inline auto or_lanes(V value) {
+  auto total = value[0];
+  for (std::size_t lane = 1; lane < sizeof value / sizeof total; ++lane) total |= value[lane];
+  return total;
+}
+
+template <class U>
+CAIRN_KERNEL inline std::uint8_t top_bits(Vector<U> value) {
+  return or_lanes(value >> (bits_of<U> - 1) << Vector<U>{0, 1, 2, 3, 4, 5, 6, 7});
+}
+#endif
+
 /// Shifts right, copying the top bit.
 template <class U>
 CAIRN_KERNEL inline Vector<U> shift_signed(Vector<U> value, int count) {
@@ -91,7 +140,7 @@ CAIRN_KERNEL inline Vector<U> shift_signed(Vector<U> value, int count) {
 
 template <class U>
 CAIRN_KERNEL inline Vector<U> bit_lengths(Vector<U> value) {
-#pragma unroll
+#pragma GCC unroll 8
   for (std::size_t lane = 0; lane < lanes; ++lane) value[lane] = __builtin_clzg(U{value[lane]}, bits_of<U>);
   return U{bits_of<U>} - value;
 }
@@ -111,7 +160,7 @@ CAIRN_KERNEL inline Vector<U> cost_of(Vector<U> residual) {
 
 template <class U>
 CAIRN_KERNEL inline std::uint32_t sum_of(Vector<U> value) {
-  return __builtin_reduce_add(__builtin_convertvector(value, Vector<std::uint32_t>));
+  return add_lanes(__builtin_convertvector(value, Vector<std::uint32_t>));
 }
 
 }  // namespace cairn::format::codec

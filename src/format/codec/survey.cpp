@@ -95,7 +95,7 @@ CAIRN_KERNEL inline std::optional<std::size_t> find_period(ByteView raw) {
         counts -= get<Bytes>(at + i) == get<Bytes>(at + i - lag);
     }
     using Shorts __attribute__((vector_size(2 * sizeof(Bytes)))) = std::uint16_t;
-    const std::uint32_t equal = __builtin_reduce_add(__builtin_convertvector(counts, Shorts));
+    const std::uint32_t equal = add_lanes(__builtin_convertvector(counts, Shorts));
     if (equal > most) {
       most = equal;
       period = lag;
