@@ -50,7 +50,7 @@ wheel: configure-portable
 	"$(PYTHON)" -B bindings/python/backend/cairn_portable.py "$(BUILD)"
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan build-gcc
 
 packages:
 	@scripts/install-packages.sh build

@@ -25,5 +25,7 @@ int main() {
   transaction.commit();
   const auto open_another = [&] { run.open(2); };
   const auto list = [&] { run.open(1).list("", [](const auto&) { throw Own("from a callback"); }); };
-  return throws<cairn::NotFound>(open_another) && throws<std::exception>(open_another) && throws<Own>(list) ? 0 : 1;
+  return throws<cairn::NotFound>(open_another) && throws<std::exception>(open_another) && throws<Own>(list)
+             ? 0
+             : 1;
 }

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from ._errors import Invalid
-from ._values import DTYPES, Values
+from ._values import Values
 
 _PLAIN_NUMBERS = frozenset({bool, int, float, complex})
 _FIRST_INEXACT_INTEGER = 2.0 ** 53
@@ -61,7 +61,7 @@ def exact_array(values: Any) -> Values:
     if hasattr(values, "__dask_graph__"):  # Its own conversion drops a mask.
         values = values.compute()
     values = _with_exact_items(values)
-    array = np.asanyarray(values)
+    array: Values = np.asanyarray(values)
     check_storable(array)
     array = np.asarray(array)
     if array.dtype.kind in "fc":
