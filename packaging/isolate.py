@@ -138,7 +138,8 @@ def private_symbol(name: bytes, tag: str) -> bytes:
 
 
 def isolate(path: Path, folder: Path, search: str, share: list[str]) -> None:
-    listing = subprocess.check_output(["ldd", path], text=True, env={"PATH": os.defpath, "LD_LIBRARY_PATH": search})
+    environment = {"PATH": os.defpath, "LD_LIBRARY_PATH": search}
+    listing = subprocess.check_output(["ldd", path], text=True, env=environment)
     library = Elf(path)
     path.unlink()  # A failure from here on leaves no library that is not isolated.
     if "not found" in listing:

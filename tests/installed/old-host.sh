@@ -17,7 +17,9 @@ ln -s lib64 root/lib
 tar -xzf "$build/cairn-bundle.tar.gz" -C root
 "$python" -m pip install --quiet --no-index --no-deps --target root/work --find-links "$build" cairn
 cp "$SOURCE/examples/minimal.py" root/work/
-compile() { "$old"/bin/*-conda-linux-gnu-"$1" "${@:2}" -Iroot/cairn/include -Lroot/cairn/lib -lcairn -Wl,-rpath,/cairn/lib; }
+compile() {
+  "$old/bin/$(uname -m)-conda-linux-gnu-$1" "${@:2}" -Iroot/cairn/include -Lroot/cairn/lib -lcairn -Wl,-rpath,/cairn/lib
+}
 compile g++ -std=c++17 "$SOURCE/tests/installed/catch.cpp" -o root/work/catch
 compile g++ -std=c++17 "$SOURCE/examples/minimal.cpp" -o root/work/minimal-cpp
 compile gcc "$SOURCE/examples/minimal.c" -o root/work/minimal-c

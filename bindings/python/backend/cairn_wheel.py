@@ -50,7 +50,8 @@ def write_wheel(folder: Path, platform: str, module: Path, extras: dict[str, Pat
     sources = {f"cairn/{file.name}": file for file in sorted(PACKAGE.iterdir())
                if file.suffix in (".py", ".pyi", ".typed")}
     files = {name: file.read_bytes() for name, file in (sources | extras).items()}
-    files |= {f"cairn/{file.relative_to(module.parent)}": stripped(file) for file in private_libraries(module)}
+    for file in private_libraries(module):
+        files[f"cairn/{file.relative_to(module.parent)}"] = stripped(file)
     files[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = stripped(module)
     files[f"{DIST_INFO}/METADATA"] = metadata()
     files[f"{DIST_INFO}/WHEEL"] = (
