@@ -18,7 +18,7 @@ fi
 needed=$(readelf --dynamic "$build/lib/libcairn.so")
 for library in libssl.so libcrypto.so libcurl.so 'cairn-.*-libisal.so'; do grep "\[$library" <<<"$needed"; done
 "$compiler-g++" -std=c++17 tests/installed/catch.cpp -Iinclude -L"$build/lib" -lcairn -Wl,-rpath,"$build/lib" \
-  -o "$build/bin/catch"
+  -Wl,-rpath-link,"$toolchain/lib" -o "$build/bin/catch"
 cluster=$(mktemp -d)
 trap '"$build/bin/cairn" down "$cluster"; rm -rf "$cluster"' EXIT
 "$build/bin/cairn" up "$cluster" --nodes 4 --capacity 64MiB --tls always

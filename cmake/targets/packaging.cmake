@@ -6,6 +6,7 @@ install(FILES CHANGELOG.md DESTINATION share/doc/cairn)
 
 # The bundle keeps the programs' libraries in lib/cairn. The older kind of search path serves their needs too.
 foreach(program cairn cairn-mount cairn-object-service)
-  set_target_properties(${program} PROPERTIES INSTALL_RPATH $ORIGIN/../lib/cairn BUILD_WITH_INSTALL_RPATH ON)
+  set_property(TARGET ${program} APPEND PROPERTY INSTALL_RPATH $ORIGIN/../lib/cairn)
+  set_target_properties(${program} PROPERTIES BUILD_WITH_INSTALL_RPATH ON)
   target_link_options(${program} PRIVATE LINKER:--disable-new-dtags)
 endforeach()
