@@ -12,3 +12,5 @@ Ranks used to take the staging folder's absence for success. It is also absent b
 A rank that has seen a record before is in a new round, so a token can be used again. One case cannot be told from a late rank: a launch dies before rank R
 has come, the next has the same token, and R is now first. So R gives the others 2 s to begin a new round, and trusts a record only within the deadline.
 What remains needs a reused token, a relaunch within that deadline, and R over 2 s ahead of every other rank.
+
+Since 0.5.0 [all ranks meet](restore-meeting.md), so none is late. The record still shows the end.

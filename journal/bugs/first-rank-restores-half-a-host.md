@@ -19,3 +19,4 @@ Only Slurm names a host's ranks. Elsewhere a first rank knows at most their coun
   The other ranks then showed that name too briefly for a later first rank (`second-take-over-misses-its-neighbours`, `late-first-rank-stalls-a-take-over`). They now show it until they end (`test_a_first_rank_finds_the_others_after_they_have_taken_the_run`).
 - **Rejected.** To refuse on the count alone: hosts `0 1 0 1 0` are rightly restored on `0 1 0 1 1`. To wait for the others always: they may come late or never.
 - **What is left.** A host with as many ranks as before but other ones, a launcher that gives no count, and a version from before the count was stored. The first rank then restores its own folder whole and exits 0, while a rank that a folder falls to exits 2. The script now shows the first of these.
+- **Ended** when [all ranks came to meet](../restore-meeting.md): one refusal refuses all, and `files/neighbours` is gone.

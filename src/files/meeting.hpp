@@ -1,7 +1,5 @@
-// Which processes restore into one folder together, and the record that they have done so.
-//
-// When the target is complete, the staging folder is renamed, and that is the record. No rank takes anything
-// else for success. It stays until every rank has seen it, so one that comes late knows to write nothing.
+// The ranks that restore into one folder together. They have all met before any of them writes: at the
+// coordinator, or, with an archive alone, in the folder.
 #pragma once
 
 #include <cairn/types.hpp>
@@ -13,53 +11,18 @@ namespace cairn::files {
 
 struct Meeting {
   Folder target;
-  std::string launch;   ///< A digest of the token, the attempt and the like.
-  std::string request;  ///< A digest of what is to be restored.
-  std::uint32_t rank = 0;
-  std::optional<std::uint32_t> ranks;  ///< How many will come, if that is known.
+  std::string name;                    ///< The same for these ranks, and for no other restore.
+  std::uint32_t rank = 0;              ///< Among these.
+  std::optional<std::uint32_t> ranks;  ///< Empty if the launcher does not say.
   Millis deadline{};
 
-  std::string staging_name() const;
-  /// `round` tells one staging folder of that name from the next.
-  std::string record_name(std::string_view round) const;
+  std::string staging_name() const { return std::string(staging_prefix) + name; }
+  std::string record_name() const { return std::string(record_prefix) + name; }
 };
 
-/// What the first rank of a round has written down.
-struct Round {
-  VersionId version = 0;
-  std::string name;
-
-  /// Of the staging folder or record at `path`. Empty if no rank has begun it.
-  static std::optional<Round> read(const Folder& folder, std::string_view path);
-  /// Unless another rank has.
-  static void begin(Folder& staging, VersionId version);
-};
-
-/// Notes that the rank has come to a staging folder or a record. Returns false if it had before.
-bool sign_in(Folder& folder, std::uint32_t rank);
-bool has_signed_in(Folder folder, std::string_view path, std::uint32_t rank);
-
-/// A finished round of this meeting whose end the rank has not seen.
-std::optional<Round> find_finished(Meeting& meeting);
-
-/// Whether a rank that has found that round was only late for it. It is not if the token is used again, and
-/// the others begin a new round. Throws Refused if the target can no longer be taken for that round's.
-/// `joined` says that this very process has signed in.
-bool is_late(Meeting& meeting, const Round& round, bool joined = false);
-/// The same, and a late rank signs in.
-bool was_late(Meeting& meeting, const Round& round, bool joined = false);
-
-/// Removes the staging folder, unless it is not empty. Returns whether it is gone.
-bool withdraw_staging(Meeting& meeting);
-
-/// Tells the others that the rank has seen the record. The last one removes it.
-void leave(Meeting& meeting, const Round& round);
-
-/// Before a new round: late ranks of earlier ones must not take the target for theirs.
-void outdate_records(Meeting& meeting);
-
-/// A job may restore several things into one folder, so its own records count until what they stand for is
-/// displaced. `changed` is the latest change time of what now goes.
-void outdate_own_records(Meeting& meeting, Time changed);
+/// For ranks with no coordinator, whose meeting's name an earlier restore may have had. Returns once all have
+/// come, with the version that the first wanted, and makes the name unique. The first must be able to write
+/// into the target. Throws Refused at the deadline.
+VersionId meet_in_folder(Meeting& meeting, VersionId wanted);
 
 }  // namespace cairn::files

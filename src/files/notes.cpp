@@ -12,13 +12,6 @@ namespace {
 
 constexpr Millis longest_pause = 250ms;
 
-Millis modified(Folder& folder, std::string_view path) {
-  refresh_folder(folder.below(path).locate("").folder);
-  const auto about = folder.status(path);
-  if (!about) fail(Errc::io, "{} was removed", folder.show(path));
-  return std::chrono::seconds(about->st_mtim.tv_sec) + Millis(about->st_mtim.tv_nsec / 1'000'000);
-}
-
 }  // namespace
 
 // A note is a symbolic link, which is created at once, whole, and only if its name is free.
@@ -63,12 +56,6 @@ Status read_failure(const Folder& folder, std::string_view below) {
 // No file is held open: NFS would keep a hidden name for it, and its folder could not be removed.
 void touch(const Folder& folder, const char* name) {
   utimensat(Folder(folder).locate(name).folder, name, nullptr, AT_SYMLINK_NOFOLLOW);
-}
-
-Millis age_of(Folder& folder, std::string_view path) {
-  const Millis then = modified(folder, path);
-  touch(folder, "pulse");
-  return modified(folder, "pulse") - then;
 }
 
 bool poll_for(Millis time, const std::function<bool()>& done) {

@@ -7,9 +7,6 @@
 
 namespace cairn::files {
 
-/// How long ranks that were started together may be apart.
-constexpr Millis arrival_grace = 2s;
-
 /// Does nothing if there is a note of that name.
 void leave_note(Folder& folder, std::string_view path, const std::string& text);
 /// Empty also if its folder is gone.
@@ -24,8 +21,6 @@ Status read_failure(const Folder& folder, std::string_view below = "");
 
 /// Sets the time of a name in the folder to the present. Safe on any thread.
 void touch(const Folder& folder, const char* name);
-/// By the file system's clock, how long ago `path` last changed. It touches the folder's `pulse`.
-Millis age_of(Folder& folder, std::string_view path);
 
 /// Returns false if the time ran out first.
 bool poll_for(Millis time, const std::function<bool()>& done);

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "base/result.hpp"
-#include "files/changes.hpp"
 #include "files/properties.hpp"
 
 namespace cairn::files {
@@ -123,23 +122,19 @@ void check_folders(Folder& target, const std::vector<Entry>& entries,
 }
 
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
-           const std::function<void(Time)>& before_moving, const std::function<void()>& pulse) {
+           const std::function<void()>& before_moving, const std::function<void()>& pulse) {
   Folder originals = tree;
   // The folders that the target has already. Any other moves as a whole.
   std::set<std::string_view> merged{""};
   std::map<std::string_view, unsigned> modes_after;
   std::vector<Move> moves;
-  Time replaced;
   for (const Entry& entry : entries | std::views::drop(1)) {
     pulse();
     complete(entry, tree, originals);
     if (!merged.contains(parent_of(entry.path))) continue;
     const auto there = target.status(entry.path);
     const bool folder_there = there && S_ISDIR(there->st_mode);
-    if (there && (!folder_there || entry.kind != Kind::folder)) {
-      check_not_mounted(target, entry.path);
-      if (there->st_ctim.tv_sec > replaced.seconds) replaced = time_of(there->st_ctim);
-    }
+    if (there && (!folder_there || entry.kind != Kind::folder)) check_not_mounted(target, entry.path);
     if (folder_there && entry.kind == Kind::folder) {
       merged.insert(entry.path);
       const unsigned mode = narrowed_mode(*there, entry);
@@ -171,7 +166,7 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
       check_reachable(tree, target, parent_of(move.entry->path));
   }
 
-  before_moving(replaced);
+  before_moving();
   for (const auto& [entry, clear] : moves) {
     pulse();
     // Moving a folder changes its entry for "..".

@@ -25,9 +25,8 @@ void check_folders(Folder& target, const std::vector<Entry>& entries,
 /// Completes a tree whose shares are all filled, and moves it into the target. What the target has under the
 /// same names is replaced, never written to or followed; a folder is merged, and the rest stays. Throws
 /// before it moves anything if a file would replace a mount point, or no rename reaches a folder. The target
-/// must be writable, and its own properties are left to the caller. Calls `pulse` as it goes, and gives
-/// `before_moving` the latest change time of what is replaced.
+/// must be writable, and its own properties are left to the caller. Calls `pulse` as it goes.
 void place(const std::vector<Entry>& entries, Folder tree, Folder target,
-           const std::function<void(Time)>& before_moving, const std::function<void()>& pulse);
+           const std::function<void()>& before_moving, const std::function<void()>& pulse);
 
 }  // namespace cairn::files

@@ -8,8 +8,8 @@
 #include "base/ids.hpp"
 #include "base/text.hpp"
 #include "base/threads.hpp"
+#include "base/units.hpp"
 #include "client/tree/digest.hpp"
-#include "files/changes.hpp"
 #include "files/extras.hpp"
 #include "files/fill.hpp"
 #include "files/links.hpp"
@@ -77,8 +77,8 @@ void warn_of_outside_links(Folder& target, const std::vector<Entry>& entries, co
          some_of(links.outside));
 }
 
-SavedTree load_files(const Version& version, const RestoreOptions& options) {
-  if (options.skip_arrays) return load_tree(version);
+SavedTree load_files(const Version& version, bool skip_arrays) {
+  if (skip_arrays) return load_tree(version);
   std::vector<std::string> arrays;
   version.arrays("", [&](const ArrayInfo& array) { arrays.push_back(quote(array.name)); });
   if (arrays.empty()) return load_tree(version);
@@ -96,147 +96,144 @@ void while_pulsing(TempTree& staging, const std::function<void()>& sync) {
   sync();
 }
 
-Meeting meeting_of(const Run& run, const Version& version, const Folder& target, const Member& me,
-                   const RestoreOptions& options) {
-  const auto digest = [](const std::string& text) { return name_for(text).substr(0, 12); };
-  const Participant& team = me.participant;
-  const auto ranks = me.per == Per::host ? me.ranks_on_host : std::optional(team.ranks);
-  if (me.per == Per::rank || team.ranks == 1 || (ranks == 1U && !me.idle()))
-    return {target, random_token(6), digest(""), 0, 1, options.deadline};
-  const std::string which = options.first_decides
-                                ? "newest"
-                                : fmt::format("{} {}", version.id(), version.info().times.opened.count());
-  return {target,
-          digest(fmt::format("{} {} {} {}", team.job, team.attempt, team.ranks, me.host)),
-          digest(fmt::format("{} {}", which, run.name())),
-          team.rank,
-          ranks,
-          options.deadline};
+/// How many ranks see this one's folder, if that is known.
+std::optional<std::uint32_t> ranks_in_folder(const Member& me) {
+  if (me.per == Per::rank || me.participant.ranks == 1) return 1;
+  return me.per == Per::host ? me.ranks_on_host : me.participant.ranks;
+}
+
+Meeting meeting_of(const Folder& target, const RestoreRequest& request, const Ticket& ticket) {
+  const Member& me = request.me;
+  const auto ranks = ranks_in_folder(me);
+  if (ranks == 1U && !me.idle()) return {target, random_token(8), 0, 1, request.deadline};
+  return {target, name_for(fmt::format("{} {}", me.host, ticket.text)).substr(0, 16),
+          me.per == Per::host ? me.rank_on_host : me.participant.rank, ranks, request.deadline};
 }
 
 /// The names that must make way. Throws Refused if there are some, and they may not.
-std::vector<std::string> extras_of(Folder& target, const std::string& folder, const Wanted& wanted,
-                                   const RestoreOptions& options, VersionId version) {
-  if (options.extra == Extra::keep) return {};
-  const Patterns kept(options.keep, folder, wanted.excluded);
-  std::vector<std::string> found = find_extras(target, wanted.entries, kept);
-  if (options.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, version);
+std::vector<std::string> extras_of(Folder& target, const RestorePlan& plan, const RestoreRequest& request) {
+  if (request.extra == Extra::keep) return {};
+  const Patterns kept(request.keep, request.folder, plan.wanted.excluded);
+  std::vector<std::string> found = find_extras(target, plan.wanted.entries, kept);
+  if (request.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, plan.version.id());
   return found;
 }
 
-void check_target(Folder& target, const std::string& folder, const Wanted& wanted,
-                  const RestoreOptions& options, VersionId version) {
-  check_folders(target, wanted.entries, [&](const std::string&) { return options.extra != Extra::keep; });
-  if (options.extra == Extra::refuse) extras_of(target, folder, wanted, options, version);
-  check_none_is_open(target, wanted.entries);
+Version await_first_rank(const Run& run, const Version& version, const RestoreRequest& request,
+                         const Ticket& ticket) {
+  if (std::error_code error;
+      !poll_for(request.deadline, [&] { return std::filesystem::is_directory(request.folder, error); })) {
+    fail(ticket.met ? Errc::unavailable : Errc::refused,
+         "this host's first rank has not created {} within {}", quote(request.folder),
+         format_duration(request.deadline));
+  }
+  Meeting meeting = meeting_of(Folder(request.folder), request, ticket);
+  const VersionId id = ticket.met ? version.id() : meet_in_folder(meeting, version.id());
+  await_restore(std::move(meeting));
+  return id == version.id() ? version : run.open(id);
+}
+
+void fill_share(TempTree& staging, Folder& target, RestorePlan& plan, const Member& me, std::uint32_t shares,
+                const OnBytes& on_bytes) {
+  // A lone process has several streams to divide a large file among.
+  cut_large_files(plan.wanted.entries, shares == 1 ? most_streams : shares);
+  const auto share = deal(plan.wanted.entries, shares)[me.participant.rank % shares];
+  Syncer syncer(target);
+  fill(plan.version, plan.wanted, share, staging.tree(), me.threads, syncer, [&](std::uint64_t bytes) {
+    staging.pulse();
+    on_bytes(bytes);
+  });
+  while_pulsing(staging, [&] { syncer.finish(); });  // Before any file replaces an old one.
+}
+
+void place_tree(TempTree& staging, Folder& target, const RestorePlan& plan, const RestoreRequest& request,
+                const Warn& warn) {
+  const std::vector<Entry>& entries = plan.wanted.entries;
+  Syncer syncer(target);
+  std::vector<std::string> going;
+  while_pulsing(staging, [&] {
+    syncer.named({});
+    going = extras_of(target, plan, request);
+    check_folders(target, entries,
+                  [&](const std::string& path) { return std::ranges::binary_search(going, path); });
+  });
+  const auto clear = [&] {
+    while_pulsing(staging, [&] { move_extras(target, staging.way_to_target(), going, warn); });
+  };
+  place(entries, staging.tree(), target, clear, [&] { staging.pulse(); });
+  // Before the target stops looking incomplete.
+  while_pulsing(staging, [&] {
+    syncer.named(entries);
+    syncer.finish();
+  });
 }
 
 }  // namespace
 
-void check_restore(const Run& run, const Version& version, const std::string& folder, const Member& me,
-                   const RestoreOptions& options, Neighbours& neighbours) {
-  SavedTree tree = load_files(version, options);
-  const Wanted wanted = select(tree, me);
-  if (me.idle()) return neighbours.show_idle();
-  if (wanted.doubts_host) neighbours.await_idle(options.deadline);
-  if (std::error_code error; !std::filesystem::is_directory(folder, error)) return check_may_create(folder);
-  Folder target(folder);
+RestorePlan::RestorePlan(Version chosen, const RestoreRequest& request)
+    : version(std::move(chosen)),
+      tree(load_files(version, request.skip_arrays)),
+      wanted(select(tree, request.me)) {
+  if (request.me.idle()) return;
+  if (std::error_code error; !std::filesystem::is_directory(request.folder, error)) {
+    check_may_create(request.folder);
+    return;
+  }
+  Folder target(request.folder);
   check_may_write(target);
-  auto checked = attempt([&] { check_target(target, folder, wanted, options, version.id()); });
-  // If the other ranks have finished by now, what is in the way may be their program's work.
-  const bool late = me.per == Per::job && me.participant.ranks > 1 &&
-                    check_may_join(meeting_of(run, version, target, me, options), version.id());
-  if (!late) checked.value();
+  check_folders(target, wanted.entries, [&](const std::string&) { return request.extra != Extra::keep; });
+  if (request.extra == Extra::refuse) extras_of(target, *this, request);
+  check_none_is_open(target, wanted.entries);
 }
 
-Version restore(const Run& run, Version version, const std::string& folder, const Member& me,
-                const RestoreOptions& options, const OnBytes& on_bytes, const Warn& warn) {
-  SavedTree tree = load_files(version, options);
-  Wanted wanted = select(tree, me);
-  Neighbours neighbours(me, run.name(), version.id());
-  if (me.idle()) {
-    const auto find_target = [&]() -> std::optional<Meeting> {
-      neighbours.show_idle();
-      auto target = attempt([&] { return Folder(folder); });
-      if (!target.ok()) return std::nullopt;
-      return meeting_of(run, version, target.value(), me, options);
-    };
-    await_restore(find_target, options.deadline);
-    return version;
+Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request, const Ticket& ticket,
+                const OnBytes& on_bytes, const Warn& warn) {
+  const Member& me = request.me;
+  if (!ticket.met && !ranks_in_folder(me)) {
+    fail(Errc::invalid,
+         "with an archive alone, --per host needs a launcher that says how many ranks a host has; run one "
+         "rank on "
+         "each, with --per rank");
   }
+  if (me.idle()) return await_first_rank(run, plan.version, request, ticket);
 
-  if (wanted.doubts_host) neighbours.await_idle(options.deadline);
-  const std::uint32_t share_count = me.per == Per::job ? me.participant.ranks : 1;
-  std::optional<unsigned> mode_after = make_target(folder, wanted.entries.front());
-  Folder target(folder);
+  const std::uint32_t shares = me.per == Per::job ? me.participant.ranks : 1;
+  std::optional<unsigned> mode_after = make_target(request.folder, plan.wanted.entries.front());
+  Folder target(request.folder);
   const auto open_target = [&] {
     if (const auto before = make_writable(target, "")) mode_after = before;
   };
-  const auto prepare = [&] {
-    check_target(target, folder, wanted, options, version.id());
+  auto outcome = attempt([&] {
     open_target();
-  };
-  TempTree staging(meeting_of(run, version, target, me, options), share_count, version.id(), prepare);
-  if (staging.version() != version.id()) {
-    version = run.open(staging.version());
-    tree = load_files(version, options);
-    wanted = select(tree, me);
-  }
-
-  // A lone process has several streams to divide a large file among.
-  cut_large_files(wanted.entries, share_count == 1 ? most_streams : share_count);
-  const auto shares = deal(wanted.entries, share_count);
-  const auto fill_share = [&](std::uint32_t share) {
-    Syncer syncer(target);
-    fill(version, wanted, shares[share], staging.tree(), me.threads, syncer, [&](std::uint64_t bytes) {
-      staging.pulse();
-      on_bytes(bytes);
-    });
-    while_pulsing(staging, [&] { syncer.finish(); });  // Before any file replaces an old one.
-  };
-  const auto place_tree = [&] {
-    Syncer syncer(target);
-    open_target();
-    std::vector<std::string> going;
-    while_pulsing(staging, [&] {
-      syncer.named({});
-      going = extras_of(target, folder, wanted, options, version.id());
-      check_folders(target, wanted.entries,
-                    [&](const std::string& path) { return std::ranges::binary_search(going, path); });
-    });
-    const auto clear = [&](Time displaced) {
-      while_pulsing(staging, [&] {
-        for (const std::string& path : going) {
-          const auto there = target.status(path);
-          if (there && there->st_ctim.tv_sec > displaced.seconds) displaced = time_of(there->st_ctim);
-        }
-        staging.displace(displaced);
-        move_extras(target, staging.way_to_target(), going, warn);
-      });
+    Meeting meeting = meeting_of(target, request, ticket);
+    const VersionId id =
+        ticket.met || meeting.ranks == 1U ? plan.version.id() : meet_in_folder(meeting, plan.version.id());
+    TempTree staging(std::move(meeting), shares);
+    const auto fill = [&] {
+      if (id != plan.version.id()) plan = RestorePlan(run.open(id), request);
+      fill_share(staging, target, plan, me, shares, on_bytes);
     };
-    place(wanted.entries, staging.tree(), target, clear, [&] { staging.pulse(); });
-    // Before the target stops looking incomplete.
-    while_pulsing(staging, [&] {
-      syncer.named(wanted.entries);
-      syncer.finish();
-    });
-    open_target();
-  };
-  const Entry& top = wanted.entries.front();
-  const auto finish = [&] {
-    set_times(target, top);
-    target.check(fsync(target.open("", O_RDONLY | O_DIRECTORY).get()), "sync", "");
-  };
-  auto outcome = attempt([&] { staging.take_part({fill_share, place_tree, finish}); });
+    const auto place = [&] {
+      open_target();
+      place_tree(staging, target, plan, request, warn);
+      open_target();
+    };
+    const auto finish = [&] {
+      set_times(target, plan.wanted.entries.front());
+      target.check(fsync(target.open("", O_RDONLY | O_DIRECTORY).get()), "sync", "");
+    };
+    staging.take_part({fill, place, finish});
+  });
   if (mode_after && (*mode_after & S_IRWXU) != S_IRWXU) try_set_mode(target, "", *mode_after);
   outcome.value();
+  const Entry& top = plan.wanted.entries.front();
   // Every rank does this, so that none returns before it is done.
   set_times(target, top);
-  if (share_count == 1 || me.participant.rank == 0) {
+  if (shares == 1 || me.participant.rank == 0) {
     warn_if_more_open(target, top, warn);
-    warn_of_outside_links(target, wanted.entries, warn);
+    warn_of_outside_links(target, plan.wanted.entries, warn);
   }
-  return version;
+  return plan.version;
 }
 
 }  // namespace cairn::files

@@ -3,16 +3,16 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <set>
-
 #include "base/ids.hpp"
 #include "base/units.hpp"
-#include "client/tree/tree.hpp"
+#include "files/properties.hpp"
 
 namespace cairn::files {
 namespace {
 
-constexpr int join_tries = 8;
+constexpr int removal_tries = 8;
+/// For how long a rank waits until the others have seen the record too.
+constexpr Millis leaving_grace = 2s;
 
 /// For how long the pulse of a staging folder has stood still.
 class Stillness {
@@ -42,95 +42,79 @@ void rename_in(Folder& folder, const std::string& from, const std::string& to) {
        work);
 }
 
-/// Leaves a failure for all ranks if the round is an earlier restore's, and has another version.
-void end_if_outdated(Folder& staging, const Round& round, VersionId wanted, bool came_before,
-                     Millis deadline) {
-  if (round.version == wanted || (!came_before && age_of(staging, "pulse") <= deadline)) return;
-  leave_failure(
-      staging,
-      failure(Errc::refused, "an earlier restore under this token had begun with version {}", round.version));
+Status overtaken() { return {Errc::refused, "another restore into the same folder has begun"}; }
+
+void require_unbroken(const Folder& folder, std::string_view staging = "") {
+  if (const Status failed = read_failure(folder, staging); !failed.ok()) raise(failed);
 }
 
-void check_not_failed(const Folder& staging) {
-  if (const Status failed = read_failure(staging); !failed.ok())
-    fail(Errc::aborted, "this attempt of the job has failed ({}); raise --attempt to try again",
-         failed.message);
+Folder staging_of(Meeting& meeting) {
+  meeting.target.make_folder(meeting.staging_name());
+  return meeting.target.below(meeting.staging_name());
+}
+
+/// Whether the record came before the pulse had stood still for the deadline. `begun` says that the staging
+/// folder has been there.
+bool await_record(Meeting& meeting, bool begun) {
+  const std::string staging = meeting.staging_name();
+  Stillness stillness;
+  bool complete = false;
+  poll_for(Millis::max(), [&] {
+    const bool there = fresh_status(meeting.target, staging).has_value();
+    complete = !there && meeting.target.status(meeting.record_name());
+    if (complete) return true;
+    if (std::exchange(begun, there) && !there) {
+      fail(Errc::refused, "another restore has taken the folder over, or {} was removed",
+           meeting.target.show(staging));
+    }
+    require_unbroken(meeting.target, staging);
+    return stillness.of(meeting.target, staging) > meeting.deadline;
+  });
+  return complete;
+}
+
+// The target may be in use by now, so its mode and time are left as they are. If it is read-only, another
+// rank may make it so again at any moment.
+void remove_record(Folder& target, const std::string& name) {
+  const struct stat before = target.status("").value();
+  for (int tries = 0; tries < removal_tries && target.status(name); ++tries) {
+    const auto mode = make_writable(target, "");
+    target.remove(name);
+    if (mode) try_set_mode(target, "", *mode);
+  }
+  const std::array times{timespec{0, UTIME_OMIT}, before.st_mtim};
+  utimensat(target.locate("").folder, ".", times.data(), 0);
+}
+
+// The target is complete, so nothing here may fail the restore.
+void leave(Meeting& meeting) {
+  if (!meeting.ranks) return;
+  const std::string name = meeting.record_name();
+  (void)attempt([&] {
+    Folder record = meeting.target.below(name);
+    record.make_folder(fmt::format("left/{}", meeting.rank));
+    if (fresh_names(record, "left").size() == meeting.ranks && record.make_folder("removing"))
+      return remove_record(meeting.target, name);
+    poll_for(leaving_grace, [&] { return !fresh_status(meeting.target, name); });
+  });
 }
 
 }  // namespace
 
-bool check_may_join(Meeting meeting, VersionId wanted) {
-  bool late = false;
-  const auto checked = attempt([&] {
-    const auto finished = find_finished(meeting);
-    late = finished && is_late(meeting, *finished);
-    if (late) return;
-    const std::string name = meeting.staging_name();
-    const auto round = Round::read(meeting.target, name);
-    if (!round) return;
-    Folder staging = meeting.target.below(name);
-    end_if_outdated(staging, *round, wanted, has_signed_in(meeting.target, name, meeting.rank),
-                    meeting.deadline);
-    check_not_failed(staging);
-  });
-  // The other ranks may finish just as this one looks.
-  if (!checked.ok() && checked.code() != Errc::io) raise(checked.failure());
-  return late;
-}
-
-TempTree::TempTree(Meeting meeting, std::uint32_t shares, VersionId wanted,
-                   const std::function<void()>& prepare)
-    : meeting_(std::move(meeting)), shares_(shares) {
-  // The other ranks may finish just as this one looks at the target or joins them.
-  for (int tries = 1;; ++tries) {
-    auto arrived = attempt([&] { return arrive(wanted, prepare); });
-    if (arrived.ok() && arrived.value()) return;
-    if (tries == join_tries && arrived.ok()) fail(Errc::io, "{} keeps changing", target_.show(name_));
-    if (!arrived.ok() && (shares_ == 1 || tries == join_tries ||
-                          (arrived.code() != Errc::io && (tries > 1 || !find_finished(meeting_)))))
-      raise(arrived.failure());
-  }
-}
-
-bool TempTree::arrive(VersionId wanted, const std::function<void()>& prepare) {
-  own_.reset();
-  // The only rank with a share is never late.
-  if (const auto finished = shares_ > 1 ? find_finished(meeting_) : std::nullopt;
-      finished && was_late(meeting_, *finished, finished->name == round_.name)) {
-    round_ = *finished;
-    return true;
-  }
-  prepare();
-  if (shares_ == 1 && target_.status(name_)) rename_in(target_, name_, name_ + random_token(4));
-  return join(wanted);
-}
-
-bool TempTree::join(VersionId wanted) {
-  target_.make_folder(name_);
-  own_.emplace(target_.below(name_));
-  inode_ = own_->status("").value().st_ino;
-  if (!Round::read(*own_, "")) {
-    // The name is free again once a round has ended. Another rank that has begun a new one keeps the folder.
-    if (shares_ > 1 && find_finished(meeting_) && withdraw_staging(meeting_)) return false;
-    Round::begin(*own_, wanted);
-  }
-  const auto round = Round::read(*own_, "");
-  if (!round) return false;
-  const bool again = round_.name == round->name;
-  round_ = *round;
-  end_if_outdated(*own_, round_, wanted, !sign_in(*own_, meeting_.rank) && !again, meeting_.deadline);
-  touch(*own_, "pulse");
-  return true;
+TempTree::TempTree(Meeting meeting, std::uint32_t shares)
+    : meeting_(std::move(meeting)), shares_(shares), own_(staging_of(meeting_)) {
+  for (const char* folder : {"tree", "came", "done", "left", "pulse"}) own_.make_folder(folder);
 }
 
 // An earlier restore's files may fill the disk. Its folder stays until this one is complete.
 void TempTree::supersede_others() {
-  outdate_records(meeting_);
   for (const std::string& name : fresh_names(target_, "")) {
+    // A rank that has yet to see its record must not take the target for its own.
+    if (name.starts_with(record_prefix)) target_.remove(name);
     if (!name.starts_with(staging_prefix) || name == name_) continue;
     auto other = attempt([&] { return target_.below(name); });
     if (!other.ok()) continue;
-    leave_failure(other.value(), {Errc::refused, "another restore into the same folder has begun"});
+    leave_failure(other.value(), overtaken());
     // It looks for that note after its last move, so it cannot succeed with what is left of its tree.
     if (read_failure(other.value()).ok()) continue;
     // It may still be adding to its tree, which a rename takes away all the same.
@@ -139,129 +123,76 @@ void TempTree::supersede_others() {
   }
 }
 
-bool TempTree::ended() {
-  const auto about = fresh_status(target_, name_);
-  return !about || about->st_ino != inode_;
-}
-
 void TempTree::pulse() {
   const Instant now = Clock::now();
   if (now < next_pulse_.load()) return;
   next_pulse_ = now + std::min<Millis>(meeting_.deadline / 4, 5s);
-  touch(*own_, "pulse");
-}
-
-bool TempTree::take(const std::string& duty) {
-  auto made = attempt([&] { return own_->make_folder(files::join("taken", duty)); });
-  return !ended() && made.value();
-}
-
-void TempTree::do_share(std::uint32_t share, const Duties& duties) {
-  if (!take(std::to_string(share))) return;
-  pulse();
-  if (take("supersede")) supersede_others();
-  duties.fill(share);
-  own_->make_folder(files::join("done", std::to_string(share)));
-  finish_if_last(duties);
-}
-
-void TempTree::cover_for_absent(const Duties& duties) {
-  auto names = attempt([&] { return own_->names_in("taken"); });
-  if (ended()) return;
-  const std::set<std::string> taken(names.value().begin(), names.value().end());
-  for (std::uint32_t step = 1; step < shares_; ++step) {
-    const std::uint32_t share = (meeting_.rank + step) % shares_;
-    if (!taken.contains(std::to_string(share))) do_share(share, duties);
-  }
+  touch(own_, "pulse");
 }
 
 void TempTree::finish_if_last(const Duties& duties) {
-  auto done = attempt([&] { return own_->names_in("done").size(); });
-  if (ended() || done.value() < shares_ || !take("place")) return;
-  const auto require_unbroken = [this] {
-    if (const Status failed = read_failure(*own_); !failed.ok()) raise(failed);
-  };
-  require_unbroken();
+  if (fresh_names(own_, "done").size() < shares_ || !own_.make_folder("placing")) return;
+  require_unbroken(own_);
   duties.place();
-  require_unbroken();
+  require_unbroken(own_);
   // What began later is still at work. Anything else that has such a name would keep the target incomplete.
   for (const std::string& name : target_.names_in("")) {
     if (!name.starts_with(staging_prefix) || name == name_) continue;
-    if (Round::read(target_, name) && read_failure(target_, name).ok())
-      fail(Errc::refused, "another restore into the same folder has begun");
+    const auto about = target_.status(name);
+    if (!about) continue;
+    if (S_ISDIR(about->st_mode) && read_failure(target_, name).ok()) raise(overtaken());
     const std::string aside = std::string(record_prefix) + random_token(8);
     rename_in(target_, name, aside);
     target_.remove(aside);
   }
-  own_->remove("tree");
-  touch(*own_, "left");
-  rename_in(target_, name_, meeting_.record_name(round_.name));
+  own_.remove("tree");
+  rename_in(target_, name_, meeting_.record_name());
   duties.finish();
 }
 
-std::string TempTree::unfinished_shares() {
+std::string TempTree::unfinished_work() {
   std::string list;
   for (std::uint32_t share = 0; share < shares_ && list.size() < 100; ++share) {
-    if (!own_->status(files::join("done", std::to_string(share))))
+    if (!own_.status(fmt::format("came/{}", share))) {
+      return fmt::format(
+          "the share of rank {}, which has not come to this folder. If it sees another, give --per host or "
+          "rank",
+          share);
+    }
+    if (!own_.status(fmt::format("done/{}", share)))
       list += fmt::format("{}{}", list.empty() ? "" : ", ", share);
   }
   return list.empty() ? "moving the tree into place" : "the share of rank " + list;
 }
 
-void TempTree::wait(const Duties& duties) {
-  const auto over = [this] {
-    if (ended()) return true;
-    if (const Status failed = read_failure(*own_); !failed.ok()) raise(failed);
-    return false;
-  };
-  if (!poll_for(std::min(arrival_grace, meeting_.deadline), over)) cover_for_absent(duties);
-  Stillness stillness;
-  poll_for(Millis::max(), [&] { return over() || stillness.of(target_, name_) > meeting_.deadline; });
-  finish_if_last(duties);
-  if (!ended()) fail_at_deadline(meeting_.deadline, unfinished_shares());
-  if (!Round::read(target_, meeting_.record_name(round_.name)))
-    fail(Errc::refused, "another restore has taken the folder over, or {} was removed", target_.show(name_));
-}
-
 void TempTree::take_part(const Duties& duties) {
-  if (!own_) return leave(meeting_, round_);
-  check_not_failed(*own_);
   try {
-    do_share(meeting_.rank % shares_, duties);
-    wait(duties);
+    // A rank that was held up until its restore had failed must not end a later one.
+    require_unbroken(own_);
+    if (!own_.make_folder(fmt::format("came/{}", meeting_.rank)))
+      fail(Errc::refused, "two processes restore as rank {}", meeting_.rank);
+    pulse();
+    if (meeting_.rank == 0) supersede_others();
+    duties.fill();
+    own_.make_folder(fmt::format("done/{}", meeting_.rank));
+    finish_if_last(duties);
+    if (!await_record(meeting_, true)) fail_at_deadline(meeting_.deadline, unfinished_work());
   } catch (...) {
-    leave_failure(*own_, current_failure());
+    leave_failure(own_, current_failure());
     // The first failure is the cause of the rest.
-    const Status first = read_failure(*own_);
+    const Status first = read_failure(own_);
     const Status why = first.ok() ? current_failure() : first;
-    if (ended()) raise(why);
+    if (!fresh_status(target_, name_)) raise(why);
     fail(why.code, "{}\n{} is incomplete, and holds {} until a restore succeeds", why.message,
          target_.show(""), name_);
   }
-  leave(meeting_, round_);
+  leave(meeting_);
 }
 
-void await_restore(const std::function<std::optional<Meeting>()>& find_target, Millis deadline) {
-  const Instant trusts_failures =
-      after(arrival_grace);  // One that is there at first may be an earlier try's.
-  Stillness stillness;
-  const Instant target_due = after(deadline);
-  std::optional<Round> round;
-  poll_for(Millis::max(), [&] {
-    std::optional<Meeting> meeting = find_target();
-    if (!meeting) return Clock::now() >= target_due;
-    round = find_finished(*meeting);
-    auto ours = attempt([&] { return round && was_late(*meeting, *round); });
-    if (ours.code() != Errc::io && ours.value()) {
-      leave(*meeting, *round);
-      return true;
-    }
-    round.reset();
-    const Status failed = read_failure(meeting->target, meeting->staging_name());
-    if (!failed.ok() && Clock::now() >= trusts_failures) raise(failed);
-    return stillness.of(meeting->target, meeting->staging_name()) > deadline;
-  });
-  if (!round) fail_at_deadline(deadline, "the restore by this host's first rank");
+void await_restore(Meeting meeting) {
+  if (!await_record(meeting, false))
+    fail_at_deadline(meeting.deadline, "the restore by this host's first rank");
+  leave(meeting);
 }
 
 }  // namespace cairn::files

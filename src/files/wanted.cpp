@@ -67,14 +67,6 @@ bool suits_host(const Deal& deal, const Member& me) {
          });
 }
 
-/// Without a list of the host's ranks, only their count shows that they may be others than saved.
-bool doubts_host(const SavedTree& tree, const Member& me, const Deal& deal) {
-  if (!me.which_on_host.empty() || me.ranks_on_host <= 1U || deal.folders() == 1) return false;
-  if (tree.ranks != me.participant.ranks) return true;
-  const std::uint32_t saved = tree.ranks_on_host[me.participant.rank];
-  return saved != 0 && saved != me.ranks_on_host;
-}
-
 // A program that is given an empty folder begins afresh.
 void check_placing(const SavedTree& tree, const Member& me, const Deal& deal) {
   if (me.per == Per::rank ? deal.serves_all() : suits_host(deal, me)) return;
@@ -124,7 +116,6 @@ Wanted select(const SavedTree& tree, const Member& me) {
     const Deal deal(tree, me.participant.ranks);
     check_placing(tree, me, deal);
     own = deal.of(me.participant.rank);
-    wanted.doubts_host = doubts_host(tree, me, deal);
   }
   if (me.idle()) return {};
 

@@ -13,8 +13,6 @@ struct Wanted {
   /// For each entry, its place in the SavedTree. Null for a folder that is only implied.
   std::vector<const Entry*> sources;
   std::vector<Pattern> excluded;  ///< What the save left out of these folders.
-  /// Whether a saved folder may fall to another rank of this host, which only that rank can tell.
-  bool doubts_host = false;
 };
 
 /// All of the tree, or, if each host or rank saved its own folder and is to get one back, this rank's

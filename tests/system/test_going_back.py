@@ -10,6 +10,7 @@ from faults.cluster import Cluster, Command, wait_for
 from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, content, info,
                      job_of, put, put_cold, succeed, wait_state)
 from test_prune import archived_bytes
+from trees import restorer, restorers
 
 
 def ids(cluster: Cluster, run: str) -> list[int]:
@@ -24,7 +25,7 @@ def write(cluster: Cluster, run: str, *versions: int) -> None:
 
 def start_next(cluster: Cluster, run: str, rank: int, step: int, *flags: object) -> Command:
     return cluster.spawn("put", run, "next", block(cluster, f"rank-{rank}", b"%d" % step), "--step", step,
-                         "--rank", rank, "--ranks", 2, "--job", "job", "--json", *flags)
+                         "--rank", rank, "--ranks", 2, "--job", "job", "--history", "trust", "--json", *flags)
 
 
 def finish_next(cluster: Cluster, run: str, step: int, *ranks: Command) -> int:
@@ -159,10 +160,11 @@ def test_all_unfit_is_not_none(shared: Cluster, run: str, tmp_path: Path) -> Non
     archive = ("--archive", shared.dir / "cluster.toml")
     wait_for("the mark", lambda: bool(shared.json("ls", run, *archive)[0]["unfit"]))
     restore = ("restore", run, "restart", tmp_path / "out")
-    for command in (restore, (*restore, *archive), (*restore, "--ranks", 2, "--job", "j"),
+    for command in (restore, (*restore, *archive),
                     (*restore, "--take-over"), ("newest", run, "--fit"), ("newest", run, "--fit", *archive),
                     ("get", run, "restart", "data"), ("put", run, 2, "--base", "restart")):
         assert "every version" in shared.run(*command, code=REFUSED).err
+    assert all("every version" in rank.finish(REFUSED).err for rank in restorers(shared, *restore[1:]))
     assert "unfit" in shared.run("save", run, "next", folder_with_a_file(tmp_path), "--base", "restart").err
 
 
@@ -174,43 +176,38 @@ def folder_with_a_file(parent: Path) -> Path:
 
 def test_a_mistyped_run_is_no_such_run(shared: Cluster, run: str, tmp_path: Path) -> None:
     for command in (("restore", run, "restart", tmp_path), ("restore", run, 1, tmp_path), ("newest", run),
-                    ("restore", run, "restart", tmp_path, "--ranks", 2, "--job", "j"), ("ls", run),
+                    ("ls", run),
                     ("get", run, "restart", "key"), ("mark", run, 1, "unfit"), ("abort", run, 1),
                     ("prune", run, "--keep-last", 1),
                     ("newest", run, "--archive", shared.dir / "cluster.toml")):
         assert "no such run" in shared.run(*command, code=NOT_FOUND).err
+    for rank in restorers(shared, run, "restart", tmp_path):
+        assert "no such run" in rank.finish(NOT_FOUND).err
 
 
 def test_looking_leaves_the_run_to_its_job_and_gives_one_version(cluster: Cluster, tmp_path: Path) -> None:
-    def look(rank: int, *flags: object, code: int = 0) -> bytes:
-        folder = tmp_path / f"rank-{rank}"
-        cluster.run("restore", "r", "restart", folder, "--per", "rank", "--rank", rank, "--ranks", 2,
-                    "--job", "looker", *flags, code=code)
-        return (folder / "state").read_bytes()
+    def look(rank: int) -> Command:
+        return restorer(cluster, rank, "r", "restart", tmp_path / f"rank-{rank}", "--per", "rank")
+
+    def seen(*ranks: Command) -> set[bytes]:
+        for rank in ranks:
+            rank.finish()
+        return {(tmp_path / f"rank-{rank}/state").read_bytes() for rank in (0, 1)}
 
     def save(state: bytes) -> None:
         cluster.run("put", "r", ids(cluster, "r")[-1] + 1, block(cluster, "state", state), "--job", "job")
 
     put(cluster, "r", 1, 100, "--job", "job")
     save(b"first")
-    assert look(0) == look(1) == b"first"
+    assert seen(look(0), look(1)) == {b"first"}
+    early = look(1)
     save(b"second")
     cluster.kill(cluster.coordinator())
-    assert look(1, code=REFUSED) == look(0, code=REFUSED) == b"first"
+    assert seen(early, look(0)) == {b"second"}
     with job_of(cluster, "r", 1) as live:
         succeed(live.step("restart"))
-        assert look(0, "--attempt", 1) == b"second"
+        assert seen(look(0), look(1)) == {b"second"}
     save(b"third")
-
-
-def test_a_rank_is_refused_its_jobs_version_after_a_prune(shared: Cluster, run: str, tmp_path: Path) -> None:
-    job = ("--per", "rank", "--ranks", 2, "--job", "looker")
-    write(shared, run, 1)
-    shared.run("restore", run, "restart", tmp_path / "0", "--rank", 0, *job)
-    write(shared, run, 2)
-    assert shared.json("prune", run, "--keep-last", 1)["pruned"] == [1]
-    late = shared.run("restore", run, "restart", tmp_path / "1", "--rank", 1, *job, code=REFUSED)
-    assert "no longer the newest" in late.err and not (tmp_path / "1").exists()
 
 
 @pytest.mark.parametrize("word", ["restart", "newest"])

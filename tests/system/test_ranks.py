@@ -60,7 +60,11 @@ def test_a_rank_left_from_a_larger_launch_gets_no_folder(shared: Cluster, run: s
 
     # Here the ancestors show that the task has started that launch.
     launch = "env " + " ".join(f"{name}={value}" for name, value in left.items()) + ' "$@"; exit'
+    others = [shared.spawn(*restore[:3], tmp_path / f"out-{rank}", *restore[4:], "--rank", rank, "--ranks", 8)
+              for rank in range(8) if rank != 5]
     under(shared, task(2, 4), "-c", launch, "sh", BIN / "cairn", *restore, program="/bin/sh").finish()
+    for other in others:
+        other.finish()
     assert (tmp_path / "out/state").read_text() == "5"
 
 
@@ -82,28 +86,21 @@ def test_flux_says_which_ranks_share_a_host(shared: Cluster, run: str, tmp_path:
     assert (tmp_path / "out/state").read_text() == "one"
 
 
-@pytest.mark.parametrize("asked, ranks", [([3, 0, 1, 2], 4), ([3, 0, 1, 2], 2), ([3], 4)])
-def test_a_token_that_comes_again_gets_no_older_version(shared: Cluster, run: str, tmp_path: Path,
-                                                        asked: list[int], ranks: int) -> None:
+@pytest.mark.parametrize("asked, ranks", [(4, 4), (4, 2), (1, 4)])
+def test_a_token_that_comes_again_gets_no_older_version(shared: Cluster, run: str, tmp_path: Path, asked: int,
+                                                        ranks: int) -> None:
+    def launch(started: int, ranks: int, *flags: object) -> set[int | None]:
+        tasks = [under(shared, task(rank, ranks), "restore", run, "restart", tmp_path, *flags)
+                 for rank in range(started)]
+        return {command.finish(None).code for command in tasks}
+
     shared.run("save", run, 1, write(tmp_path, {"state": b"old"}))
-    for rank in asked:
-        under(shared, task(rank, 4), "restore", run, "restart", tmp_path).finish()
+    assert launch(4, 4) == {0} if asked == 4 else launch(asked, 4, "--deadline", "300ms") == {REFUSED}
     shared.run("save", run, 2, write(tmp_path, {"state": b"new"}))
-
-    def again(*flags: object, code: int) -> list[str]:
-        started = [under(shared, task(rank, ranks), "restore", run, "restart", tmp_path, *flags)
-                   for rank in range(ranks)]
-        return [command.finish(code).err for command in started]
-
-    if ranks == 4:
-        assert all("no longer the newest" in err for err in again(code=REFUSED))
-    else:  # Another count of ranks is surely another launch.
+    for attempt in 0, 1:
         (tmp_path / "state").unlink()
-        again(code=0)
-    assert (tmp_path / "state").read_text() == "new"
-    (tmp_path / "state").unlink()
-    again("--attempt", 1, code=0)
-    assert (tmp_path / "state").read_text() == "new"
+        assert launch(ranks, ranks, "--attempt", attempt) == {0}
+        assert (tmp_path / "state").read_text() == "new"
 
 
 def test_the_first_error_says_where_the_rank_came_from(shared: Cluster, run: str, tmp_path: Path) -> None:

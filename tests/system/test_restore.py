@@ -9,9 +9,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
-from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, block, start_rank,
-                     wait_state)
+from faults.cluster import BIN, Cluster
+from support import ABORTED, INVALID, NOT_FOUND, REFUSED, MiB, Start, block, start_rank, wait_state
 from trees import cairn, describe, markers, on_hosts, spawn, together, write
 
 
@@ -94,14 +93,15 @@ def test_a_rank_that_cannot_write_fails_all(shared: Cluster, run: str, tmp_path:
         signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
         resource.setrlimit(resource.RLIMIT_FSIZE, (MiB, MiB))
 
+    other = spawn(shared, *job, "--rank", 1)
     failed = subprocess.run([BIN / "cairn", *job, "--rank", "0"], env=shared.env, capture_output=True,
                             text=True, preexec_fn=allow_small_files_only)
     assert failed.returncode == 1 and "File too large" in failed.stderr and "is incomplete" in failed.stderr
-    assert "File too large" in cairn(shared, *job, "--rank", 1, code=ABORTED).err
+    assert "File too large" in other.finish(1).err
     assert markers(target) and (target / "a").read_bytes() == b"old" and not (target / "b").exists()
     assert "did not finish" in cairn(shared, "save", run, 2, target, code=INVALID).err
 
-    for rank in [spawn(shared, *job, "--rank", rank, "--attempt", 1) for rank in range(2)]:
+    for rank in [spawn(shared, *job, "--rank", rank) for rank in range(2)]:
         rank.finish()
     assert describe(target) == describe(tree)
 
@@ -118,42 +118,6 @@ def test_nothing_is_replaced_before_it_is_on_disk(shared: Cluster, run: str, tmp
     assert (target / "file").read_bytes() == b"new" and not markers(target)
 
 
-def test_a_killed_rank_leaves_the_target_marked(cluster: Cluster, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"a": 8 * MiB, "b": 8 * MiB})
-    cairn(cluster, "save", "run", 1, tree)
-    cluster.run("persist", "run", 1)
-    cluster.run("evict", "run", 1)
-    cluster.set_archive("rate=2MB/s")
-    target = tmp_path / "target"
-    job = ["restore", "run", 1, target, "--ranks", 2, "--job", "j", "--deadline", "2s"]
-    victim = spawn(cluster, *job, "--rank", 1)
-    wait_for("the rank to take its share", lambda: list(target.glob("*/taken/1")))
-    victim.kill()
-    cluster.set_archive("rate=1GB/s")
-    assert "rank 1" in cairn(cluster, *job, "--rank", 0, code=UNAVAILABLE).err
-    assert list(target.iterdir()) == markers(target) != []
-    cairn(cluster, "restore", "run", 1, target)
-    assert describe(target) == describe(tree)
-
-
-def without_record(described: dict[str, object]) -> dict[str, object]:
-    """A restore's record stays until all its ranks have come."""
-    return {path: what for path, what in described.items() if not path.startswith("./.cairn-restored-")}
-
-
-def test_ranks_need_not_meet(shared: Cluster, run: str, tmp_path: Path) -> None:
-    """Whether they come one after another or have folders of their own, exit code 0 means a whole tree."""
-    tree = write(tmp_path / "tree", {"large": 12 * MiB, "small": 1})
-    cairn(shared, "save", run, 1, tree)
-    for rank in range(2):
-        cairn(shared, "restore", run, 1, tmp_path / "late", "--rank", rank, "--ranks", 2, "--job", "j")
-        assert without_record(describe(tmp_path / "late")) == describe(tree)
-    assert describe(tmp_path / "late") == describe(tree)
-    on_hosts(shared, [0, 0, 1], lambda rank: ["restore", run, 1, tmp_path / f"host-{rank // 2}"])
-    for host in range(2):
-        assert without_record(describe(tmp_path / f"host-{host}")) == describe(tree)
-
-
 def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
     for version in (1, 2, 3):
         cairn(shared, "save", run, version, write(tmp_path / "tree", {"state": b"%d" % version}))
@@ -161,16 +125,13 @@ def test_restart_is_one_version_for_all_ranks(shared: Cluster, run: str, tmp_pat
     writer = start_rank(shared, run, 4, 0, 2, job="old")
     wait_state(shared, run, 4, "open")
     assert cairn(shared, "restore", run, "restart", tmp_path / "look").text == "2\n"
-    job = ["--ranks", 2, "--job", "new", "--per", "rank"]
-    assert cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--attempt", 1).text == "2\n"
-    assert writer.running
-    cairn(shared, "restore", run, "restart", tmp_path / "0", *job, "--take-over")
+    for flags in (), ("--take-over",):
+        assert writer.running
+        top = tmp_path / f"top-{len(flags)}"
+        on_hosts(shared, [0, 1], lambda rank: [
+            "restore", run, "restart", top / f"{rank}", "--per", "rank", *flags])
+        assert (top / "0/state").read_bytes() == (top / "1/state").read_bytes() == b"2"
     writer.finish(ABORTED)
-    shared.run("mark", run, 3, "fit")
-    cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1, code=REFUSED)
-    shared.run("mark", run, 3, "unfit")
-    cairn(shared, "restore", run, "restart", tmp_path / "1", *job, "--rank", 1)
-    assert (tmp_path / "0/state").read_bytes() == (tmp_path / "1/state").read_bytes() == b"2"
 
 
 def test_from_an_archive_with_no_cluster(start: Start, tmp_path: Path) -> None:

@@ -1,180 +1,213 @@
-"""cairn restore exits 0 only with the version that it named, and undoes nobody's work."""
+"""The ranks of a restore go on together or not at all, and one refusal refuses them all."""
 
-import os
 import shutil
 import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, is_stopped, wait_for
-from support import ABORTED, INVALID, REFUSED, UNAVAILABLE, MiB
+from support import ABORTED, INVALID, NOT_FOUND, REFUSED, MiB, block, put, start_put, start_rank, wait_state
 from test_changing_files import preloading
-from trees import cairn, describe, markers, on_hosts, spawn, write
+from trees import cairn, describe, markers, on_hosts, restorer, restorers, spawn, write
+
+BRIEFLY = "--deadline", "300ms"
 
 
-def rank(cluster: Cluster, number: int, *args: object, ranks: int = 2) -> Command:
-    return spawn(cluster, "restore", *args, "--rank", number, "--ranks", ranks, "--job", "j")
+@pytest.fixture(params=["cluster", "archive"])
+def source(request: pytest.FixtureRequest, shared: Cluster, run: str) -> Callable[[], tuple[object, ...]]:
+    """Gives the flags that say where to restore from, once the run is saved."""
+    def flags() -> tuple[object, ...]:
+        if request.param == "cluster":
+            return ()
+        shared.run("persist", run, "newest")
+        return "--archive", shared.dir / "cluster.toml"
+
+    return flags
 
 
-def on_one_host(cluster: Cluster, number: int, *args: object) -> Command:
-    """One of two tasks of srun."""
-    return spawn(cluster, "restore", *args, "--per", "host", env={
-        "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_GTIDS": "0,1",
-        "SLURM_PROCID": str(number), "SLURM_LOCALID": str(number)})
+def save_step(cluster: Cluster, run: str, step: int = 10) -> None:
+    for rank in [cluster.spawn("put", run, "next", block(cluster, f"part{rank}", b"x"), "--step", step,
+                               "--rank", rank, "--ranks", 2, "--job", "j") for rank in (0, 1)]:
+        rank.finish()
 
 
-def stopped_at_work(cluster: Cluster, target: Path, *args: object) -> Command:
-    """Rank 0 of 2, paused when it has done its share and waits for the other."""
-    for _ in range(20):
-        shutil.rmtree(target, ignore_errors=True)
-        first = rank(cluster, 0, *args, target)
-        while first.running and not list(target.glob(".cairn-incomplete-*/done/0")):
-            time.sleep(0.002)
-        first.process.send_signal(signal.SIGSTOP)
-        wait_for("the pause", lambda: not first.running or is_stopped(first.process.pid))
-        if markers(target) and not list(target.glob(".cairn-incomplete-*/taken/1")):
-            return first
-        first.kill()
-    raise AssertionError("it was never caught at work")
+def own_folders(cluster: Cluster, run: str, word: object, top: Path, *flags: object) -> list[Command]:
+    return [restorer(cluster, rank, run, word, top / f"{rank}", "--per", "rank", *flags) for rank in (0, 1)]
 
 
 @pytest.mark.parametrize("mode", [0o755, 0o555])
-def test_a_late_rank_writes_nothing(shared: Cluster, run: str, tmp_path: Path, mode: int) -> None:
-    tree = write(tmp_path / "tree", {"parts/0": b"1", "parts/1": b"1"})
+def test_ranks_in_turn_are_refused_and_change_nothing(shared: Cluster, run: str, tmp_path: Path, mode: int,
+                                                      source: Callable[[], tuple[object, ...]]) -> None:
+    tree = write(tmp_path / "tree", {"parts/0": 3 * MiB, "parts/1": b"1"})
     tree.chmod(mode)
     cairn(shared, "save", run, 1, tree)
     target = tmp_path / "target"
-    late = (run, 1, target, "--deadline", "10m")
-    rank(shared, 0, *late).finish()
-    write(target, {"parts/0": b"2", "parts/new": b"2"})
-    cairn(shared, "save", run, 2, target)
-    assert [entry["key"] for entry in shared.json("ls", run, 2)] == ["parts/0", "parts/1", "parts/new"]
-    rank(shared, 1, *late).finish()
-    assert (target / "parts/0").read_bytes() == b"2"
-    assert os.listdir(target) == ["parts"] and target.stat().st_mode & 0o777 == mode
-
-
-def test_a_late_rank_of_a_take_over_leaves_new_files(shared: Cluster, run: str, tmp_path: Path) -> None:
-    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"state": b"1"}))
-    target = tmp_path / "target"
-    flags = (run, "restart", target, "--take-over", "--deadline", "10m")
-    rank(shared, 0, *flags).finish()
-    write(target, {"state": b"2", "log": b"2"})
-    rank(shared, 1, *flags).finish()
-    assert {file.name: file.read_bytes() for file in target.iterdir()} == {"state": b"2", "log": b"2"}
-
-
-def test_a_rank_killed_before_the_end_does_not_guess(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"0": b"1", "1": b"1"})
-    cairn(shared, "save", run, 1, tree)
-    target = tmp_path / "target"
-    stopped_at_work(shared, target, run, 1).kill()
-    rank(shared, 1, run, 1, target).finish()
-    write(target, {"1": b"2"})
-    assert "died in a restore" in rank(shared, 0, run, 1, target).finish(REFUSED).err
-    assert (target / "1").read_bytes() == b"2"
-    for number in (1, 0):  # With the others, it begins anew.
-        rank(shared, number, run, 1, target, "--deadline", "10m").finish()
-    assert describe(target) == describe(tree)
-
-
-def test_a_token_that_is_used_again_restores_again(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {"file": b"1"})
-    cairn(shared, "save", run, 1, tree)
-    target = tmp_path / "target"
+    restore = run, "restart", target, *source()
+    # The same token serves again, as a job that goes back uses it.
     for _ in range(2):
-        rank(shared, 0, run, 1, target).finish()
-        assert (target / "file").read_bytes() == b"1"
-        write(target, {"file": b"2"})
-    assert len(list(target.glob(".cairn-*"))) == 1
-    os.utime(next(target.glob(".cairn-restored-*/left")), (0, time.time() - 3600))
-    assert "past the deadline" in rank(shared, 1, run, 1, target).finish(REFUSED).err
-    assert (target / "file").read_bytes() == b"2"
+        assert [rank.finish().text for rank in restorers(shared, *restore)] == ["1\n", ""]
+        assert describe(target) == describe(tree)
+        write(target, {"parts/0": b"work", "parts/1": b"work"})
+        before = describe(target, exactly=False), target.stat().st_mode
+        for number in 1, 0, 1:
+            assert "at once" in restorer(shared, number, *restore, *BRIEFLY).finish(REFUSED).err
+            assert (describe(target, exactly=False), target.stat().st_mode) == before
 
 
-def test_a_late_rank_does_not_undo_another_restore(shared: Cluster, run: str, tmp_path: Path) -> None:
-    for version in (1, 2):
-        cairn(shared, "save", run, version, write(tmp_path / "tree", {"file": b"%d" % version}))
-    target = tmp_path / "target"
-    rank(shared, 0, run, 1, target).finish()
-    cairn(shared, "restore", run, 2, target, "--deadline", "10m")
-    assert "another restore" in rank(shared, 1, run, 1, target).finish(REFUSED).err
-    assert (target / "file").read_bytes() == b"2"
+def test_what_a_rank_writes_until_it_comes_is_undone(shared: Cluster, run: str, tmp_path: Path,
+                                                     source: Callable[[], tuple[object, ...]]) -> None:
+    tree = write(tmp_path / "tree", {"part0": b"start", "part1": b"start"})
+    cairn(shared, "save", run, 1, tree)
+    target = write(tmp_path / "target", {"part0": b"try 1", "part1": b"try 1"})
+    restore = run, "restart", target, "--extra", "move", *source()
+    relaunched = restorer(shared, 1, *restore)
+    # A refused call of another job takes long enough for that rank to have come.
+    cairn(shared, "restore", *restore, "--ranks", 2, "--job", "other", *BRIEFLY, code=REFUSED)
+    assert relaunched.running and (target / "part1").read_bytes() == b"try 1"
+    write(target, {"part0": b"try 1, and more", "later": b"try 1"})
+    restorer(shared, 0, *restore).finish()
+    relaunched.finish()
+    shutil.rmtree(target / ".cairn-extra-1")
+    assert describe(target, exactly=False) == describe(tree, exactly=False)
 
 
-def test_a_rank_that_cannot_join_takes_no_run_over(shared: Cluster, run: str, tmp_path: Path) -> None:
-    def save(version: int) -> None:
-        cairn(shared, "save", run, version, write(tmp_path / "tree", {"a": MiB, "b": MiB}), "--job", "owner")
-
-    save(1)
-    stopped_at_work(shared, tmp_path / "begun", run, "newest").kill()
-    save(2)
-    for number in (0, 1):
-        again = rank(shared, number, run, "newest", tmp_path / "begun", "--take-over")
-        assert "had begun with version 1" in again.finish(ABORTED).err
-    save(3)
-
-    target = tmp_path / "finished"
-    rank(shared, 0, run, 1, target).finish()
-    os.utime(next(target.glob(".cairn-restored-*/left")), (0, time.time() - 3600))
-    assert "past the deadline" in rank(shared, 1, run, 1, target, "--take-over").finish(REFUSED).err
-    save(4)
+def test_ranks_that_ask_for_different_things_do_not_meet(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for version in 1, 2:
+        put(shared, run, version, 100)
+    for first, second in ((1,), (2,)), ((2,), ("restart",)), ((1,), (1, "--per", "rank")):
+        for rank in [restorer(shared, number, run, word, tmp_path / "out", *flags)
+                     for number, (word, *flags) in enumerate([first, second])]:
+            rank.finish(INVALID)
+    assert not (tmp_path / "out").exists()
 
 
-@pytest.mark.parametrize("ranks", [(0,), (0, 1)], ids=["in turn", "together"])
-def test_ranks_take_a_run_over_however_they_arrive(shared: Cluster, run: str, tmp_path: Path,
-                                                   ranks: tuple[int, ...]) -> None:
+@pytest.mark.parametrize("word", [1, "restart", "newest"])
+def test_one_refusal_refuses_all_and_fences_nobody(shared: Cluster, run: str, tmp_path: Path,
+                                                   word: object) -> None:
+    put(shared, run, 1, 100, "--job", "owner")
+    top = write(tmp_path / "top", {"1/used": 1})
+    before = describe(top)
+    for number in 0, 1:
+        restorer(shared, number, run, word, top / f"{number}", "--per", "rank", "--take-over",
+                 *BRIEFLY).finish(REFUSED)
+    said = [rank.finish(REFUSED).err for rank in own_folders(shared, run, word, top, "--take-over")]
+    assert "rank 1" in said[0] and all("used" in text and "--extra move" in text for text in said)
+    assert describe(top) == before
+    put(shared, run, 2, 100, "--job", "owner")
+
+    ranks = own_folders(shared, run, word, top, "--take-over", "--extra", "move")
+    assert [rank.finish().text for rank in ranks] == ["1\n" if word == 1 else "2\n", ""]
+    assert (top / "0/data").read_bytes() == (top / "1/data").read_bytes()
+    assert "for good" in start_put(shared, run, 3, 100, "--job", "owner").finish(REFUSED).err
+
+
+def test_ranks_with_one_folder_take_a_run_over(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"a": MiB, "b": MiB})
     cairn(shared, "save", run, 1, tree, "--job", "owner")
-    target = tmp_path / "target"
-    for each in [rank(shared, number, run, "restart", target, "--take-over") for number in ranks]:
-        each.finish()
-    if len(ranks) == 1:
-        rank(shared, 1, run, "restart", target, "--take-over").finish()
-    assert describe(target) == describe(tree)
+    for rank in restorers(shared, run, "restart", tmp_path / "target", "--take-over"):
+        rank.finish()
+    assert describe(tmp_path / "target") == describe(tree)
     assert "for good" in spawn(shared, "save", run, 2, tree, "--job", "owner").finish(REFUSED).err
 
 
-@pytest.mark.parametrize("other", ["version", "run"])
-def test_what_a_killed_restore_left_is_not_joined(shared: Cluster, run: str, tmp_path: Path,
-                                                  other: str) -> None:
-    wanted = (run, 2) if other == "version" else (f"{run}-other", 1)
-    for name in (run, 1), wanted:
-        tree = write(tmp_path / "tree", {"a": 2 * MiB, "b": 2 * MiB})
-        cairn(shared, "save", *name, tree)
-    stopped_at_work(shared, tmp_path / "target", run, 1).kill()
-    for each in [rank(shared, r, *wanted, tmp_path / "target", "--deadline", "10m") for r in (0, 1)]:
-        each.finish()
-    assert describe(tmp_path / "target") == describe(tree)
+@pytest.mark.parametrize("saved", [True, False], ids=["restored", "afresh"])
+def test_calls_that_were_refused_do_not_count(shared: Cluster, run: str, tmp_path: Path, saved: bool) -> None:
+    """However often one rank has tried alone, or all have failed, they can save once they have met."""
+    if saved:
+        put(shared, run, 1, 100)
+        write(tmp_path / "1", {"extra": 1})
+        for rank in own_folders(shared, run, "restart", tmp_path):
+            rank.finish(REFUSED)
+    for step, alone in (10, (1, 1)), (20, (0,)):
+        for number in alone:
+            restorer(shared, number, run, "restart", tmp_path / f"{number}", "--per", "rank", *BRIEFLY,
+                     "--extra", "keep").finish(REFUSED)
+        for rank in own_folders(shared, run, "restart", tmp_path, "--extra", "keep"):
+            rank.finish(0 if saved else NOT_FOUND)
+        save_step(shared, run, step)
+        saved = True
+    restorer(shared, 0, run, "restart", tmp_path / "0", "--per", "rank", *BRIEFLY).finish(REFUSED)
+    save_step(shared, run, 30)
 
 
-@pytest.mark.parametrize("event", ["another restore", "a deletion"])
-def test_a_restore_whose_folder_has_gone_does_not_succeed(shared: Cluster, run: str, tmp_path: Path,
-                                                          event: str) -> None:
-    for version in (1, 2):
-        tree = write(tmp_path / "tree", {"a": MiB, "b": MiB})
+@pytest.mark.parametrize("word, code", [("restart", 0), (1, 0), ("restart", NOT_FOUND)])
+def test_no_version_has_parts_from_before_and_after_a_restore(shared: Cluster, run: str, tmp_path: Path,
+                                                              word: object, code: int) -> None:
+    if code == 0:
+        put(shared, run, 1, 100)
+    early = start_rank(shared, run, 2, 0, 2, job="j")
+    wait_state(shared, run, 2, "open")
+    restorer(shared, 1, run, word, tmp_path / "1", "--per", "rank", *BRIEFLY).finish(REFUSED)
+    wait_state(shared, run, 2, "open")
+    for rank in own_folders(shared, run, word, tmp_path):
+        rank.finish(code)
+    early.finish(ABORTED)
+    start_rank(shared, run, 2, 1, 2, job="j").finish(ABORTED)
+    save_step(shared, run)
+
+
+@pytest.mark.parametrize("word, flags", [("restart", ()), ("newest", ()), ("restart", ("--take-over",))])
+def test_a_commit_between_the_starts_of_the_ranks_leaves_them_one_version(
+        shared: Cluster, run: str, tmp_path: Path, word: str, flags: tuple[str, ...]) -> None:
+    """The first rank could have found nothing, and then a version that is pruned."""
+    first = restorer(shared, 0, run, word, tmp_path / "0", "--per", "rank", *flags)
+    for version in 1, 2:
+        shared.run("put", run, version, block(shared, "state", b"%d" % version), "--job", "owner")
+    shared.run("persist", run, 2)
+    assert shared.json("prune", run, "--keep-last", 1)["pruned"] == [1]
+    restorer(shared, 1, run, word, tmp_path / "1", "--per", "rank", *flags).finish()
+    assert first.finish().text == "2\n"
+    assert (tmp_path / "0/state").read_bytes() == (tmp_path / "1/state").read_bytes() == b"2"
+
+
+def test_ranks_without_a_cluster_take_the_version_of_the_first(shared: Cluster, run: str,
+                                                               tmp_path: Path) -> None:
+    def persist(version: int) -> Path:
+        tree = write(tmp_path / f"{version}", {"a": MiB, f"only-{version}": MiB})
         cairn(shared, "save", run, version, tree)
-    target = tmp_path / "target"
-    first = stopped_at_work(shared, target, run, 1)
-    if event == "a deletion":
-        shutil.rmtree(markers(target)[0])
-    else:
-        cairn(shared, "restore", run, 2, target)
-    first.process.send_signal(signal.SIGCONT)
-    assert first.finish(None).code != 0
-    assert event == "a deletion" or describe(target) == describe(tree)
+        shared.run("persist", run, version)
+        return tree
+
+    older, target = persist(1), tmp_path / "target"
+    restore = run, "newest", target, "--archive", shared.dir / "cluster.toml"
+    first = restorer(shared, 0, *restore)
+    wait_for("the first rank", lambda: markers(target))
+    persist(2)
+    restorer(shared, 1, *restore).finish()
+    assert first.finish().text == "1\n" and describe(target) == describe(older)
 
 
-def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_take_over_restores_what_was_committed_during_its_checks(shared: Cluster, run: str, tmp_path: Path,
+                                                                   ranks: int) -> None:
+    cairn(shared, "save", run, 1, write(tmp_path / "1", {"a": b"1", "b": b"1"}), "--job", "owner")
+    target = write(tmp_path / "target", {"a": b"0"})
+    restore = "restore", run, "restart", target, "--take-over", "--ranks", ranks, "--job", "heir", "--rank"
+    others = [spawn(shared, *restore, rank) for rank in range(1, ranks)]
+    held = spawn(shared, *restore, 0, env=preloading("bad_renames") | {"STOP_AT_ACCESS": "."})
+    wait_for("its check", lambda: is_stopped(held.process.pid))
+    newer = write(tmp_path / "2", {"a": b"2", "c": b"2"})
+    cairn(shared, "save", run, 2, newer, "--job", "owner")
+    held.process.send_signal(signal.SIGCONT)
+    assert "".join(rank.finish().text for rank in [held, *others]) == "2\n"
+    assert describe(target) == describe(newer)
+
+
+def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tmp_path: Path,
+                                                   source: Callable[[], tuple[object, ...]]) -> None:
+    def task(number: int, *flags: object) -> Command:
+        return spawn(shared, "restore", run, 1, target, "--per", "host", *origin, *flags, env={
+            "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_GTIDS": "0,1",
+            "SLURM_PROCID": str(number), "SLURM_LOCALID": str(number)})
+
     tree = write(tmp_path / "tree", {"file": b"new"})
     cairn(shared, "save", run, 1, tree)
-    target = write(tmp_path / "target", {"file": b"old"})
-    alone = on_one_host(shared, 1, run, 1, target, "--deadline", "300ms")
-    assert "first rank" in alone.finish(UNAVAILABLE).err
+    origin, target = source(), write(tmp_path / "target", {"file": b"old"})
     for order in (1, 0), (0, 1):
-        for each in [on_one_host(shared, number, run, 1, target, "--deadline", "10m") for number in order]:
+        task(order[0], *BRIEFLY).finish(REFUSED)
+        assert (target / "file").read_bytes() == b"old" and not markers(target)
+        for each in [task(number) for number in order]:
             each.finish()
             assert (target / "file").read_bytes() == b"new"
         assert describe(target) == describe(tree)
@@ -182,8 +215,8 @@ def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tm
 
 
 @pytest.mark.parametrize("per, saved_on, restored_on, codes", [
-    ("host", [0, 0, 1, 1], [0, 1, 2, 3], [0, INVALID, 0, INVALID]),
-    ("host", [0, 1], [0, 1, 2], [0, 0, INVALID]),
+    ("host", [0, 0, 1, 1], [0, 1, 2, 3], [REFUSED, INVALID, REFUSED, INVALID]),
+    ("host", [0, 1], [0, 1, 2], [REFUSED, REFUSED, INVALID]),
     ("host", [0, 1, 2, 3], [0, 0, 1, 1], [INVALID] * 4),
     ("host", [0, 0, 1, 1], [0, 0, 0, 0], [INVALID] * 4),
     ("host", [0, 1], [0, 0, 1, 1], [INVALID] * 4),
@@ -196,12 +229,12 @@ def test_no_rank_is_given_an_empty_folder(shared: Cluster, run: str, tmp_path: P
     ranks = on_hosts(shared, restored_on, lambda r: [
         "restore", run, 1, tmp_path / f"{r}", "--per", per], None)
     assert [each.code for each in ranks] == codes
+    assert list(tmp_path.iterdir()) == [tree]
 
 
 def under_mpirun(cluster: Cluster, launch: str, hosts: list[int], folder: Path, *args: object,
                  absent: tuple[int, ...] = ()) -> list[int | None]:
     """The ranks' exit codes. Open MPI tells how many ranks a host has, but not which."""
-    launch += str(os.getpid())  # A job's ranks meet by its token, so the same test beside this needs another.
     started = []
     for number, host in enumerate(hosts):
         env = {"OMPI_COMM_WORLD_RANK": number, "OMPI_COMM_WORLD_SIZE": len(hosts), "PMIX_NAMESPACE": launch,
@@ -223,29 +256,34 @@ def save_under_mpirun(cluster: Cluster, run: str, hosts: list[int], folder: Path
 @pytest.mark.parametrize("saved_on, restored_on", [
     ([0, 0, 1, 1], [0, 0, 0, 0]),
     ([0, 0, 1, 1, 2, 2, 3, 3], [0, 0, 0, 0, 1, 1, 1, 1]),
-    ([0, 1, 2], [0, 0, 1, 1])])
+    ([0, 1, 2], [0, 0, 1, 1]),
+    ([0, 0, 1, 2], [0, 1, 0, 1])])
 def test_no_host_is_given_a_part_of_its_folders(shared: Cluster, run: str, tmp_path: Path,
                                                 saved_on: list[int], restored_on: list[int]) -> None:
     save_under_mpirun(shared, run, saved_on, tmp_path / "saved")
-    codes = under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", "--deadline", "2s", run, 1)
-    on_first_host = [code for code, host in zip(codes, restored_on) if host == 0]
-    assert on_first_host[0] == UNAVAILABLE and INVALID in on_first_host and 0 not in on_first_host
-    assert not (tmp_path / "new/0").exists()
+    codes = under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", run, 1)
+    assert INVALID in codes and set(codes) <= {INVALID, REFUSED}
+    assert not (tmp_path / "new").exists()
+
+    shared.run("persist", run, 1)
+    codes = under_mpirun(shared, "3", restored_on, tmp_path / "new", "restore", run, 1, *BRIEFLY, "--archive",
+                         shared.dir / "cluster.toml")
+    assert {code for code, host in zip(codes, restored_on) if host == 0} == {INVALID, REFUSED}
+    assert not list(tmp_path.glob("new/0/*"))
 
 
-@pytest.mark.parametrize("saved_on, restored_on, absent", [
-    ([0, 0, 0, 1, 1], [0, 0, 0, 1, 1], (1, 2, 4)),
-    ([0, 1, 0, 1, 0], [0, 1, 0, 1, 1], ()),
-    ([0, 1], [0, 1, 0, 1], ()),
-    ([0], [0, 0], (1,))])
+@pytest.mark.parametrize("saved_on, restored_on", [
+    ([0, 0, 0, 1, 1], [0, 0, 0, 1, 1]),
+    ([0, 1, 0, 1, 0], [0, 1, 0, 1, 1]),
+    ([0, 1], [0, 1, 0, 1]),
+    ([0], [0, 0])])
 def test_hosts_whose_first_ranks_get_all_folders_restore(shared: Cluster, run: str, tmp_path: Path,
                                                          saved_on: list[int], restored_on: list[int],
-                                                         absent: tuple[int, ...]) -> None:
+                                                         source: Callable[[], tuple[object, ...]]) -> None:
     save_under_mpirun(shared, run, saved_on, tmp_path / "saved")
-    codes = under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", run, 1, absent=absent)
-    assert set(codes) == {0}
+    assert set(under_mpirun(shared, "2", restored_on, tmp_path / "new", "restore", run, 1, *source())) == {0}
     for host in saved_on:
-        assert [file.name for file in tmp_path.glob(f"new/{host}/part*")] == [f"part{host}"]
+        assert [file.name for file in tmp_path.glob(f"new/{host}/*")] == [f"part{host}"]
 
 
 def test_a_first_rank_hears_from_the_others_before_a_take_over(shared: Cluster, run: str,
@@ -253,85 +291,25 @@ def test_a_first_rank_hears_from_the_others_before_a_take_over(shared: Cluster, 
     save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
     live = "put", run, "next", "--command", "k=echo", "--job", "live"
     shared.run(*live)
-    restore = "restore", "--take-over", run, 1
-    codes = under_mpirun(shared, "2", [0, 1, 0, 1], tmp_path / "new", *restore, "--deadline", "2s",
-                         absent=(2, 3))
-    assert codes == [UNAVAILABLE] * 2
+    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, 1
+    assert under_mpirun(*restore, *BRIEFLY, absent=(2, 3)) == [REFUSED] * 2
     shared.run(*live)
-    assert under_mpirun(shared, "3", [0, 1, 0, 1], tmp_path / "new", *restore) == [0] * 4
-    shared.run(*live, code=REFUSED)
+    for attempt in 0, 0, 1:
+        assert under_mpirun(*restore, "--attempt", attempt) == [0] * 4
+        shared.run(*live, code=REFUSED)
 
 
-def test_a_commit_between_the_starts_of_a_hosts_ranks_stops_no_take_over(shared: Cluster, run: str,
-                                                                         tmp_path: Path) -> None:
-    save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
-    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, "restart"
-    with ThreadPoolExecutor() as pool:
-        first = pool.submit(under_mpirun, *restore, absent=(2, 3))
-        time.sleep(1)  # They have most likely chosen by then. If not, they must pass all the same.
-        assert under_mpirun(shared, "1", [0, 1], tmp_path / "saved", "save", run, 2) == [0, 0]
-        assert under_mpirun(*restore, absent=(0, 1)) + first.result() == [0] * 4
+def test_hosts_whose_ranks_are_not_counted_need_a_cluster(shared: Cluster, run: str, tmp_path: Path) -> None:
+    def tasks(*flags: object) -> list[Command]:
+        return [spawn(shared, "restore", run, 1, tmp_path / "out", "--per", "host", *flags, env={
+            "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_PROCID": number,
+            "SLURM_LOCALID": number}) for number in "10"]
 
-
-def test_a_first_rank_finds_the_others_after_they_have_taken_the_run(shared: Cluster, run: str,
-                                                                     tmp_path: Path) -> None:
-    save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
-    restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, "restart"
-    assert under_mpirun(*restore) == [0] * 4
-    with ThreadPoolExecutor() as pool:
-        others = pool.submit(under_mpirun, *restore, "--attempt", 1, absent=(0, 1))
-        time.sleep(1)  # They have most likely gone on by then. If not, they must pass all the same.
-        assert under_mpirun(*restore, "--attempt", 1, absent=(2, 3)) + others.result() == [0] * 4
-
-
-def test_an_unfinished_restore_is_never_saved(shared: Cluster, run: str, tmp_path: Path) -> None:
-    job = write(tmp_path / "job", {"state/file": 1, "state/.cairn-incomplete-0/tree/other": 1})
-    for args in (job,), (job / "state", "--exclude", ".*"):
-        assert "did not finish" in cairn(shared, "save", run, 1, *args, code=INVALID).err
-
-
-def test_a_rank_that_waits_holds_no_file_open(shared: Cluster, run: str, tmp_path: Path) -> None:
-    """NFS would keep a hidden name for it, so that the mark could not be removed."""
-    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": MiB, "b": MiB}))
-    waiting = stopped_at_work(shared, tmp_path / "target", run, 1)
-    held = [file.resolve() for file in Path(f"/proc/{waiting.process.pid}/fd").iterdir()]
-    waiting.kill()
-    assert {file.is_dir() for file in held if tmp_path / "target" in file.parents} == {True}
-
-
-@pytest.mark.parametrize("second, code", [("file", REFUSED), ("other", 0)])
-def test_a_late_rank_knows_what_its_own_job_has_restored_since(shared: Cluster, run: str, tmp_path: Path,
-                                                               second: str, code: int) -> None:
-    for version, name in (1, "file"), (2, second):
-        cairn(shared, "save", run, version, write(tmp_path / f"{version}", {name: b"%d" % version}))
-    flags = (tmp_path / "target", "--extra", "keep", "--deadline", "10m")
-    for version, number in (1, 0), (2, 0), (2, 1):
-        rank(shared, number, run, version, *flags).finish()
-    rank(shared, 1, run, 1, *flags).finish(code)
-
-
-@pytest.mark.parametrize("earlier", ["old", "new/in-a-folder"])
-def test_an_overtaken_restore_takes_no_file_away(shared: Cluster, run: str, tmp_path: Path,
-                                                 earlier: str) -> None:
-    for version, name in (1, earlier), (2, "new"):
-        cairn(shared, "save", run, version, write(tmp_path / f"{version}", {name: 1}))
-    target = write(tmp_path / "target", {"new": 1})
-    first = spawn(shared, "restore", run, 1, target, "--extra", "move",
-                  env=preloading("bad_renames") | {"STOP_AT_NAME": "new"})
-    wait_for("it to stop", lambda: "T (stopped)" in Path(f"/proc/{first.process.pid}/status").read_text())
-    cairn(shared, "restore", run, 2, target)
-    first.process.send_signal(signal.SIGCONT)
-    assert first.finish(None).code != 0
-    assert os.listdir(target) == ["new"]
-    assert (target / "new").read_bytes() == (tmp_path / "2/new").read_bytes()
-
-
-@pytest.mark.parametrize("saved", ["quota/field", "z"])
-def test_a_quota_s_boundary_stops_a_restore_with_nothing_moved(shared: Cluster, run: str, tmp_path: Path,
-                                                               saved: str) -> None:
-    cairn(shared, "save", run, 1, write(tmp_path / "tree", {"a": b"1", saved: b"1"}))
-    names = ["a", "extra/file", "quota/field"]
-    target = write(tmp_path / "target", dict.fromkeys(names, b"2"))
-    env = preloading("bad_renames") | {"OTHER_QUOTA": str(target / "quota")}
-    assert "quota" in spawn(shared, "restore", run, 1, target, "--extra", "move", env=env).finish(INVALID).err
-    assert [(target / name).read_bytes() for name in names] == [b"2"] * 3
+    put(shared, run, 1, 100)
+    shared.run("persist", run, 1)
+    for task in tasks("--archive", shared.dir / "cluster.toml"):
+        assert "--per rank" in task.finish(INVALID).err
+    assert not (tmp_path / "out").exists()
+    for task in tasks():
+        task.finish()
+        assert (tmp_path / "out/data").exists()

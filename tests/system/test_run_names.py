@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster
 from support import NOT_FOUND, REFUSED, block, put
+from trees import restorers
 
 SLIPS = ["{}/", "{} ", "{}\r", "{}\n", "\t{}", "./{}", "{}//", "{}/.", '"{}"', "\ufeff{}", "{}\u00a0"]
 
@@ -28,9 +29,10 @@ def test_every_command_refuses_it(shared: Cluster, run: str, tmp_path: Path) -> 
     data = block(shared, "key", b"data")
     for command, *rest in (("newest",), ("ls",), ("get", 1, "data"), ("put", 2, data), ("put", "next", data),
                            ("retain", "--keep-last", 1), ("restore", "restart", tmp_path, "--take-over"),
-                           ("restore", "restart", tmp_path, "--ranks", 2, "--job", "j"),
                            ("newest", "--archive", shared.dir / "cluster.toml")):
         assert f'run "{run}"' in shared.run(command, run + "/", *rest, code=REFUSED).err
+    for rank in restorers(shared, run + "/", "restart", tmp_path):
+        assert f'run "{run}"' in rank.finish(REFUSED).err
     assert run + "/" not in shared.run("ls").text
 
 

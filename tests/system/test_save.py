@@ -231,7 +231,10 @@ def test_folders_of_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
     on_hosts(shared, [0] * 3, lambda rank: ["save", run, 1, trees[rank], "--per", "rank"])
     on_hosts(shared, [0] * 3, lambda rank: ["restore", run, "restart", tmp_path / f"{rank}", "--per", "rank"])
     assert [describe(tmp_path / f"{rank}") for rank in range(3)] == list(map(describe, trees))
-    together(shared, 3, "restore", run, "newest", tmp_path / "none", "--per", "rank", code=INVALID)
+    shared.run("persist", run, 1)
+    for word in "newest", "restart":
+        together(shared, 3, "restore", run, word, tmp_path / "none", "--per", "rank", "--archive",
+                 shared.dir / "cluster.toml", code=INVALID)
 
 
 def test_an_empty_folder_does_not_displace_data(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 from faults.cluster import BIN, ROOT, Cluster
 from slurm import Slurm, running_slurm
-from support import INVALID, NOT_FOUND, newest
+from support import INVALID, NOT_FOUND, REFUSED, newest
 from trees import write
 
 
@@ -58,16 +58,13 @@ def test_job_ids_that_begin_again_are_other_jobs(shared: Cluster, run: str, slur
 
     task = slurm.script("""
         [[ $SLURM_JOB_ID.$SLURM_STEP_ID == 1.0 ]]
-        # Rank 3 asks first, and the later job has no such rank.
-        until [[ $SLURM_PROCID == 3 || -e asked ]]; do sleep 0.1; done
-        cairn restore $RUN restart $1
-        touch asked""")
+        cairn restore $RUN restart $1""")
     save(1)
     slurm.run("srun", "-n", 4, task, "a")
     save(2)
     slurm.stop()
     slurm.start()
-    assert slurm.run("srun", "-n", 2, task, "b").text == "2\n"
+    assert slurm.run("srun", "-n", 4, task, "b").text == "2\n"
     assert (slurm.work / "b/state").read_text() == "2"
 
 
@@ -85,6 +82,16 @@ def test_the_example_starts_a_new_run_and_continues_it(shared: Cluster, run: str
     shared.run("mark", run, 2, "unfit")
     slurm.batch("-n", 16, ROOT / "examples/slurm/job.sh", run, program)
     assert shared.run("get", run, "restart", "legs").text.split() == ["1", "2"]
+
+
+def test_a_job_keeps_the_output_file_in_its_folder(shared: Cluster, run: str, slurm: Slurm) -> None:
+    shared.run("save", run, 1, write(slurm.work / "case", {"job.out": b"leg 1\n"}))
+    slurm.batch("-n", 2, "-o", "case/job.out", "--open-mode=append", slurm.script("""
+        srun -K0 cairn restore $RUN restart case || echo "exit $?"
+        echo leg 2"""))
+    lines = (slurm.work / "case/job.out").read_text().splitlines()
+    assert lines[0] == "leg 1" and f"exit {REFUSED}" in lines and lines[-1] == "leg 2"
+    assert any("job.out" in line for line in lines)
 
 
 def test_launchers_inside_an_allocation_give_the_ranks(shared: Cluster, run: str, slurm: Slurm) -> None:

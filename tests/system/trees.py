@@ -109,6 +109,15 @@ def together(cluster: Cluster, ranks: int, *args: object, code: int | None = 0) 
     return on_hosts(cluster, [0] * ranks, lambda _: list(args), code)
 
 
+def restorer(cluster: Cluster, rank: int, *args: object, env: dict[str, str] | None = None) -> Command:
+    """One of the two ranks of the job j."""
+    return spawn(cluster, "restore", *args, "--rank", rank, "--ranks", 2, "--job", "j", env=env)
+
+
+def restorers(cluster: Cluster, *args: object) -> list[Command]:
+    return [restorer(cluster, rank, *args) for rank in (0, 1)]
+
+
 def markers(folder: Path) -> list[Path]:
     """What shows that a restore has not finished."""
     return list(folder.glob(".cairn-incomplete-*"))

@@ -56,7 +56,10 @@ class Folders:
                 process.kill()
                 process.communicate()
                 replies.append({"error": "hung"})
-        return next((reply for reply in replies if "error" in reply), replies[0])
+        # When one rank of a restore fails, the others are refused.
+        failures = sorted((reply for reply in replies if "error" in reply),
+                          key=lambda reply: reply["error"] == "refused")
+        return (failures or replies)[0]
 
     def save(self, top: Path, ranks: int, base: int) -> bool:
         self.last += 1
@@ -77,7 +80,7 @@ class Folders:
             record = self.recorder.sent("archive_open" if archive else "open",
                                         {"run": self.run, "version": version})
             reply = self.launch(ranks, Path(top).name, "restore", self.run, version, top, "--json",
-                                *(["--archive", archive] if archive else []))
+                                "--deadline", self.timeout_s, *(["--archive", archive] if archive else []))
             if "error" in reply:
                 return self.recorder.got(*record, reply)
             info: dict[str, Any] = {**reply["result"], "base": reply["result"].get("base") or 0}

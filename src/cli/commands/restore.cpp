@@ -10,76 +10,102 @@
 namespace cairn::cli {
 namespace {
 
-/// A restore that cannot begin must fence nobody.
-void check_before_take_over(const Arguments& arguments, const Run& run, const files::Member& me,
-                            const files::RestoreOptions& options,
-                            std::optional<files::Neighbours>& neighbours) {
-  client::RunHandle::of(run).context->session.require_cluster("taking a run over");
-  const std::string word = *arguments.text("VERSION");
-  // A job that finds no restart point starts afresh, and so takes the run.
-  const auto id = word == "restart" ? run.newest_fit() : existing_version(run, word, "VERSION");
-  if (!id) return;
-  if (word == "restart") note_chosen(run, *id);
-  constexpr VersionId any_version = 0;  // The live job may commit between two ranks' starts.
-  files::check_restore(run, word == "newest" ? Target{run, *id, false}.open() : run.open(*id),
-                       *arguments.text("DIR"), me, options, neighbours.emplace(me, run.name(), any_version));
-}
+using commit::query::Choice;
 
-Version pick(const Arguments& arguments, const Run& run, const files::Member& me,
-             const files::RestoreOptions& options, std::optional<files::Neighbours>& neighbours) {
-  const std::string word = *arguments.text("VERSION");
-  const bool several = me.participant.ranks > 1;
-  if (word == "newest" && several && me.per != files::Per::job)
-    fail(Errc::invalid, "ranks with folders of their own could differ on the newest; name an ID, or restart");
-  client::RunHandle& handle = client::RunHandle::of(run);
-  if (me.participant.take_over) check_before_take_over(arguments, run, me, options, neighbours);
-  if (several && !handle.context->session.archive)
-    client::meet(run, me.participant, {.goes_back = true, .subject = word}, options.deadline);
-  if (word != "restart") {
-    if (me.participant.take_over) handle.take_run(handle.report_of(me.participant));
-    const Target target{run, existing_version(run, word, "VERSION"), word != "newest"};
-    return me.participant.rank == 0 || !target.named ? target.open() : run.open(target.version);
-  }
-  // An archive alone cannot hold ranks to one version, but those with one folder agree on it there.
-  if (arguments.has("--archive") && me.per == files::Per::job) return run.open(find_newest(run, true));
-  // One who only looks at the files must not take the run from its job, so that is left to the first save.
-  const auto version = me.participant.take_over ? run.restart(me.participant) : run.peek(me.participant);
-  if (!version) fail_no_version(run);
-  note_chosen(run, version->id());
-  return *version;
-}
+/// What a rank has to write, and what it has in common with the others.
+struct Agreement {
+  files::RestorePlan plan;
+  files::Ticket ticket;
+};
 
-files::RestoreOptions restore_options(const Arguments& arguments, const files::Member& me) {
-  const std::string word = *arguments.text("VERSION");
+files::RestoreRequest request_of(const Arguments& arguments) {
   const std::map<std::string, files::Extra> choices{
       {"refuse", files::Extra::refuse}, {"move", files::Extra::move}, {"keep", files::Extra::keep}};
   const std::string extra = arguments.text("--extra").value_or("refuse");
   if (!choices.contains(extra)) fail(Errc::invalid, "--extra must be refuse, move or keep, not '{}'", extra);
-  return {arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline), choices.at(extra),
-          arguments.all("--keep"), arguments.has("--skip-arrays"),
-          word == "newest" || (word == "restart" && arguments.has("--archive") && me.per == files::Per::job)};
+  return {*arguments.text("DIR"),
+          member_of(arguments),
+          arguments.duration("--deadline", 1ms).value_or(WriteOptions().deadline),
+          choices.at(extra),
+          arguments.all("--keep"),
+          arguments.has("--skip-arrays")};
 }
 
-void restore_from(const Run& run, const Arguments& arguments, const files::Member& me,
-                  const files::RestoreOptions& options) {
-  const std::string folder = *arguments.text("DIR");
-  std::optional<Progress> progress(std::in_place, "restoring " + printable(folder));
-  // It lasts to the end, since the host's first rank may make its check after this one has gone on.
-  std::optional<files::Neighbours> neighbours;
-  const Version picked = pick(arguments, run, me, options, neighbours);
-  const Version version = files::restore(
-      run, picked, folder, me, options, [&](std::uint64_t bytes) { progress->add(bytes); }, tell);
-  const bool lasting_token = arguments.has("--job") || me.participant.ranks > 1;
-  note_start(run, version.id(), true, lasting_token ? me.participant.job : "");
-  progress.reset();
-  if (me.participant.rank != 0) return;
-  if (!arguments.has("--json")) return print_line("{}", version.id());
-  Json json = json_of(version.info());
-  json.erase("buffered");
-  print_json(json);
+Choice choice_in(const std::string& word) {
+  if (word == "restart") return Choice::restart_point;
+  return word == "newest" ? Choice::newest : Choice::none;
 }
 
-// Ranks do not meet in a restore, so nothing would show that several have taken one rank's folder.
+/// Only the first rank says that it is unfit.
+Version open_named(const Run& run, const std::string& word, const files::Member& me) {
+  const VersionId id = existing_version(run, word, "VERSION");
+  return me.participant.rank == 0 ? Target{run, id, true}.open() : run.open(id);
+}
+
+/// A lost ID may be written again, so the ID alone does not tell one version from another.
+std::string identity_of(const std::optional<Version>& version) {
+  return version ? fmt::format("{} {}", version->id(), version->info().times.opened.count()) : "none";
+}
+
+/// Empty if the meeting has found no version.
+std::optional<files::RestorePlan> plan_after(const client::Met& met, const Run& run, const std::string& word,
+                                             const files::RestoreRequest& request) {
+  if (choice_in(word) == Choice::none) return files::RestorePlan(open_named(run, word, request.me), request);
+  if (!met.version) return std::nullopt;
+  note_chosen(run, met.version->id());
+  if (word == "newest") Target{run, met.version->id(), false}.open();  // It may be unfit.
+  return files::RestorePlan(*met.version, request);
+}
+
+/// The ranks meet twice. After the first time none of them writes any more, so each can check its folder. The
+/// second time they bring what they have found. Only if none objects does the job go back, or take the run.
+Agreement agree_in_cluster(const Run& run, const std::string& word, const files::RestoreRequest& request) {
+  const Participant& team = request.me.participant;
+  const Choice choice = choice_in(word);
+  const std::string asked =
+      choice == Choice::none ? std::to_string(existing_version(run, word, "VERSION")) : word;
+  const std::string subject = fmt::format("{} per {}", asked, static_cast<int>(request.me.per));
+  client::Met met = client::meet(run, team, {.choice = choice, .subject = subject}, request.deadline);
+  while (true) {
+    auto plan = attempt([&] { return plan_after(met, run, word, request); });
+    const std::string planned =
+        identity_of(plan.ok() && plan.value() ? std::optional(plan.value()->version) : std::nullopt);
+    // A job that finds no restart point starts afresh, and so goes back and takes the run all the same. One
+    // who only looks at the files must not take the run from its job, so that is left to the first save.
+    const bool claims = team.take_over && (choice != Choice::newest || met.version);
+    const bool chooses = claims && choice == Choice::restart_point;
+    const commit::query::Agenda agenda{.choice = chooses ? choice : Choice::none,
+                                       .goes_back = claims || team.ranks > 1,
+                                       .claims = claims,
+                                       .subject = fmt::format("{} after {}", planned, met.id)};
+    met = client::meet(run, team, agenda, request.deadline, plan.ok() ? Status{} : plan.failure());
+    if (chooses && identity_of(met.version) != planned) continue;  // The former owner has committed since.
+    if (!plan.value()) fail_no_version(run);
+    if (chooses) plan.value()->version = *met.version;  // It is read as a restart is, through the buffer.
+    return {std::move(*plan.value()), {std::to_string(met.id)}};
+  }
+}
+
+/// Nothing but a folder can hold ranks together here.
+Agreement agree_without_cluster(const Run& run, const std::string& word,
+                                const files::RestoreRequest& request) {
+  const Participant& team = request.me.participant;
+  const Choice choice = choice_in(word);
+  if (team.take_over) client::RunHandle::of(run).context->session.require_cluster("taking a run over");
+  if (choice != Choice::none && team.ranks > 1 && request.me.per != files::Per::job) {
+    fail(Errc::invalid,
+         "with an archive alone, ranks with folders of their own could differ on the newest; name an ID");
+  }
+  const Version version = choice == Choice::none
+                              ? open_named(run, word, request.me)
+                              : Target{run, existing_version(run, word, "VERSION"), false}.open();
+  const std::string asked = choice == Choice::none ? identity_of(version) : word;
+  return {{version, request},
+          {fmt::format("{} {} {} {} {}", team.job, team.attempt, team.ranks, asked, run.name()), false}};
+}
+
+// Without a coordinator, nothing would show that several processes have taken one rank's folder. With one, it
+// would show only at the deadline.
 void check_rank_is_sure(const Arguments& arguments, const files::Member& me) {
   if (me.per == files::Per::job || me.participant.ranks == 1 || arguments.has("--rank")) return;
   const auto launch = client::find_launch();
@@ -91,12 +117,25 @@ void check_rank_is_sure(const Arguments& arguments, const files::Member& me) {
 }
 
 void restore(const Arguments& arguments) {
-  const files::Member me = member_of(arguments);
-  check_rank_is_sure(arguments, me);
-  const files::RestoreOptions options = restore_options(arguments, me);
-  const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
+  const files::RestoreRequest request = request_of(arguments);
+  const Participant& team = request.me.participant;
+  check_rank_is_sure(arguments, request.me);
+  const bool alone = team.ranks == 1 || request.me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
-  restore_from(run, arguments, me, options);
+  std::optional<Progress> progress(std::in_place, "restoring " + printable(request.folder));
+  const auto agree =
+      client::RunHandle::of(run).context->session.archive ? agree_without_cluster : agree_in_cluster;
+  Agreement agreed = agree(run, *arguments.text("VERSION"), request);
+  const Version version = files::restore(
+      run, std::move(agreed.plan), request, agreed.ticket, [&](std::uint64_t bytes) { progress->add(bytes); },
+      tell);
+  note_start(run, version.id(), true, arguments.has("--job") || team.ranks > 1 ? team.job : "");
+  progress.reset();
+  if (team.rank != 0) return;
+  if (!arguments.has("--json")) return print_line("{}", version.id());
+  Json json = json_of(version.info());
+  json.erase("buffered");
+  print_json(json);
 }
 
 }  // namespace

@@ -23,9 +23,7 @@ TEST(Place, AFolderHasItsModeAsSoonAsItHasMoved) {
     if (exists(top / "target/a")) fail(Errc::io, "killed");
   };
   EXPECT_THROW(
-      place(
-          entries, Folder(top / "tree"), Folder(top / "target"), [](Time) {}, die_after_the_first_move),
-      IoError);
+      place(entries, Folder(top / "tree"), Folder(top / "target"), [] {}, die_after_the_first_move), IoError);
   for (const char* path : {"a", "a/inner"})
     EXPECT_EQ(status(top / "target" / path).permissions(), fs::perms{0755}) << path;
   fs::remove_all(top);

@@ -18,28 +18,21 @@ Folder made(const fs::path& path) {
 
 class StaleNames : public testing::Test {
  protected:
-  StaleNames() {
-    staging.emplace(meeting, 2, 1, [] {});
-    own = *fs::directory_iterator(target);
-    fs::create_directory(own / "taken/1");
-  }
   ~StaleNames() override { fs::remove_all(target); }
 
   void take_part() {
-    staging->take_part({[](std::uint32_t) {}, [] { FAIL() << "the other rank places the tree"; }, [] {}});
+    TempTree(meeting, 2).take_part({[] {}, [] { FAIL() << "the other rank places the tree"; }, [] {}});
   }
 
   const fs::path target = fs::canonical(fs::temp_directory_path()) / ("cairn-staging-" + random_token(8));
-  const Meeting meeting{made(target), "job", "run", 0, 2, 5s};
-  fs::path own;
-  std::optional<TempTree> staging;
+  const Meeting meeting{made(target), "ticket", 0, 2, 5s};
+  const fs::path own = target / meeting.staging_name();
   test::Spy spy;
 };
 
 TEST_F(StaleNames, TheEndIsSeen) {
-  const std::string record = meeting.record_name(Round::read(Folder(own), "").value().name);
   spy.on_refresh = [&](const fs::path& folder) {
-    if (folder == target && exists(own / "done/0")) fs::rename(own, target / record);
+    if (folder == target && exists(own / "done/0")) fs::rename(own, target / meeting.record_name());
   };
   EXPECT_NO_THROW(take_part());
 }
@@ -48,7 +41,7 @@ TEST_F(StaleNames, AStagingFolderThatVanishesIsNoSuccess) {
   spy.on_refresh = [&](const fs::path& folder) {
     if (folder == target && exists(own / "done/0")) fs::remove_all(own);
   };
-  EXPECT_THROW(take_part(), Error);
+  EXPECT_THROW(take_part(), Refused);
 }
 
 TEST_F(StaleNames, AFailureIsSeen) {

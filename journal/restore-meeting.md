@@ -1,0 +1,70 @@
+# The ranks of a restore meet
+
+## The problem
+
+Ranks could restore in turn: one that was alone did the shares of the absent, and a [record](restore-record.md) told a late one to write nothing.
+But a late rank cannot be told from one that is going back, nor a slow one from one that was refused. Each guess had a script that defeated it:
+
+| Script | The guess |
+|---|---|
+| `going-back-restores-nothing` | A rank that finds a fresh record is late, so its own writes since then stay |
+| `first-rank-restores-half-a-host` | A host that has as many ranks as before has the same ones |
+| `refused-rank-of-a-restore-fences-the-job` | A rank that has not started within 5 s will not object |
+| `restore-in-turn-refused-after-a-failure`, `half-run-restore-aborts-a-fresh-start`, `lone-retry-of-a-restore-aborts-saves` | Ranks that have called equally often are in one try |
+
+## The rule
+
+`restore` goes on only when all its ranks are inside it. They meet twice at the coordinator.
+
+| Option | Verdict |
+|---|---|
+| One meeting, after each rank's check | A rank would check a shared folder that another still writes, and against a version that the others may not get |
+| One meeting, before the checks | A refusal in one rank would come after the take-over, and after other ranks had replaced their files |
+| **Two: agree on the version, check, then bring any objection** | Chosen. Only the second aborts versions or takes the run. If the old owner has committed in between, the ranks check that version and meet once more |
+| A third, at the end | It would replace the record, and let ranks with folders of their own fail together. But its deadline is fixed, whereas a restore may take hours while it makes progress. An archive alone would still need the record |
+
+The second meeting's ID names the staging folder. So no restore ever finds an earlier one's under its own name, and all that told them apart is gone:
+rounds, the ages of records, doing the shares of the absent, and the sockets by which a host's ranks showed that they were idle.
+A token can also be used again after a failure, with no higher attempt.
+
+## With an archive alone
+
+| Option | Verdict |
+|---|---|
+| Refuse several ranks | It is how a large tree comes back when the cluster has gone |
+| Let the first rank do it all | One host's link for the whole tree |
+| Keep the rules for late ranks there | All the code stays, and so do the wrong answers |
+| **Meet in the folder** | Chosen, in 70 lines. The first rank makes a staging folder with a random name, and the others sign in. One symbolic link, which only one rank can create, says either "go" or "called off" |
+
+A rank joins no folder whose verdict was there before it came, so a killed restore's is never taken for its own.
+
+## What it costs
+
+- A forgotten `--per host` used to give each host a whole copy, 2 s late. Now each waits out the deadline, exits 6 and names the flag.
+- A rank that dies after the second meeting fails the others at the deadline. Nobody does its share.
+- A rank with a folder of its own that is frozen between the second meeting and its first write is, when it wakes, like any lone restore that begins then.
+  Marking the folder before the meeting would close that, but a refused restore would then change files.
+
+## A job's own output file
+
+A job that restored the folder with its output file printed into a deleted file from then on.
+
+| Option | Verdict |
+|---|---|
+| Compare with the command's own output | Under `srun` that is a pipe. The script and `srun` hold the file |
+| A lease, as `save` uses | Says nothing on Lustre or NFS, where such files lie |
+| Leave open files in place | A program that still writes its state would get a mix of two versions, and exit 0 |
+| **Refuse, by the descriptors in `/proc`** | Chosen. One rank on the script's host is enough, as one refusal refuses all. Only files with a restored file's name are looked at, so a file system that hangs elsewhere does no harm |
+
+## Times
+
+400 files of 20 kB, four nodes and all ranks on one machine of 32 cores, whose load was about 40. Medians of 7, in seconds; single runs were up to three times as long.
+
+| Ranks | Into a new folder, 0.4.0 | Now | Over the same files, 0.4.0 | Now |
+|---|---|---|---|---|
+| 1 | 0.11 | 0.10 | 0.22 | 0.28 |
+| 8 | 0.17 | 0.13 | 0.21 | 0.32 |
+| 64 | 0.46 | 0.38 | 0.42 | 0.76 |
+
+The meetings cost nothing that shows. The rest is the look at `/proc`, which is made only if
+something is replaced. The user was root, and saw some 6,000 descriptors.
