@@ -327,6 +327,8 @@ void Oracle::founding(Incarnation incarnation, const std::vector<commit::NodeInv
 void Oracle::take_founding(Book& book, Incarnation incarnation) {
   world_.trace("catalog {} is founded", incarnation);
   book.founded = true;
+  // A recovery may leave a run with no owner.
+  for (const auto& [txn, record] : book.records) book.owners.try_emplace(record.run);
   for (const auto& [run, owner] : book.owners) note_choice(book, run);
   if (incarnation < current_) return;
   if (current_ != 0) ++world_.counts["recoveries"];
