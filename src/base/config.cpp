@@ -155,7 +155,7 @@ std::string read_cluster_name(const ConfigTable& top) {
 
 ClusterConfig read_cluster(const ConfigTable& top) {
   top.allow_only({"format", "cluster", "secret", "tls", "node_memory", "lease", "replace_after", "scrub_rate",
-                  "archive", "node"});
+                  "versions_ahead", "archive", "node"});
   ClusterConfig config;
   config.secret = top.text("secret");
   if (config.secret.size() < min_secret_bytes) {
@@ -166,6 +166,9 @@ ClusterConfig read_cluster(const ConfigTable& top) {
   config.replace_after = read_silence(top, "replace_after", config.replace_after);
   config.scrub_bytes_per_s = top.rate("scrub_rate", config.scrub_bytes_per_s);
   if (config.scrub_bytes_per_s == 0) top.reject("scrub_rate", "must be above zero");
+  const std::uint64_t ahead = top.number("versions_ahead", config.versions_ahead);
+  if (ahead > 1000) top.reject("versions_ahead", "must be at most 1000");
+  config.versions_ahead = ahead;
   config.tls = top.tls("tls", config.tls);
   config.archive = read_archive(top);
   config.nodes = read_nodes(top);
@@ -328,14 +331,16 @@ std::string to_toml(const ClusterConfig& config) {
       "# The memory that each node may use for data.\nnode_memory = \"{}\"\n"
       "# How long a writer may be silent before its version is aborted.\nlease = \"{}\"\n"
       "# How long a node may be dead before others take its places.\nreplace_after = \"{}\"\n"
-      "# How fast each node rereads its disk to find damage.\nscrub_rate = \"{}/s\"\n\n"
+      "# How fast each node rereads its disk to find damage.\nscrub_rate = \"{}/s\"\n"
+      "# For how many versions of each active run room is kept free, to ride out an outage of the archive.\n"
+      "versions_ahead = {}\n\n"
       "# The url is s3://BUCKET/PREFIX, or a directory that all nodes share. For S3, any of endpoint, "
       "region,\n"
       "# access_key, secret_key and ca_file that is left out comes from the AWS_* variables and ~/.aws.\n"
       "[archive]\n",
       config_format, name_lines(config.name), toml_string(config.secret), tls_lines(config.tls),
       exact_size(config.node_memory_bytes), format_duration(config.lease),
-      format_duration(config.replace_after), exact_size(config.scrub_bytes_per_s));
+      format_duration(config.replace_after), exact_size(config.scrub_bytes_per_s), config.versions_ahead);
   const auto add = [&](std::string_view key, const std::string& value) {
     if (!value.empty()) text += fmt::format("{} = {}\n", key, toml_string(value));
   };

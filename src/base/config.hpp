@@ -69,6 +69,7 @@ struct ClusterConfig {
   Millis lease = 10s;          ///< How long a writer may be silent.
   Millis replace_after = 30s;  ///< How long a node may be dead before others take its places.
   std::uint64_t scrub_bytes_per_s = 32 * MiB;
+  std::uint32_t versions_ahead = 1;  ///< For so many versions of each active run, room is kept free.
   Tls tls = Tls::on;
   std::string name;  ///< Random. Files from releases up to 0.3.0 have none.
 

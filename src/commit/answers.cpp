@@ -132,7 +132,7 @@ struct Answerer : Lookups {
             .checked = record.state == State::persisted ? plans.drain.check_archived(query) : Status{}};
   }
 
-  Answer operator()(const query::MayEvict& query) { return plans.drain.clear(query); }
+  Answer operator()(const query::MayEvict& query) { return plans.drain.clear(query, versions); }
 
   Answer operator()(const query::PlanPrune& query) const {
     check_exists(ledger, query.run);

@@ -17,6 +17,7 @@
 #include "node/recovery/folder_mounts.hpp"
 #include "node/recovery/missing_disks.hpp"
 #include "node/recovery/recovery.hpp"
+#include "node/shards/reserve_file.hpp"
 #include "node/shards/shard_check.hpp"
 #include "node/staging/shared_reads.hpp"
 #include "node/staging/stager.hpp"
@@ -105,6 +106,8 @@ class Node {
   /// Sees to its own part in changes of the membership until the stop or a disk's return, and then hands
   /// over.
   void run(const std::stop_token& stop) {
+    const auto in_touch = [this] { return relay_.contact().in_touch; };
+    const std::jthread reserve = start_thread(std::bind_front(tend_reserve, node_.own(), in_touch));
     Instant next_reminder = after(commit::timing::map_reminder);
     while (sleep_for(100ms, stop) && !missing_disks_.returned() && !mounts_.awaited()) {
       const RelayHost::Contact contact = relay_.contact();
@@ -249,6 +252,7 @@ class Node {
 void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop) {
   check_host_limits(config, self);
   while (!stop.stop_requested()) {
+    free_reserve_if_full(config.nodes.at(self));
     await_folder(config, self, stop);
     if (stop.stop_requested()) break;
     OwnDisks disks(config, self);

@@ -329,7 +329,7 @@ void DiskSet::keep(const std::set<TxnId>& txns) {
   for (const auto& disk : disks_) disk->keep(txns);
 }
 
-void DiskSet::evict_last(const std::set<TxnId>& txns) {
+void DiskSet::evict_last(const std::map<TxnId, bool>& txns) {
   for (const auto& disk : disks_) disk->evict_last(txns);
 }
 
@@ -344,6 +344,19 @@ void DiskSet::resume_puts() {
 std::set<TxnId> DiskSet::next_evicted(std::uint64_t bytes, std::size_t most) const {
   std::set<TxnId> txns;
   for (const auto& disk : disks_) txns.merge(disk->next_evicted(bytes, most));
+  return txns;
+}
+
+// Each disk gets the share that put_on will give it.
+std::set<TxnId> DiskSet::make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
+                                   const std::set<TxnId>& spared) {
+  const auto all = static_cast<double>(room().value_or(Room{}).free_bytes + 1);
+  std::set<TxnId> txns;
+  for (const auto& disk : disks_) {
+    const double share = std::min(1.0, static_cast<double>(disk->room().value_or(Room{}).free_bytes) / all);
+    txns.merge(disk->make_room(static_cast<std::uint64_t>(share * static_cast<double>(free_bytes)), cleared,
+                               spared));
+  }
   return txns;
 }
 

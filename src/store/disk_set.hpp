@@ -39,10 +39,12 @@ class DiskSet {
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(const std::set<TxnId>& txns);
-  void evict_last(const std::set<TxnId>& txns);
+  void evict_last(const std::map<TxnId, bool>& txns);
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
+  std::set<TxnId> make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
+                            const std::set<TxnId>& spared);
   void drop(TxnId txn);
 
   /// Why each failed disk has failed.

@@ -3,8 +3,9 @@
 namespace cairn::store {
 namespace {
 
-// Each that is passed over is looked for again and again, so their number needs a bound.
-constexpr std::size_t most_passed_over = 16;
+// Those that are passed over are looked for again and again: so many of the oldest, and as many in turns.
+constexpr std::size_t passed_per_turn = 16;
+constexpr Millis turn_lasts = 10s;
 
 }  // namespace
 
@@ -188,6 +189,10 @@ void Holdings::allow_eviction(TxnId id, std::uint64_t age) {
   by_age_.emplace(age, id);
 }
 
+void Holdings::set_last(TxnId txn, bool last) {
+  if (const auto found = txns_.find(txn); found != txns_.end()) found->second.last = last;
+}
+
 void Holdings::mark_trimmed(TxnId txn) { txns_.at(txn).trimmed = true; }
 
 bool Holdings::trimmed(TxnId id) const {
@@ -226,12 +231,9 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   const std::set<TxnId> in_use = staged_in_use();
   File* last_resort = nullptr;
   File* first_passed = nullptr;
-  std::set<TxnId> passed;
   const auto passes = [&](File* file) {
-    if (!last_.contains(file->name.txn)) return false;
-    if (passed.empty()) first_passed = file;
-    passed.insert(file->name.txn);
-    return true;
+    if (first_passed == nullptr && is_last(file->name.txn)) first_passed = file;
+    return is_last(file->name.txn);
   };
   for (const auto& [serial, file] : staged_files_) {
     const TxnId txn = file->name.txn;
@@ -242,32 +244,39 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   }
   for (const auto& [age, txn] : by_age_) {
     const Files& files = txns_.at(txn).shards.files;
-    if (passed.size() > most_passed_over) return first_passed;
     if (!files.empty() && !kept_.contains(txn) && !passes(files.begin()->second))
       return files.begin()->second;
   }
   return last_resort != nullptr ? last_resort : first_passed;
 }
 
-std::set<TxnId> Holdings::next_evicted(std::uint64_t bytes, std::size_t most) const {
-  std::set<TxnId> next;
-  bool passes = false;
-  const auto add = [&](TxnId txn, std::uint64_t charge) {
-    if (charge == 0 || kept_.contains(txn)) return true;
-    next.insert(txn);
-    bytes -= std::min(bytes, charge);
-    // Those behind it may be passed over as well, and a put should wait for all their looks at once.
-    passes |= last_.contains(txn);
-    return passes ? next.size() < most + most_passed_over : bytes > 0 && next.size() < most;
+Holdings::Line Holdings::line_for(std::uint64_t bytes, std::size_t most,
+                                  const std::set<TxnId>& spared) const {
+  Line line;
+  std::vector<TxnId> passed;
+  const auto add = [&](TxnId txn, const Files& files) {
+    if (bytes == 0 || most == 0 || files.empty() || kept_.contains(txn)) return;
+    if (is_last(txn) && !spared.contains(txn)) return passed.push_back(txn);
+    line.txns.insert(txn);
+    if (spared.contains(txn)) return;
+    --most;
+    for (auto file = files.begin(); file != files.end() && bytes > 0; ++file) {
+      line.files.push_back(file->second);
+      bytes -= std::min(bytes, file->second->charge);
+    }
   };
-  const std::set<TxnId> in_use = staged_in_use();
+  std::set<TxnId> met = staged_in_use();
   for (const auto& [serial, file] : staged_files_) {
-    if (!in_use.contains(file->name.txn) && !add(file->name.txn, file->charge)) return next;
+    if (const TxnId txn = file->name.txn; met.insert(txn).second) add(txn, txns_.at(txn).staged.files);
   }
-  for (const auto& [age, txn] : by_age_) {
-    if (!add(txn, txns_.at(txn).shards.charge)) break;
-  }
-  return next;
+  for (auto old = by_age_.begin(); old != by_age_.end() && bytes > 0 && most > 0; ++old)
+    add(old->second, txns_.at(old->second).shards.files);
+
+  line.passes = !passed.empty();
+  const std::size_t turn = Clock::now().time_since_epoch() / turn_lasts;
+  for (std::size_t place = 0; place < std::min(passed.size(), passed_per_turn); ++place)
+    line.txns.insert({passed[place], passed[(turn * passed_per_turn + place) % passed.size()]});
+  return line;
 }
 
 std::vector<File*> Holdings::files_of(TxnId id) const {

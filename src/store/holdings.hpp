@@ -90,7 +90,8 @@ class Holdings {
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
   const std::set<TxnId>& kept() const { return kept_; }
-  void evict_last(std::set<TxnId> txns) { last_ = std::move(txns); }
+  void set_last(TxnId txn, bool last);
+  bool is_last(TxnId txn) const { return txns_.at(txn).last; }
   void mark_trimmed(TxnId txn);
   bool trimmed(TxnId txn) const;
   bool pinned(const File& file) const;
@@ -98,8 +99,14 @@ class Holdings {
   std::uint64_t immovable_bytes(const format::ShardId& incoming) const;
   /// The file to evict next for this shard, if there is one.
   File* victim(const format::ShardId& incoming) const;
-  /// At most that many transactions that are likely to be evicted next, within that many bytes.
-  std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
+  struct Line {
+    std::vector<File*> files;
+    std::set<TxnId> txns;  ///< Theirs, the spared ones before them, and some that are evicted last.
+    bool passes = false;   ///< There are such.
+  };
+  /// The next files to evict for that many bytes, of at most that many transactions. It has no staged copy
+  /// that is in use.
+  Line line_for(std::uint64_t bytes, std::size_t most, const std::set<TxnId>& spared = {}) const;
 
   /// By serial.
   const std::map<std::uint64_t, std::shared_ptr<File>>& files() const { return files_; }
@@ -152,6 +159,7 @@ class Holdings {
     std::size_t partly_read_files = 0;
     std::optional<std::uint64_t> age;  ///< Set if it is evictable.
     bool trimmed = false;
+    bool last = false;  ///< See ShardStore::evict_last.
   };
 
   static Place place_of(File& file, std::uint32_t slot);
@@ -171,7 +179,6 @@ class Holdings {
   Files to_close_;
   std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
   std::set<TxnId> kept_;
-  std::set<TxnId> last_;
   std::uint64_t next_serial_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t pinned_bytes_ = 0;  ///< Without those that are only kept.

@@ -138,9 +138,9 @@ void ShardStore::keep(std::set<TxnId> txns) {
   impl_->writer.pump();
 }
 
-void ShardStore::evict_last(std::set<TxnId> txns) {
+void ShardStore::evict_last(const std::map<TxnId, bool>& txns) {
   const Guard guard(impl_->state);
-  impl_->state.holdings.evict_last(std::move(txns));
+  for (const auto& [txn, last] : txns) impl_->state.holdings.set_last(txn, last);
 }
 
 void ShardStore::guard_evictions(EvictionCheck may_evict) {
@@ -155,7 +155,28 @@ void ShardStore::resume_puts() {
 
 std::set<TxnId> ShardStore::next_evicted(std::uint64_t bytes, std::size_t most) const {
   const Guard guard(impl_->state);
-  return impl_->state.holdings.next_evicted(impl_->state.capacity_bytes() / 16 + bytes, most);
+  const Holdings& holdings = impl_->state.holdings;
+  const Holdings::Line line = holdings.line_for(impl_->state.capacity_bytes() / 16 + bytes, most);
+  // Those behind may be passed over as well, and a put should wait for all their looks at once.
+  return line.passes ? holdings.line_for(UINT64_MAX, most).txns : line.txns;
+}
+
+std::set<TxnId> ShardStore::make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
+                                      const std::set<TxnId>& spared) {
+  constexpr std::size_t most_asked = 32;
+  State& state = impl_->state;
+  const Guard guard(state);
+  const Holdings& holdings = state.holdings;
+  const auto line = [&] {
+    const std::uint64_t wanted =
+        holdings.used_bytes() - holdings.leaving_bytes() - holdings.slack_bytes() + free_bytes;
+    return holdings.line_for(wanted - std::min(wanted, state.capacity_bytes()), most_asked, spared);
+  };
+  if (free_bytes == 0 || !state.disk_failure.empty()) return {};
+  for (File* file : line().files) {
+    if (cleared.contains(file->name.txn) && !file->busy) impl_->janitor.evict(*file);
+  }
+  return line().txns;
 }
 
 void ShardStore::on_wholly_evicted(std::function<void(TxnId)> tell) {

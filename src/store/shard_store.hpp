@@ -111,14 +111,18 @@ class ShardStore {
   /// Until the next call, even past a restart, nothing of these is evicted, whatever was allowed, and no
   /// staged copy either.
   void keep(std::set<TxnId> txns);
-  /// Until the next call, these are evicted only if nothing else can be, or if too many were passed over.
-  void evict_last(std::set<TxnId> txns);
+  /// Says for each of these whether it is to be evicted only if nothing else can be.
+  void evict_last(const std::map<TxnId, bool>& txns);
   /// Sets what is asked before each eviction for room. It runs under the store's lock.
   void guard_evictions(EvictionCheck may_evict);
   void resume_puts();
   /// At most that many that are likely to be evicted next, within a sixteenth of the capacity and those
-  /// bytes. It looks further while it passes some over.
+  /// bytes. It looks further while it passes some over, and adds some of those.
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
+  /// Evicts the `cleared` among the files that would have to go for that many bytes to be free. Returns the
+  /// transactions to ask about for the rest, or none if there is the room.
+  std::set<TxnId> make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
+                            const std::set<TxnId>& spared);
   /// Sets the callback for when eviction has taken a transaction's last shards from this store.
   void on_wholly_evicted(std::function<void(TxnId)> tell);
 

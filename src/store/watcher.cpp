@@ -39,13 +39,13 @@ void measure_room(State& state) {
 }
 
 // The catalog may share the file system. If that is full, no version can open, and so no write would come to
-// evict anything. Nor could a coordinator clear an eviction.
+// evict anything.
 void keep_space_free(State& state, Janitor& janitor) {
   const std::uint64_t free_bytes = state.disk->free_bytes();
   const Guard guard(state);
   while (free_bytes + state.holdings.leaving_bytes() < state.tuning.kept_free_bytes) {
     File* victim = state.holdings.victim({});
-    if (victim == nullptr || state.may_evict(victim->name.txn) == Eviction::waits) return;
+    if (victim == nullptr || state.may_evict(victim->name.txn) != Eviction::cleared) return;
     if (victim->busy) return janitor.close(*victim);
     janitor.evict(*victim);
   }

@@ -161,7 +161,10 @@ bool Writer::evict_for(Put& put, std::uint64_t bytes) {
     return false;
   }
   const Eviction eviction = state_.may_evict(victim->name.txn);
-  if (eviction == Eviction::waits) return false;
+  if (eviction == Eviction::waits) {
+    if (holdings.is_last(victim->name.txn)) refuse_staged();
+    return put.settled();
+  }
   if (eviction == Eviction::unanswered) {
     settle(put, {Errc::unavailable, "it is full, and no coordinator says what it may evict"});
     return true;
@@ -172,6 +175,14 @@ bool Writer::evict_for(Put& put, std::uint64_t bytes) {
   }
   janitor_.evict(*victim);
   return true;
+}
+
+/// The wait may be endless, and reads from the archive would queue up behind the copies that they leave.
+void Writer::refuse_staged() {
+  const Status outcome{Errc::buffer_full, "it is full, and the archive does not show what it would evict"};
+  for (auto next = unsettled_.begin(); next != unsettled_.end();) {
+    if (const std::shared_ptr<Put> put = next++->second; put->staged()) settle(*put, outcome);
+  }
 }
 
 /// Takes the head of the line, and the puts behind it that can share its write. Gives each its offset.

@@ -60,6 +60,7 @@ class Writer {
   File* file_to_recycle(const Put& put) const;
   bool fits(const File* file, std::uint64_t bytes) const;
   bool evict_for(Put& put, std::uint64_t bytes);
+  void refuse_staged();
   Puts take_batch(Line& line, const File& file);
   std::function<void()> prepare_write(File& file, Puts batch);
 

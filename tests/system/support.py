@@ -101,6 +101,14 @@ def fill(cluster: Cluster, run: str, first: int, size: int = LARGE) -> list[int]
     raise AssertionError("the buffer never filled")
 
 
+def set_versions_ahead(cluster: Cluster, versions: int) -> None:
+    """Restarts the cluster. With 0, a version stays buffered until a writer needs its room."""
+    config = cluster.dir / "cluster.toml"
+    cluster.down()
+    config.write_text(config.read_text().replace("versions_ahead = 1", f"versions_ahead = {versions}"))
+    cluster.up()
+
+
 def stopped(*nodes: int) -> list[object]:
     """The flags that name these nodes to `cairn recover`."""
     return [word for node in nodes for word in ("--stopped", node)]

@@ -201,32 +201,26 @@ def test_a_small_version_is_looked_for_before_it_is_evicted(cluster: Cluster) ->
     check(cluster, "r", 2, 100)
 
 
-def test_an_outage_holds_up_eviction_for_room_only_once(cluster: Cluster) -> None:
-    for version in range(1, 21):
-        put(cluster, "r", version, 2 * MiB)
-    cluster.run("persist", "r", 20)
-    with cluster.paused("archive"):
-        began = time.monotonic()
-        put(cluster, "other", 1, 54 * MiB)
-        assert time.monotonic() - began < 40  # A wait for each version would take longer.
-        check(cluster, "other", 1, 54 * MiB)
-
-
-def test_a_wait_for_eviction_shows_as_a_wait_for_room(cluster: Cluster) -> None:
-    put_persisted(cluster, 1, 40 * MiB)
-    with cluster.paused("archive"):
-        done = put(cluster, "other", 1, 40 * MiB, "--json")
-    assert json.loads(done.out)["room_wait_s"] > 0
-
-
-def test_a_node_stops_while_puts_wait_for_eviction(cluster: Cluster) -> None:
-    put_persisted(cluster, 1, 48 * MiB)
-    node = (cluster.coordinator() + 1) % len(NODES)
-    with cluster.paused("archive"):
-        writer = start_put(cluster, "other", 1, 24 * MiB)
-        time.sleep(1.5)  # The puts wait for 3 s, and show that nowhere.
-        cluster.stop(node)
-    writer.finish()
+def test_a_far_heir_is_looked_at_before_its_pruned_base_is_evicted(cluster: Cluster) -> None:
+    heir = 42
+    put_persisted(cluster, 1, 16 * MiB)
+    lost = packs(cluster, "0-*")
+    with job_of(cluster, "r", 1) as job:
+        # Neither the run's next version nor its restart point is an heir.
+        for version, base in {2: None, 3: 1, **{one: one - 1 for one in range(4, heir + 1)}, heir + 1: None}.items():
+            succeed(job.step("begin", version=version, **({"base": base} if base else {})))
+            succeed(job.step("put", version=version, sizes={"own": 100}))
+            succeed(commit(job, version))
+    cluster.run("persist", "r", heir + 1)
+    for version in 2, heir:
+        cluster.run("mark", "r", version, "pinned")
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the prune to end", lambda: len(packs(cluster, "index-*")) == 3)
+    large = block(cluster, "data", content("other", 1, 54 * MiB))
+    delete(lost)
+    cluster.run("put", "other", 1, large)
+    same = cluster.run("get", "r", heir, "data").out == content("r", 1, 16 * MiB)
+    assert same
 
 
 def test_looks_at_a_slow_archive_run_side_by_side(start: Start) -> None:
@@ -497,6 +491,21 @@ def test_no_version_is_called_lost_while_a_node_is_away(cluster: Cluster) -> Non
         assert info(cluster, "r", 1)["state"] == "committed"
     wait_state(cluster, "r", 1, "persisted")
     check_alone(cluster, 1, MiB)
+
+
+@pytest.mark.parametrize("upset", ["killed", "paused"])
+def test_a_read_reports_no_damage_while_a_node_with_the_last_copy_is_away(cluster: Cluster, upset: str) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    cluster.run("stage", "r", 1)
+    copy = largest(cluster.dir.glob("node-*/shards/*.staged"))
+    node = next(node for node in NODES if cluster.node_dir(node) in copy.parents)
+    with cluster.paused(node):
+        if upset == "killed":
+            cluster.kill(node)
+        delete(packs(cluster, "0-*"))
+        cluster.run("get", "r", 1, "data", "--timeout", "4s", code=UNAVAILABLE)
+    cluster.up(code=None)
+    check(cluster, "r", 1, MiB)
 
 
 def test_a_node_retires_only_when_what_it_keeps_is_drained_again(start: Start) -> None:

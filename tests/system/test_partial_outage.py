@@ -1,6 +1,7 @@
-"""Silence on one node's link, or for one version's objects, is no outage that lets eviction go on unseen."""
+"""What eviction does when one node's link, one version's objects or the archive's listings fail."""
 
 import contextlib
+import re
 import select
 import shutil
 import socket
@@ -9,17 +10,18 @@ import time
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import unquote_to_bytes
 
 import pytest
 from faults.cluster import Cluster
-from support import MiB, Start, block, check, content, put
+from support import FULL, MiB, Start, block, check, content, put, put_cold, start_put
 
 NODES = (0, 1, 2, 3)
 SIZE = 6 * MiB
 
 
 class Relay:
-    """A way to the object service that can go silent, delay reads, or deny those of one folder."""
+    """A way to the object service that can go silent, delay reads, deny those of one folder, or hang listings."""
 
     def __init__(self, cluster: Cluster, listener: socket.socket):
         self.cluster = cluster
@@ -28,6 +30,7 @@ class Relay:
         self.flowing.set()
         self.denied = b""
         self.latency = 0.0
+        self.hung_listings: list[bytes] | None = None
         usual = (cluster.dir / "cluster.toml").read_text()
         self.endpoint: str = tomllib.loads(usual)["archive"]["endpoint"]
         self.config = cluster.dir / "relayed.toml"
@@ -54,6 +57,10 @@ class Relay:
                     if self.denied and self.denied in data.split(b"\r\n")[0]:
                         near.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
                         return
+                    lists_packs = re.search(rb"prefix=[^& ]*data/\w{16}/\w\w/", unquote_to_bytes(data))
+                    if lists_packs and self.hung_listings is not None:
+                        self.hung_listings.append(data)
+                        continue
                     time.sleep(self.latency)
                 (far if side is near else near).sendall(data)
 
@@ -72,11 +79,11 @@ def relay(cluster: Cluster) -> Iterator[Relay]:
         listener.shutdown(socket.SHUT_RDWR)
 
 
-def save(cluster: Cluster, version: int) -> Path:
+def save(cluster: Cluster, version: int, size: int = SIZE) -> Path:
     """Returns its folder in the archive."""
     data = cluster.dir / "archive/cairn/data"
     before = set(data.glob("*"))
-    put(cluster, "r", version, SIZE)
+    put(cluster, "r", version, size)
     cluster.run("persist", "r", version)
     folder, = set(data.glob("*")) - before
     return folder
@@ -125,11 +132,47 @@ def test_a_version_that_nobody_can_look_for_is_evicted_last(cluster: Cluster, re
     check(cluster, "r", 1, SIZE)
 
 
-def test_commits_go_on_while_no_pack_can_be_read(cluster: Cluster, relay: Relay) -> None:
+def test_a_version_that_nobody_can_look_for_stays_though_it_is_the_only_room(cluster: Cluster,
+                                                                             relay: Relay) -> None:
+    relay.serve(*NODES)
+    put_cold(cluster, "cold", 1, 30 * MiB)
+    folder = save(cluster, 1, 48 * MiB)
+    relay.denied = folder.name.encode()
+    shutil.rmtree(folder)
+    put(cluster, "r", 2, 48 * MiB, "--when-full", "refuse", code=FULL)
+    writer = start_put(cluster, "r", 2, 48 * MiB)
+    cluster.wait_status("the refusal to be named", lambda now: any(
+        "evict only what they can see" in line and "403" in line for line in now["problems"]))
+    check(cluster, "cold", 1, 30 * MiB)  # Its staged copies find no room.
+    check(cluster, "r", 1, 48 * MiB)
+    relay.denied = b""
+    writer.finish()
+    check(cluster, "r", 1, 48 * MiB)
+
+
+def test_commits_wait_while_no_pack_can_be_read_and_then_go_on(cluster: Cluster, relay: Relay) -> None:
     relay.serve(*NODES)
     for version in range(1, 11):
         save(cluster, version)
     relay.denied = b"/data/"
-    for version in range(11, 16):
-        put(cluster, "r", version, SIZE)
-    check(cluster, "r", 15, SIZE)
+    writer = start_put(cluster, "r", 11, 5 * SIZE)
+    cluster.wait_status("the wait", lambda now: any("evict only what" in line for line in now["problems"]))
+    assert writer.running
+    relay.denied = b""
+    writer.finish()
+    check(cluster, "r", 11, 5 * SIZE)
+
+
+def test_packs_are_asked_for_by_name_where_listings_hang(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    relay.hung_listings = []
+    cluster.run(320, program="packs_probe")
+    cluster.run("persist", "r", 1)
+    assert relay.hung_listings
+    lost = {rank: cluster.run("get", "r", 1, f"rank-{rank}").out for rank in range(40, 320, 40)}
+    large = block(cluster, "data", content("other", 1, 54 * MiB))
+    for rank in lost:
+        pack, = (cluster.dir / "archive/cairn/data").glob(f"*/*/{rank}-*")
+        pack.unlink()
+    cluster.run("put", "other", 1, large)
+    assert {rank: cluster.run("get", "r", 1, f"rank-{rank}").out for rank in lost} == lost

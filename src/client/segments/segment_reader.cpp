@@ -153,7 +153,7 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
 Buffer SegmentReader::finish(Pending pending) {
   if (session_.archive) {
     Result<Buffer> read = await(pending.from_node);
-    if (surely_gone(read.code())) raise(explain_absence(pending.range.segment.id.pack.txn, read.failure()));
+    if (surely_gone(read.code())) raise(explain_absence(pending.range.segment.id, read.failure()));
     return std::move(read.value());
   }
   Retry retry(patience_);
@@ -182,8 +182,12 @@ Buffer SegmentReader::finish(Pending pending) {
     }
     if (surely_gone(buffered.code()) && surely_gone(archived.code())) {
       // The question brings a fresh map, so only a second absence counts.
-      const Status meaning = explain_absence(txn, archived.failure());
-      if (std::exchange(absent_before, true)) raise(meaning);
+      const Status meaning = explain_absence(pending.range.segment.id, archived.failure());
+      if (meaning.code == Errc::unavailable) {
+        retry.again(meaning);
+      } else if (std::exchange(absent_before, true)) {
+        raise(meaning);
+      }
       continue;
     }
     Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
@@ -200,7 +204,8 @@ Buffer SegmentReader::finish(Pending pending) {
   }
 }
 
-Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
+Status SegmentReader::explain_absence(const format::SegmentId& segment, const Status& from_archive) {
+  const TxnId txn = segment.pack.txn;
   const auto records_of = [this](TxnId whose) {
     return session_.ask(commit::query::ByTxn{whose}, patience_).records;
   };
@@ -216,6 +221,15 @@ Status SegmentReader::explain_absence(TxnId txn, const Status& from_archive) {
       const bool reads = from_archive.code == Errc::corrupt;
       const commit::query::CheckArchived check{record.txn, reads ? 1U : 0U, reads};
       (void)attempt([&] { return session_.ask(check, {0ms, patience_.stop}); });
+    }
+    // Until the cluster has judged the loss, any node may have a staged copy.
+    if (!session_.archive && (!record.loss || record.draining_again())) {
+      auto replies = session_.links.ask_all(protocol::FindShards{{{segment, format::staged_copy}}}, {});
+      for (NodeId node = 0; node < replies.size(); ++node) {
+        if (replies[node].code() != Errc::unavailable) continue;
+        return failure(Errc::unavailable, "{}, and node {}, which may have a copy, does not answer",
+                       from_archive.message, node);
+      }
     }
     return failure(Errc::corrupt, "{} is damaged in the archive: {}", commit::name_of(record),
                    from_archive.message);

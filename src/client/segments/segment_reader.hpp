@@ -61,7 +61,7 @@ class SegmentReader {
   bool evicted(TxnId txn);
   void set_evicted(TxnId txn, bool evicted);
   /// Both tiers say that they lack the segment. Asks the coordinator what that means.
-  Status explain_absence(TxnId txn, const Status& from_archive);
+  Status explain_absence(const format::SegmentId& segment, const Status& from_archive);
 
   Session& session_;
   const Patience patience_;

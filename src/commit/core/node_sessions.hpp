@@ -39,6 +39,10 @@ class NodeSessions {
 
   /// Whether an active node is down or out of space, so that there may be more room later.
   bool any_impaired() const;
+  /// See Evicting::waits.
+  bool any_waits_to_evict() const {
+    return std::ranges::any_of(up_nodes(), [this](NodeId node) { return facts(node).evicting.waits; });
+  }
   /// The room that stripes over these domains can fill on those nodes. One that is down or out of space is
   /// taken to be as large as the largest.
   std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;

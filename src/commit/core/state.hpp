@@ -21,6 +21,7 @@ struct Settings {
   Millis replace_after{0};
   std::uint64_t seed = 0;
   std::size_t bundle_records = 64;
+  std::uint32_t versions_ahead = 1;  ///< See ClusterConfig.
 };
 
 struct CoordinatorState {

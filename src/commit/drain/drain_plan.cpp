@@ -62,18 +62,19 @@ std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& quer
   return pack_audit_.outcome(query);
 }
 
-Answer DrainPlan::clear(const query::MayEvict& query) {
-  const bool room_is_coming = !state_.ledger.unpersisted().empty() && !pace().stalled;
-  Answer answer;
-  for (const TxnId txn : query.txns) {
+Answer DrainPlan::clear(const query::MayEvict& query, const OpenVersions& versions) {
+  Answer answer{.free_bytes = room_ahead_.free_bytes(state_, versions)};
+  std::vector<TxnId> txns = query.txns;
+  for (const TxnId txn : query.ahead)
+    is_restart_point(state_.ledger, txn) ? void(answer.spared.insert(txn)) : txns.push_back(txn);
+  for (const TxnId txn : txns) {
     if (pack_audit_.keeps(txn)) {
       answer.cleared[txn] = 0ms;
       continue;
     }
-    const Millis time = clearance_.time_for(txn);
-    const bool last = clearance_.is_out_alone(txn);
-    if (last) answer.records.push_back(state_.ledger.at(txn));
-    if (time > 0ms && !(last && room_is_coming)) answer.cleared[txn] = time;
+    const EvictionLeases::Lease lease = clearance_.ask(txn);
+    if (lease.stuck) answer.stuck.insert(txn);
+    if (lease.time > 0ms) answer.cleared[txn] = lease.time;
   }
   clearance_.start_looks();
   return answer;
@@ -305,6 +306,7 @@ void DrainPlan::describe(Health& health) const {
                     name_of(state_.ledger.at(txn))));
   }
   pack_audit_.describe(health);
+  clearance_.describe(health);
   for (const auto& [txn, spread] : draining_) {
     if (const Status trouble = spread.trouble(); !trouble.ok()) {
       health.problems.push_back(

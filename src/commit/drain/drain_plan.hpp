@@ -6,6 +6,7 @@
 #include "commit/drain/eviction_leases.hpp"
 #include "commit/drain/log_repair.hpp"
 #include "commit/drain/pack_audit.hpp"
+#include "commit/room/room_ahead.hpp"
 
 namespace cairn::commit {
 
@@ -27,8 +28,8 @@ class DrainPlan {
   bool may_be_behind() const { return behind_ || !tried_archive(); }  ///< The archive, as an older copy is.
   /// See PackAudit::outcome.
   std::optional<Status> check_archived(const query::CheckArchived& query);
-  /// See Answer::cleared. The answer's records are of those that are to be evicted last.
-  Answer clear(const query::MayEvict& query);
+  /// See Answer::cleared.
+  Answer clear(const query::MayEvict& query, const OpenVersions& versions);
   PackAudit& pack_audit() { return pack_audit_; }
   /// Lets the next entry go into an archive that is behind the catalog. Returns false if it is not behind.
   bool take_older_archive();
@@ -53,6 +54,7 @@ class DrainPlan {
   LogRepair log_repair_;
   PackAudit pack_audit_;
   EvictionLeases clearance_;
+  RoomAhead room_ahead_;
   TaskScheduler::Handle publishing_;
   bool appending_ = false;         ///< That task does not only read.
   std::vector<Record> published_;  ///< What that task carries.

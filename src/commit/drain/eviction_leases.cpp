@@ -1,5 +1,7 @@
 #include "commit/drain/eviction_leases.hpp"
 
+#include <algorithm>
+
 #include "archive/archive.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
@@ -15,31 +17,10 @@ constexpr Millis wanted_for = 5s;
 // A silent look starts on more nodes, and the last of them gets as long to answer as the first.
 constexpr Millis second_try_after = 1s;
 constexpr unsigned most_side_by_side = 3;
-constexpr Millis longest_lone_silence =
-    EvictionLeases::longest_silence + (most_side_by_side - 1) * second_try_after;
-// A look that gets some answers in each try, and then fails, must not hold writers for ever.
+constexpr Millis stuck_after = 5s;
+constexpr Millis stuck_retry = 1s;
+// A look that gets some answers in each try, and then fails, must not keep its place in line for ever.
 constexpr unsigned most_tries = 6;
-constexpr Millis probe_after = 500ms;
-constexpr std::size_t most_probes = 8;
-// Each question about a pruned version walks its heirs, and a line of them can be very long.
-constexpr std::size_t most_walked = 32;
-
-// The run's next version need not be an heir, as after a job has gone back.
-std::vector<const Record*> nearest_heirs(const Ledger& ledger, const Record& base) {
-  std::vector<const Record*> nearest;
-  const auto& heirs = ledger.run(base.run).heirs;
-  std::vector<TxnId> line{base.txn};
-  for (std::size_t next = 0; next < line.size(); ++next) {
-    for (auto [entry, end] = heirs.equal_range(line[next]);
-         entry != end && line.size() + nearest.size() <= most_walked; ++entry) {
-      const Record& heir = ledger.at(entry->second);
-      if (is_watched(ledger, heir)) nearest.push_back(&heir);
-      // One with a loss may lack its index, and then a look at it tells nothing of what its heirs borrow.
-      if (!heir.archived()) line.push_back(heir.txn);
-    }
-  }
-  return nearest;
-}
 
 }  // namespace
 
@@ -67,9 +48,38 @@ std::optional<TaskResult> EvictionLeases::Tries::take_result() {
   return result;
 }
 
+// The run's next version need not be an heir, as after a job has gone back.
+std::vector<const Record*> EvictionLeases::nearest_heirs(const Record& base) {
+  const Ledger& ledger = state_.ledger;
+  const auto add_heirs = [&heirs = ledger.run(base.run).heirs](TxnId txn, std::vector<TxnId>& line) {
+    for (auto [entry, end] = heirs.equal_range(txn); entry != end; ++entry) line.push_back(entry->second);
+  };
+  // A pruned or aborted version gets no new heir and never comes back, so each is walked through only once.
+  const auto has_ended = [&](TxnId txn) {
+    return ledger.at(txn).state == State::pruned || ledger.at(txn).state == State::aborted;
+  };
+  std::vector<TxnId> line;
+  const auto known = heirs_.find(base.txn);
+  known != heirs_.end() ? void(line = known->second.txns) : add_heirs(base.txn, line);
+  for (std::size_t next = 0; next < line.size(); ++next) {
+    if (has_ended(line[next])) add_heirs(line[next], line);
+  }
+  std::erase_if(line, has_ended);
+  if (has_ended(base.txn)) heirs_[base.txn] = {line, state_.now};
+
+  std::vector<const Record*> nearest;
+  for (std::size_t next = 0; next < line.size(); ++next) {
+    const Record& heir = ledger.at(line[next]);
+    if (is_watched(ledger, heir)) nearest.push_back(&heir);
+    // One with a loss may lack its index, and then a look at it tells nothing of what its heirs borrow.
+    if (!heir.archived()) add_heirs(heir.txn, line);
+  }
+  return nearest;
+}
+
 // A version whose own packs are there lacks nothing that the buffer has under its name. Otherwise, those
 // who may borrow from it decide.
-std::vector<EvictionLeases::Subject> EvictionLeases::subjects_for(TxnId txn) const {
+std::vector<EvictionLeases::Subject> EvictionLeases::subjects_for(TxnId txn) {
   const Ledger& ledger = state_.ledger;
   const Record* record = ledger.find(txn);
   if (record == nullptr) return {};
@@ -81,7 +91,7 @@ std::vector<EvictionLeases::Subject> EvictionLeases::subjects_for(TxnId txn) con
   if (next == run.readable.end() || !run.heirs.contains(txn)) return subjects;
   const Record* newest =
       newest_fit(ledger, run, [](const Record& one) { return one.state == State::persisted; });
-  std::vector<const Record*> heirs = nearest_heirs(ledger, *record);
+  std::vector<const Record*> heirs = nearest_heirs(*record);
   heirs.insert(heirs.end(), {&ledger.at(next->second), fallback_of(ledger, record->run), newest});
   for (const Record* heir : heirs) {
     if (heir != nullptr && heir->base && heir->version > record->version && is_watched(ledger, *heir))
@@ -90,37 +100,17 @@ std::vector<EvictionLeases::Subject> EvictionLeases::subjects_for(TxnId txn) con
   return subjects;
 }
 
-bool EvictionLeases::archive_is_silent() const { return state_.now - answered_ > longest_silence; }
-
-bool EvictionLeases::is_stuck(const Look& look) const {
-  return look.tries && !look.findings &&
-         (archive_is_silent() || state_.now - look.answered > longest_lone_silence);
-}
-
-bool EvictionLeases::is_needed_for_room(TxnId txn) const {
-  return std::ranges::any_of(state_.roster.up_nodes(), [&](NodeId node) {
-    return state_.roster.facts(node).evicting.next.contains(txn);
-  });
-}
-
-Millis EvictionLeases::time_for(TxnId txn) {
-  Millis time = shortest_life;
+EvictionLeases::Lease EvictionLeases::ask(TxnId txn) {
+  Lease lease{shortest_life};
   for (bool first = true; const Subject& subject : subjects_for(txn)) {
     Look& look = looks_[subject];
     if (const auto& loss = state_.ledger.at(subject.first).loss; look.loss != loss) look = {.loss = loss};
     look.asked = state_.now;
-    const bool unseen = (look.out_alone || archive_is_silent()) && is_stuck(look) && is_needed_for_room(txn);
-    const Millis left = std::max(look.good_until - state_.now, unseen ? shortest_life : 0ms);
-    time = std::exchange(first, false) ? left : std::min(time, left);
+    const Millis left = std::max(look.good_until - state_.now, 0ms);
+    lease.time = std::exchange(first, false) ? left : std::min(lease.time, left);
+    lease.stuck |= look.stuck && left == 0ms;
   }
-  return time;
-}
-
-bool EvictionLeases::is_out_alone(TxnId txn) const {
-  return std::ranges::any_of(subjects_for(txn), [this](const Subject& subject) {
-    const auto look = looks_.find(subject);
-    return look != looks_.end() && look->second.out_alone;
-  });
+  return lease;
 }
 
 void EvictionLeases::start_looks() {
@@ -135,9 +125,10 @@ void EvictionLeases::start_looks() {
 
 void EvictionLeases::try_if_due(const Subject& subject, Look& look) {
   Tries& tries = *look.tries;
+  const Millis rest = look.stuck ? stuck_retry : timing::task_retry;
   const bool due = tries.running.empty()
-                       ? tries.count == 0 || state_.now - tries.last_began >= timing::task_retry
-                       : tries.count < most_side_by_side && !archive_is_silent() &&
+                       ? tries.count == 0 || state_.now - tries.last_began >= rest
+                       : tries.running.size() < most_side_by_side &&
                              state_.now - std::max(tries.last_began, look.answered) >= second_try_after;
   if (!due) return;
   const Record& record = state_.ledger.at(subject.first);
@@ -145,20 +136,8 @@ void EvictionLeases::try_if_due(const Subject& subject, Look& look) {
                      subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look});
 }
 
-// What a look met in an outage does not count against it afterwards.
-void EvictionLeases::note_answer() {
-  if (archive_is_silent()) {
-    for (auto& [subject, look] : looks_) {
-      look.answered = state_.now;
-      if (look.tries) look.tries->count = 0;
-    }
-  }
-  answered_ = state_.now;
-}
-
 void EvictionLeases::hear(const std::set<TxnId>& answered) {
   for (const TxnId txn : answered) {
-    note_answer();
     for (auto entry = looks_.lower_bound({txn, false}); entry != looks_.upper_bound({txn, true}); ++entry) {
       Look& look = entry->second;
       if (look.tries && look.tries->count <= most_tries) look.answered = state_.now;
@@ -173,26 +152,9 @@ void EvictionLeases::collect(bool may_record) {
     return record.loss != look.loss || !is_watched(state_.ledger, record) ||
            state_.now > std::max(look.asked + wanted_for, look.good_until);
   });
-  bool any_runs = false;
+  std::erase_if(heirs_, [this](const auto& entry) { return state_.now > entry.second.asked + wanted_for; });
   for (auto& [subject, look] : looks_) {
     if (look.tries) collect(subject, look, may_record);
-    any_runs |= look.tries && !look.findings;
-  }
-  probe(any_runs);
-}
-
-// A probe is a look at no stretch, for which a node makes one request that depends on no version. In an
-// outage they go on without any other look, to notice its end.
-void EvictionLeases::probe(bool any_looks) {
-  if (!any_looks && probes_.count == 0) answered_ = state_.now;
-  while (const auto result = probes_.take_result()) {
-    if (result->status.ok() || result->status.code == Errc::not_found) note_answer();
-  }
-  if (state_.now - answered_ < probe_after) {
-    probes_.running.clear();
-    probes_.count = 0;
-  } else if (probes_.running.size() < most_probes && state_.now - probes_.last_began >= probe_after) {
-    probes_.add(state_, {{.stretch = {0, 0}}, CheckTask::Scope::own_look});
   }
 }
 
@@ -200,18 +162,14 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
   while (auto result = look.tries->take_result()) {
     look.trouble = result->status;
     if (!look.trouble.ok() && !archive::in_cold_storage(look.trouble)) continue;
-    note_answer();
     look.findings = std::move(result->packs);
     look.tries->running.clear();
   }
   if (!look.findings) {
-    // An archive that lacks the cluster's log is not out. It may well lack the packs too.
-    if (look.trouble.code == Errc::not_found) {
-      note_answer();
-      look.answered = state_.now;
-    }
-    if (!look.trouble.ok() || is_stuck(look)) look.began = state_.now;
-    look.out_alone |= is_stuck(look) && !archive_is_silent();
+    const bool silent = state_.now - look.answered > stuck_after;
+    look.stuck |= silent;
+    // The time that it has lost must not lengthen its life.
+    if (silent || !look.trouble.ok()) look.began = state_.now;
     return try_if_due(subject, look);
   }
   if (!look.findings->lacking.empty()) {
@@ -222,9 +180,18 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
   const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
-  look.out_alone = false;
+  look.stuck = false;
   look.tries.reset();
   look.findings.reset();
+}
+
+void EvictionLeases::describe(Health& health) const {
+  const auto stuck = std::ranges::find_if(looks_, [](const auto& entry) { return entry.second.stuck; });
+  if (stuck == looks_.end() || !state_.roster.any_waits_to_evict()) return;
+  const Status& trouble = stuck->second.trouble;
+  health.problems.push_back(fmt::format(
+      "nodes need room, and evict only what they can see in the archive; for {}: {}",
+      name_of(state_.ledger.at(stuck->first.first)), trouble.ok() ? "it does not answer" : trouble.message));
 }
 
 }  // namespace cairn::commit

@@ -1,24 +1,21 @@
-// Tells nodes what they may evict: only what the archive has just been seen to hold. Writers wait for a look
-// for as long as the archive answers it. Only an outage clears a version unseen, so that commits go on.
-// Silence is an outage only if other nodes meet it too, and an outage of more than one version only if probes
-// do. A version that is out alone is evicted last, when neither another nor the drain can make the room.
+// Tells nodes what they may evict: only what the archive has just been seen to hold. A look that fails or is
+// silent clears nothing. It only moves its version to the end of the line, and is tried until it ends.
 #pragma once
 
 #include "commit/core/state.hpp"
+#include "commit/protocol/queries.hpp"
 
 namespace cairn::commit {
 
 class EvictionLeases {
  public:
-  /// How long writers wait for an archive that does not answer, or for a coordinator.
-  static constexpr Millis longest_silence = 3s;
-
   explicit EvictionLeases(CoordinatorState& state) : state_(state) {}
 
-  /// For how long from now nodes may evict the transaction, unless they are to keep it.
-  Millis time_for(TxnId txn);
-  /// Whether the archive has answered other looks, but not the one for this transaction.
-  bool is_out_alone(TxnId txn) const;
+  struct Lease {
+    Millis time{0};      ///< For how long from now nodes may evict it, unless they are to keep it.
+    bool stuck = false;  ///< A look that it needs has had no answer for long.
+  };
+  Lease ask(TxnId txn);
   /// For those whose time was zero or about to be.
   void start_looks();
   /// See Evicting::answered.
@@ -26,6 +23,7 @@ class EvictionLeases {
   /// Any loss goes into its version's record. It waits for `may_record`, which says that the catalog has
   /// been compared with the log, or found to be ahead of it.
   void collect(bool may_record);
+  void describe(Health& health) const;
 
  private:
   /// Runs of one task, each on another node.
@@ -43,7 +41,7 @@ class EvictionLeases {
     std::optional<ArchiveLoss> loss;  ///< The version's. The look counts only until that changes.
     std::optional<Tries> tries;       ///< While it is under way.
     Status trouble;
-    bool out_alone = false;                ///< It has been stuck while the archive answered others.
+    bool stuck = false;                    ///< Until it ends.
     std::optional<PackFindings> findings;  ///< Until they are recorded.
     Millis asked{0};
     Millis began{0};
@@ -53,21 +51,20 @@ class EvictionLeases {
   };
   /// A version, and whether the look is for what it borrows too.
   using Subject = std::pair<TxnId, bool>;
+  /// The first heirs of a pruned version that are neither pruned nor aborted, as of the last question.
+  struct Heirs {
+    std::vector<TxnId> txns;
+    Millis asked{0};
+  };
 
-  std::vector<Subject> subjects_for(TxnId txn) const;
-  bool archive_is_silent() const;
-  /// Whether nobody is to wait for it.
-  bool is_stuck(const Look& look) const;
-  bool is_needed_for_room(TxnId txn) const;
-  void note_answer();
+  std::vector<const Record*> nearest_heirs(const Record& base);
+  std::vector<Subject> subjects_for(TxnId txn);
   void try_if_due(const Subject& subject, Look& look);
-  void probe(bool any_looks);
   void collect(const Subject& subject, Look& look, bool may_record);
 
   CoordinatorState& state_;
   std::map<Subject, Look> looks_;
-  Tries probes_;
-  Millis answered_{0};  ///< When the archive last answered any look or probe, or none ran.
+  std::map<TxnId, Heirs> heirs_;
 };
 
 }  // namespace cairn::commit

@@ -21,7 +21,6 @@ constexpr std::size_t versions_per_round = 16;
 constexpr std::uint64_t packs_per_sample = 1024;
 constexpr std::uint64_t usual_pack_bytes = 32 * MiB;
 constexpr std::size_t most_suspects = 16;
-constexpr std::uint64_t looks_per_buffer = 16;
 // A node that is down holds up a mend's verdict, and each try looks for every pack.
 constexpr Millis mend_rest_with_node_down = 5s;
 
@@ -53,7 +52,6 @@ void PackAudit::advance() {
   collect();
   check_fallbacks();
   review_losses();
-  sample_next_evicted();
   for (const TxnId txn : ledger.at_risk()) {
     if (!has_place(Scope::whole, true)) break;
     const Record& record = ledger.at(txn);
@@ -227,37 +225,6 @@ void PackAudit::review_losses() {
   upheavals_ = roster.upheavals();
   for (const Record* record : only_buffered(state_.ledger)) {
     if (!record->draining_again()) wanted_.insert(record->txn);
-  }
-}
-
-// Nodes evict the oldest first, and cannot look in an outage. So the restart points that will go next are
-// looked for ahead, as fast as the buffer fills.
-void PackAudit::sample_next_evicted() {
-  const Ledger& ledger = state_.ledger;
-  std::uint64_t pinned = 0;
-  for (NodeId node = 0; node < state_.roster.size(); ++node) pinned += state_.roster.facts(node).pinned_bytes;
-  written_bytes_ += pinned - std::min(pinned, std::exchange(pinned_bytes_, pinned));
-  if (written_bytes_ == 0) return;
-  const std::uint64_t capacity = state_.roster.full_capacity();
-  if (written_bytes_ < capacity / looks_per_buffer) return;
-  written_bytes_ = 0;
-
-  std::map<std::uint64_t, const Record*> by_order;
-  for (const auto& [txn, record] : ledger.records()) {
-    if (record.state == State::persisted || record.state == State::pruned) by_order[record.order] = &record;
-  }
-  std::deque<TxnId> next;
-  std::uint64_t later = pinned;
-  for (const Record* record : by_order | std::views::values | std::views::reverse) {
-    if (later >= capacity) break;
-    later += record->totals.footprint;
-    if (later < capacity / 2 || !record->archived() || fallback_of(ledger, record->run) != record) continue;
-    next.push_back(record->txn);
-    if (next.size() > runs_per_round) next.pop_front();
-  }
-  for (const TxnId txn : next) {
-    std::erase(to_sample_, txn);
-    to_sample_.push_front(txn);
   }
 }
 

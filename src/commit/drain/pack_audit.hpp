@@ -67,7 +67,6 @@ class PackAudit {
   void start_whole(const Record& record);
   void start_samples();
   void choose_samples();
-  void sample_next_evicted();
   void review_losses();
   void collect();
   void check_fallbacks();
@@ -92,10 +91,7 @@ class PackAudit {
   Millis sampled_at_{0};               ///< When the last sample ended.
   Millis least_rest_{0};
   std::uint64_t sample_requests_ = 0;  ///< To the archive, in this round.
-  std::uint64_t pinned_bytes_ = 0;     ///< On all nodes, when last seen.
-  std::uint64_t written_bytes_ =
-      0;                         ///< By how much that has risen since the last look at what is evicted next.
-  std::uint64_t upheavals_ = 0;  ///< When the losses were last reviewed.
+  std::uint64_t upheavals_ = 0;        ///< When the losses were last reviewed.
 
   std::vector<TxnId> kept_;
   std::uint64_t kept_revisions_ = 0;

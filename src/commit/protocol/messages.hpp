@@ -300,9 +300,8 @@ struct Noted {
   std::string name;
 };
 
-/// A node's part in the clearing of evictions. See clearance.hpp.
+/// A node's part in the clearing of evictions. See eviction_leases.hpp.
 struct Evicting {
-  std::set<TxnId> next;      ///< While it evicts for room.
   bool waits = false;        ///< A put waits for a clearance.
   std::set<TxnId> answered;  ///< Its looks that the archive has answered since the last facts.
 };

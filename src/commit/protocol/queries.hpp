@@ -141,6 +141,7 @@ struct CheckArchived {
 /// Has the archive checked for what a node is about to evict. It is repeated until each is `cleared`.
 struct MayEvict {
   std::vector<TxnId> txns;
+  std::vector<TxnId> ahead;  ///< No put needs their room yet.
 };
 /// Has the cluster go on in an archive that is behind its catalog. Refused unless it is.
 struct TakeOlderArchive {};
@@ -276,6 +277,9 @@ struct Answer {
   std::string waits_for;  ///< Why the query has no answer yet, and is to be asked again.
   /// From MayEvict: for how long each may be evicted. It is zero for one that is to be kept.
   std::map<TxnId, Millis> cleared;
+  std::set<TxnId> stuck;         ///< The archive does not show these, so others are to go first.
+  std::set<TxnId> spared;        ///< Those of `ahead` that stay until a put needs their room.
+  std::uint64_t free_bytes = 0;  ///< See RoomAhead.
 };
 
 /// Client to any node, which passes it to the coordinator.

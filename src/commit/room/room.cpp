@@ -18,6 +18,8 @@ constexpr Millis full_nodes_grace = 10s;
 constexpr Millis finishing_grace = 10s;
 // A node says that its file system is full a little after its size has shrunk for that reason.
 constexpr Millis shrinking_grace = 2s;
+// Enough for nodes to pass over a version that the archive does not show, and to have the next looked for.
+constexpr Millis look_grace = 8s;
 
 // Runs take their places in opening order, and each fills its places in ID order.
 Line form_line(const CoordinatorState& state, OpenVersions& versions) {
@@ -130,6 +132,21 @@ Victim find_refused(const CoordinatorState& state, const Line& line, const OpenV
       return {{txn, fmt::format("the buffer stayed full for {}; see what `cairn status` says of the drain",
                                 format_duration(version->options.room_wait))}};
     }
+  }
+  return std::nullopt;
+}
+
+// The same for one whose shards wait until nodes may evict.
+Victim find_refused_for_looks(const Line& line) {
+  for (const OpenVersion* version : line) {
+    const bool refuses = version->options.when_full == WhenFull::refuse;
+    const Millis waited = refuses ? version->look_wait : version->record.times.room_wait;
+    const Millis limit = refuses ? look_grace : version->options.room_wait;
+    if (version->look_wait == 0ms || waited <= limit) continue;
+    return {{version->record.txn,
+             fmt::format("the buffer stayed full for {}, as nothing is evicted until it has been seen in the "
+                         "archive; see `cairn status`",
+                         format_duration(limit))}};
   }
   return std::nullopt;
 }
@@ -256,6 +273,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     excuse_jobs_that_wait(state, line);
 
     Victim victim = find_refused(state, line, versions);
+    if (!victim) victim = find_refused_for_looks(line);
     if (!victim) victim = break_deadlock(state, line, versions);
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);

@@ -1,5 +1,5 @@
 // Shares out the buffer among open versions. Only unpersisted bytes count: nodes evict the rest by
-// themselves when a write needs the space.
+// themselves, once it has been seen in the archive.
 #pragma once
 
 #include "commit/versions/open_versions.hpp"

@@ -210,10 +210,7 @@ void OpenVersions::pass(Millis elapsed, const ReplyGate& outbox) {
   std::vector<std::pair<TxnId, std::string>> overdue;
   const Millis since = std::exchange(passed_, state_.now);
   // While nodes wait to evict, they hold back every job that has shards in line.
-  const bool nodes_wait =
-      !versions_.empty() && std::ranges::any_of(state_.roster.up_nodes(), [this](NodeId node) {
-        return state_.roster.facts(node).evicting.waits;
-      });
+  const bool nodes_wait = !versions_.empty() && state_.roster.any_waits_to_evict();
   std::set<std::string_view> held_jobs;
   for (const auto& [txn, version] : versions_) {
     if (nodes_wait && version.ranks.any_queued()) held_jobs.insert(version.record.job);
@@ -221,7 +218,9 @@ void OpenVersions::pass(Millis elapsed, const ReplyGate& outbox) {
   for (auto& [txn, version] : versions_) {
     if (nodes_wait || state_.roster.last_stored() >= since) version.ranks.note_movement();
     const Millis deadline = version.options.deadline;
-    if (Millis& waited = version.record.times.room_wait; version.blocked) {
+    const bool awaits_look = nodes_wait && version.stands_in_line(state_.now);
+    version.look_wait = awaits_look ? version.look_wait + elapsed : 0ms;
+    if (Millis& waited = version.record.times.room_wait; version.blocked || awaits_look) {
       if (waited == 0ms) state_.events.emplace_back(event::Blocked{version.record});
       waited += elapsed;
     }
@@ -236,7 +235,7 @@ void OpenVersions::pass(Millis elapsed, const ReplyGate& outbox) {
       if (version.record.base && version.indexed() && state_.roster.last_mended() >= since)
         version.stuck = 0ms;
       // The tasks that would mend it wait behind every write.
-      if (!version.trouble.ok() && !outbox.writing()) version.stuck += elapsed;
+      if (!version.trouble.ok() && !outbox.writing() && !awaits_look) version.stuck += elapsed;
       if (version.stuck - timing::seal_grace > deadline) overdue.emplace_back(txn, version.trouble.message);
     } else if (version.held_until <= outbox.done() && !held_jobs.contains(version.record.job)) {
       version.ranks.pass(elapsed);

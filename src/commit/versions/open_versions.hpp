@@ -33,10 +33,11 @@ struct OpenVersion {
   /// Its room when full nodes last cost another version, and the order from which versions had yet to open.
   std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
   bool blocked = false;
-  bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
-  bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
-  bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
-  bool answered = false;         ///< In this step, a rank was admitted or granted room.
+  Millis look_wait{0};    ///< For how long, without a break, nodes have held its shards until they may evict.
+  bool in_turn = false;   ///< It has stood still while its job waited for room in another version.
+  bool surveyed = false;  ///< A repair has replaced the receipts' holdings.
+  bool watched = false;   ///< It opened in this term, so its ranks' reports come as things happen.
+  bool answered = false;  ///< In this step, a rank was admitted or granted room.
   std::uint64_t held_until = 0;  ///< The flush that the last such answer waits for.
 
   std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
@@ -63,6 +64,11 @@ struct OpenVersion {
   std::uint64_t room() const { return ranks.room() + index_room; }
   bool grew_within(Millis time, Millis now) const {
     return room() > room_seen || (grew && now - *grew < time);
+  }
+  /// Whether it has shards to store, its index's too, and the nodes have taken none of late.
+  bool stands_in_line(Millis now) const {
+    return (finished() ? !indexed() : ranks.any_queued()) &&
+           (!rises || now - rises->second > 2 * timing::node_beat);
   }
   bool indexed() const { return record.root.valid(); }
   bool finished() const { return indexed() || ranks.all_finished(); }

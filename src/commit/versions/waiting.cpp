@@ -76,6 +76,8 @@ std::string when_room_returns(const Ledger& ledger, const DrainPace& pace) {
 std::pair<Cause, std::string> cause_of(const CoordinatorState& state, const OpenVersion& version,
                                        const DrainPace& pace, const OpenStatus& status) {
   if (version.blocked) return {Cause::room, "room: " + when_room_returns(state.ledger, pace)};
+  if (version.look_wait > 0ms)
+    return {Cause::room, "room: older versions are evicted only once they have been seen in the archive"};
   if (!version.finished()) {
     if (version.ranks.any_held()) return {Cause::nodes, "nodes that are down or full to take its shards"};
     return {Cause::ranks, name_awaited(status)};
@@ -109,7 +111,9 @@ OpenStatus explain(const CoordinatorState& state, const OpenVersion& version, co
 std::string name_commit(const CoordinatorState& state, const OpenVersions& versions,
                         const OpenVersion& version) {
   const std::string name = name_of(version.record);
-  const auto held_back = [](const OpenVersion& open) { return open.blocked || open.ranks.any_held(); };
+  const auto held_back = [](const OpenVersion& open) {
+    return open.blocked || open.look_wait > 0ms || open.ranks.any_held();
+  };
   if (held_back(version)) return name + " to get room and commit";
   bool awaits_ranks = false;
   for (const auto& [lower, txn] : state.ledger.run(version.record.run).open) {

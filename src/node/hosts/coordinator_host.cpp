@@ -142,14 +142,15 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
   registry_.learn(members, {claim.term, 0});
   if (node_.self >= members.size() || members[node_.self].retired())
     fail(Errc::refused, "node {} is not a member of the cluster", node_.self);
-  const commit::Settings settings{node_.self,
-                                  claim.term,
-                                  claim.incarnation,
-                                  claim.predecessor,
-                                  cold_start && founded,
-                                  node_.config.lease,
-                                  node_.config.replace_after,
-                                  random_u64()};
+  const commit::Settings settings{.self = node_.self,
+                                  .term = claim.term,
+                                  .incarnation = claim.incarnation,
+                                  .predecessor = claim.predecessor,
+                                  .cold_start = cold_start && founded,
+                                  .lease = node_.config.lease,
+                                  .replace_after = node_.config.replace_after,
+                                  .seed = random_u64(),
+                                  .versions_ahead = node_.config.versions_ahead};
   const auto held = std::make_shared<TermHost>(settings, std::move(ledger), metrics_);
   {
     const std::lock_guard lock(mutex_);

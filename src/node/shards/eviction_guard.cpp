@@ -2,12 +2,14 @@
 
 #include <ranges>
 
-#include "commit/drain/eviction_leases.hpp"
-
 namespace cairn::node {
 namespace {
 
 constexpr Millis ask_patience = 20s;
+// How long puts wait for a coordinator.
+constexpr Millis longest_silence = 3s;
+// Staged copies fall idle, and runs end, with no word from the coordinator.
+constexpr Millis review_period = 2s;
 constexpr Millis eviction_lasts = 500ms;
 constexpr std::size_t most_surplus_asked = 16;
 constexpr Millis shortest_rest = 5ms;
@@ -41,6 +43,12 @@ void EvictionGuard::set_surplus(std::set<TxnId> txns) {
   wanted_.notify_one();
 }
 
+void EvictionGuard::review_room() {
+  const std::lock_guard lock(mutex_);
+  review_at_ = {};
+  wanted_.notify_one();
+}
+
 Millis EvictionGuard::waited() const {
   const std::lock_guard lock(mutex_);
   return std::chrono::floor<Millis>(awaited_.empty() ? waited_ : waited_ + (Clock::now() - awaited_since_));
@@ -48,9 +56,7 @@ Millis EvictionGuard::waited() const {
 
 commit::Evicting EvictionGuard::evicting() {
   const std::lock_guard lock(mutex_);
-  commit::Evicting evicting{awaited_, !awaited_.empty(), node_.answered_looks.take()};
-  if (evicts()) evicting.next.insert(next_.begin(), next_.end());
-  return evicting;
+  return {!awaited_.empty(), node_.answered_looks.take()};
 }
 
 store::Eviction EvictionGuard::may_evict(TxnId txn) {
@@ -61,14 +67,18 @@ store::Eviction EvictionGuard::may_evict(TxnId txn) {
   if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second)
     return store::Eviction::cleared;
   if (awaited_.empty()) awaited_since_ = now;
-  unasked_ |= awaited_.insert(txn).second;
-  const bool silent = now - std::max(awaited_since_, answered_at_) > commit::EvictionLeases::longest_silence;
+  unasked_ |= awaited_.insert_or_assign(txn, now).second;
+  const bool silent = now - std::max(awaited_since_, answered_at_) > longest_silence;
   return silent || node_.stop().stop_requested() ? store::Eviction::unanswered : store::Eviction::waits;
 }
 
-std::vector<TxnId> EvictionGuard::await_question(const std::stop_token& stop) {
+commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  wanted_.wait(lock, stop, [this] { return evicts() || !surplus_.empty(); });
+  const auto due = [this] { return evicts() || !surplus_.empty() || Clock::now() >= review_at_; };
+  while (!wanted_.wait_until(lock, stop, std::min(review_at_, after(review_period)), due)) {
+    if (stop.stop_requested()) return {};
+  }
+  review_at_ = after(review_period);
   std::set<TxnId> txns;
   if (evicts()) {
     const std::uint64_t bytes = foresight_.count() * bytes_per_ms;
@@ -77,61 +87,57 @@ std::vector<TxnId> EvictionGuard::await_question(const std::stop_token& stop) {
     txns = node_.store.next_evicted(bytes, most);
     lock.lock();
   }
-  next_ = txns;
   unasked_ = false;
-  txns.insert(awaited_.begin(), awaited_.end());
+  // The puts may have been given up, or another version may have made their room.
+  std::erase_if(awaited_, [](const auto& asked) { return Clock::now() > asked.second + eviction_lasts; });
+  std::ranges::copy(awaited_ | std::views::keys, std::inserter(txns, txns.end()));
   std::ranges::copy(surplus_ | std::views::take(most_surplus_asked), std::inserter(txns, txns.end()));
   std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
-  return {txns.begin(), txns.end()};
+  return {{txns.begin(), txns.end()}, {ahead_.begin(), ahead_.end()}};
 }
 
-// One stays last until it is cleared like any other, so that a pause between checkpoints costs no new wait.
-std::set<TxnId> EvictionGuard::note_last(const commit::Answer& answer) {
-  std::set<TxnId> last;
-  std::set<TxnId> fresh;
-  std::unique_lock lock(mutex_);
-  for (const TxnId txn : last_) {
-    const auto time = answer.cleared.find(txn);
-    const bool in_line =
-        next_.empty() || next_.contains(txn) || awaited_.contains(txn) || cleared_.contains(txn);
-    if (in_line && (time == answer.cleared.end() || time->second == 0ms)) last.insert(txn);
-  }
-  lock.unlock();
-  for (const commit::Record& record : answer.records) {
-    last.insert(record.txn);
-    if (!last_.contains(record.txn)) fresh.insert(record.txn);
-  }
-  if (std::exchange(last_, last) != last) node_.store.evict_last(last);
-  return fresh;
-}
-
-bool EvictionGuard::ask(const std::vector<TxnId>& txns, const std::stop_token& stop) {
-  auto answer =
-      attempt([&] { return node_.session.ask(commit::query::MayEvict{txns}, {ask_patience, stop}); });
-  if (!answer.ok()) return false;
-  const std::map<TxnId, Millis>& cleared = answer.value().cleared;
-  const std::set<TxnId> passed_over = note_last(answer.value());
+void EvictionGuard::note_leases(const commit::Answer& answer) {
   std::unique_lock lock(mutex_);
   answered_at_ = Clock::now();
   if (!awaited_.empty()) waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
-  if (!cleared.empty()) foresight_ = std::ranges::max(cleared | std::views::values);
-  for (const TxnId txn : passed_over) awaited_.erase(txn);
+  if (!answer.cleared.empty()) foresight_ = std::ranges::max(answer.cleared | std::views::values);
   std::vector<TxnId> dropped;
-  for (const auto& [txn, time] : cleared) {
+  for (const auto& [txn, time] : answer.cleared) {
     awaited_.erase(txn);
     cleared_[txn] = answered_at_ + time;
-    if (!last_.contains(txn) && surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
+    if (surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
   }
   lock.unlock();
   for (const TxnId txn : dropped) drop_(txn);
-  return cleared.size() == txns.size();
+}
+
+bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop_token& stop) {
+  auto asked = attempt([&] { return node_.session.ask(question, {ask_patience, stop}); });
+  if (!asked.ok()) return false;
+  const commit::Answer& answer = asked.value();
+  // One stays last until it is cleared like any other, so that a pause between checkpoints costs no new wait.
+  std::map<TxnId, bool> last;
+  for (const TxnId txn : answer.stuck) last[txn] = true;
+  std::set<TxnId> may_go;
+  for (const auto& [txn, time] : answer.cleared) {
+    last[txn] = false;
+    if (time > 0ms && ahead_.contains(txn)) may_go.insert(txn);
+  }
+  node_.store.evict_last(last);
+  note_leases(answer);
+  ahead_ = node_.store.make_room(answer.free_bytes, may_go, answer.spared);
+  const auto is_settled = [&](TxnId txn) {
+    return answer.spared.contains(txn) || answer.stuck.contains(txn);
+  };
+  if (!std::ranges::all_of(ahead_, is_settled)) return review_room(), false;
+  return std::ranges::all_of(question.txns, [&](TxnId txn) { return answer.cleared.contains(txn); });
 }
 
 void EvictionGuard::work(const std::stop_token& stop) {
   for (Millis rest = shortest_rest;;) {
-    const std::vector<TxnId> txns = await_question(stop);
+    const commit::query::MayEvict question = await_question(stop);
     if (stop.stop_requested()) return;
-    const bool all = ask(txns, stop);
+    const bool all = ask(question, stop);
     node_.store.resume_puts();
     std::unique_lock lock(mutex_);
     const bool fresh = wanted_.wait_for(lock, stop, all ? longest_rest : rest, [this] { return unasked_; });

@@ -1,5 +1,5 @@
-// Holds back the eviction of a version until the coordinator has cleared it. See
-// commit/drain/eviction_leases.hpp.
+// Holds back the eviction of a version until the coordinator has cleared it, and makes room ahead of need.
+// See commit/drain/eviction_leases.hpp and commit/room/room_ahead.hpp.
 #pragma once
 
 #include <map>
@@ -20,6 +20,8 @@ class EvictionGuard {
 
   /// Has these dropped, each once it is cleared. They take the place of those given before.
   void set_surplus(std::set<TxnId> txns);
+  /// The room that is to be kept free may have changed, or what can go for it.
+  void review_room();
   /// For how long it has held puts back since the node started.
   Millis waited() const;
   /// For the next facts.
@@ -33,11 +35,10 @@ class EvictionGuard {
   /// Call it with the lock.
   bool evicts() const { return !awaited_.empty() || Clock::now() < evicts_until_; }
   /// Waits until there is something to ask.
-  std::vector<TxnId> await_question(const std::stop_token& stop);
-  /// Tells the store what to evict last, and returns those that are new among them.
-  std::set<TxnId> note_last(const commit::Answer& answer);
-  /// Returns whether all were cleared.
-  bool ask(const std::vector<TxnId>& txns, const std::stop_token& stop);
+  commit::query::MayEvict await_question(const std::stop_token& stop);
+  void note_leases(const commit::Answer& answer);
+  /// Returns whether nothing is left that a later answer could clear.
+  bool ask(const commit::query::MayEvict& question, const std::stop_token& stop);
   void work(const std::stop_token& stop);
 
   Resources& node_;
@@ -47,12 +48,13 @@ class EvictionGuard {
   std::map<TxnId, Instant> cleared_;  ///< Until when.
   std::set<TxnId> surplus_;
   Instant evicts_until_;  ///< Till then, what will be evicted next is kept cleared.
-  std::set<TxnId> next_;
-  std::set<TxnId> last_;  ///< To be evicted last. Only its own thread uses it.
   Millis foresight_{0};   ///< The longest clearance in the last answer that had any.
 
-  std::set<TxnId> awaited_;  ///< Puts wait for these.
-  bool unasked_ = false;     ///< One of them is new.
+  std::set<TxnId> ahead_;  ///< In line for the room that is to be free. Only its own thread uses it.
+  Instant review_at_ = Instant::max();
+
+  std::map<TxnId, Instant> awaited_;  ///< Puts wait for these, or did when the store last asked.
+  bool unasked_ = false;              ///< One of them is new.
   Instant awaited_since_;
   Instant answered_at_;
   Instant::duration waited_{0};  ///< Before awaited_since_.

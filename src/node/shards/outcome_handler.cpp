@@ -74,6 +74,7 @@ void OutcomeHandler::note(commit::NodeInventory testimony) {
   commit::NodeInventory& known = testimonies_[txn];
   if (known.incarnation == testimony.incarnation && known.record == testimony.record) return;
   known = std::move(testimony);
+  guard_.review_room();
   const fs::path file = file_of(txn);
   unread_.erase(file);
   files_.run(file, [file, contents = seal(known)] { write_file_durably(file, contents); });
@@ -82,6 +83,7 @@ void OutcomeHandler::note(commit::NodeInventory testimony) {
 void OutcomeHandler::settle(const commit::Fate& fate) {
   const TxnId txn = fate.txn;
   if (fate.persisted) node_.store.allow_eviction(txn, fate.order);
+  guard_.review_room();
   arrears_.forget(txn);
   if (!fate.persisted) drop(txn);
   const std::lock_guard lock(mutex_);

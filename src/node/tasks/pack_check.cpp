@@ -16,6 +16,9 @@ namespace {
 constexpr Millis archive_patience = 10s;
 // For more packs than this of one version, listing its folder is quicker than asking for each.
 constexpr std::size_t most_asked = 256;
+// A page of a listing gets about as long as a distant archive would take to answer for all packs by name.
+constexpr Millis listing_patience_per_pack = 2ms;
+constexpr Millis least_listing_patience = 2s;
 // One look serves many portions of a sweep, which spends about a twentieth of its time on looking.
 constexpr int whole_lasts_looks = 20;
 
@@ -51,10 +54,6 @@ class PackChecker::Work {
                   }} {}
 
   commit::PackFindings run() {
-    if (task_.portion.stretch.count == 0) {  // A probe; see clearance.cpp.
-      (void)checker_.archive_->size_of(archive::log_name(0), patience_);
-      return {};
-    }
     if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
     Packs needed;
     if (task_.scope == Scope::borrowed) {
@@ -168,6 +167,9 @@ class PackChecker::Work {
 
   // Leaves the packs that must be asked for by name.
   void drop_listed(Packs& needed) {
+    archive::Patience patience = patience_;
+    patience.without_progress =
+        std::max(least_listing_patience, std::ssize(needed) * listing_patience_per_pack);
     const std::hash<std::string> hash;
     std::map<TxnId, std::size_t> counts;
     std::set<std::string> prefixes;
@@ -183,13 +185,14 @@ class PackChecker::Work {
     jobs.reserve(prefixes.size());
     for (const std::string& prefix : prefixes) {
       const auto list = [&] {
-        const auto sizes = checker_.archive_->list_sizes(prefix, patience_);
+        const auto sizes = checker_.archive_->list_sizes(prefix, patience);
         const std::lock_guard lock(mutex_);
         for (const auto& [name, size] : sizes) listed_[hash(name)] = size;
       };
       jobs.push_back({0, list});
     }
-    run_all(jobs);
+    // A listing that is slow or denied says nothing of the packs.
+    lists_ = lists_ && attempt([&] { run_all(jobs); }).ok();
     std::erase_if(needed, [&](const auto& pack) {
       const auto listed = listed_.find(hash(object_name(pack.first)));
       return listed != listed_.end() && fits(pack.second, listed->second);
@@ -271,6 +274,7 @@ class PackChecker::Work {
   std::atomic<bool> answered_ = false;  ///< By the archive.
   std::mutex mutex_;
   commit::PackFindings findings_;
+  bool lists_ = true;  ///< Until a listing has failed.
   std::set<std::string> listed_folders_;
   std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.
 };

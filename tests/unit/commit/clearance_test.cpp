@@ -18,12 +18,8 @@ class Clearances : public testing::Test {
     rig.watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
         const auto* check = std::get_if<CheckTask>(&task);
-        if (check == nullptr || !check->is_look()) continue;
-        if (check->portion.stretch.count > 0) {
+        if (check != nullptr && check->is_look())
           looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
-        } else if (probe = {node, id, *check}; answer_probes.contains(node)) {
-          rig.relays[node].finished(id, {});
-        }
       }
     };
     Ledger ledger({});
@@ -42,7 +38,7 @@ class Clearances : public testing::Test {
   /// A put waits for that version's eviction for at most that long.
   bool clears(VersionId version, Millis within = 0ms) {
     const TxnId txn = txn_of(version);
-    rig.facts[1].evicting = {{txn}, true};
+    rig.facts[1].evicting.waits = true;
     rig.pass(100ms);
     for (;; within -= 100ms) {
       const auto cleared = rig.ask(query::MayEvict{{txn}}).cleared;
@@ -51,20 +47,29 @@ class Clearances : public testing::Test {
     }
   }
 
-  void end_look(VersionId version, TaskResult result = {}) {
-    end(looks.at(txn_of(version)), std::move(result));
-  }
+  bool is_last(VersionId version) { return !rig.ask(query::MayEvict{{txn_of(version)}}).stuck.empty(); }
 
-  void end(const Look& look, TaskResult result = {}) {
+  void end_look(VersionId version, TaskResult result = {}) {
+    const Look& look = looks.at(txn_of(version));
     rig.relays[look.node].finished(look.id, std::move(result));
     rig.settle();
+  }
+
+  /// Returns the party's verdict after nodes have held its shards for that long.
+  Verdict wait_for_room(const WriteOptions& options, Millis time) {
+    Report queued = writer_of(1, 1);
+    queued.writing->queued = true;
+    queued.writing->options = options;
+    for (; time > 0ms; time -= 500ms) {
+      rig.report(0, queued);
+      EXPECT_FALSE(clears(1, 400ms));
+    }
+    return rig.verdicts.at(1);
   }
 
   Rig rig;
   bool log_answers = true;
   std::map<TxnId, Look> looks;  ///< The latest for each.
-  Look probe;                   ///< The latest.
-  std::set<NodeId> answer_probes;
 };
 
 TEST_F(Clearances, ALookIsForEveryPackOfTheLargestVersion) {
@@ -75,73 +80,35 @@ TEST_F(Clearances, ALookIsForEveryPackOfTheLargestVersion) {
   EXPECT_TRUE(clears(1));
 }
 
-TEST_F(Clearances, ALookIsAwaitedWhileTheArchiveAnswersIt) {
+TEST_F(Clearances, ALookKeepsItsPlaceWhileTheArchiveAnswersIt) {
   rig.facts[0].evicting.answered = {txn_of(1)};
   EXPECT_FALSE(clears(1, 60s));
+  EXPECT_FALSE(is_last(1));
   rig.facts[0].evicting.answered.clear();
-  EXPECT_TRUE(clears(1, 4s));
+  EXPECT_FALSE(clears(1, 6s));
+  EXPECT_TRUE(is_last(1));
 }
 
-TEST_F(Clearances, AnOutageIsAwaitedOnceAndItsEndIsNoticed) {
-  EXPECT_FALSE(clears(1, 2s));
-  EXPECT_TRUE(clears(1, 2s));
-  rig.pass(60s);
-  EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(2)}}).cleared, testing::IsEmpty()) << "no put needs it";
-  EXPECT_TRUE(clears(2));
-  rig.pass(60s);
-  end(probe);
-  EXPECT_FALSE(clears(3, 2s));
-}
-
-TEST_F(Clearances, AnAnsweredLookEndsAnOutage) {
-  EXPECT_TRUE(clears(1, 4s));
-  ASSERT_TRUE(clears(2, 200ms));
-  end_look(2);
-  EXPECT_FALSE(clears(3, 2s));
-}
-
-TEST_F(Clearances, ALookThatGetsSomeAnswersEndsAnOutage) {
-  EXPECT_TRUE(clears(1, 4s));
-  rig.facts[0].evicting.answered = {txn_of(1)};
-  EXPECT_FALSE(clears(3, 2s));
-}
-
-TEST_F(Clearances, OnlyAVersionThatIsOutAloneIsEvictedLast) {
-  const auto is_last = [this] { return !rig.ask(query::MayEvict{{txn_of(1)}}).records.empty(); };
-  EXPECT_FALSE(clears(1, 2s));
-  EXPECT_FALSE(is_last());
-  for (int tries = 0; tries < 80; ++tries) clears(1);
-  EXPECT_FALSE(is_last()) << "in an outage the order stays";
-  answer_probes = {0, 1, 2, 3};
-  end(probe);
-  EXPECT_TRUE(clears(1, 6s));
-  EXPECT_TRUE(is_last());
+TEST_F(Clearances, NoOutageIsLongEnoughToClearAVersion) {
+  EXPECT_FALSE(clears(1, 600s));
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems,
+              testing::Contains(testing::HasSubstr("for version 1 of run \"old\": it does not answer")));
   end_look(1);
-  EXPECT_FALSE(is_last());
+  EXPECT_TRUE(clears(1));
+  EXPECT_FALSE(is_last(1));
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems, testing::IsEmpty());
 }
 
-TEST_F(Clearances, AVersionThatIsOutAloneOutlastsADrainThatMoves) {
-  Record record{txn_of(4), "old", 4, "old job", 0, 1, State::committed, 4};
-  record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
-  record.revision = 1;
-  Ledger ledger({});
-  ledger.save(record);
-  rig.store(ledger.take_changes());
-  rig.fail_over();
-  answer_probes = {0, 1, 2, 3};
-  EXPECT_FALSE(clears(1, 8s));
-  EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(1)}}).records, testing::SizeIs(1));
-  EXPECT_TRUE(clears(1, 5s)) << "the drain has stalled";
-}
-
-TEST_F(Clearances, ALookThatHangsAloneHoldsNobodyForEver) {
-  rig.facts[0].evicting.answered = {txn_of(2)};
-  EXPECT_TRUE(clears(1, 6s));
-  EXPECT_FALSE(clears(2, 10s));
+TEST_F(Clearances, ALookClearsOnlyItsOwnVersionAndNotForEver) {
+  EXPECT_FALSE(clears(1, 6s));
+  EXPECT_FALSE(clears(2, 200ms));
+  end_look(2);
+  EXPECT_TRUE(clears(2));
+  EXPECT_FALSE(clears(1, 60s));
+  EXPECT_FALSE(clears(2, 60s));
 }
 
 TEST_F(Clearances, ALookThatIsSilentOnTwoNodesIsAwaitedOnAThird) {
-  answer_probes = {3};
   std::set<NodeId> nodes;
   for (Millis waited = 0ms; waited < 4s; waited += 100ms) {
     ASSERT_FALSE(clears(1));
@@ -152,36 +119,46 @@ TEST_F(Clearances, ALookThatIsSilentOnTwoNodesIsAwaitedOnAThird) {
   EXPECT_TRUE(clears(1));
 }
 
-TEST_F(Clearances, OneVersionThatCannotBeLookedAtIsNoOutage) {
-  answer_probes = {0, 1, 2, 3};
-  EXPECT_TRUE(clears(1, 6s));
-  EXPECT_FALSE(clears(2, 4s));
-  rig.pass(60s);
-  EXPECT_FALSE(clears(3, 4s));
-}
-
-TEST_F(Clearances, ALookOutlivesTheOutageInWhichItBegan) {
-  EXPECT_TRUE(clears(1, 4s));
-  for (int tries = 0; tries < 20; ++tries) {
-    ASSERT_TRUE(clears(1));
-    rig.pass(500ms);
-  }
-  end(probe);
-  EXPECT_FALSE(clears(1, 2s));
-}
-
-TEST_F(Clearances, ALookThatKeepsFailingHoldsNobodyForEver) {
+TEST_F(Clearances, ALookThatKeepsFailingClearsNothingAndLosesItsPlace) {
   rig.facts[0].evicting.answered = {txn_of(1)};
-  for (int tries = 0; tries < 20 && !clears(1, 500ms); ++tries)
-    end_look(1, {failure(Errc::refused, "denied")});
+  for (const Errc code : {Errc::refused, Errc::not_found, Errc::unavailable}) {
+    for (int tries = 0; tries < 20; ++tries) {
+      ASSERT_FALSE(clears(1, 1s));
+      end_look(1, {failure(code, "no")});
+    }
+    EXPECT_TRUE(is_last(1));
+  }
+  EXPECT_FALSE(clears(1, 1s));
+  end_look(1);
   EXPECT_TRUE(clears(1));
 }
 
-TEST_F(Clearances, AnArchiveWithoutTheClustersLogIsNoOutage) {
-  for (int tries = 0; tries < 20; ++tries) {
-    ASSERT_FALSE(clears(1, 500ms));
-    end_look(1, {failure(Errc::not_found, "it has no entry of this cluster")});
+TEST_F(Clearances, AWriterThatWillNotWaitIsRefused) {
+  EXPECT_EQ(wait_for_room({.when_full = WhenFull::refuse}, 7s).state, State::open);
+  EXPECT_EQ(wait_for_room({.when_full = WhenFull::refuse}, 2s).ending.code, Errc::buffer_full);
+}
+
+TEST_F(Clearances, AWriterWaitsForAsLongAsItAsked) {
+  EXPECT_EQ(wait_for_room({.room_wait = 60s}, 59s).state, State::open);
+  EXPECT_EQ(wait_for_room({.room_wait = 60s}, 2s).ending.code, Errc::buffer_full);
+}
+
+TEST_F(Clearances, AWriterThatGetsOnBesideANodeThatWaitsIsNotRefused) {
+  const TxnId txn = wait_for_room({.when_full = WhenFull::refuse}, 1s).txn;
+  for (int turn = 0; turn < 10; ++turn) {
+    rig.facts[0].open_bytes[txn] += MiB;
+    EXPECT_EQ(wait_for_room({.when_full = WhenFull::refuse}, 2s).state, State::open);
   }
+}
+
+TEST_F(Clearances, ARestartPointGoesOnlyForAPut) {
+  const Answer answer = rig.ask(query::MayEvict{.ahead = {txn_of(2), txn_of(3)}});
+  rig.settle();
+  EXPECT_THAT(answer.spared, testing::ElementsAre(txn_of(3)));
+  EXPECT_THAT(looks, testing::ElementsAre(testing::Key(txn_of(2))));
+  EXPECT_FALSE(clears(3, 200ms));
+  end_look(3);
+  EXPECT_TRUE(clears(3));
 }
 
 TEST_F(Clearances, TheWaitStopsTheDeadlineOnlyOfJobsWithShardsInLine) {

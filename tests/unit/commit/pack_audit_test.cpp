@@ -87,18 +87,30 @@ TEST_F(LostPacks, ANewCoordinatorKeepsWhatTheLastOneKept) {
   EXPECT_TRUE(record_of(3).archived());
 }
 
-TEST_F(LostPacks, ARestartPointIsLookedForBeforeWritersPushItOut) {
-  bool purged = false;
+TEST_F(LostPacks, APrunedBasesHeirIsLookedAtHoweverFarOnItIs) {
+  std::set<TxnId> looked_at;
   look = [&](const CheckTask& task) {
-    if (task.mends) return TaskResult{failure(Errc::unavailable, "the archive is slow")};
-    return purged ? TaskResult{.packs = {{{txn_of(1)}}}} : TaskResult{};
+    if (task.is_look()) looked_at.insert(task.portion.root.segment.id.pack.txn);
+    return TaskResult{};
   };
-  serve(1);
+  serve(1000);
+  Ledger ledger(rig.catalog);
+  for (VersionId version = 1; version <= 1000; ++version) {
+    Record record = ledger.at(txn_of(version));
+    if (version != 2 && version < 999) record.state = State::pruned;
+    if (version == 2 || version == 1000) record.base.reset();
+    if (version == 3) record.base = {1, txn_of(1)};
+    ledger.save(record);
+  }
+  rig.store(ledger.take_changes());
+  rig.fail_over();
   rig.pass(1s);
-  purged = true;
-  for (NodeFacts& facts : rig.facts) facts.pinned_bytes = facts.capacity_bytes / 4 * 3;
-  rig.pass(500ms);
-  EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
+  for (int asks = 0; asks < 2; ++asks) {  // The second goes by what the first has found.
+    looked_at.clear();
+    EXPECT_THAT(rig.ask(query::MayEvict{{txn_of(1)}}).cleared, IsEmpty());
+    rig.pass(3s);
+    EXPECT_THAT(looked_at, ElementsAre(txn_of(999)));
+  }
 }
 
 TEST_F(LostPacks, WhatIsLeftOfABaseIsKeptForAnHeirThatHasNotDrained) {

@@ -52,7 +52,7 @@ TEST_F(Room, WhatIsEvictedLastGoesOnlyWhenNothingElseCan) {
   fill(store, 2, 4, eighth);
   store.allow_eviction(TxnId{1}, 1);
   store.allow_eviction(TxnId{2}, 2);
-  store.evict_last({TxnId{1}});
+  store.evict_last({{TxnId{1}, true}});
   EXPECT_TRUE(store.next_evicted(0, 16).contains(TxnId{2}));
   fill(store, 3, 4, eighth);
   EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
@@ -61,18 +61,43 @@ TEST_F(Room, WhatIsEvictedLastGoesOnlyWhenNothingElseCan) {
   EXPECT_EQ(store.usage().txns.size(), 2);
 }
 
-TEST_F(Room, OnlySixteenArePassedOver) {
-  constexpr std::uint32_t part = filling(32 * KiB);
-  std::set<TxnId> last;
-  for (std::uint64_t txn = 1; txn <= 32; ++txn) {
+TEST_F(Room, AnyNumberArePassedOverAndFewOfThemAreAskedAbout) {
+  constexpr std::uint32_t part = filling(16 * KiB);
+  for (std::uint64_t txn = 1; txn <= 64; ++txn) {
     fill(store, txn, 1, part);
     store.allow_eviction(TxnId{txn}, txn);
-    if (txn <= 17) last.insert(TxnId{txn});
+    store.evict_last({{TxnId{txn}, txn <= 60}});
   }
-  store.evict_last(last);
-  fill(store, 40, 2, part);
-  for (std::uint64_t txn = 1; txn <= 32; ++txn)
-    EXPECT_EQ(store.inventory(TxnId{txn}).empty(), txn == 1 || txn == 18) << txn;
+  const std::set<TxnId> next = store.next_evicted(0, 16);
+  EXPECT_TRUE(next.contains(TxnId{1}) && next.contains(TxnId{64}));
+  EXPECT_LE(next.size(), 32 + 4);
+  fill(store, 70, 2, part);
+  for (std::uint64_t txn = 1; txn <= 64; ++txn)
+    EXPECT_EQ(store.inventory(TxnId{txn}).empty(), txn == 61 || txn == 62) << txn;
+}
+
+TEST_F(Room, IsMadeAheadOnlyOfWhatIsClearedAndNotSpared) {
+  for (std::uint64_t txn = 1; txn <= 4; ++txn) {
+    fill(store, txn, 2, eighth);
+    store.allow_eviction(TxnId{txn}, txn);
+  }
+  const std::set all{TxnId{1}, TxnId{2}, TxnId{3}, TxnId{4}};
+  EXPECT_EQ(store.make_room(384 * KiB, {}, {}), (std::set{TxnId{1}, TxnId{2}}));
+  EXPECT_EQ(store.make_room(384 * KiB, {TxnId{4}}, {TxnId{1}}), (std::set{TxnId{1}, TxnId{2}, TxnId{3}}));
+  EXPECT_EQ(store.usage().used_bytes, MiB);
+  EXPECT_TRUE(store.make_room(384 * KiB, all, {TxnId{1}}).empty());
+  std::vector<std::size_t> left;
+  for (const TxnId txn : all) left.push_back(store.inventory(txn).size());
+  EXPECT_EQ(left, (std::vector<std::size_t>{2, 0, 1, 2}));
+}
+
+TEST_F(Room, AStagedCopyDoesNotWaitForWhatTheArchiveDoesNotShow) {
+  store.guard_evictions([](TxnId) { return Eviction::waits; });
+  fill(store, 1, 8, eighth);
+  store.allow_eviction(TxnId{1}, 1);
+  store.evict_last({{TxnId{1}, true}});
+  EXPECT_EQ(put(store, staged(2, 0), eighth), Errc::buffer_full);
+  EXPECT_EQ(store.inventory(TxnId{1}).size(), 8);
 }
 
 TEST_F(Room, WhatIsKeptStaysUntilItIsReleased) {
@@ -154,16 +179,17 @@ TEST_F(Room, EvictsWithoutAWriteWhenAnotherProgramFillsTheFileSystem) {
   EXPECT_EQ(store.inventory(TxnId{2}).size(), 2);
 }
 
-TEST_F(Room, AsksBeforeItEvictsForAFullFileSystem) {
-  const auto asked = std::make_shared<std::atomic<int>>(0);
-  store.guard_evictions([asked](TxnId) { return ++*asked, Eviction::waits; });
+TEST_F(Room, EvictsForAFullFileSystemOnlyWhatIsCleared) {
   fill(store, 1, 3, eighth);
   store.allow_eviction(TxnId{1}, 1);
-  disk->set_limit(disk->total_bytes());
-  EXPECT_TRUE(eventually([&] { return *asked > 1; }));
-  EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
-  // The catalog may need the space before anyone can answer.
-  store.guard_evictions([](TxnId) { return Eviction::unanswered; });
+  for (const Eviction answer : {Eviction::waits, Eviction::unanswered}) {
+    const auto asked = std::make_shared<std::atomic<int>>(0);
+    store.guard_evictions([=](TxnId) { return ++*asked, answer; });
+    disk->set_limit(disk->total_bytes());
+    EXPECT_TRUE(eventually([&] { return *asked > 1; }));
+    EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
+  }
+  store.guard_evictions([](TxnId) { return Eviction::cleared; });
   EXPECT_TRUE(eventually([&] { return disk->free_bytes() >= MiB / 32; }));
 }
 

@@ -1,0 +1,47 @@
+#include "commit/room/room_ahead.hpp"
+
+#include "commit/ledger/line.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Every node asks, and the answer takes a pass over all runs.
+constexpr Millis figure_lasts = 500ms;
+constexpr Millis least_active_for = 1h;
+
+// That of its newest version, or 0 once it has been idle for twice its last interval.
+std::uint64_t next_footprint(const CoordinatorState& state, const Ledger::Run& run) {
+  if (run.readable.empty()) return 0;
+  const Record& newest = state.ledger.at(run.readable.rbegin()->second);
+  const Record& before =
+      state.ledger.at(std::next(run.readable.rbegin(), run.readable.size() > 1 ? 1 : 0)->second);
+  // Old records have no times.
+  const Millis interval = before.times.decided > 0ms ? newest.times.decided - before.times.decided : 0ms;
+  const bool active = newest.times.decided > 0ms &&
+                      state.since(newest.times.decided) < std::max(least_active_for, 2 * interval);
+  return active || !run.open.empty() ? newest.totals.footprint : 0;
+}
+
+}  // namespace
+
+std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVersions& versions) {
+  const TxnId last_commit = state.ledger.last_commit();
+  if (std::exchange(last_commit_, last_commit) == last_commit && state.now < good_until_) return free_bytes_;
+  good_until_ = state.now + figure_lasts;
+  std::uint64_t all = 0;
+  for (const auto& [name, run] : state.ledger.runs()) {
+    std::uint64_t wanted = next_footprint(state, run) * state.settings.versions_ahead;
+    for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());
+    all += wanted;
+  }
+  // Versions grow, and are not spread evenly: a small one lies on only a few nodes.
+  const std::uint64_t nodes = std::max<std::size_t>(state.roster.writable_nodes().size(), 1);
+  return free_bytes_ = (all + all / 8) / nodes + std::min(all, state.roster.live_capacity() / nodes / 64);
+}
+
+bool is_restart_point(const Ledger& ledger, TxnId txn) {
+  const Record* record = ledger.find(txn);
+  return record != nullptr && record == restart_point(ledger, ledger.run(record->run));
+}
+
+}  // namespace cairn::commit
