@@ -8,6 +8,7 @@ from support import MiB, check, drain_held, put, shard_files
 
 
 def put_with_wrong_parity(cluster: Cluster, size: int) -> None:
+    cluster.wait_healthy()  # A shard that is left out could not be rebuilt.
     cluster.env["LD_PRELOAD"] = str(BIN.parent / "lib/libwrong_parity.so")
     put(cluster, "r", 1, size)
     del cluster.env["LD_PRELOAD"]

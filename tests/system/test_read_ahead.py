@@ -9,6 +9,7 @@ SIZE = 160 * MiB
 def test_the_nodes_fetch_beyond_the_readers_memory_and_each_byte_once(start: Start) -> None:
     cluster = start("--nodes", 6, "--capacity", "768MiB")
     put_cold(cluster, "r", 1, SIZE)
+    cluster.wait_healthy()  # What a reader fetches around a node, that node may fetch too.
     before = archive_bytes_read(cluster)
     reader = cluster.spawn("get", "r", 1, "data")
     assert reader.process.stdout

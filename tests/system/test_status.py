@@ -19,6 +19,7 @@ def wait_text(cluster: Cluster, words: str, *args: object) -> str:
 
 def test_a_late_rank_is_named_while_it_is_awaited_and_afterwards(shared: Cluster) -> None:
     run = HOSTILE + "\x1b[2J\n"
+    shared.wait_healthy()  # A failover would forget which rank came last.
     early = [start_rank(shared, run, 5, rank, 3) for rank in (0, 2)]
     (version,) = [one for one in wait_open(shared, run=run, finished=2)["open"] if one["run"] == run]
     assert version["waiting_for"] == "ranks"

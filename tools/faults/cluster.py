@@ -21,7 +21,7 @@ PATIENCE_S = 180.0  # Enough for two busy cores under a sanitizer.
 CRASH = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|runtime error:|broken invariant|terminate called")
 
 
-def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S) -> T:
+def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S, period_s: float = 0.1) -> T:
     """Returns the first true value of `condition`. A look that finds a file gone is made again, since
     `Path.glob` and `stat` fail if a node removes what they have just listed."""
     end = time.monotonic() + limit_s
@@ -34,7 +34,7 @@ def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S)
             gone = error
         if time.monotonic() > end:
             raise TimeoutError(f"waited {limit_s:.0f} s for {what}") from gone
-        time.sleep(0.1)
+        time.sleep(period_s)
 
 
 def group_alive(group: int) -> bool:
@@ -218,6 +218,7 @@ class Cluster:
         try:
             for group in groups:
                 os.killpg(group, signal.SIGSTOP)
+            wait_for("the pause", lambda: all(map(is_stopped, groups)), period_s=0.002)
             yield
         finally:
             for group in groups:
@@ -235,7 +236,6 @@ class Cluster:
         copy = self.dir / f"snapshot-{node}"
         shutil.rmtree(copy, ignore_errors=True)
         with self.paused(node):
-            wait_for("the pause", lambda: is_stopped(self.group(node)))
             copy_tree(self.node_dir(node), copy)
         return copy
 
