@@ -52,6 +52,9 @@ void check_shards(const std::filesystem::path& cluster, const ShardsOptions& opt
 /// Writes tiny versions of the run "records" with the largest attributes, and does not wait for the drain.
 void write_records(const std::filesystem::path& cluster, std::uint64_t versions);
 
+/// Has all ranks of a job restart. One comes that many seconds after the others.
+void run_meeting(const std::filesystem::path& cluster, std::uint32_t ranks, std::uint32_t seconds);
+
 /// Drives the coordinator and the relays through one checkpoint, with a failover in its middle.
 void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seconds);
 

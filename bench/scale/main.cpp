@@ -70,6 +70,11 @@ int main(int argc, char** argv) try {
   records->add_option("--versions", soak.versions)->check(CLI::PositiveNumber);
   records->callback([&] { write_records(folder, soak.versions); });
 
+  CLI::App* meeting = command("meeting", "Have many simulated ranks restart together", cluster);
+  meeting->add_option("--ranks", writers)->check(CLI::Range(2, 1'000'000));
+  meeting->add_option("--seconds", seconds, "Until the last comes")->check(CLI::Range(1, 600));
+  meeting->callback([&] { run_meeting(folder, writers, seconds); });
+
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));
   protocol->add_option("--nodes", nodes)->check(CLI::Range(4, 1024));
