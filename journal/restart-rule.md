@@ -1,5 +1,7 @@
 # One rule for restarts
 
+[A meeting of all ranks](restart-meeting.md) has since replaced this rule.
+
 `restart` used to count rounds in each `Store`, and `peek` remembered one answer for each of 64 jobs. Both guessed whether a caller was late or was asking again.
 Now a run has one *pick* for each job, attempt and rank count, and **only a rank that names the current pick may replace it** (`src/commit/picks.cpp`).
 

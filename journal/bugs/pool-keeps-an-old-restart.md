@@ -6,4 +6,4 @@
 - **Rejected:** Keying the process's pick by attempt. A program that restarts under attempt 0 and saves under a higher one would lose the check.
 - **Tried and undone:** If the process had restarted the rank under lower attempts only, the rank's last restart under the save's attempt came first. A tester (a model) then had a paused and replaced process raise its attempt,
   as the error advises, and a version mixed two tries (`replaced-process-retries-into-the-new-try`). `test_a_higher_attempt_*` in tests/system/test_tries.py now guard against that.
-- **Open:** To the store, such a worker looks the same as that replaced process, under any attempt. So it aborts the save. A new token, or new workers, is the way on.
+- **Open:** To the store, such a worker looks the same as that replaced process, under any attempt. So it aborts the save. A new token, or new workers, is the way on. [The meeting](../restart-meeting.md) keeps that, and its error no longer advises a higher attempt.

@@ -35,7 +35,8 @@ def test_a_rank_that_restarts_without_the_others_is_refused(run: cairn.Run) -> N
     pytest.raises(cairn.Refused, hasty.restart, RANKS[1]).match("rank 0 of 2 did not come")
 
 
-@pytest.mark.parametrize("ranks, root, first", [(3, 0, ""), (1, 0, ""), (3, 2, "cairn.mpi.participant(world)")])
+@pytest.mark.parametrize("ranks, root, first",
+                         [(3, 0, ""), (1, 0, ""), (3, 2, "cairn.mpi.participant(world)")])
 def test_one_rank_restarts_alone_and_all_save(run: cairn.Run, ranks: int, root: int, first: str) -> None:
     for _ in range(2):
         script(run, f"""

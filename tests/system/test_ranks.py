@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster
-from support import ABORTED, INVALID, NOT_FOUND, REFUSED, fail, job_of, put, succeed
+from support import ABORTED, INVALID, NOT_FOUND, REFUSED, job_of, put, succeed
 from test_processes import keys, under
 from trees import write
 

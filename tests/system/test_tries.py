@@ -89,7 +89,8 @@ def test_a_rank_that_alone_calls_again_is_refused_and_mixes_no_tries(shared: Clu
     with job_of(shared, run, 3) as job, job_of(shared, run, 3, timeout_s=1) as hasty:
         succeed(job.step("restart"))
         fail(hasty.step("restart", [0]), "refused")
-        succeed(job.step("begin-next", [0], version=2, deadline_ms=600_000) + job.step("finish", [0], version=2))
+        succeed(job.step("begin-next", [0], version=2, deadline_ms=600_000))
+        succeed(job.step("finish", [0], version=2))
         fail(hasty.step("restart", [1, 2]), "refused")
         assert info(shared, run, 2)["state"] == "open"
         succeed(job.step("restart"))

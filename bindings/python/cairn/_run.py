@@ -67,7 +67,8 @@ class Run:
         """Claims the run and opens its newest fit version, the same for all ranks.
 
         None only if there surely is no version. It returns once all ranks are in the call, and aborts their
-        unfinished versions. Raises Refused if some do not come within the timeout, or if every version is unfit.
+        unfinished versions. Raises Refused if some do not come within the timeout, or if every version
+        is unfit.
         """
         native = self._native.restart(_participant(me))
         return None if native is None else Version(native, self._family, self.name)
