@@ -1,0 +1,68 @@
+# Nothing is evicted unseen
+
+## The problem
+
+Release 0.4.0 looked for a version's packs before it evicted the version, but gave up on the look in four cases, so that commits would
+go on. Testers (models) lost data through each, with packs deleted from the archive behind the cluster's back:
+
+| The guess | How it failed |
+|---|---|
+| 3 s of silence from several nodes is an outage, and packs do not vanish in one | They did. An emptied directory even looked like an outage |
+| A version whose reads are denied may go if nothing else can | Its packs were gone |
+| A listing that is silent for 5 s means that the objects cannot be read | MinIO can need 15 s for a page. 5 of 7 purged blocks were lost. Above 10 s, nothing of over 256 packs was ever persisted |
+| The heirs that matter are among a base's first 32 | A pinned heir came after 39 pruned ones |
+
+Each earlier fix (see `lost-packs.md`) had narrowed a guess, with probes, counts of tries and a rule for "out alone". None could close it:
+without an answer from the archive, nothing tells a version that is safe from one that is not.
+
+## The rule, and its cost
+
+Only a look that ended clears a version. The probes and the rules for outages are gone, and so is the sampling of restart points that
+were next in line, which only served to narrow the loss in an outage.
+
+A buffer that has been used is full, so with this rule alone the first checkpoint of an outage waits. Room is therefore made ahead of need.
+Measured on 4 nodes of 256 MiB with versions of 32 MiB, five seconds apart, and the object service 100 ms away. The machine was
+heavily loaded, and the three ran side by side, once each.
+
+| | Stall: median of 7 (range) | Versions buffered | First checkpoint of an outage | Second |
+|---|---|---|---|---|
+| 0.4.0 | 226 ms (193 to 247) | 3 | 3.5 s, unseen | 0.4 s, unseen |
+| The rule alone (`versions_ahead = 0`) | 233 ms (203 to 348) | 3 | Refused after 8.6 s | Refused |
+| **With room ahead** | 103 ms (63 to 154) | 2 | 0.4 s | Refused after 10.2 s |
+
+The writers of the last two columns asked not to wait. One that waited for 20 s committed 0.2 to 0.3 s after the archive was back.
+
+Room ahead also takes the look out of the stall. It has one cost that was not measured again: a checkpoint now writes fresh files instead
+of recycling evicted ones, which `disk-path.md` has at 1.33 against 1.49 GB/s, within each other's ranges. The deletions fall between checkpoints.
+
+## Choices
+
+**Who decides how much.** The coordinator knows the runs and their sizes, and a node knows what it holds. So the answer to the node's
+existing question carries the bytes to keep free, and says which of the versions in line are restart points. A node asks after each commit
+and every 2 s. Pushing the list of restart points to all nodes would have cost a message that grows with the number of runs.
+
+**Files, not whole versions.** The plan was to drop whole versions, as is done for surplus small ones. But a small run would then push out
+all of a large old version, and the drop runs later on another thread. The store evicts just the files that are needed, under its lock.
+
+**The next version's size.** The first try took the largest of a run's last three versions, for runs whose sizes vary. A run of one large
+version and one of a byte then lost the large one at once, for room that it never used. It now goes by the newest alone. A run that saves
+small versions on a base and then a full one gets too little, and that one waits for its look.
+
+**Bases are not spared.** A restart point may borrow from a chain that reaches back to the run's start, and nothing cheap says how much.
+Sparing the chain would leave such runs with no room ahead. A base goes at most one period sooner than it did.
+
+**When `--when-full refuse` refuses.** At once would refuse writers for a healthy look of 100 ms. When all versions in line are stuck would
+take minutes with thousands of small ones. So it is 8 s in which nodes took none of the version's shards: enough to pass over a denied version (5 s) and look at the next.
+
+**No bound on what is passed over.** A disk passed over 16 stuck versions and then took the first, unseen. Under the rule that would stop
+writers for good behind 17 denied versions. Any number are passed over now; the 16 oldest, and 16 others in turn, are looked for again.
+
+**A wait can now be endless,** and reading the code showed two things that had relied on its end. A node reported a wait until the look ended, also
+after the put was given up, which would have counted against the next writer. And a staged copy that waited for room would have held up reads from the archive; it is now refused.
+
+**The reserve.** On a full file system the catalog cannot be written, so there is no coordinator and no look. Nodes used to evict without
+asking then. Now each gives up a file. It does so only when an allocation really fails: given up as soon as space runs low, it would
+go to the program that is filling the disk. A program that keeps writing can still take it first, and then an operator must free space.
+
+**Listings** get 2 s, or 2 ms for each pack if that is longer, and then the look asks by name. A fixed short limit would make a large
+version, for which even a slow listing is quicker, fall back on a million requests.
