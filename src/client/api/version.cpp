@@ -53,7 +53,7 @@ void list_after(const client::VersionReader& reader, files::NamedFiles* named, s
 }  // namespace
 
 Version::Version(std::shared_ptr<client::VersionReader> reader) : reader_(std::move(reader)) {
-  files_ = std::make_shared<files::NamedFiles>(*this);
+  files_ = std::make_shared<files::NamedFiles>(*this, reader_->chunks());
 }
 
 Version Version::stored() const {

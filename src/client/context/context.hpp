@@ -10,6 +10,7 @@
 #include "client/segments/effort_budget.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "client/segments/page_cache.hpp"
+#include "client/tree/chunk_cache.hpp"
 
 namespace cairn::client {
 
@@ -49,6 +50,9 @@ class Context : public std::enable_shared_from_this<Context> {
   const std::size_t shard_bytes;
   PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
   FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};
+  /// A row of a written file may lie in as many frames as there were ranks.
+  const std::shared_ptr<files::ChunkCache> chunks =
+      std::make_shared<files::ChunkCache>(options.memory_bytes / 2);
 
  private:
   std::once_flag noted_for_exit_;

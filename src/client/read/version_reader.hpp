@@ -23,7 +23,8 @@ class VersionReader {
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const FrameReads::Sink& sink);
 
-  // For readers of its arrays.
+  // For readers of its arrays and files.
+  const std::shared_ptr<files::ChunkCache>& chunks() const { return context_->chunks; }
   const std::string& name() const { return name_; }
   const format::IndexReader& index() const {
     check_process();

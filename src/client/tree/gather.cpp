@@ -13,6 +13,9 @@ constexpr std::size_t most_gathered_bytes = 32 * MiB;
 constexpr std::uint64_t most_chunks_ahead = 16;
 constexpr std::uint64_t chunks_in_log_block = log_block_bytes / chunk_bytes;
 
+/// A host's signal handler may read while its thread fetches, and must not wait for that thread's chunks.
+thread_local bool is_fetching = false;
+
 /// For a chunk's bytes from `skip`.
 ReadRequest request_for(const auto& place, std::size_t skip, ByteSpan into) {
   if (!place.key.empty()) return {place.key, place.index * chunk_bytes + skip, into.data(), into.size()};
@@ -39,9 +42,10 @@ void read_listed(const StoredBlocks& blocks, const std::vector<ReadRequest>& req
 /// Whole chunks that this thread fetches for the cache. Others may wait for them, so each is always settled.
 class Gather::Fetch {
  public:
-  explicit Fetch(const Origin& origin) : origin_(origin), cache_(*origin.cache) {}
+  explicit Fetch(const Origin& origin) : origin_(origin), cache_(*origin.cache) { is_fetching = true; }
   Fetch(const Fetch&) = delete;
   ~Fetch() {
+    is_fetching = false;
     for (Own& own : own_) {
       cache_.forget(own.key);
       own.promise.set_value({});
@@ -122,7 +126,7 @@ void Gather::add(Place place, std::uint64_t offset, ByteSpan into) {
 void Gather::finish() {
   held_bytes_ = 0;
   Needs needs = std::exchange(needs_, {});
-  read_exactly(origin_.cache ? read_through_cache(std::move(needs)) : std::move(needs));
+  read_exactly(origin_.cache && !is_fetching ? read_through_cache(std::move(needs)) : std::move(needs));
 }
 
 Gather::Needs Gather::read_through_cache(Needs needs) const {

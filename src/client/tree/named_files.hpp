@@ -15,7 +15,8 @@ class NamedFiles {
   using Files = std::map<std::string, Entry, std::less<>>;
 
   /// `stored` shows the blocks as they are stored.
-  explicit NamedFiles(Version stored) : stored_(std::move(stored)), reader_(stored_) {}
+  NamedFiles(Version stored, std::shared_ptr<ChunkCache> cache)
+      : stored_(std::move(stored)), reader_(stored_, std::move(cache)) {}
 
   /// By name. Null if the version holds no tree.
   const Files* all();

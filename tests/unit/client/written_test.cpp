@@ -53,6 +53,7 @@ class Job {
     };
     const auto read = [this](const std::vector<ReadRequest>& requests) {
       ++fetches;
+      if (during_fetch) std::exchange(during_fetch, {})();
       if (away) fail(Errc::unavailable, "away");
       for (const ReadRequest& request : requests) {
         if (!blocks.contains(request.key)) fail(Errc::not_found, "no key");
@@ -73,6 +74,7 @@ class Job {
   std::atomic<std::size_t> fetched = 0;
   bool away = false;
   std::string damaged;
+  std::function<void()> during_fetch;
 
  private:
   PutBlock put_ = [this](const std::string& key, ByteView bytes) {
@@ -268,6 +270,15 @@ TEST_F(LongWrittenFile, AFailureIsNotRemembered) {
   EXPECT_THROW(read_range(reader, file, {MiB, 8}), Unavailable);
   job.away = false;
   EXPECT_EQ(read_range(reader, file, {MiB, 8}), job.plain.substr(MiB, 8));
+}
+
+TEST_F(LongWrittenFile, ASignalHandlerCanReadWhatItsThreadIsFetching) {
+  const FileReader reader = job.reader(64 * MiB);
+  read_range(reader, file, {0, 1});
+  std::string inner;
+  job.during_fetch = [&] { inner = read_range(reader, file, {MiB, 8}); };
+  EXPECT_EQ(read_range(reader, file, {MiB, 8}), job.plain.substr(MiB, 8));
+  EXPECT_EQ(inner, job.plain.substr(MiB, 8));
 }
 
 TEST_F(LongWrittenFile, DamageAheadFailsOnlyItsOwnReads) {
