@@ -21,24 +21,28 @@ installed_and_known_bugs() {
     suite known-bugs /usr/bin/python3 -m pytest tests/known_bugs -n "$workers" --durations 10
 }
 
-failed=0
-log=$CAIRN_BUILD/installed-and-known-bugs.log
-: >"$log"
-# Other compilers and languages cannot load a library that needs a sanitizer's runtime.
-{ [[ $preset != release ]] || installed_and_known_bugs; } >"$log" 2>&1 &
-beside=$!
-# They mostly wait, so with enough cores the others run meanwhile.
-((cores >= 8)) || wait $beside || failed=1
+logs=$(mktemp -d)
+trap 'rm -r "$logs"' EXIT
 
-suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error || failed=1
+# These suites mostly wait, so with enough cores the system tests run meanwhile.
+beside() {
+  { "$@" >"$logs/$1.log" 2>&1 || touch "$logs/failed"; } &
+  ((cores >= 8)) || wait
+}
+
+beside suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error
+# Other compilers and languages cannot load a library that needs a sanitizer's runtime.
+[[ $preset != release ]] || beside installed_and_known_bugs
 suite system /usr/bin/python3 -m pytest tests/system -n "$workers" --dist loadgroup \
-  --times="$CAIRN_BUILD/system-times.txt" || failed=1
-((cores < 8)) || wait $beside || failed=1
-cat "$log"
+  --times="$CAIRN_BUILD/system-times.txt" || touch "$logs/failed"
+wait
+cat "$logs"/*.log
 
 if [[ -z $CAIRN_MINIO ]]; then
   echo "NOTE: the archive tests against a real MinIO were skipped, as Debian has no package of it."
   echo "      To run them, install micromamba, or set CAIRN_MINIO to a minio program."
 fi
-((!failed)) || echo "Some tests FAILED: see above." >&2
-exit $failed
+if [[ -e $logs/failed ]]; then
+  echo "Some tests FAILED: see above." >&2
+  exit 1
+fi

@@ -21,8 +21,8 @@ from faults.cluster import Cluster  # noqa: E402
 
 
 def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
-    pluginmanager.register(deaths)
     pluginmanager.register(queue_order)
+    pluginmanager.register(deaths)
 
 
 def pytest_xdist_setupnodes(specs: list[Any]) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-USUAL_S = 4  # For the tests that longest.txt does not list.
+USUAL_S = 2  # For the tests that longest.txt does not list.
 times: dict[str, list[float]] = defaultdict(lambda: [0, 0])  # Seconds, and core-seconds.
 
 

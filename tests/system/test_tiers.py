@@ -90,6 +90,7 @@ def test_the_archive_holds_no_parity(cluster: Cluster) -> None:
 def test_many_readers_cause_one_fetch(start: Start) -> None:
     cluster = start("--nodes", 6, "--capacity", "768MiB", "--archive-rate", "30MB/s")
     put_cold(cluster, "r", 1, LARGE)
+    cluster.wait_healthy()  # What a reader fetches around a node, that node may fetch too.
     before = archive_bytes_read(cluster)
     readers = [cluster.spawn("get", "r", 1, "data") for _ in range(8)]
     assert {reader.finish().out for reader in readers} == {content("r", 1, LARGE)}
