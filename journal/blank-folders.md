@@ -28,3 +28,4 @@ If nobody has met anyone, the archive says whether the cluster is new. The nodes
 It writes nothing while it waits, which is why three stray mounts leave no trace. `cairn up` writes the file `new` in the folders that it makes itself.
 
 The first version refused every other call. A wiped node whose file listed only retired nodes then waited for ever, as the coordinator could no longer give it the map. It now takes the list of members from that.
+It also refused `status`, so that a cluster with no disk left no longer showed `needs_recovery`, which scripts wait for. A waiting node now shows that once it hears two other blank ones, and not for silent ones, which may return.

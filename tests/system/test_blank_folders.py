@@ -61,6 +61,7 @@ def test_two_are_rebuilt_with_no_operator(start: Start) -> None:
     cluster.wipe(4, 5)
     start_nodes(cluster, 4, 5)
     await_waiting(cluster, 4, 5)
+    assert not any(node["needs_recovery"] for node in cluster.status()["nodes"])
     cluster.start_node(3)
     cluster.wait_serving()
     check(cluster, "r", 1, 4 * MiB)
@@ -73,6 +74,7 @@ def test_the_operator_lets_them_go_on(start: Start, tmp_path: Path, word: str) -
     cluster.wipe(*blank)
     start_nodes(cluster, *blank)
     await_waiting(cluster, *blank)
+    cluster.wait_status("the call for the operator", lambda status: status["nodes"][5]["needs_recovery"])
     if word == "recover":
         cluster.run("recover", "--yes", "--config", user, code=REFUSED)
         put(cluster, "r", 1, MiB)

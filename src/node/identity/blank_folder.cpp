@@ -27,9 +27,9 @@ struct Acquaintances {
   std::set<NodeId> met;
   bool in_touch = false;  ///< With a coordinator, so it has met every node that serves.
   Membership members;
+  bool blank = false;  ///< It waits on a blank folder, and knows nothing.
 };
 
-/// A node that waits on a blank folder refuses it.
 struct GetMetNodes {
   static constexpr std::uint16_t type = 153;
   using Reply = Acquaintances;
@@ -64,6 +64,7 @@ class FolderCensus {
     archive_trouble_.clear();
     std::set<NodeId> met;
     bool served = false;
+    blank_ = std::erase_if(answers, [](const auto& answer) { return answer.second.blank; });
     for (auto& [node, answer] : answers) {
       doubted.erase(node);
       met.merge(answer.met);
@@ -78,6 +79,8 @@ class FolderCensus {
 
   /// Why the archive has not said whether the cluster is new. Empty if it has, or the nodes have.
   const std::string& archive_trouble() const { return archive_trouble_; }
+  /// Whether the return of silent nodes could not end the wait.
+  bool needs_operator() const { return blank_ >= most_blank; }
   Millis rest() const { return std::max(census_rest, census_rest_per_node * std::ssize(members_)); }
 
  private:
@@ -121,6 +124,7 @@ class FolderCensus {
   std::map<NodeId, std::shared_ptr<net::Channel>> channels_;
   std::unique_ptr<archive::Archive> archive_;
   std::string archive_trouble_;
+  std::size_t blank_ = 0;
 };
 
 }  // namespace
@@ -141,7 +145,7 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
   if (!waits()) return;
 
   std::mutex mutex;
-  std::string problem;
+  NodeStatus status;
   // An old configuration may list only nodes that have retired. The others then find this one, and give it
   // their map.
   Membership heard = membership_of(config.nodes);
@@ -157,14 +161,22 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
     add_to_members(heard, request.map.members);
     return Done{};
   });
+  net::serve_now<GetMetNodes>(router, [](GetMetNodes) { return Acquaintances{.blank = true}; });
+  net::serve_now<protocol::GetStatus>(router, [&](protocol::GetStatus) {
+    const std::lock_guard lock(mutex);
+    return protocol::NodeReport{status};
+  });
   const auto receive = [&](const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
     const bool is_node = peer->credential() == CredentialId::node;
-    if (is_node && (in.type == protocol::GetKeptMap::type || in.type == protocol::KeepMap::type))
+    const bool is_owner = peer->credential() == CredentialId::owner;
+    // A node gets no status, since a recovery's roll call must wait until this one has started.
+    if (is_node ? in.type == protocol::GetKeptMap::type || in.type == protocol::KeepMap::type ||
+                      in.type == GetMetNodes::type
+                : is_owner && in.type == protocol::GetStatus::type)
       return router.route(peer, std::move(in), std::move(respond));
-    if (in.type == protocol::Recover::type && (is_node || peer->credential() == CredentialId::owner))
-      admitted = true;
+    if (in.type == protocol::Recover::type && (is_node || is_owner)) admitted = true;
     const std::lock_guard lock(mutex);
-    fail(Errc::unavailable, "{}", problem);
+    fail(Errc::unavailable, "{}", status.problem);
   };
   net::Network network(config.secret, 1, config.tls);
   FolderCensus census(config, self, network);
@@ -180,7 +192,9 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
       why += ". A new cluster starts once its archive answers: " + census.archive_trouble();
     {
       const std::lock_guard lock(mutex);
-      problem = why;
+      status.problem = why;
+      status.needs_operator = status.needs_recovery =
+          census.needs_operator() && census.archive_trouble().empty();
     }
     if (std::exchange(listens, true)) continue;
     spdlog::warn("{}", why);
