@@ -13,7 +13,7 @@ PYTHON ?= /usr/bin/python3
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
 COMPILE_PORTABLE := cmake --build "$(BUILD)/portable" -j $(JOBS)
-INSTALLED := cairn cairn-mount cairn-object-service cairn_shared cairn_fortran
+INSTALLED := cairn cairn-mount cairn-object-service cairn_shared cairn_fortran cairn_exec
 
 .PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure configure-portable
 .NOTPARALLEL:

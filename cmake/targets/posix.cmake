@@ -20,15 +20,16 @@ set_target_properties(cairn_exec PROPERTIES
 cairn_isolate(cairn_exec .)
 # The bundle keeps the C++ runtime in lib/cairn.
 set_property(TARGET cairn_exec APPEND PROPERTY INSTALL_RPATH $ORIGIN/..)
-add_dependencies(cairn_shared cairn_exec)
 
 install(CODE "file(REMOVE_RECURSE \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/lib/cairn/exec\")")
 install(DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/cairn/exec DESTINATION lib/cairn PATTERN libcairn-exec.so EXCLUDE)
 install(TARGETS cairn_exec LIBRARY DESTINATION lib/cairn/exec)
 
-# Never built: this only gives `make lint` the flags for the programs that the tests compile.
 if(CAIRN_TESTS)
-  pkg_check_modules(mpi REQUIRED IMPORTED_TARGET mpi-c)
+  cairn_example(exec_bench bench/exec.cpp)
+  target_link_libraries(exec_bench PRIVATE PkgConfig::mpi)
+
+  # Never built: this only gives `make lint` the flags for the programs that the tests compile.
   file(GLOB unchanged_sources CONFIGURE_DEPENDS tests/system/unchanged/*.c tests/system/unchanged/*.cpp)
   add_library(unchanged_for_lint OBJECT EXCLUDE_FROM_ALL ${unchanged_sources})
   target_compile_definitions(unchanged_for_lint PRIVATE OMPI_SKIP_MPICXX)

@@ -32,6 +32,16 @@ void fail_many_files(const std::string& one, const std::string& another) {
        quote(one), quote(another));
 }
 
+void fail_after_end(const std::string& name) {
+  fail(Errc::refused,
+       "{} is opened for writing after the sign of a checkpoint's end, and before its commit. If it belongs "
+       "to "
+       "that checkpoint, give an --end that comes last. If it begins the next, put a barrier of all ranks "
+       "between "
+       "the two",
+       quote(name));
+}
+
 Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
     : settings(settings),
       names(names),
@@ -57,9 +67,11 @@ Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
 void Job::note_end() {
   signs.ended = epoch;
   signs.opened_after_end = false;
+  signs.ended_own_files = signs.opened > 0;
 }
 
 void Job::note_opening(const std::string& name) {
+  if (signs.ended_own_files) fail_after_end(name);
   signs.opened = epoch;
   signs.opened_name = name;
   signs.opened_after_end = signs.ended > 0;

@@ -12,6 +12,7 @@ class OpenFile;
 /// What this rank has seen of the end of the checkpoint that is being written. Epochs start at 1.
 struct Signs {
   std::uint64_t ended = 0;        ///< The epoch of the last sign of an end.
+  bool ended_own_files = false;   ///< This rank had written files before it.
   std::uint64_t opened = 0;       ///< The last in which it began to write to a file,
   std::string opened_name;        ///< which was this one.
   bool opened_after_end = false;  ///< That came after this rank's own sign.
@@ -24,6 +25,9 @@ Fingerprint fingerprint_of(const struct stat& about);
 
 /// Throws Refused for two files of a checkpoint that --end close is to end.
 [[noreturn]] void fail_many_files(const std::string& one, const std::string& another);
+
+/// Throws Refused for a file that is opened between an end and its commit.
+[[noreturn]] void fail_after_end(const std::string& name);
 
 struct Job {
   /// All ranks make it together. It claims the run, and makes the restart point's files appear.

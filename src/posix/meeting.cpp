@@ -27,13 +27,8 @@ void check_has_restarted(const Job& job, bool has_read) {
 
 /// The ranks that are to blame throw, and the others wait for that.
 void fail_late_opening(const Job& job, std::int64_t ended) {
-  if (job.signs.opened_after_end || std::cmp_greater(job.signs.opened, ended)) {
-    fail(Errc::refused,
-         "{} was opened for writing after the sign of the checkpoint's end, so the library cannot tell "
-         "whether "
-         "the checkpoint is whole; give an --end that comes last",
-         quote(job.signs.opened_name));
-  }
+  if (job.signs.opened_after_end || std::cmp_greater(job.signs.opened, ended))
+    fail_after_end(job.signs.opened_name);
   job.mpi.barrier();
 }
 

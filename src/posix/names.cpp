@@ -27,11 +27,13 @@ std::string_view as_deep_as(std::string_view model, std::string_view path) {
   return path.substr(0, end);
 }
 
-/// MPI libraries keep their locks and shared pointers beside a file, for as long as it is open.
-bool belongs_to_mpi(std::string_view name) {
+/// MPI libraries keep their locks and shared pointers beside a file, for as long as it is open. So does
+/// NFS with an open file that has been deleted.
+bool is_transient(std::string_view name) {
   const std::string leaf = files::name_in_parent(name);
   return ::fnmatch("*.locktest.[0-9]*", leaf.c_str(), 0) == 0 ||
-         ::fnmatch("*-[0-9]*-[0-9]*.lock", leaf.c_str(), 0) == 0 || fits(".*.shfp.*", leaf);
+         ::fnmatch("*-[0-9]*-[0-9]*.lock", leaf.c_str(), 0) == 0 || fits(".*.shfp.*", leaf) ||
+         fits(".nfs[0-9a-f]*", leaf);
 }
 
 std::string without_last_slash(const fs::path& path) {
@@ -102,7 +104,7 @@ std::optional<std::string_view> Names::top_of(std::string_view name) const {
 }
 
 bool Names::matches(std::string_view name) const {
-  return top_of(name) && !is_copied(name) && !belongs_to_mpi(name);
+  return top_of(name) && !is_copied(name) && !is_transient(name);
 }
 
 bool Names::is_copied(std::string_view name) const {
@@ -111,7 +113,7 @@ bool Names::is_copied(std::string_view name) const {
 }
 
 bool Names::is_end(std::string_view name) const {
-  return !end_.empty() && fits(end_, name) && !belongs_to_mpi(name);
+  return !end_.empty() && fits(end_, name) && !is_transient(name);
 }
 
 bool Names::may_hold(std::string_view name) const {

@@ -230,6 +230,8 @@ int OpenFile::extend(off_t offset, off_t length) {
 
 void OpenFile::close() {
   publish_size();
+  // ROMIO creates a file and closes it, before all ranks open it.
+  if (current_mpi_call != nullptr && current_mpi_call->opens) return;
   if (writing_ && (job_.settings.end == End::close ? for_all_ : job_.names.is_end(name_))) job_.note_end();
 }
 

@@ -10,6 +10,7 @@ namespace cairn::posix {
 
 /// The MPI-IO call that this thread is in.
 struct MpiCall {
+  bool opens = false;
   bool opens_for_all = false;
   bool opens_write_only = false;
   std::uint64_t bytes = 0;   ///< How many it writes in all.

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/text.hpp"
+#include "client/api/meeting.hpp"
 
 namespace cairn::posix {
 namespace {
@@ -108,7 +109,10 @@ std::optional<Version> claim_run(const Job& job) {
   };
   const bool afresh =
       job.mpi.broadcast(job.me.rank == 0 && settings.history == History::branch && has_only_unfit());
-  std::optional<Version> version = afresh ? std::nullopt : job.run.restart(job.me);
+  // Where a restart would be refused, the run must still be claimed before its dead jobs' stubs are removed.
+  const commit::query::Agenda only_claim{.goes_back = true, .claims = true};
+  std::optional<Version> version =
+      afresh ? client::meet(job.run, job.me, only_claim, settings.timeout).version : job.run.restart(job.me);
   if (settings.names_restart && settings.restart != (version ? std::optional(version->id()) : std::nullopt)) {
     fail(Errc::refused,
          "the restart point of {} has changed since the program was given its arguments; start the job again",

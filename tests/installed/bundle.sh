@@ -38,3 +38,8 @@ echo "== That program's own symbols change nothing"
 # shellcheck source=tests/installed/host.bash
 source "$SOURCE/tests/installed/host.bash"
 CAIRN_CONFIG=cluster/client.toml run_c_host cairn
+
+echo "== It runs an unchanged program"
+# shellcheck source=tests/installed/exec.bash
+source "$SOURCE/tests/installed/exec.bash"
+CAIRN_CONFIG=cluster/client.toml run_exec_job cairn/bin/cairn

@@ -28,3 +28,8 @@ echo "== A program's own symbols change nothing in its library"
 # shellcheck source=tests/installed/host.bash
 source "$SOURCE/tests/installed/host.bash"
 CAIRN_CONFIG=cluster/client.toml run_c_host root/usr
+
+echo "== It runs an unchanged program"
+# shellcheck source=tests/installed/exec.bash
+source "$SOURCE/tests/installed/exec.bash"
+CAIRN_CONFIG=cluster/client.toml run_exec_job root/usr/bin/cairn

@@ -35,13 +35,14 @@ class Site:
     folder: Path
     mpi: str = "openmpi"
     env: Mapping[str, str] = field(default_factory=dict)
+    on_host: Sequence[object] = ()  # What starts each rank's command.
 
     def __post_init__(self) -> None:
         self.folder.mkdir(exist_ok=True)
 
     def launch(self, ranks: int, *argv: object, succeeds: bool = True, **env: str) -> str:
         """Returns all that the job printed."""
-        words = [*LAUNCHERS[self.mpi], "-n", str(ranks), *map(str, argv)]
+        words = [*LAUNCHERS[self.mpi], "-n", str(ranks), *map(str, [*self.on_host, *argv])]
         env = {**self.cluster.env, **ENVIRONMENT, **self.env, **env}
         with subprocess.Popen(words, env=env, cwd=self.folder, text=True, stdin=subprocess.DEVNULL,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as job:

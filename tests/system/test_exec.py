@@ -1,14 +1,17 @@
 """`cairn exec` on programs that know nothing of it. Each is killed, and restarted on fewer ranks."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
-from faults.cluster import Cluster
+from faults.cluster import Cluster, wait_for
 
 pytestmark = preloadable
 
@@ -31,10 +34,10 @@ def check_restart(site: Site, flags: list[str], program: list[object], first: st
     plain.launch(4, *program, 1)
     plain.launch(3, *program, 2, first)
 
-    site.exec(4, flags, *program, 2, succeeds=False, DIE_AT="2")
-    assert len(site.saved()) == 1
+    output = site.exec(4, flags, *program, 2, succeeds=False, DIE_AT="2")
+    assert len(site.saved()) == 1 and "cairn: " not in output, output
     assert not [file for file in site.folder.rglob("[!.]*") if file.is_file() and ".cairn-" not in str(file)]
-    site.exec(3, [*flags, "--take-over"], *program, 2)
+    site.exec(3, flags, *program, 2)
     for step, version in enumerate(site.saved(), 1):
         expected = files_in(plain.folder, f"chk{step}")
         assert sum(map(len, expected.values())) > 50_000
@@ -63,6 +66,32 @@ def test_a_compiled_program(shared: Cluster, run: str, tmp_path: Path, mpi: str,
     check_restart(Site(shared, run, tmp_path / "job", mpi), exec_flags, [program], first)
 
 
+@pytest.fixture
+def two_hosts(shared: Cluster, run: str, tmp_path: Path) -> Iterator[Site]:
+    """Odd and even ranks talk by TCP, and see the folder through two mounts of their own."""
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("this user may not use FUSE")
+    enter = ["sh", "-c", f'cd {tmp_path}/host$((OMPI_COMM_WORLD_RANK % 2)) && exec "$@"', "sh"]
+    by_tcp = {"OMPI_MCA_btl": "self,tcp", "OMPI_MCA_btl_tcp_if_include": "lo"}
+    site = Site(shared, run, tmp_path / "job", env=by_tcp, on_host=enter)
+    with contextlib.ExitStack() as mounts:
+        for host in tmp_path / "host0", tmp_path / "host1":
+            host.mkdir()
+            options = ["-f", "--no-allow-other", "-o", "attr_timeout=0,entry_timeout=0"]
+            mount = mounts.enter_context(subprocess.Popen(["bindfs", *options, site.folder, host]))
+            mounts.callback(mount.terminate)
+            wait_for("the mount", host.is_mount)
+        yield site
+
+
+def test_h5py_on_two_hosts(two_hosts: Site) -> None:
+    check_restart(two_hosts, ONE_FILE, [sys.executable, PROGRAMS / "fields.py"], "chk1.h5")
+
+
+def test_folders_on_two_hosts(two_hosts: Site, tmp_path: Path) -> None:
+    check_restart(two_hosts, FOLDERS, [build(tmp_path, "openmpi", "folders.cpp", "-std=c++17")], "chk1")
+
+
 def test_lammps(shared: Cluster, run: str, tmp_path: Path) -> None:
     lammps = ["lmp", "-in", PROGRAMS / "in.melt", "-log", "none", "-screen", "none", "-var", "last"]
     plain = Site(shared, run, tmp_path / "plain")
@@ -70,7 +99,8 @@ def test_lammps(shared: Cluster, run: str, tmp_path: Path) -> None:
     plain.launch(3, *lammps, 60, "-var", "from", 40)
 
     site = Site(shared, run, tmp_path / "job")
-    flags = ["--match", "chk.*.base", "--match", "chk.*", "--end", "chk.*", "--restart", "-var from {number}"]
+    flags = ["--match", "chk.*.base", "--match", "chk.*", "--end", "chk.*.[0-9]*",
+             "--restart", "-var from {number}"]
     site.exec(4, flags, *lammps, 50)
     site.exec(3, flags, *lammps, 60)
     assert [site.files(version) for version in site.saved()] == [

@@ -63,7 +63,8 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("deleted_by_a_child", "\"chk/a\" was written, but another process has deleted or moved it"),
     ("renamed_out", "rename: \"chk\" cannot become \"other\""),
     ("renamed_in", "rename: \"other\" was written as a real file"),
-    ("opened_after_the_end", "\"chk.2a\" was opened for writing after the sign"),
+    ("opened_after_the_end", "open: \"chk.2a\" is opened for writing after the sign"),
+    ("opened_late_by_another", "\"chk.b\" is opened for writing after the sign"),
     ("never_closed", "\"chk.log\" is open for writing, so the checkpoint that has ended is not saved"),
     ("never_ended", "the sign that --end names did not follow"),
     ("left_open", "MPI_Finalize: \"chk\" is still open for writing"),
@@ -99,6 +100,15 @@ def test_a_job_that_has_not_read_the_restart_point_saves_only_as_a_branch(site: 
     assert site.saved() == [1]
     site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
     assert len(site.saved()) == 2
+
+
+def test_only_a_branch_starts_afresh_where_every_version_is_unfit(site: Site) -> None:
+    flags = [*BY_MARKER, "--restart", "{name}"]
+    site.exec(2, flags, *CASES, "arguments")
+    site.cluster.run("mark", site.run, 1, "unfit")
+    assert "unfit" in refusal(site, "arguments", flags)
+    assert "was given []" in site.exec(2, [*flags, "--history", "branch"], *CASES, "arguments")
+    assert site.saved() == [1, 2]
 
 
 def test_a_real_file_in_the_way_is_kept(site: Site) -> None:

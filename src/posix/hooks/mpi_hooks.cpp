@@ -142,7 +142,8 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
     return std::pair(job.mpi.abi().plain_prefix + std::string(without_prefix(path)),
                      use.writes ? job.mpi.with_independent_hints(info) : info);
   });
-  const MpiCall about{.opens_for_all = use.for_all, .opens_write_only = (mode & mode_write_only) != 0};
+  const MpiCall about{
+      .opens = true, .opens_for_all = use.for_all, .opens_write_only = (mode & mode_write_only) != 0};
   const auto open = [&, path = plain_path.c_str(), hints = hints] {
     return real(communicator, path, mode, hints, file);
   };

@@ -1,7 +1,9 @@
 // The calls that move bytes through a descriptor.
 #include <aio.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -49,6 +51,21 @@ int transfer_at_once(const char* call, Way way, aiocb& request) {
 }
 
 constexpr const char* use_plain_calls = "use read and write";
+
+/// Null until this library is initialised. An allocator calls mmap before that, when a lookup could call it
+/// back.
+const auto next_mmap = reinterpret_cast<decltype(&::mmap)>(::dlsym(RTLD_NEXT, "mmap"));
+
+void* map_memory(void* place, size_t size, int access, int flags, int descriptor, off_t at) {
+  if ((flags & MAP_ANONYMOUS) == 0 && is_checkpoint_descriptor(descriptor)) {
+    refuse_call("mmap", descriptor, use_plain_calls);
+    return MAP_FAILED;
+  }
+  if (next_mmap != nullptr) return next_mmap(place, size, access, flags, descriptor, at);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is an address.
+  return reinterpret_cast<void*>(
+      ::syscall(SYS_mmap, place, size, long{access}, long{flags}, long{descriptor}, at));
+}
 
 }  // namespace
 
@@ -111,10 +128,7 @@ CHECKED_PREAD(__pread64_chk)
 
 #define REFUSED(suffix)                                                                          \
   HOOK(void*, mmap##suffix, void* place, size_t size, int access, int flags, int fd, off_t at) { \
-    if ((flags & MAP_ANONYMOUS) != 0 || !is_checkpoint_descriptor(fd))                           \
-      return REAL(mmap##suffix)(place, size, access, flags, fd, at);                             \
-    refuse_call("mmap", fd, use_plain_calls);                                                    \
-    return MAP_FAILED;                                                                           \
+    return map_memory(place, size, access, flags, fd, at);                                       \
   }                                                                                              \
   HOOK(ssize_t, sendfile##suffix, int to, int from, off_t* at, size_t size) {                    \
     for (const int fd : {to, from}) {                                                            \

@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import mpi4py
+import numpy as np
 
 mpi4py.rc.initialize = False
 mpi4py.rc.finalize = False
@@ -109,7 +110,8 @@ def many_calls() -> None:
     os.replace("chk/new", "chk/replaced")
     with open(Path.cwd() / "chk/../chk/replaced", "a") as text:
         text.write(" and appended")
-    assert sorted(os.listdir("chk")) == ["at", "empty", "none", "replaced", "stdio"]
+    np.save("chk/numpy", np.arange(99999))
+    assert sorted(os.listdir("chk")) == ["at", "empty", "none", "numpy.npy", "replaced", "stdio"]
     assert glob.glob("chk/s*") == ["chk/stdio"] and not glob.glob(".*")
     assert subprocess.run(["printenv", "LD_PRELOAD"], capture_output=True).stdout.strip() == b""
 
@@ -271,7 +273,9 @@ def unshared_for_another() -> None:
 def unshared_in_mpi() -> None:
     file, data = open_together(), bytearray(3)
     with in_turn():
-        file.Write_at(0, b"new") if WORLD.rank == 0 else got((file.Read_at(0, data), data))
+        file.Write_at(0, b"new") if WORLD.rank == 0 else file.Read_at(0, data)
+    if WORLD.rank == 1:
+        got(data)
     file.Close()
     end()
 
@@ -391,10 +395,22 @@ def opened_after_the_end() -> None:
 
 
 @case
+def opened_late_by_another() -> None:
+    file = create("chk.a")
+    end()
+    os.close(file)
+    if WORLD.rank == 1:
+        Path("chk.b").write_text("part")
+    WORLD.Barrier()
+
+
+@case
 def never_closed() -> None:
     create("chk.log")
     save("chk.1")
-    save("chk.2")
+    if WORLD.rank == 1:
+        Path("chk.2").write_text("part")
+    WORLD.Barrier()
 
 
 @case

@@ -5,9 +5,10 @@ import os
 import signal
 import sys
 
-import h5py
+import h5py  # type: ignore[import]
 import numpy as np
 from mpi4py import MPI
+from numpy.typing import NDArray
 
 WORLD = MPI.COMM_WORLD
 SIDE = 48
@@ -24,7 +25,7 @@ def shrink_cache(file: h5py.File) -> None:
     file.id.set_mdc_config(cache)
 
 
-def save(step: int, field: np.ndarray) -> None:
+def save(step: int, field: NDArray[np.float64]) -> None:
     with h5py.File(f"chk{step}.h5", "w", driver="mpio", comm=WORLD) as file:
         shrink_cache(file)
         file.attrs["step"] = step

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# The installed `cairn exec` finds its library, which gives a program only its hooks and takes nothing from it.
+set -euo pipefail
+# shellcheck source=tests/installed/exec.bash
+source "$SOURCE/tests/installed/exec.bash"
+# shellcheck source=tests/installed/host.bash
+source "$SOURCE/tests/installed/host.bash"
+
+echo "== A program's own symbols change nothing"
+make_traps
+# Open MPI has its own use for zlib.
+grep -vE ' (deflate|inflate|compress|uncompress|zlib)' traps.c >some_traps.c
+run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
+
+echo "== It defines only names of the C library and of MPI, and its copies only private ones"
+mapfile -t hosts < <(ldd view | grep -oE '/[^ ]*/lib(c|mpi)\.so[^ ]*')
+if exported "$PREFIX"/lib/cairn/exec/* | comm -23 - <(exported "${hosts[@]}") | grep -v '^cairn_'; then exit 1; fi
