@@ -103,6 +103,28 @@ TEST_F(PurgedLog, ACopyCountsOnlyOnceItIsWholeAndIsMadeOnce) {
   EXPECT_EQ(newest(true), 200U);
 }
 
+TEST_F(PurgedLog, AnUpgradedCatalogAsksForItsAncestorsOnceAndLogsThem) {
+  const Ancestors found{{5, 1}};
+  int asked = 0;
+  rig.log = [&](const Task& task) -> TaskResult {
+    const auto* audit = std::get_if<AuditTask>(&task);
+    if (audit == nullptr) return publish(std::get<PublishTask>(task));
+    if (audit->ancestors_of == 0) return {};
+    ++asked;
+    return {.ancestors = found};
+  };
+  Ledger old(rig.catalog);
+  ClusterRecord cluster = old.cluster();
+  cluster.founding = 7;
+  cluster.ancestors.reset();
+  old.save(cluster);
+  for (const catalog::Change& change : old.take_changes()) rig.catalog[change.key] = *change.value;
+  add({persisted(1)});
+  for (int term = 0; term < 2; ++term) serve(30s);
+  EXPECT_EQ(asked, 1);
+  EXPECT_EQ(log.rbegin()->second.ancestors, found);
+}
+
 TEST_F(PurgedLog, APruneIsRepeatedUntilItsPacksAreGone) {
   add({persisted(1), persisted(2)});
   serve();
