@@ -133,7 +133,7 @@ class Server {
 
   void read(fuse_req_t request, fuse_ino_t, std::size_t size, off_t offset, fuse_file_info* file) {
     const Buffer bytes = files_.at(file->fh)->read(offset, size);
-    fuse_reply_buf(request, text_of(bytes).data(), bytes.size());
+    fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
   }
 
   void release(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
@@ -189,7 +189,9 @@ class Server {
     if (number == FUSE_ROOT_ID) return;
     const auto node = nodes_.at(number);
     const std::lock_guard lock(mutex_);
-    if ((known_.at(node->identity()).lookups -= lookups) > 0) return;
+    Known& known = known_.at(node->identity());
+    known.lookups -= lookups;
+    if (known.lookups > 0) return;
     known_.erase(node->identity());
     nodes_.take(number);
   }

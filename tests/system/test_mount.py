@@ -8,6 +8,7 @@ import random
 import signal
 import stat
 import subprocess
+import sys
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +18,7 @@ import h5py  # type: ignore[import]
 import numpy as np
 import pytest
 
+from exec_support import PROGRAMS, Site, preloadable
 from faults.cluster import BIN, PATIENCE_S, Cluster, Command, wait_for
 from support import (INVALID, MiB, REFUSED, UNAVAILABLE, archive_bytes_read, begin_and_put, block, commit,
                      content, drain_held, job_of, put, put_cold, succeed)
@@ -153,6 +155,29 @@ def test_hdf5_tools_read_while_the_next_version_is_written(shared: Cluster, run:
         begin_and_put(job, 3)
         shared.run("abort", run, 3)
         assert os.listdir(top / run) == ["1", "2"] and not (top / run / "3").exists()
+
+
+@preloadable
+def test_hdf5_tools_read_what_exec_wrote(shared: Cluster, run: str, top: Path, tmp_path: Path) -> None:
+    plain, site = (Site(shared, run, tmp_path / name) for name in ("plain", "job"))
+    program = [sys.executable, PROGRAMS / "fields.py", 1]
+    plain.launch(3, *program)
+    site.exec(3, ["--match", "chk*", "--end", "close"], *program)
+    mounted = top / run / "1/chk1.h5"
+    subprocess.run(["h5diff", plain.folder / "chk1.h5", mounted], check=True)
+    with h5py.File(mounted) as file, h5py.File(plain.folder / "chk1.h5") as expected:
+        assert list(file) == list(expected) != []
+
+
+def test_a_credential_limits_the_mount(shared: Cluster, run: str, tmp_path: Path) -> None:
+    top, config = tmp_path / "mount", tmp_path / "reader.toml"
+    for name in (run, "private"):
+        put(shared, name, 1, 100)
+    shared.run("credential", "issue", "reader", "--access", "read", "--run", run, "--output", config)
+    with mounting(shared, top, "--config", config):
+        assert os.listdir(top) == [run] and (top / run / "1/data").read_bytes() == content(run, 1, 100)
+        with fails_with(errno.EACCES):
+            os.listdir(top / "private")
 
 
 def test_an_outage_is_an_io_error(cluster: Cluster, tmp_path: Path) -> None:

@@ -62,7 +62,7 @@ class Gather::Fetch {
     if (size <= first.offset) return std::nullopt;
     std::list<Own> own;
     own.push_back({key_of(place), Buffer::allocate(std::min(chunk_bytes, size - first.offset))});
-    const ChunkCache::Chunk chunk = own.back().promise.get_future();
+    ChunkCache::Chunk chunk = own.back().promise.get_future();
     if (!cache_.add(own.back().key, chunk, own.back().bytes.size())) return find(place);
     own_.splice(own_.end(), own);
     requests_.push_back(request_for(place, 0, own_.back().bytes.span()));
