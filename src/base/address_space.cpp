@@ -20,6 +20,7 @@ std::optional<std::size_t> address_space_left() {
   if (limit.rlim_cur == RLIM_INFINITY) return std::nullopt;
   std::array<char, 32> pages{};
   const Descriptor file(open("/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  // NOLINTNEXTLINE(clang-analyzer-unix.BlockInCriticalSection): this file never blocks.
   if (!file || read(file.get(), pages.data(), pages.size() - 1) <= 0) return std::nullopt;
   const std::size_t used = std::strtoull(pages.data(), nullptr, 10) * getpagesize();
   return limit.rlim_cur - std::min<std::size_t>(limit.rlim_cur, used);

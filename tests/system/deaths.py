@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 from collections.abc import Iterator
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -25,6 +26,13 @@ def pytest_configure() -> None:
     # What `cairn up` leaves running then becomes this process's child, which is told how it ends.
     assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
     sys.addaudithook(note_signal)
+
+
+@pytest.hookimpl(tryfirst=True, optionalhook=True)  # type: ignore[misc]
+def pytest_xdist_newgateway(gateway: Any) -> None:
+    """Under -v, xdist asks each worker for these facts. If its main thread is then still busy, the tests run
+    in another, which no signal's handler can interrupt."""
+    gateway._cache_rinfo = SimpleNamespace(version_info=sys.version_info, platform=sys.platform, cwd=".")
 
 
 def exit_code(cluster: Cluster, name: str) -> int | None:
