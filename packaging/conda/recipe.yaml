@@ -13,6 +13,7 @@ build:
       -DCMAKE_INSTALL_RPATH="$PREFIX/lib" -DCAIRN_TESTS=OFF -DCAIRN_SYSTEM_TLS=ON -DCAIRN_PYTHON="$PYTHON"
     - cmake --build build -j "$CPU_COUNT"
     - cmake --install build --strip
+    - mkdir -p "$SP_DIR"
     - cp -r bindings/python/cairn "$SP_DIR"
     - cp -r build/lib/_native.so build/lib/_native.libs "$SP_DIR/cairn"
   dynamic_linking:
@@ -30,7 +31,7 @@ requirements:
     - pkg-config
     - python
   host:
-    - python >=3.11
+    - python
     - pybind11
     - libboost-headers
     - openssl >=3.1

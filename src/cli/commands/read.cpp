@@ -88,7 +88,8 @@ void read(const Arguments& arguments) {
   const Array array = with_progress("opening " + target.label(),
                                     [&] { return target.open().array(*arguments.text("ARRAY")); });
   note_start(target.run, target.version);
-  const auto& [name, type, bounds, order] = array.info();
+  const Type type = array.info().type;
+  const Box& bounds = array.info().bounds;
   const Box wanted = arguments.has("REGION") ? parse_region(*arguments.text("REGION"), bounds) : bounds;
   const Region region = format::region_of(wanted);
   std::vector<std::byte> fill(arguments.has("--fill") ? size_of(type) : 0);
