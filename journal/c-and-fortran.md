@@ -89,3 +89,17 @@ On a busy one, Fortran's `box_write` had seemed to take 1.24 of C++'s time. That
 
 In a profile of Fortran's 600,000 small calls, finding the array's addresses took 21 ms and describing it 11 ms, and no other
 routine of the module over 3 ms. A short cut for contiguous arrays could save a few percent at most, so it was not built.
+
+## An empty share
+
+A rank whose array is `u(4, 11:9)` stopped the program. gfortran 12 gives an assumed-rank argument the bounds 1 and -1 for it, and
+for an assumed-size `u(4, *)` too. Its tree dumps show the two descriptors equal in every field.
+
+| Option | Compiling the module | Outcome |
+|---|---|---|
+| Take -1 for empty | 7 s | An assumed-size array would be left out of the version in silence |
+| Keep refusing | 7 s | The job dies at its first checkpoint, on some counts of ranks only |
+| A procedure for each rank, in all calls | 28 s, and `use cairn` 0.18 s for 0.04 | An assumed-size array then does not compile |
+| The same for boxes alone | Between those | Chosen: only boxes have bounds that come from dividing a domain |
+
+A generic name cannot hold both kinds of procedure, so a caller's own assumed-rank argument now needs `select rank`.

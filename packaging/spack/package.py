@@ -19,11 +19,12 @@ class Cairn(CMakePackage):  # type: ignore[misc]
     spack.conflicts("%clang@:18")
     spack.requires("platform=linux")
 
-    for tool in ("c", "cxx", "cmake@3.25:", "pkgconfig", "python@3.9:", "boost@1.74:", "cli11", "nlohmann-json"):
+    for tool in ("c", "cxx", "cmake@3.25:", "pkgconfig", "python@3.9:", "boost@1.74:", "cli11",
+                 "nlohmann-json"):
         spack.depends_on(tool, type="build")
     spack.depends_on("fortran", type="build", when="+fortran")
-    for library in ("openssl@3.1:", "curl@7.88: tls=openssl", "sqlite", "libfuse@3.12:", "isa-l", "zstd", "xxhash",
-                    "utf8proc", "fmt@9:", "spdlog", "tomlplusplus", "pugixml", "prometheus-cpp"):
+    for library in ("openssl@3.1:", "curl@7.88: tls=openssl", "sqlite", "libfuse@3.12:", "isa-l", "zstd",
+                    "xxhash", "utf8proc", "fmt@9:", "spdlog", "tomlplusplus", "pugixml", "prometheus-cpp"):
         spack.depends_on(library)
 
     def cmake_args(self) -> list[str]:

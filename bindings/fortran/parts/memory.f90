@@ -6,7 +6,7 @@ module cairn_memory
   use cairn_support
   implicit none
   private
-  public :: memory, set_element, gfortran_span, check_memory, section_of, locate_box
+  public :: memory, set_element, gfortran_span, of_known_size, check_memory, section_of, locate_box
 
   integer, parameter, public :: most_ranks = 15
   integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4, &
@@ -66,6 +66,14 @@ contains
     gfortran_span = descriptor(5)
   end function
 
+  !> For values that cannot be of assumed size, whose extent of -1 therefore means none.
+  type(memory) function of_known_size(place) result(known)
+    type(memory), intent(in) :: place
+
+    known = place
+    known%shape(:known%dimensions) = max(known%shape(:known%dimensions), 0_int64)
+  end function
+
   subroutine check_memory(place, code)
     type(memory), intent(in) :: place
     integer, intent(out) :: code
@@ -109,6 +117,7 @@ contains
     else
       widths = 0
       if (present(ghost)) call read_widths(ghost, widths(place%added + 1:n), code)
+      if (any(place%shape(:n) == 0)) widths = min(widths, 0_int64)
       if (any(widths(:n) < 0 .or. 2 * widths(:n) > place%shape(:n))) &
         code = failure(cairn_invalid, 'the values have no known size, or no room for that many ghost cells')
     end if

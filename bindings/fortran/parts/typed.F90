@@ -21,7 +21,8 @@
 
   !> Puts the values, less `ghost` cells on each side, as a box. `lower` says where their first element is.
   interface cairn_put_box
-    module procedure put_box_32, put_box_64
+    module procedure box0_32, box1_32, box2_32, box3_32, box4_32, box5_32, box6_32, box7_32, box8_32
+    module procedure box0_64, box1_64, box2_64, box3_64, box4_64, box5_64, box6_64, box7_64, box8_64
   end interface
 
   !> Reads a block of exactly the values' size or, from its element `first`, as much as they hold.
@@ -31,7 +32,8 @@
 
   !> Reads a region, given as for cairn_put_box. Without `gaps`, a cell that no box covers is an error.
   interface cairn_read
-    module procedure read_32, read_64
+    module procedure read0_32, read1_32, read2_32, read3_32, read4_32, read5_32, read6_32, read7_32, read8_32
+    module procedure read0_64, read1_64, read2_64, read3_64, read4_64, read5_64, read6_64, read7_64, read8_64
   end interface
 
   !> Notes a cairn_get for cairn_get_many, or a cairn_read for cairn_read_many.
@@ -70,28 +72,6 @@ contains
     call put_memory(transaction, key, memory_of(values), .true., stat, errmsg)
   end subroutine
 
-  subroutine put_box_32(transaction, array, values, lower, ghost, stat, errmsg)
-    type(cairn_transaction), intent(in) :: transaction
-    character(*), intent(in) :: array
-    ELEMENT, intent(in), target :: values(..)
-    integer(int32), intent(in) :: lower(:)
-    integer, intent(in), optional :: ghost(..)
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call put_box_memory(transaction, array, memory_of(values), int(lower, int64), ghost, stat, errmsg)
-  end subroutine
-
-  subroutine put_box_64(transaction, array, values, lower, ghost, stat, errmsg)
-    type(cairn_transaction), intent(in) :: transaction
-    character(*), intent(in) :: array
-    ELEMENT, intent(in), target :: values(..)
-    integer(int64), intent(in) :: lower(:)
-    integer, intent(in), optional :: ghost(..)
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call put_box_memory(transaction, array, memory_of(values), lower, ghost, stat, errmsg)
-  end subroutine
-
   subroutine get(version, key, values, first, stat, errmsg)
     type(cairn_version), intent(in) :: version
     character(*), intent(in) :: key
@@ -112,27 +92,68 @@ contains
     call add_read(reads, key, memory_of(values), first, stat, errmsg)
   end subroutine
 
-  subroutine read_32(array, values, lower, ghost, gaps, stat, errmsg)
-    type(cairn_array), intent(in) :: array
-    ELEMENT, intent(inout), target :: values(..)
-    integer(int32), intent(in) :: lower(:)
-    integer, intent(in), optional :: ghost(..)
-    type(cairn_box), allocatable, intent(out), optional :: gaps(:)
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call read_memory(array, memory_of(values), int(lower, int64), ghost, gaps, stat, errmsg)
-  end subroutine
+#define SHAPE
+#define PUT_32 box0_32
+#define PUT_64 box0_64
+#define READ_32 read0_32
+#define READ_64 read0_64
+#include "ranked.F90"
 
-  subroutine read_64(array, values, lower, ghost, gaps, stat, errmsg)
-    type(cairn_array), intent(in) :: array
-    ELEMENT, intent(inout), target :: values(..)
-    integer(int64), intent(in) :: lower(:)
-    integer, intent(in), optional :: ghost(..)
-    type(cairn_box), allocatable, intent(out), optional :: gaps(:)
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call read_memory(array, memory_of(values), lower, ghost, gaps, stat, errmsg)
-  end subroutine
+#define SHAPE (:)
+#define PUT_32 box1_32
+#define PUT_64 box1_64
+#define READ_32 read1_32
+#define READ_64 read1_64
+#include "ranked.F90"
+
+#define SHAPE (:,:)
+#define PUT_32 box2_32
+#define PUT_64 box2_64
+#define READ_32 read2_32
+#define READ_64 read2_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:)
+#define PUT_32 box3_32
+#define PUT_64 box3_64
+#define READ_32 read3_32
+#define READ_64 read3_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:,:)
+#define PUT_32 box4_32
+#define PUT_64 box4_64
+#define READ_32 read4_32
+#define READ_64 read4_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:,:,:)
+#define PUT_32 box5_32
+#define PUT_64 box5_64
+#define READ_32 read5_32
+#define READ_64 read5_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:,:,:,:)
+#define PUT_32 box6_32
+#define PUT_64 box6_64
+#define READ_32 read6_32
+#define READ_64 read6_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:,:,:,:,:)
+#define PUT_32 box7_32
+#define PUT_64 box7_64
+#define READ_32 read7_32
+#define READ_64 read7_64
+#include "ranked.F90"
+
+#define SHAPE (:,:,:,:,:,:,:,:)
+#define PUT_32 box8_32
+#define PUT_64 box8_64
+#define READ_32 read8_32
+#define READ_64 read8_64
+#include "ranked.F90"
 
   subroutine add_region_32(regions, values, lower, ghost, stat, errmsg)
     type(cairn_regions), intent(inout) :: regions

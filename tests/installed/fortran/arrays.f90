@@ -10,6 +10,7 @@ program arrays
   call read_regions()
   call other_kinds()
   call on_a_base()
+  call empty_shares()
 
 contains
 
@@ -44,6 +45,32 @@ contains
     call cairn_put_box(tx, 'bad', left, [1, 1], ghost=4, stat=stat, errmsg=message)
     call failed(cairn_invalid, 'that many ghost cells')
     call commit_and_open()
+  end subroutine
+
+  !> The ranks after the last that has rows.
+  subroutine empty_shares()
+    real(real64), allocatable, target :: u(:, :)
+    type(cairn_regions) :: regions
+    integer :: last
+
+    call cairn_begin(run, 100, tx)
+    call cairn_put_box(tx, 'u', reshape([7d0], [1, 1]), [1, 1])
+    do last = 7, 10
+      allocate (u(4, 11:last))
+      call cairn_put_box(tx, 'u', u, [1, 11])
+      call cairn_put_box(tx, 'u', u, [1_int64, 11_int64], ghost=1)
+      deallocate (u)
+    end do
+    call commit_and_open()
+    call cairn_open_array(version, 'u', array)
+    call check(all(array%info%bounds%upper == 1), 'empty boxes add nothing')
+    do last = 7, 10
+      allocate (u(4, 11:last))
+      call cairn_read(array, u, [1, 11])
+      call cairn_add(regions, u, [1, 11])
+      call cairn_read_many(array, regions)
+      deallocate (u)
+    end do
   end subroutine
 
   subroutine read_regions()
