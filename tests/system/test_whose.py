@@ -88,6 +88,8 @@ def test_a_trial_with_the_same_archive_does_not_take_the_disks(start: Start, tmp
     cluster = with_disks(start, tmp_path / "disk")
     put_unpersisted(cluster)
     trial = private_file(tmp_path / "trial.toml", config_of(cluster).replace('"127.0.0.1:', '"127.0.0.2:'))
+    (tmp_path / "node-0").mkdir(mode=0o700)
+    (tmp_path / "node-0/new").touch()
     if not running:
         cluster.kill(0)
     said = cluster.run("node", "--config", trial, "--node", 0, code=REFUSED).err
