@@ -182,10 +182,8 @@ void Meetings::note_restart(const query::Meet& query, TxnId txn) {
 
 void Meetings::expire(const Key& key, Meeting& meeting) {
   const auto is_over = [this](const Request& request) { return request.until <= state_.now; };
-  RankBits present;
   bool any_over = false;
   for (const auto& [rank, requests] : meeting.held) {
-    present.insert(rank);
     for (const Request& request : requests) {
       any_over |= is_over(request);
       // Its rank may now be refused, so the others must not go on.
@@ -193,6 +191,8 @@ void Meetings::expire(const Key& key, Meeting& meeting) {
     }
   }
   if (!any_over) return;
+  RankBits present;
+  for (const auto& [rank, requests] : meeting.held) present.insert(rank);
   const auto lacks = [size = key.second.ranks](const RankBits& ranks, std::string_view how) {
     const std::string absent = name_absent(ranks, size);
     return absent.empty() ? "" : fmt::format("{} of {} {}", absent, size, how);
