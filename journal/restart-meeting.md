@@ -30,12 +30,14 @@ The cost is that ranks can no longer restart in turn, and that the slowest rank 
 | As parties, through the relays' batches | Not built. It would tell of deaths at once, but a reader has no right to report, and parties count as live writers |
 | **The coordinator holds the request** | Two requests a rank, and one more for each 30 s of waiting. The nodes' pulses already show a dead or paused node, and the session then asks another |
 
-`scale_bench meeting` has 8,000 simulated ranks on real nodes, each with its own TLS connection. Three runs each, on 32 cores at a load average of 50:
+`scale_bench meeting` has 8,000 simulated ranks on real nodes, each with its own connection. Three runs each, on 32 cores at a load average of 50, and of 70 with TLS:
 
 | Nodes | Requests | All nodes' cores while 7,999 wait | From the last call until all have the version | The nodes' CPU for that |
 |---|---|---|---|---|
 | 4 | 16,000 | 0.29, 0.40, 0.32 | 735, 476, 745 ms | 1.6 to 2.0 s |
 | 16 | 16,000 | 0.71, 0.79, 0.71 | 626, 719, 624 ms | 1.7 to 2.1 s |
+| 4, TLS | 16,000 | 0.30, 0.31, 0.32 | 703, 1,138, 854 ms | 1.9 to 2.2 s |
+| 16, TLS | 16,000 | 0.70, 0.68, 0.75 | 720, 758, 791 ms | 2.0 to 2.1 s |
 
 The waiting figure includes the idle cluster's own heartbeats. The ranks' claims that follow are not in these times; they cost what they did before.
 The catalog gets one record for the meeting, where it got one for each rank.
