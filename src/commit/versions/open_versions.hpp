@@ -32,12 +32,12 @@ struct OpenVersion {
       pressed;  ///< When it last began to take room, or had more to send than the store took.
   /// Its room when full nodes last cost another version, and the order from which versions had yet to open.
   std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
+  Millis look_wait{0};  ///< For how long, without a break, nodes have held its shards until they may evict.
   bool blocked = false;
-  Millis look_wait{0};    ///< For how long, without a break, nodes have held its shards until they may evict.
-  bool in_turn = false;   ///< It has stood still while its job waited for room in another version.
-  bool surveyed = false;  ///< A repair has replaced the receipts' holdings.
-  bool watched = false;   ///< It opened in this term, so its ranks' reports come as things happen.
-  bool answered = false;  ///< In this step, a rank was admitted or granted room.
+  bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
+  bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
+  bool watched = false;          ///< It opened in this term, so its ranks' reports come as things happen.
+  bool answered = false;         ///< In this step, a rank was admitted or granted room.
   std::uint64_t held_until = 0;  ///< The flush that the last such answer waits for.
 
   std::map<NodeId, std::uint64_t> most_bytes;  ///< Of its shards, that each node has reported.
