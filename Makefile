@@ -12,7 +12,8 @@ PYTHON ?= /usr/bin/python3
 
 export CAIRN_BUILD := $(abspath $(BUILD))
 COMPILE := cmake --build "$(BUILD)" -j $(JOBS)
-COMPILE_PORTABLE := cmake --build "$(BUILD)/portable" -j $(JOBS)
+PORTABLE := "$$(realpath "$(BUILD)/portable")"
+COMPILE_PORTABLE := cmake --build $(PORTABLE) -j $(JOBS)
 INSTALLED := cairn cairn-mount cairn-object-service cairn_shared cairn_fortran cairn_exec
 
 .PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure configure-portable
@@ -45,7 +46,7 @@ deb: build
 	scripts/deb.sh
 
 wheel: configure-portable
-	cmake -B "$$(realpath "$(BUILD)/portable")" --log-level=WARNING -DCAIRN_PYTHON="$$("$(PYTHON)" -c 'import sys; print(sys.executable)')"
+	cmake -B $(PORTABLE) --log-level=WARNING -DCAIRN_PYTHON="$$("$(PYTHON)" -c 'import sys; print(sys.executable)')"
 	$(COMPILE_PORTABLE) --target cairn_python
 	"$(PYTHON)" -B bindings/python/backend/cairn_portable.py "$(BUILD)"
 

@@ -138,9 +138,11 @@ def private_symbol(name: bytes, tag: str) -> bytes:
 
 
 def isolate(path: Path, folder: Path, search: str, share: list[str]) -> None:
+    library = Elf(path)
+    if any(name.startswith("cairn-") for name in library.needed()):
+        return  # The build has only made its links to the file again.
     environment = {"PATH": os.defpath, "LD_LIBRARY_PATH": search}
     listing = subprocess.check_output(["ldd", path], text=True, env=environment)
-    library = Elf(path)
     path.unlink()  # A failure from here on leaves no library that is not isolated.
     if "not found" in listing:
         sys.exit(f"{path} lacks a library:\n{listing}")
