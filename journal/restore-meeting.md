@@ -37,6 +37,7 @@ A token can also be used again after a failure, with no higher attempt.
 | **Meet in the folder** | Chosen, in 70 lines. The first rank makes a staging folder with a random name, and the others sign in. One symbolic link, which only one rank can create, says either "go" or "called off" |
 
 A rank joins no folder whose verdict was there before it came, so a killed restore's is never taken for its own.
+At first a folder was simply removed when its meeting was called off. In one test run of four, a rank left its verdict during the removal, and the mark stayed. It is now renamed first.
 
 ## What it costs
 

@@ -32,7 +32,7 @@ VersionId lead(Meeting& meeting, VersionId wanted) {
   });
   leave_note(staging, "verdict", all_came ? std::to_string(wanted) : std::string(called_off));
   if (read_note(staging, "verdict") == std::to_string(wanted)) return wanted;
-  meeting.target.remove(meeting.staging_name());
+  discard(meeting.target, meeting.staging_name());
   refuse(meeting);
 }
 

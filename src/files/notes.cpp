@@ -5,12 +5,15 @@
 
 #include <thread>
 
+#include "base/ids.hpp"
 #include "client/tree/tree.hpp"
+#include "files/properties.hpp"
 
 namespace cairn::files {
 namespace {
 
 constexpr Millis longest_pause = 250ms;
+constexpr int removal_tries = 8;
 
 }  // namespace
 
@@ -56,6 +59,29 @@ Status read_failure(const Folder& folder, std::string_view below) {
 // No file is held open: NFS would keep a hidden name for it, and its folder could not be removed.
 void touch(const Folder& folder, const char* name) {
   utimensat(Folder(folder).locate(name).folder, name, nullptr, AT_SYMLINK_NOFOLLOW);
+}
+
+void rename_in(Folder& folder, const std::string& from, const std::string& to) {
+  const int top = folder.locate("").folder;
+  folder.check(renameat(top, from.c_str(), top, to.c_str()), "rename", from);
+}
+
+// If the target is read-only, another rank may make it so again at any moment. One may also add a name.
+void remove_record(Folder& target, const std::string& name) {
+  const struct stat before = target.status("").value();
+  for (int tries = 0; tries < removal_tries && target.status(name); ++tries) {
+    const auto mode = make_writable(target, "");
+    target.remove(name);
+    if (mode) try_set_mode(target, "", *mode);
+  }
+  const std::array times{timespec{0, UTIME_OMIT}, before.st_mtim};
+  utimensat(target.locate("").folder, ".", times.data(), 0);
+}
+
+void discard(Folder& target, const std::string& name) {
+  const std::string aside = std::string(record_prefix) + random_token(8);
+  rename_in(target, name, aside);
+  remove_record(target, aside);
 }
 
 bool poll_for(Millis time, const std::function<bool()>& done) {

@@ -22,6 +22,13 @@ Status read_failure(const Folder& folder, std::string_view below = "");
 /// Sets the time of a name in the folder to the present. Safe on any thread.
 void touch(const Folder& folder, const char* name);
 
+void rename_in(Folder& folder, const std::string& from, const std::string& to);
+/// The target may be in use by now, so its mode and time are left as they are.
+void remove_record(Folder& target, const std::string& name);
+/// Removes a staging folder. The target stops looking incomplete at once, though a rank still leaves notes
+/// there.
+void discard(Folder& target, const std::string& name);
+
 /// Returns false if the time ran out first.
 bool poll_for(Millis time, const std::function<bool()>& done);
 

@@ -3,14 +3,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "base/ids.hpp"
 #include "base/units.hpp"
-#include "files/properties.hpp"
 
 namespace cairn::files {
 namespace {
 
-constexpr int removal_tries = 8;
 /// For how long a rank waits until the others have seen the record too.
 constexpr Millis leaving_grace = 2s;
 
@@ -31,11 +28,6 @@ class Stillness {
   std::pair<time_t, long> last_;
   Instant since_ = Clock::now();
 };
-
-void rename_in(Folder& folder, const std::string& from, const std::string& to) {
-  const int top = folder.locate("").folder;
-  folder.check(renameat(top, from.c_str(), top, to.c_str()), "rename", from);
-}
 
 [[noreturn]] void fail_at_deadline(Millis deadline, std::string_view work) {
   fail(Errc::unavailable, "the deadline of {} passed with no progress on {}", format_duration(deadline),
@@ -71,19 +63,6 @@ bool await_record(Meeting& meeting, bool begun) {
     return stillness.of(meeting.target, staging) > meeting.deadline;
   });
   return complete;
-}
-
-// The target may be in use by now, so its mode and time are left as they are. If it is read-only, another
-// rank may make it so again at any moment.
-void remove_record(Folder& target, const std::string& name) {
-  const struct stat before = target.status("").value();
-  for (int tries = 0; tries < removal_tries && target.status(name); ++tries) {
-    const auto mode = make_writable(target, "");
-    target.remove(name);
-    if (mode) try_set_mode(target, "", *mode);
-  }
-  const std::array times{timespec{0, UTIME_OMIT}, before.st_mtim};
-  utimensat(target.locate("").folder, ".", times.data(), 0);
 }
 
 // The target is complete, so nothing here may fail the restore.
@@ -141,9 +120,7 @@ void TempTree::finish_if_last(const Duties& duties) {
     const auto about = target_.status(name);
     if (!about) continue;
     if (S_ISDIR(about->st_mode) && read_failure(target_, name).ok()) raise(overtaken());
-    const std::string aside = std::string(record_prefix) + random_token(8);
-    rename_in(target_, name, aside);
-    target_.remove(aside);
+    discard(target_, name);
   }
   own_.remove("tree");
   rename_in(target_, name_, meeting_.record_name());
