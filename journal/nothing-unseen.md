@@ -60,6 +60,11 @@ writers for good behind 17 denied versions. Any number are passed over now; the 
 **A wait can now be endless,** and reading the code showed two things that had relied on its end. A node reported a wait until the look ended, also
 after the put was given up, which would have counted against the next writer. And a staged copy that waited for room would have held up reads from the archive; it is now refused.
 
+A third showed only when ten ranks waited through a failover, on nodes with 32 MiB of memory: they never went on. Their shards had filled the
+memory, the next ones held their turns on the link while they waited for some, and background work gets the link only as other turns end. So the look could not
+fetch the index page that it begins with, and no drain could run either. Eviction without a look had always broken that circle. Now a look reads its pages as small reads, and a
+shard yields its turn once no other has got memory for a second.
+
 **The reserve.** On a full file system the catalog cannot be written, so there is no coordinator and no look. Nodes used to evict without
 asking then. Now each gives up a file. It does so only when an allocation really fails: given up as soon as space runs low, it would
 go to the program that is filling the disk. A program that keeps writing can still take it first, and then an operator must free space.

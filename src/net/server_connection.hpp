@@ -25,6 +25,7 @@ struct Server {
       std::max(hooks.handshake_budget_bytes / tuning::handshake_bytes, tuning::least_handshakes);
   Budget handshakes{most_handshakes};
   std::atomic<Instant> crowded_until{Instant::min()};  ///< A while after a handshake had to wait.
+  std::atomic<Instant> memory_granted{};               ///< For a body, last.
   const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
   Lapses lapses;
   Distances distances;

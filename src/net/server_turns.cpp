@@ -4,6 +4,7 @@
 namespace cairn::net {
 
 void ServerConnection::grant(std::size_t bytes, Budget::Share share) {
+  server_->memory_granted = Clock::now();
   if (!open()) return;
   auto body = attempt([&] { return Buffer::allocate(bytes).holding(std::move(share)); });
   if (!body.ok()) return reject(body.failure());
@@ -180,6 +181,9 @@ void ServerConnection::watch_body(Millis now) {
   if (!body_began_) {
     // It waits for memory, which may be the client's own doing.
     if (body_turn_ && lagging()) body_turn_.reset();
+    // Those who hold the memory may be waiting for background work, which must not wait for them in turn.
+    if (body_turn_ && Clock::now() - server_->memory_granted.load() >= tuning::memory_standstill)
+      body_turn_->yield_link();
     return;
   }
   if (holding_back()) body_.start(now, heard_bytes_);

@@ -80,6 +80,8 @@ constexpr std::size_t remembered_clients = 16384;
 constexpr Millis turn_patience = 200ms;
 /// Its own client's turns wait longer if that client's round trips are long, but no longer than this.
 constexpr Millis longest_turn_patience = 3s;
+/// When no body has got its memory for this long, those that wait for some leave the link to others.
+constexpr Millis memory_standstill = 1s;
 /// One that has stopped for this much longer is frozen, and not just short of CPU or missing a packet.
 constexpr Millis frozen_after = 600ms;
 /// A transfer that has not moved this much in `turn_patience` counts as stopped.

@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import subprocess
-import time
 from pathlib import Path
 from typing import Any
 
@@ -207,8 +206,9 @@ def test_a_far_heir_is_looked_at_before_its_pruned_base_is_evicted(cluster: Clus
     lost = packs(cluster, "0-*")
     with job_of(cluster, "r", 1) as job:
         # Neither the run's next version nor its restart point is an heir.
-        for version, base in {2: None, 3: 1, **{one: one - 1 for one in range(4, heir + 1)}, heir + 1: None}.items():
-            succeed(job.step("begin", version=version, **({"base": base} if base else {})))
+        for version in range(2, heir + 2):
+            base: dict[str, Any] = {"base": version - 1 if version > 3 else 1} if 2 < version <= heir else {}
+            succeed(job.step("begin", version=version, **base))
             succeed(job.step("put", version=version, sizes={"own": 100}))
             succeed(commit(job, version))
     cluster.run("persist", "r", heir + 1)
@@ -494,7 +494,7 @@ def test_no_version_is_called_lost_while_a_node_is_away(cluster: Cluster) -> Non
 
 
 @pytest.mark.parametrize("upset", ["killed", "paused"])
-def test_a_read_reports_no_damage_while_a_node_with_the_last_copy_is_away(cluster: Cluster, upset: str) -> None:
+def test_a_read_reports_no_damage_while_the_last_copys_node_is_away(cluster: Cluster, upset: str) -> None:
     put_cold(cluster, "r", 1, MiB)
     cluster.run("stage", "r", 1)
     copy = largest(cluster.dir.glob("node-*/shards/*.staged"))

@@ -14,14 +14,14 @@ from urllib.parse import unquote_to_bytes
 
 import pytest
 from faults.cluster import Cluster
-from support import FULL, MiB, Start, block, check, content, put, put_cold, start_put
+from support import FULL, MiB, Start, block, check, content, drain_held, put, put_cold, start_put, start_rank
 
 NODES = (0, 1, 2, 3)
 SIZE = 6 * MiB
 
 
 class Relay:
-    """A way to the object service that can go silent, delay reads, deny those of one folder, or hang listings."""
+    """A way to the object service that can go silent, delay or deny reads, or hang listings."""
 
     def __init__(self, cluster: Cluster, listener: socket.socket):
         self.cluster = cluster
@@ -161,6 +161,25 @@ def test_commits_wait_while_no_pack_can_be_read_and_then_go_on(cluster: Cluster,
     relay.denied = b""
     writer.finish()
     check(cluster, "r", 11, 5 * SIZE)
+
+
+def test_looks_and_the_drain_go_on_while_waiting_shards_fill_the_nodes_memory(start: Start) -> None:
+    """The oldest version is denied, so only the drain of the next can make the room."""
+    cluster = start("--nodes", 4, "--capacity", "384MiB")
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub("node_memory = .*", 'node_memory = "32MiB"', config.read_text()))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        relay = Relay(cluster, listener)
+        relay.serve(*NODES)
+        relay.denied = save(cluster, 1, 96 * MiB).name.encode()
+        with drain_held(cluster):
+            put(cluster, "r", 2, 80 * MiB)
+            ranks = [start_rank(cluster, "other", 1, rank, 6, size=12 * MiB) for rank in range(6)]
+            cluster.wait_status("the wait", lambda now: "evict only what" in str(now["problems"]))
+        for rank in ranks:
+            rank.finish()
+        check(cluster, "r", 1, 96 * MiB)
+        listener.shutdown(socket.SHUT_RDWR)
 
 
 def test_packs_are_asked_for_by_name_where_listings_hang(cluster: Cluster, relay: Relay) -> None:

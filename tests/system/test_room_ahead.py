@@ -90,7 +90,7 @@ def test_staged_copies_that_are_in_use_stay(cluster: Cluster) -> None:
 
 def wait_for_look(cluster: Cluster) -> None:
     cluster.wait_status("the wait to be named", lambda now: any(
-        version["waiting_for"] == "room" and "seen in the archive" in version["why"] for version in now["open"]))
+        one["waiting_for"] == "room" and "seen in the archive" in one["why"] for one in now["open"]))
 
 
 def test_in_an_outage_writers_wait_and_the_last_copy_stays(cluster: Cluster) -> None:
@@ -101,7 +101,8 @@ def test_in_an_outage_writers_wait_and_the_last_copy_stays(cluster: Cluster) -> 
         writer = start_put(cluster, "other", 1, 54 * MiB, "--deadline", "3s")
         wait_for_look(cluster)
         cluster.wait_status("the cause to be named", lambda now: any(
-            "evict only what they can see" in line and 'version 1 of run "r"' in line for line in now["problems"]))
+            "evict only what they can see" in line and 'version 1 of run "r"' in line
+            for line in now["problems"]))
         assert writer.running and whole_status(cluster)["open"][0]["room_wait_s"] > 0
         check(cluster, "r", 1, 16 * MiB)
     writer.finish()
@@ -153,7 +154,8 @@ def test_nodes_serve_on_a_file_system_that_another_program_has_filled(cluster: C
         save(cluster, "r", 1, 16 * MiB)
         if nodes == "down":
             cluster.kill(*NODES)
-        filled = subprocess.run([*inside, "dd", "if=/dev/zero", f"of={disk}/other", "bs=1M"], capture_output=True)
+        filled = subprocess.run([*inside, "dd", "if=/dev/zero", f"of={disk}/other", "bs=1M"],
+                                capture_output=True)
         assert b"No space left" in filled.stderr
         for node in NODES if nodes == "down" else ():
             cluster.start_node(node, *inside)

@@ -75,7 +75,8 @@ store::Eviction EvictionGuard::may_evict(TxnId txn) {
 commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const auto due = [this] { return evicts() || !surplus_.empty() || Clock::now() >= review_at_; };
-  while (!wanted_.wait_until(lock, stop, std::min(review_at_, after(review_period)), due)) {
+  // A copy, as the time is also read without the lock.
+  while (!wanted_.wait_until(lock, stop, Instant(std::min(review_at_, after(review_period))), due)) {
     if (stop.stop_requested()) return {};
   }
   review_at_ = after(review_period);

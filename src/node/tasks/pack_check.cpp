@@ -109,8 +109,10 @@ class PackChecker::Work {
     check_stop(patience_.stop);
     // One listing may have answered for all the stretches that are left.
     if (answered_) note_answer();
+    // Checkpoints may be waiting for a look.
+    const Priority priority = task_.is_look() ? Priority::small_read : Priority::background;
     auto buffered = attempt([&] {
-      Buffer bytes = client::ShardFetch(node().links(), page, {Priority::background}).finish().value();
+      Buffer bytes = client::ShardFetch(node().links(), page, {priority}).finish().value();
       format::check_frames(bytes, page.segment.id, page.offset);
       return bytes;
     });
