@@ -45,33 +45,40 @@ def exit_code(cluster: Cluster, name: str) -> int | None:
 
 
 def new_deaths(cluster: Cluster) -> Iterator[str]:
-    """An exit with an error is no death: many tests provoke one, and the log gives its reason."""
+    """An exit with an error is a death only if a sanitizer caused it, since many tests provoke one."""
     # These send SIGTERM, and later SIGKILL: the first to all, the second to what it started before a failure.
     stopping = any(command.argv[1:2] in (["down"], ["up"]) and command.process.returncode is None
                    for command in cluster.commands)
     for file in cluster.dir.glob("*.pid"):
         with contextlib.suppress(OSError, ValueError):  # It is being written or removed, or is no child.
-            if (code := exit_code(cluster, file.stem)) is None or code > 0:
+            if (code := exit_code(cluster, file.stem)) is None:
                 continue
-            number = signal.Signals(-code) if code else signal.SIGTERM
+            number = -code if code < 0 else signal.SIGTERM
             death = cluster.group(file.stem), number
-            if death not in sent and not (stopping and number in (signal.SIGTERM, signal.SIGKILL)):
-                sent.add(death)
-                yield f"{file.stem} of {cluster.dir} died of {number.name}{'' if code else ' or SIGINT'}"
+            if death in sent or (stopping and number in (signal.SIGTERM, signal.SIGKILL)):
+                continue
+            sent.add(death)  # So it is judged once.
+            if code <= 0:
+                name = signal.Signals(number).name if code else "SIGTERM or SIGINT"
+                yield f"{file.stem} of {cluster.dir} died of {name}, which the test did not send"
+            elif crashes := cluster.crashes():
+                yield f"{file.stem} of {cluster.dir} exited {code} after {crashes[0]}"
 
 
 def look(*_: object) -> None:
     """As a signal's handler, this ends whatever wait the test is in."""
     if found := [death for cluster in list(Cluster.open) for death in new_deaths(cluster)]:
-        pytest.fail(f"{'; '.join(found)}, which the test did not send")
+        pytest.fail("\n".join(found))
 
 
 @pytest.fixture(autouse=True)
 def watch_for_deaths() -> Iterator[None]:
-    signal.signal(signal.SIGCHLD, look)
+    """A SIGCHLD may go to another thread, and then ends no wait of this one. A timer's signal comes again."""
     look()
+    signal.signal(signal.SIGALRM, look)
+    signal.setitimer(signal.ITIMER_REAL, 0.25, 0.25)
     yield
-    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0)
     look()
     with contextlib.suppress(ChildProcessError):
         while process := os.waitpid(-1, os.WNOHANG)[0]:

@@ -2,20 +2,18 @@
 
 import signal
 import subprocess
+import threading
 
 import pytest
 
-from faults.cluster import Cluster
+from faults.cluster import PATIENCE_S, Cluster
 from support import KiB, Start, check, put
 
 
 def wait_after_a_stray(cluster: Cluster, victim: int | str, number: signal.Signals) -> None:
-    """Another process sends the signal. Nothing but the death can end the wait within ten minutes."""
-    with subprocess.Popen(["sh", "-c", f"kill -{number:d} {cluster.group(victim)}; exec sleep 600"]) as stray:
-        try:
-            stray.wait()
-        finally:
-            stray.kill()
+    """Another process sends the signal. Nothing but the death can end the wait early."""
+    subprocess.run(["sh", "-c", f"kill -{number:d} {cluster.group(victim)}"], check=True)
+    threading.Event().wait(PATIENCE_S)
 
 
 @pytest.mark.parametrize("victim, name, number", [
