@@ -57,6 +57,27 @@ start, and the versions of that moment would have stayed for ever.
 
 Steps now mean order wherever a save says `branch`. A recorded check whose loads gave `branch` and a random step to every save had most of its versions abandoned.
 
+## What a second look found
+
+A tester (a model) read the rules against the code. Each of these failed as a test before its fix. In the first five, fit versions were abandoned, or
+stayed so, and a `prune` would have deleted them; or else the wrong ones stayed on the line.
+
+| Case | What happened | Now |
+|---|---|---|
+| A program says `branch` at every save, as 0.4.0 allowed, and opens an old version for a plot | Each save abandoned all since that version | An `open` is only a look if the job had the restart point and the step rises. Ignoring every `open` was rejected: it is a program's only way to an older version |
+| One `Store` restarts, and then saves with `branch` under a new token each time | Each save continued the restart, since only the token's own saves outdated a read | So do the `Store`'s |
+| A fresh start is marked unfit; a job restores the real run's last version and saves | It had no parent, so the real run stayed abandoned | With no restart point, any version that it read counts |
+| `put --base 3 --step 100 --history branch` in a job that had saved or restored a lower step | The copy continued that version, and its base was abandoned | A base with the same step comes first |
+| A job restores step 60, opens step 100 to compare, and saves 90 | The `open` hid the restore, and the step chose 80 | Each read is judged by itself |
+| Two ranks have opened different versions | The parent depended on which joined first | The lowest rank overrules, also without `branch` |
+| 50,000 forks on one line | Each lookup walked them all | The walk stops where the question is answered: 100,001 saves, each with a question, take 0.4 s |
+
+The look has a price. A program that opens an older version, goes on from it, and next saves a step above the newest, abandons nothing. That errs on the late side.
+
+The simulator's oracle let a commit abandon any version that had ever been unfit. It now demands that the version was unfit as the job began one.
+Still weak: while a gap in the archive's log hides a pruned version that a fork went back to, the archive alone takes the one before it, which may be abandoned.
+A mended log has every record.
+
 ## History of a misspelt array
 
 The command fails if no version has the cell. The libraries fail only if none has the array, since a program that follows a point through a refined mesh

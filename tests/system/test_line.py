@@ -48,6 +48,31 @@ def test_one_command_returns_to_an_abandoned_line(shared: Cluster, run: str, tmp
     assert shared.run("get", run, "restart", "state").out == b"101 100"
 
 
+def test_a_copy_continues_its_base_in_the_job_that_left_it(shared: Cluster, run: str, tmp_path: Path) -> None:
+    job = go_back(shared, run, tmp_path)
+    job.call("put", run, "next", "--base", 3, "--step", 100, "--history", "branch")
+    assert line(shared, run)[6] == (3, False)
+
+
+def test_a_job_brings_back_the_line_that_an_unfit_fresh_start_left(shared: Cluster, run: str,
+                                                                   tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(80, 100)
+    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))
+    shared.run("mark", run, 3, "unfit")
+    job = BatchJob(shared, run, tmp_path, 103)
+    job.restore(2)
+    job.save(120)
+    assert line(shared, run) == {1: (None, False), 2: (1, False), 3: (None, True), 4: (2, False)}
+
+
+def test_a_save_on_a_base_continues_what_its_job_restored(shared: Cluster, run: str, tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(60, 80, 100)
+    job = BatchJob(shared, run, tmp_path, 102)
+    job.restore(1)
+    job.save(110, flags=("--history", "branch", "--base", "restart"))
+    assert line(shared, run)[4] == (1, False)
+
+
 def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))

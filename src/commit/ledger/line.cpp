@@ -20,24 +20,28 @@ RunLine::RunLine(const Ledger& ledger, const Ledger::Run& run)
     : RunLine(ledger, run, newest_of(ledger, run)) {}
 
 RunLine::RunLine(const Ledger& ledger, const Ledger::Run& run, const Record* last)
-    : ledger_(ledger), run_(run) {
-  while (last != nullptr) {
-    const Fork fork = last->fork.value_or(Fork{});
-    stretches_.emplace(last->version, fork.version);
-    if (!fork.parent) break;
-    last = committed_as(ledger, run, *fork.parent);
-    // A gap in the archive's log may have taken that record.
-    if (last == nullptr) last = predecessor_of(ledger, run, *fork.parent);
-  }
+    : ledger_(ledger), run_(run), unwalked_(last) {}
+
+bool RunLine::walk() const {
+  if (unwalked_ == nullptr) return false;
+  const Fork fork = unwalked_->fork.value_or(Fork{});
+  stretches_.push_back({fork.version, unwalked_->version});
+  unwalked_ = fork.parent ? committed_as(ledger_, run_, *fork.parent) : nullptr;
+  // A gap in the archive's log may have taken that record.
+  if (fork.parent && unwalked_ == nullptr) unwalked_ = predecessor_of(ledger_, run_, *fork.parent);
+  return true;
 }
 
 bool RunLine::contains(VersionId version) const {
-  const auto stretch = stretches_.lower_bound(version);
-  return stretch != stretches_.end() && stretch->second <= version;
+  while (stretches_.empty() || stretches_.back().first > version) {
+    if (!walk()) return false;
+  }
+  return version <= std::ranges::lower_bound(stretches_, version, std::greater(), &Stretch::first)->last;
 }
 
 const Record* RunLine::newest_fit(const std::function<bool(const Record&)>& wanted) const {
-  for (const auto& [last, first] : std::views::reverse(stretches_)) {
+  for (std::size_t place = 0; place < stretches_.size() || walk(); ++place) {
+    const auto [first, last] = stretches_[place];
     const std::ranges::subrange stretch(run_.readable.lower_bound(first), run_.readable.upper_bound(last));
     for (const auto& [version, txn] : std::views::reverse(stretch)) {
       if (const Record& record = ledger_.at(txn); !record.unfit && (!wanted || wanted(record)))

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "commit/ledger/ledger.hpp"
 
@@ -24,9 +25,19 @@ class RunLine {
   Record shown(Record record) const;
 
  private:
+  /// The IDs of a part between forks.
+  struct Stretch {
+    VersionId first = 0;
+    VersionId last = 0;
+  };
+
+  /// Adds the stretch before those that are known, if there is one.
+  bool walk() const;
+
   const Ledger& ledger_;
   const Ledger::Run& run_;
-  std::map<VersionId, VersionId> stretches_;  ///< The last ID and the first of each part between forks.
+  mutable std::vector<Stretch> stretches_;  ///< From the newest back, as far as a question has needed.
+  mutable const Record* unwalked_;          ///< The last version of the stretch before them.
 };
 
 /// The run's newest readable version, or null.

@@ -8,10 +8,11 @@
 namespace cairn::commit {
 namespace {
 
-/// What a save knows of the state that it holds.
+/// What a save knows of the state that it holds. A read counts only until the next save.
 struct SaveState {
-  const Record* read = nullptr;   ///< The version that its job has last read, unless that has saved since.
-  const Record* saved = nullptr;  ///< The job's last version, which may be open.
+  const Record* opened = nullptr;    ///< What its Store has last read.
+  const Record* restored = nullptr;  ///< What its job has last restored, or restarted from.
+  const Record* saved = nullptr;     ///< The job's last version, which may be open.
 };
 
 /// The highest version below this ID that is readable or open.
@@ -33,12 +34,26 @@ const Record* last_saved(const Ledger& ledger, const Ledger::Run& run, const Rep
 
 /// It looks for the job's saves only from `lowest` up.
 SaveState state_of(const Ledger& ledger, const Ledger::Run& run, const Report& report, VersionId lowest) {
-  SaveState state{.saved = last_saved(ledger, run, report, lowest)};
-  for (const auto& source : {report.source, last_restored(run, report.job, report.origin)}) {
-    if (state.read == nullptr && source && (state.saved == nullptr || state.saved->version < source->next))
-      state.read = committed_as(ledger, run, source->version);
-  }
-  return state;
+  const Record* saved = last_saved(ledger, run, report, lowest);
+  const auto read = [&](const std::optional<Source>& source) {
+    const bool holds = source && (saved == nullptr || saved->version < source->next);
+    return holds ? committed_as(ledger, run, source->version) : nullptr;
+  };
+  // A Store may have saved under another token.
+  const Record* begun = report.source ? committed_as(ledger, run, report.source->next) : nullptr;
+  return {.opened = begun == nullptr || begun->state == State::lost ? read(report.source) : nullptr,
+          .restored = read(last_restored(run, report.job, report.origin)),
+          .saved = saved};
+}
+
+/// Whether the job has had that version's state, and has since opened one that led to it.
+bool looks_back(const RunLine& line, const Report& report, const SaveState& state, const Record& point) {
+  if (state.opened == nullptr || state.opened->version >= point.version ||
+      !line.contains(state.opened->version))
+    return false;
+  const auto reaches = [&](const Record* one) { return one != nullptr && one->version >= point.version; };
+  return reaches(state.saved) || reaches(state.restored) ||
+         (report.next_step && report.next_step->opened >= point.version);
 }
 
 const Record* parent_for(const Ledger& ledger, const Ledger::Run& run, const Report& report,
@@ -55,26 +70,37 @@ const Record* parent_for(const Ledger& ledger, const Ledger::Run& run, const Rep
   if (!branches && !falls && point == &before) return &before;
 
   // A save does not come from a later step, nor from the unfit try at its own.
-  const auto may_precede = [&](const Record* one) {
-    return one != nullptr && one->version < report.writing->version &&
-           (!step || one->step < step || (one->step == step && !one->unfit));
+  const auto first_of = [&](std::initializer_list<const Record*> known) -> const Record* {
+    const auto* found = std::ranges::find_if(known, [&](const Record* one) {
+      return one != nullptr && one->version < report.writing->version &&
+             (!step || one->step < step || (one->step == step && !one->unfit));
+    });
+    return found == known.end() ? nullptr : *found;
   };
   const VersionId lowest = branches || point == nullptr ? 0 : point->version;
-  const SaveState state = state_of(ledger, run, report, lowest);
+  SaveState state = state_of(ledger, run, report, lowest);
   if (branches) {
     const Record* base = options.base ? committed_as(ledger, run, *options.base) : nullptr;
-    for (const Record* known : {state.read, state.saved, base}) {
-      if (may_precede(known)) return known;
+    if (base != nullptr && step && base->step == step) return base;
+    const bool rises = stepped != nullptr && stepped->step < step;
+    // A program may say `branch` at every save, and read an old version for a plot.
+    if (rises && looks_back(line, report, state, *point)) {
+      state.opened = nullptr;
+      base = point;
     }
+    if (const Record* known = first_of({state.opened, state.restored, state.saved, base})) return known;
     if (!step) return &before;
-    if (stepped == nullptr || stepped->step < step) return point;
+    if (stepped == nullptr || rises) return point;
     return line.newest_fit([&](const Record& one) { return one.step && one.step < step; });
   }
-  if (falls && may_precede(state.read) && state.read->step) return state.read;
+  if (const Record* read = first_of({state.opened, state.restored}); falls && read != nullptr && read->step)
+    return read;
   // From here on it passes over none but unfit versions.
   if (point == &before) return &before;
-  for (const Record* known : {state.read, state.saved}) {
-    if (may_precede(known) && known->version >= lowest && line.contains(known->version)) return known;
+  for (const Record* known : {state.opened, state.restored, state.saved}) {
+    if (first_of({known}) != nullptr &&
+        (point == nullptr || (known->version >= lowest && line.contains(known->version))))
+      return known;
   }
   return report.next_step ? point : &before;
 }

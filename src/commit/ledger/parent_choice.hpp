@@ -1,4 +1,4 @@
-// Decides which version a new one continues: see "Parents" in docs/versions.md. Whether it goes back is
+// Decides which version a new one continues: see "The line" in docs/versions.md. Whether it goes back is
 // decided as it opens, when its job's state is known. Which of the versions before it have committed is known
 // only later.
 #pragma once

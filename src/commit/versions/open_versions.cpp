@@ -47,10 +47,11 @@ void take_source(Ledger& ledger, OpenVersion& version, const Report& report) {
   const Writing& writing = *report.writing;
   if (!report.source || writing.txn != TxnId::none || (version.reader && *version.reader <= writing.rank))
     return;
-  version.reader = writing.rank;
+  const bool overrules = std::exchange(version.reader, writing.rank).has_value();
   Record record = ledger.at(version.record.txn);
   choose_parent(ledger, report, record);
-  if ((!record.fork && writing.options.history != History::branch) || record == ledger.at(record.txn)) return;
+  const bool decides = overrules || record.fork || writing.options.history == History::branch;
+  if (!decides || record == ledger.at(record.txn)) return;
   version.record.parent = record.parent;
   version.record.fork = record.fork;
   ledger.save(record);

@@ -141,6 +141,55 @@ TEST_F(Lines, ALookOrABaseAbandonsNothing) {
   EXPECT_THAT(abandoned(), IsEmpty());
 }
 
+TEST_F(Lines, AJobThatAlwaysBranchesMayLookAtOldVersions) {
+  save(4, 120, {"first", History::branch, Source{1}});
+  restore(4);
+  save(5, 140, {"second", History::branch, Source{1}});
+  EXPECT_THAT(abandoned(), IsEmpty());
+  save(6, 140, {"second", History::branch, Source{2}});
+  EXPECT_THAT(abandoned(), ElementsAre(3, 4, 5));
+  save(7, 160, {"second", History::branch, Source{5}});
+  EXPECT_THAT(abandoned(), ElementsAre(6));
+}
+
+TEST_F(Lines, AStoresSaveOutdatesItsReadUnderAnyToken) {
+  save(4, 120, {"second", History::branch, Source{3}});
+  save(5, 140, {"third", History::branch, Source{3, 4}});
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, ALookAtALaterStepDoesNotHideARestore) {
+  restore(1);
+  save(4, 90, {.history = History::branch, .source = Source{3}});
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ACopyContinuesItsBaseWhateverItsJobHasDone) {
+  restore(1);
+  save(4, 80, {.history = History::branch, .base = 2});
+  EXPECT_THAT(abandoned(), ElementsAre(3));
+  save(5, 100, {.history = History::branch, .base = 3});
+  EXPECT_THAT(abandoned(), ElementsAre(4));
+}
+
+TEST_F(Lines, WithoutARestartPointAJobContinuesWhatItRestored) {
+  save(4, 10, branch);
+  mark(4);
+  restore(3, "third");
+  save(5, 120, {"third"});
+  EXPECT_THAT(abandoned(), ElementsAre(4));
+}
+
+TEST_F(Lines, TheLowestRanksReadCountsThoughItJoinsLast) {
+  mark(3);
+  const Report early = begin(4, 120, {.source = Source{2}}, 1, 2);
+  const Report lowest = begin(4, 120, {.source = Source{3}}, 0, 2);
+  change_coordinator();
+  end(early);
+  EXPECT_EQ(end(lowest).state, State::committed);
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
 TEST_F(Lines, AnOwnIdGoesBackWithAReadAndALowerStep) {
   save(4, 70, {.source = Source{1}, .judged = false});
   EXPECT_THAT(abandoned(), ElementsAre(2, 3));
@@ -195,6 +244,15 @@ TEST_F(Lines, AVersionTakesThePlaceOfItsAbortedParent) {
   EXPECT_THAT(abandoned(), ElementsAre(2, 3));
 }
 
+TEST_F(Lines, AVersionDoesNotUndoItsAbortedParentsWayBack) {
+  restore(1);
+  const Report first = begin(4, 70, branch);
+  const Report second = begin(5, 75, branch);
+  ask(query::Abort{first.writing->txn, "no"});
+  EXPECT_EQ(end(second).state, State::committed);
+  EXPECT_EQ(shown(5).parent, 1);
+}
+
 TEST_F(Lines, VersionsThatOpenOutOfOrderFormOneLine) {
   mark(3);
   restore(2);
@@ -231,6 +289,24 @@ TEST_F(Lines, OutlivesTheRecordOfItsFork) {
   const RunLine line(ledger, ledger.run("run"));
   EXPECT_TRUE(line.contains(1) && line.contains(5));
   EXPECT_FALSE(line.contains(2) || line.contains(3));
+}
+
+// If each question walked every fork, this would take a quarter of an hour.
+TEST(ALineOfManyForks, IsWalkedOnlyAsFarAsNeeded) {
+  constexpr VersionId last = 100'001;
+  Ledger ledger({});
+  for (VersionId id = 1; id <= last; ++id) {
+    Record record = sample_record();
+    record.txn = make_txn(1, id << 16);
+    record.version = record.order = id;
+    record.unfit = false;
+    record.state = State::persisted;
+    if (const VersionId fork = id - 1 + id % 2; fork > 1) record.fork = Fork{fork, fork - 2};
+    ledger.save(record);
+    ASSERT_EQ(restart_point(ledger, ledger.run("run"))->version, id);
+  }
+  const RunLine line(ledger, ledger.run("run"));
+  for (VersionId id = last + 1; id > 0; --id) ASSERT_EQ(line.contains(id), id % 2 == 1);
 }
 
 TEST(RecordsOfAnEarlierRelease, ContinueTheirPredecessors) {
