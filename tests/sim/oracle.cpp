@@ -118,6 +118,11 @@ void Oracle::take_record(Book& book, const Record& record) {
   for (NodeId node = 0; fresh && node < book.members.size(); ++node) {
     if (!book.members[node].active()) shunned_[record.txn].insert(node);
   }
+  if (record.state == State::open && (fresh || record.parent != before.parent)) {
+    for (const auto& [txn, other] : book.records) {
+      if (other.unfit) may_abandon_.emplace(record.job, txn);
+    }
+  }
   if (before.state == State::open && record.readable()) take_commit(book, record);
   if (before.state != State::pruned && record.state == State::pruned) take_prune(book, before);
   place->second = record;
@@ -157,8 +162,9 @@ void Oracle::take_commit(Book& book, const Record& record) {
            "P3: {} commits while version {} is {}", name_of(record), other.version, name_of(other.state));
     if (!other.readable() || other.version <= record.parent) continue;
     // No job here branches.
-    demand(once_unfit_.contains({other.run, other.version}) || passed_over_.contains(txn),
-           "{} abandons version {}, which was never unfit", name_of(record), other.version);
+    demand(may_abandon_.contains({record.job, txn}) || passed_over_.contains(txn),
+           "{} abandons version {}, which was fit whenever its job began a version", name_of(record),
+           other.version);
     if (passed_over_.insert(txn).second) ++world_.counts["versions abandoned"];
   }
   const Index& index = world_.tiers.index(record.root);

@@ -109,7 +109,8 @@ class Oracle {
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;
   std::set<std::pair<std::string, VersionId>> once_unfit_;
-  std::set<TxnId> passed_over_;  ///< A later version has continued an earlier one.
+  std::set<std::pair<std::string, TxnId>> may_abandon_;  ///< It was unfit as that job chose a parent.
+  std::set<TxnId> passed_over_;                          ///< A later version has continued an earlier one.
   std::map<TxnId, std::map<commit::PartyId, Flaw>> flaws_;
   std::set<TxnId> aborted_for_flaw_;
 };

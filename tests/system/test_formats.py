@@ -82,6 +82,26 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
 
 
 @pytest.mark.parametrize("stored", ["0.4.0.tar.xz"], indirect=True)
+def test_a_rule_of_an_earlier_release_keeps_abandoned_steps_until_it_is_set_again(stored: Cluster) -> None:
+    def saved(step: int, history: str) -> int:
+        stored.run("put", "many", "next", block(stored, "key", b"x"), "--step", step, "--history", history)
+        stored.run("persist", "many", "newest")
+        return int(stored.run("newest", "many").text)
+
+    def kept() -> dict[int, bool]:
+        return {entry["version"]: entry["abandoned"] for entry in stored.json("ls", "many")}
+
+    stored.up()
+    left, _, last, again = saved(100, "trust"), saved(110, "trust"), saved(100, "branch"), saved(110, "trust")
+    wait_for("the rule", lambda: left + 1 not in kept())
+    assert [kept().get(version) for version in (left, last, again)] == [True, False, False]
+    assert "until it is set again" in stored.run("retain", "many").text
+    stored.run("retain", "many", "--keep-last", 1, "--keep-every", 50)
+    wait_for("the new rule", lambda: left not in kept())
+    assert last in kept()
+
+
+@pytest.mark.parametrize("stored", ["0.4.0.tar.xz"], indirect=True)
 def test_a_backup_of_an_earlier_release_is_known_after_a_recovery(stored: Cluster) -> None:
     archive, backup = stored.dir / "archive", stored.dir / "backup"
     shutil.copytree(archive, backup, symlinks=True)
