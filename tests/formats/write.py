@@ -32,6 +32,15 @@ def make_tree(tree: Path) -> None:
     (tree / "latest").symlink_to("mesh/größe.dat")
 
 
+def add_a_written_file_and_a_fork(cluster: Cluster) -> None:
+    written = cluster.dir / "written"
+    written.write_bytes(bytes(range(251)) * 40 + bytes(3000) + b"end")
+    cluster.run("files", 2, 3, 500, written, program="file_writer")
+    for version, step, history in (3, 10, "trust"), (4, 20, "trust"), (5, 15, "branch"):
+        cluster.run("put", "files", version, f"key={written}", "--step", step, "--history", history)
+    cluster.run("persist", "files", 5)
+
+
 def is_sealed(file: Path) -> bool:
     """Its table ends with a small count of entries and a checksum."""
     return file.stat().st_size >= 1 << 20 and 0 < int.from_bytes(file.read_bytes()[-8:-4], "little") < 100
@@ -46,6 +55,7 @@ def fill(cluster: Cluster) -> None:
     cluster.run("credential", "issue", "plots", "--access", "read", "--prefix", "b",
                 "--output", cluster.dir / "plots.toml")
     wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 12)
+    add_a_written_file_and_a_fork(cluster)
     assert codecs_in(archive) == {0, 1, 2} and list(archive.glob("log/volumes/*"))
 
     unmounted = archive.rename(cluster.dir / "unmounted")

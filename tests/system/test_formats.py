@@ -47,6 +47,10 @@ def check_whole(cluster: Cluster, config: str, *lists: str) -> None:
         cluster.run("verify", run, version)
     assert cluster.run("get", "blocks", "restart", "empty").out == b""
     assert "pruned" in cluster.run("get", "bases", 1, "noise", code=NOT_FOUND).err
+    if (written := cluster.dir / "written").exists():  # From 0.5.0 on.
+        assert cluster.run("get", "files", 2, "written").out == written.read_bytes()
+        assert [(entry["parent"], entry["abandoned"]) for entry in cluster.json("ls", "files")[2:]] == [
+            (2, False), (3, True), (3, False)]
     cluster.env["CAIRN_CONFIG"] = usual
 
 
