@@ -105,10 +105,11 @@ Words from_store(Typed typed, const Parameter& parameter, const std::string& sta
 Offer offer_value(const Typed& typed, const Parameter& parameter, const std::string& start) {
   const std::string value = shape_of(parameter).value;
   if (value == "DIR") return {"folders"};
-  if (value == "FILE" || value == "URL" || value == "BLOCK") return {"files"};
+  if (value == "FILE" || value == "URL" || value == "BLOCK" || value == "PROGRAM") return {"files"};
   Offer offer;
   if (value.find('|') != std::string::npos) {
     boost::split(offer.candidates, value, [](char c) { return c == '|'; });
+    std::erase(offer.candidates, "PATTERN");
   } else if (parameter.help != new_version_parameter.help &&
              (value == "RUN" || value == "VERSION" || value == "KEY" || parameter.usage == "--after ID")) {
     if (auto found = attempt([&] { return from_store(typed, parameter, start); }); found.ok())

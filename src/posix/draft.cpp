@@ -36,6 +36,11 @@ bool Draft::has_changes() const {
   return std::ranges::any_of(files_, [](const auto& file) { return file.second.changed; });
 }
 
+// Many small datasets must not take the room of the metadata, which is what is read back.
+std::uint64_t Draft::most_kept_call_bytes() const {
+  return kept_bytes_ < most_kept_bytes / 2 ? 64 * KiB : 8 * KiB;
+}
+
 void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch,
                   std::size_t keep) {
   if (keep > 0 && kept_bytes_ < most_kept_bytes) {

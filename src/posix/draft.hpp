@@ -20,6 +20,8 @@ class Draft {
   const std::map<FileId, Changes>& files() const { return files_; }
   bool has_changes() const;
 
+  /// Larger calls are not worth keeping.
+  std::uint64_t most_kept_call_bytes() const;
   /// The first `keep` bytes also stay in memory, while there is room.
   void write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep);
   void truncate(Changes& file, std::uint64_t size, std::uint64_t epoch);

@@ -4,14 +4,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
-#include "base/limits.hpp"
 #include "base/text.hpp"
 
 namespace cairn::posix {
 namespace {
 
-constexpr std::uint64_t small_call_bytes = 64 * KiB;
+constexpr std::array<std::byte, 1> one_zero{};
 /// HDF5 reads this far past its metadata.
 constexpr std::uint64_t head_bytes = 512;
 
@@ -76,7 +76,7 @@ std::uint64_t OpenFile::size() const {
 
 // One byte at the end can only grow the stub, whatever other ranks do meanwhile.
 void OpenFile::publish_size() {
-  if (unpublished_size_ > 0) write_at(stub_, bytes_of({"", 1}), std::exchange(unpublished_size_, 0) - 1);
+  if (unpublished_size_ > 0) write_at(stub_, one_zero, std::exchange(unpublished_size_, 0) - 1);
 }
 
 Changes& OpenFile::changes() {
@@ -135,7 +135,7 @@ std::size_t OpenFile::bytes_to_keep(std::size_t size) const {
   const std::uint64_t passed =
       whole == 0 ? 0 : std::exchange(current_mpi_call->passed, current_mpi_call->passed + size);
   // A first call is often a header that all ranks write, and what is kept can be compared.
-  if (std::max<std::uint64_t>(whole, size) <= small_call_bytes)
+  if (std::max<std::uint64_t>(whole, size) <= job_.draft->most_kept_call_bytes())
     return reads_back_ || !has_written_ ? size : 0;
   return reads_back_ && passed < head_bytes ? std::min<std::uint64_t>(size, head_bytes - passed) : 0;
 }
@@ -223,7 +223,7 @@ int OpenFile::extend(off_t offset, off_t length) {
   off_t end = 0;
   if (offset < 0 || length <= 0 || __builtin_add_overflow(offset, length, &end)) return failing_with(EINVAL);
   if (std::cmp_less_equal(end, size())) return 0;
-  job_.draft->write(change(false), end - 1, bytes_of({"", 1}), job_.epoch, 1);
+  job_.draft->write(change(false), end - 1, one_zero, job_.epoch, 1);
   unpublished_size_ = end;
   return 0;
 }

@@ -20,6 +20,7 @@ ODD = "tab-odd $(touch pwned) 'a' \"b\" c:d=e"
 # What is typed after "cairn ", and the last word that the command would then get.
 CASES = {
     "resto\t": "restore",
+    "exec tab-plain --end ren\t": "rename",
     "--timeout 5s sav\t": "save",
     "save --exc\t": "--exclude",
     "put tab-plain 9 --when-full r\t": "refuse",

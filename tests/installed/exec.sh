@@ -9,7 +9,7 @@ source "$SOURCE/tests/installed/host.bash"
 echo "== A program's own symbols change nothing"
 make_traps
 # Open MPI has its own use for zlib.
-grep -vE ' (deflate|inflate|compress|uncompress|zlib)' traps.c >some_traps.c
+exported "$(cc -print-file-name=libz.so.1)" | grep -vwFf - traps.c >some_traps.c
 run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
 
 echo "== It defines only names of the C library and of MPI, and its copies only private ones"

@@ -10,6 +10,7 @@ import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
 from faults.cluster import BIN, Cluster
+from support import Start
 
 pytestmark = preloadable
 
@@ -31,7 +32,8 @@ def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:
 
 @pytest.mark.parametrize(("case", "versions"), [
     ("many_calls", 1), ("random_turns", 1), ("same_bytes", 1), ("shared_reads", 1), ("one_name_again", 3),
-    ("numbers_are_used_again", 4)])
+    ("numbers_are_used_again", 4), ("many_small_datasets", 1), ("other_ends", 2), ("through_a_link", 1),
+    ("by_threads", 1)])
 def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: str, versions: int) -> None:
     plain = Site(site.cluster, site.run, tmp_path / "plain")
     plain.launch(2, *CASES, case)
@@ -51,6 +53,9 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("atomic_mode", "MPI_File_set_atomicity: "),
     ("mapped", "mmap: this call cannot work on \"chk\""),
     ("sent", "sendfile: this call cannot work on \"chk\""),
+    ("copied_by_the_kernel", "copy_file_range: this call cannot work on \"chk\""),
+    ("as_a_spawned_output", "posix_spawn: this call cannot work on \"chk\""),
+    ("closed_by_another_thread", "MPI_File_close: the thread that called MPI_Init has opened"),
     ("as_output", "dup2: this call cannot work on \"chk\""),
     ("reopened", "freopen: this call cannot work on \"chk\""),
     ("by_its_descriptor", "is a checkpoint's stub"),
@@ -123,6 +128,12 @@ def test_side_files_go_back_with_the_restart(site: Site) -> None:
     (site.folder / "notes.out").write_text("what a dead job had added")
     site.exec(2, flags, *CASES, "with_side_files")
     assert site.files(2) == {"chk": b"whole", "notes.out": b"start whole"}
+
+
+def test_a_store_that_cannot_commit_stops_the_job(start: Start, tmp_path: Path) -> None:
+    site = Site(start("--nodes", 4, "--capacity", "16MiB"), "small", tmp_path / "job")
+    assert "buffer" in refusal(site, "too_large")
+    assert site.saved() == []
 
 
 def test_only_the_rename_of_new_files_is_an_end(site: Site) -> None:

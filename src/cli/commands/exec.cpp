@@ -99,7 +99,7 @@ Command exec_command() {
       {run_parameter,
        {"PROGRAM...", "After --, the program and its arguments"},
        {"--match PATTERN...", "Its checkpoints' files or folders, from the working folder; may be repeated"},
-       {"--end SIGN",
+       {"--end close|rename|PATTERN",
         "What makes a checkpoint whole: close, for MPI_File_close of its one file; rename, to a name that "
         "matches; or a pattern for the file that is closed last"},
        {"--also PATTERN...", "Small real files that each version copies, and a restart puts back"},

@@ -148,9 +148,9 @@ OPENS()
 OPENS(64)
 
 // These only need the stub's path. `parameters` has one that is called `path`, and `arguments` passes it on.
-#define ON_PATH(Result, name, folder, parameters, arguments)                                     \
-  HOOK(Result, name, UNWRAP parameters) {                                                        \
-    return on_path(#name, folder, path, [&](const char* path) { return REAL(name) arguments; }); \
+#define ON_PATH(Result, name, folder, parameters, arguments)                                             \
+  HOOK(Result, name, UNWRAP parameters) {                                                                \
+    return on_path(#name, folder, path, [&](const char* path) { return REAL(name)(UNWRAP arguments); }); \
   }
 
 // Programs that were built before glibc 2.33 call the names with an x.

@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -116,6 +117,20 @@ def many_calls() -> None:
     assert subprocess.run(["printenv", "LD_PRELOAD"], capture_output=True).stdout.strip() == b""
 
 
+@first_alone
+def many_small_datasets() -> None:
+    """They are more than can be kept, and what is smaller still must be read back."""
+    file = create()
+    for _ in range(4200):
+        os.write(file, bytes(64 << 10))
+    at = os.lseek(file, 0, os.SEEK_CUR)
+    os.write(file, b"metadata")
+    data = os.pread(file, 8, at)
+    os.ftruncate(file, 0)
+    os.pwrite(file, data, 0)
+    os.close(file)
+
+
 @case
 def random_turns() -> None:
     """Ranks write over each other and truncate, with a barrier between their turns."""
@@ -181,6 +196,39 @@ def numbers_are_used_again() -> None:
         save("chk/file", str(number) * (9 - number))
         assert Path("chk/file").read_text() == str(number) * (9 - number)
         WORLD.Barrier()
+
+
+@case
+def other_ends() -> None:
+    """The end is closed by stdio, and then gets its name by a rename. Each counts only once it is whole."""
+    stream = ctypes.c_void_p(LIBC.fopen(b"done", b"w") if WORLD.rank == 0 else None)
+    for text in ("half", "whole"):
+        if WORLD.rank == 0:
+            Path("chk").write_text(text)
+        WORLD.Barrier()
+    if WORLD.rank == 0:
+        LIBC.fclose(stream)
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        Path("chk").write_text("again")
+        Path("nearly").write_text("")
+        os.rename("nearly", "done")
+
+
+@first_alone
+def through_a_link() -> None:
+    os.symlink(".", "here")
+    Path("here/chk").write_text("a")
+    os.remove("here")
+
+
+@case
+def by_threads() -> None:
+    file = create()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda i: os.pwrite(file, bytes([i]) * 99999, i * 99999), range(WORLD.rank, 64, 2)))
+    os.close(file)
+    end()
 
 
 @case
@@ -309,6 +357,22 @@ def sent() -> None:
 
 
 @first_alone
+def copied_by_the_kernel() -> None:
+    os.copy_file_range(os.open(__file__, os.O_RDONLY), create(), 9)
+
+
+@first_alone
+def as_a_spawned_output() -> None:
+    os.posix_spawn("/bin/echo", ["echo"], {}, file_actions=[(os.POSIX_SPAWN_DUP2, create(), 1)])
+
+
+@case
+def closed_by_another_thread() -> None:
+    with ThreadPoolExecutor() as pool:
+        pool.submit(open_together().Close)
+
+
+@first_alone
 def as_output() -> None:
     os.dup2(create(), 1)
 
@@ -413,6 +477,11 @@ def never_closed() -> None:
     WORLD.Barrier()
 
 
+@first_alone
+def too_large() -> None:
+    Path("chk").write_bytes(os.urandom(100 * LARGE))
+
+
 @case
 def never_ended() -> None:
     Path(f"chk.{WORLD.rank}").write_text("part")
@@ -463,7 +532,7 @@ def main(name: str) -> None:
     if name == "before_mpi":
         Path("chk").write_text("early")
     if name != "without_mpi":
-        MPI.Init()
+        MPI.Init_thread()
         CASES.get(name, save)()
         MPI.Finalize()
     if name == "after_mpi":

@@ -33,7 +33,7 @@ void save(const std::vector<double>& all, int step) {
            .flush());
   if (rank % 2 == 0 && rank + 1 < ranks) MPI_Send(nullptr, 0, MPI_INT, rank + 1, 0, MPI_COMM_WORLD);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (rank == 0) MUST(std::ofstream(folder + "/Header") << step << std::endl);
+  if (rank == 0) MUST(std::ofstream(folder + "/Header") << step << std::flush);
   MPI_Barrier(MPI_COMM_WORLD);
   die_if_due(step);
   if (rank == 0) std::filesystem::rename(folder, name);

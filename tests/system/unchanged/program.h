@@ -29,7 +29,7 @@ static inline void start(int* argc, char*** argv) {
 
 static inline void die_if_due(int step) {
   const char* due = getenv("DIE_AT");
-  if (due != NULL && atoi(due) == step && rank == ranks - 1) raise(SIGKILL);
+  if (due && atoi(due) == step && rank == ranks - 1) raise(SIGKILL);
 }
 
 /* Where this rank's share of `count` things starts, or that of `which`. */

@@ -1,0 +1,75 @@
+# Unchanged programs
+
+Most simulations write through HDF5, MPI-IO or plain files. With `cairn save` they first wrote to the slow file system, so Cairn made their stall longer.
+
+## Where to stand
+
+| Option | Against it |
+|---|---|
+| Our own `MPI_File_*` | Of 11 codes that were read or run, it covers 4 |
+| An HDF5 driver | It covers at most 3 |
+| A writable FUSE mount | It sees no MPI call, so it knows no order between hosts. An empty driver took 8 KiB writes at 350 MB/s |
+| **A preloaded library below MPI-IO** | Chosen. MPI flattens the datatypes, and its collective calls give the order |
+
+A prototype ran nine programs at about the speed of the library's own calls. It had three holes.
+
+## Files that bypass the hooks
+
+More hooks (`openat`, `mkstemp`, `dup`, `fdopen`, `glob`) narrow this hole and cannot close it: a raw system call or a child passes them all. Two things do close it. The program's
+descriptor is `O_PATH`, so a call without a hook fails. And before each commit rank 0 compares the folder with what the ranks report: a real file that is new, a stub that
+no rank made, or a written one that is gone, stops the job. Old real files are told by inode, size and time, not by a threshold, as Lustre's times have whole seconds.
+
+Refusing in the child was the first idea. A parent that ignores the child's failure would then commit without the file, so the child writes, and the census refuses.
+
+## Bytes that another rank has not shared
+
+The prototype gave zeros, and found out at the commit. Only the file system can tell a reader at once, since a writer may signal it by any message.
+
+| Option | Against it |
+|---|---|
+| Publish each write's range in a side file | One more call to the slow file system for each write, and appends race on NFS |
+| Byte-range locks on the stub | A strided write is a lock for each row. Lustre has none by default |
+| The last writer in the stub's time | Two first writers can each think that it is alone |
+| Refuse every read of a gap | HDF5 reads 512 bytes past its metadata, into gaps |
+| **A mark for each file that a second rank joins** | Chosen for plain files. A file with one writer costs nothing |
+
+Marks would refuse all of parallel HDF5, so a file that all ranks open through MPI has another rule. Ranks share their small writes at each meeting, a collective read begins with one, and
+any other read must start in bytes that the rank knows. What is left is a read that covers a change made since the last meeting. MPI allows the old bytes there, and the next meeting stops the job.
+
+## The end
+
+The user names it. These were found on the way:
+
+- A program that had no meeting between two checkpoints saved them together, at its end, and said nothing. Now a rank that opens a file after its own sign is refused at once.
+  That outlawed `--end 'chk.*'` for LAMMPS, whose rank 0 closes two files, and it exposed the next one.
+- ROMIO creates a file and closes it inside `MPI_File_open`, which had counted as an end.
+- Moving the last checkpoint aside is a rename to a matching name too. Only one that moves new files ends anything.
+- A log file that matches and stays open would hold up every commit. It is refused when the next checkpoint begins.
+
+## One library, with no MPI in its build
+
+The plan had an adapter library for each MPI. But the preloaded one must define the MPI names itself, before it knows which MPI will come: Python loads that later, and privately. All the
+arguments are integers or pointers, so the hooks pass words, and an adapter shrank to six constants. Building needs no MPI at all.
+
+The name of a checkpoint was to be an attribute. Attributes are given at `begin`, before the rename that names it, so `{name}` comes from the version's files. That also serves versions that `save` wrote.
+
+## Wrong guesses
+
+- Serial HDF5 was refused a read of its own metadata, and the budget for kept writes was blamed. The cause was one write of over 64 KiB, it seems the names of a group
+  with 6,000 members, and such a file is still refused. The budget's second half is now kept for calls of up to 8 KiB all the same.
+- CLI11 turned the program's argument `[a,b]` into two.
+
+## Figures
+
+From `bench/exec.sh`: 4 ranks, 256 MiB, six nodes on one machine of 32 cores at a load of 60 to 70. So the times show only that nothing is far off.
+
+| Written by | Stall in s: median and range of 6 | Compression |
+|---|---|---|
+| The library's calls | 0.16 (0.14 to 0.22) | 1.76 to 1.79 |
+| MPI-IO, in blocks | 0.20 (0.19 to 0.32) | 1.69 |
+| MPI-IO, in rows of 1 KiB | 0.28 (0.13 to 0.31) | 1.69 |
+| `ofstream` | 0.18 (0.16 to 0.24) | 1.69 |
+
+In a profile, the codec's search for the grid of untyped bytes costs 0.4 times as much as the encoding. That search, and the digest that lets two ranks' equal writes pass, are what the library's own calls are spared.
+
+Of 20 of ROMIO's own tests, 11 pass. Eight are refused: they change or reopen a file after its end, or set atomic mode. One fails, as it expects the default hints.
