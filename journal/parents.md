@@ -59,8 +59,7 @@ Steps now mean order wherever a save says `branch`. A recorded check whose loads
 
 ## What a second look found
 
-A tester (a model) read the rules against the code. Each of these failed as a test before its fix. In the first five, fit versions were abandoned, or
-stayed so, and a `prune` would have deleted them; or else the wrong ones stayed on the line.
+A tester (a model) read the rules against the code. Each of these but the last failed as a test before its fix.
 
 | Case | What happened | Now |
 |---|---|---|
@@ -70,13 +69,14 @@ stayed so, and a `prune` would have deleted them; or else the wrong ones stayed 
 | `put --base 3 --step 100 --history branch` in a job that had saved or restored a lower step | The copy continued that version, and its base was abandoned | A base with the same step comes first |
 | A job restores step 60, opens step 100 to compare, and saves 90 | The `open` hid the restore, and the step chose 80 | Each read is judged by itself |
 | Two ranks have opened different versions | The parent depended on which joined first | The lowest rank overrules, also without `branch` |
+| A branch is aborted, and the job's next open version takes its place | No rule spared the version that it goes back to | Rules and the commit ask one function |
 | 50,000 forks on one line | Each lookup walked them all | The walk stops where the question is answered: 100,001 saves, each with a question, take 0.4 s |
 
 The look has a price. A program that opens an older version, goes on from it, and next saves a step above the newest, abandons nothing. That errs on the late side.
 
 The simulator's oracle let a commit abandon any version that had ever been unfit. It now demands that the version was unfit as the job began one.
-Still weak: while a gap in the archive's log hides a pruned version that a fork went back to, the archive alone takes the one before it, which may be abandoned.
-A mended log has every record.
+A wrong guess was that a purge of the log could bring an abandoned line back, by taking the record of a pruned version that a fork went back to. On real
+processes, the archive alone refuses to name a restart point while its log has a gap, and the mend repeats pruned records too.
 
 ## History of a misspelt array
 

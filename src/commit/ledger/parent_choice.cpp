@@ -115,17 +115,24 @@ void choose_parent(const Ledger& ledger, const Report& report, Record& record) {
   record.fork = parent == before ? std::nullopt : std::optional(Fork{record.version, record.parent});
 }
 
+std::optional<Fork> way_back(const Ledger& ledger, const Record& record) {
+  const Ledger::Run& run = ledger.run(record.run);
+  Fork fork{record.version, record.parent};
+  bool goes_back = record.fork.has_value();
+  while (fork.parent && !run.readable.contains(*fork.parent)) {
+    const Record* tried = ledger.find(record.run, *fork.parent, record.job, std::nullopt);
+    if (tried == nullptr || tried->state != State::aborted) break;
+    goes_back |= tried->fork.has_value();
+    fork.parent = tried->parent;
+  }
+  return goes_back ? std::optional(fork) : std::nullopt;
+}
+
 void settle_parent(const Ledger& ledger, History history, Record& record) {
   const Ledger::Run& run = ledger.run(record.run);
   const bool branches = record.fork && history == History::branch;
-  bool goes_back = record.fork.has_value();
-  // It takes the place of a parent that was aborted.
-  while (record.parent && !run.readable.contains(*record.parent)) {
-    const Record* tried = ledger.find(record.run, *record.parent, record.job, std::nullopt);
-    if (tried == nullptr || tried->state != State::aborted) break;
-    goes_back |= tried->fork.has_value();
-    record.parent = tried->parent;
-  }
+  const std::optional<Fork> back = way_back(ledger, record);
+  if (back) record.parent = back->parent;
   const Record* newest = newest_of(ledger, run);
   // A job may open its versions in any order, so a lower one may have taken the same way back meanwhile.
   const bool follows_sibling = newest != nullptr && !branches && newest->order > record.order &&
@@ -133,8 +140,8 @@ void settle_parent(const Ledger& ledger, History history, Record& record) {
   if (newest == nullptr) {
     record.parent.reset();
     record.fork.reset();
-  } else if (goes_back && record.parent != newest->version && !follows_sibling) {
-    record.fork = {record.version, record.parent};
+  } else if (back && record.parent != newest->version && !follows_sibling) {
+    record.fork = back;
   } else {
     record.parent = newest->version;
     record.fork = newest->fork;

@@ -11,6 +11,8 @@ namespace cairn::commit {
 /// Sets an open version's parent from a rank's report, and its fork if it goes back. The parent may be open
 /// too.
 void choose_parent(const Ledger& ledger, const Report& report, Record& record);
+/// Where an open version goes back to, if it does. It takes the place of a parent that was aborted.
+std::optional<Fork> way_back(const Ledger& ledger, const Record& record);
 /// Makes them final, for a version that is about to commit and still has the `order` of its opening.
 void settle_parent(const Ledger& ledger, History history, Record& record);
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "commit/ledger/line.hpp"
+#include "commit/ledger/parent_choice.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
@@ -50,8 +51,8 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   for (const auto& [version, txn] : run.open) {
     const Record& record = ledger.at(txn);
     spare_base_of(record);
-    if (record.fork && record.parent)
-      reasons.emplace(*record.parent, fmt::format("version {} goes back to it", version));
+    if (const auto fork = way_back(ledger, record); fork && fork->parent)
+      reasons.emplace(*fork->parent, fmt::format("version {} goes back to it", version));
   }
   // An heir can be lost while it is being published as persisted, and a recovery would then bring it back.
   for (const TxnId txn : ledger.unpublished()) {

@@ -1,4 +1,6 @@
 // What a standing rule counts.
+#include "commit/prune/retention.hpp"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -78,6 +80,19 @@ TEST_F(AfterAFork, APruneCountsOnlyTheLine) {
 TEST_F(AfterAFork, APruneSparesTheRestartPointAndTheNewestFit) {
   load({}, {6, 7});
   EXPECT_THAT(planned({0, 1000}).pruned, ElementsAre(1, 3, 4, 6));
+}
+
+TEST_F(AfterAFork, APruneSparesWhereAnOpenVersionGoesBackToThroughAnAbortedOne) {
+  load({});
+  Ledger ledger(catalog);
+  for (const auto& [id, parent, state] : {std::tuple(8, 1, State::aborted), {9, 8, State::open}}) {
+    Record record{.txn = make_txn(1, id << 16), .run = "run", .job = "job", .state = state};
+    record.version = id;
+    record.parent = parent;
+    if (state == State::aborted) record.fork = Fork{record.version, record.parent};
+    ledger.save(record);
+  }
+  EXPECT_THAT(plan_prune(ledger, {"run", Retention{3}}).prune.pruned, ElementsAre(3, 4, 5));
 }
 
 TEST_F(AfterAFork, ARuleLeavesAnAbandonedVersionUntilEnoughHaveFollowed) {
