@@ -12,6 +12,6 @@ make_traps
 exported "$(cc -print-file-name=libz.so.1)" | grep -vwFf - traps.c >some_traps.c
 run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
 
-echo "== It defines only names of the C library and of MPI, and its copies only private ones"
+echo "== It defines only names of the C library and of MPI"
 mapfile -t hosts < <(ldd view | grep -oE '/[^ ]*/lib(c|mpi)\.so[^ ]*')
-if exported "$PREFIX"/lib/cairn/exec/* | comm -23 - <(exported "${hosts[@]}") | grep -v '^cairn_'; then exit 1; fi
+if exported "$PREFIX/lib/cairn/exec/libcairn-exec.so" | comm -23 - <(exported "${hosts[@]}") | grep .; then exit 1; fi
