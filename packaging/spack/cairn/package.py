@@ -1,4 +1,4 @@
-"""Copy this into a repository of packages as cairn/package.py. Then, in a checkout:
+"""Copy this folder into a repository of packages. Then, in a checkout:
 
     spack dev-build cairn@0.5.0
 """
