@@ -72,6 +72,9 @@ A tester (a model) read the rules against the code. Each of these but the last f
 | A branch is aborted, and the job's next open version takes its place | No rule spared the version that it goes back to | Rules and the commit ask one function |
 | 50,000 forks on one line | Each lookup walked them all | The walk stops where the question is answered: 100,001 saves, each with a question, take 0.4 s |
 
+The recorded check, once it compared every listing with the parents, found one more in 49 faults. A listing asks again about an unpersisted version that the buffer
+does not hold whole, as on an evicted base, and the second answer had no `abandoned`. The listing now keeps that from the first.
+
 The look has a price. A program that opens an older version, goes on from it, and next saves a step above the newest, abandons nothing. That errs on the late side.
 
 The simulator's oracle let a commit abandon any version that had ever been unfit. It now demands that the version was unfit as the job began one.

@@ -125,3 +125,15 @@ def test_the_line_outlives_its_fork_the_coordinator_and_the_catalog(start: Start
     cluster.up(code=None)
     cluster.run("recover", "--yes")
     check()
+
+
+def test_an_unpersisted_version_on_an_evicted_base_is_listed_as_abandoned(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    cluster.run("put", "r", 1, block(cluster, "old", b"x"), "--step", 10)
+    cluster.run("persist", "r", 1)
+    cluster.run("evict", "r", 1)
+    cluster.set_archive("damage_upload=1")
+    cluster.run("put", "r", 2, block(cluster, "new", b"y"), "--step", 30, "--base", 1)
+    cluster.run("put", "r", 3, block(cluster, "new", b"z"), "--step", 20, "--history", "branch")
+    entry = cluster.json("ls", "r")[1]
+    assert (entry["state"], entry["buffered"], entry["abandoned"]) == ("committed", False, True)

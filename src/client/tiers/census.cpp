@@ -93,7 +93,11 @@ std::vector<bool> Census::buffered(std::vector<commit::Record>& records) {
     commit::Record& record = records[item];
     answers[item] = holds_version(record) ? 1 : 0;
     check_interrupt();  // An interrupted survey has no answer.
-    if (answers[item] == 0 && record.state == State::committed) record = Owners(context_).of(record.txn);
+    if (answers[item] != 0 || record.state != State::committed) return;
+    const commit::Record listed = std::exchange(record, Owners(context_).of(record.txn));
+    // Only a listing tells of the line.
+    record.parent = listed.parent;
+    record.abandoned = listed.abandoned && record.readable();
   });
   std::vector<bool> listed;
   for (std::size_t item = 0; item < records.size(); ++item) {
