@@ -363,7 +363,7 @@ def copied_by_the_kernel() -> None:
 
 @first_alone
 def as_a_spawned_output() -> None:
-    os.posix_spawn("/bin/echo", ["echo"], {}, file_actions=[(os.POSIX_SPAWN_DUP2, create(), 1)])
+    os.posix_spawn("/bin/echo", ["echo"], os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, create(), 1)])
 
 
 @case
