@@ -3,7 +3,7 @@
     spack dev-build cairn@0.5.0
 """
 
-from spack import package as spack  # type: ignore[import]
+import spack.package as spack  # type: ignore[import]
 from spack_repo.builtin.build_systems.cmake import CMakePackage  # type: ignore[import]
 
 
