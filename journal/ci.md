@@ -1,0 +1,82 @@
+# A faster and steadier CI
+
+**The problem.** At 0.4.0, CI took 35 to 42 minutes on 32 cores, and about half of its runs failed by chance. It was short of CPU:
+48 test workers ran beside 48 compilers and 32 of clang-tidy, so starved processes missed their timers. The goals were 22 minutes,
+6 for a quick run, and no failure by chance. No test's limits, workload or seed changed.
+
+The parts were measured on 32 EPYC cores at a load of 25 to 85, so in core-seconds. Figures for 0.4.0 are from an earlier survey.
+
+## Each step by itself
+
+| Step | Before | After |
+|---|---|---|
+| Up to ten files of a folder compile as one unit | Release build: 4,200 core-s | 1,400. The longest unit takes 47 s |
+| clang-tidy on those units | About 19,000 core-s, from a sample. Three files of `commit/prune`: 95 | 7,200, with 5 of 172 units skipped. Those three: 43 |
+| It skips a unit that has passed | 51 s for one unit | 0.5 s |
+| The `shared` cluster lasts for one file | 920 threads a worker | 450, as the mean of 12 looks |
+| `archive_test` in 8 shards and `net_test` in 4 | CTest: 188 s | 54 s on 8 jobs. It now also runs beside the system tests |
+| The longest system tests go first | The last 200 s of 826 ran nearly alone | Not measured by itself |
+| Tests wait for the builds, and have 28 workers | 128 busy processes | Not measured by itself |
+| A session for each worker and each program of unit tests | Beside six busy loops a core, 0.1 s of work took 0.81 s | 0.18 s, in the survey |
+| A death fails its test | 360 s, and no cause | 0.25 s, with the signal |
+
+The release build's 1,219 system tests take 6,550 s of a worker and 3,540 core-s, of which half is in the kernel. In a sample of 47,
+ASan took 2.4 times the CPU and 1.2 times as long, and TSan 3.4 and 1.35, while it was reporting a race. So 8, 10 and 10 workers should end together,
+after about 900 s. With the builds that is about 43,000 core-s, which 32 cores cannot do in under 22 minutes. It is 36,000 if clang-tidy skips all.
+
+## Units
+
+About 30 private names clashed. A whole folder as one unit would make a one-file edit cost two minutes in `tests/unit/commit`, so a unit has at most ten files.
+Precompiled headers had gained only 19%. CMake's own unity builds include by absolute path, which stops a compiler cache from serving two checkouts.
+
+A file that lacks an include can now lean on its neighbour, and CI does not notice. Every supported build compiles the same units, so that harms no user: the
+file fails for whoever shifts the units, with a plain error. The public headers are still compiled alone, by the examples and the installation's tests.
+`-DCAIRN_UNIT_FILES=1` shows such files. A check of each file alone would cost most of what the units save.
+
+## clang-tidy
+
+The plan was to run it on the units as the build has them, under a name that makes its analyzer read included files. But other checks also read only the main file.
+Four findings were planted in the last file of a unit:
+
+| The unit | Null dereference | `0` for `nullptr` | Unused constant | Unused `using` |
+|---|---|---|---|---|
+| Includes its files | Missed, under a plain name | Found | Missed | Missed |
+| Has their text joined | Found | Found | Found | Found |
+
+So `scripts/tidy.py` joins them. The analyzer now follows calls into a unit's other files, which gave one false alarm. It does not start again from a function that it has
+already followed a call into, so it may try fewer of that function's inputs. An unused `using` is missed if a later file of the unit uses that name.
+
+A unit's key is its text with all includes, comments and macros, and the flags, the settings, the version and the script. A change to a header of `base` checks nearly all again.
+
+## Workers
+
+Each has namespaces of its own, so no test can signal another worker's process or take its port. The worker adopts what `cairn up` leaves, and so learns how it ends.
+Python's audit hook tells which signals the test itself sent. The fault harness's own instances are not watched in this way.
+
+- Slurm resolves no name on a host whose only address is 127.0.0.1, so each worker has a second one.
+- Open MPI names files after process IDs, which are now the same in all workers. Each has its own `/dev/shm` and `TMPDIR`.
+- A handler of SIGCHLD was the first design. That signal can go to another thread, so a timer is used.
+- xdist once ran a worker outside its main thread, where no handler can be set. By its source, only `-v` allows that, and it is now prevented. 48 tries did not repeat it.
+- The object service and the nodes exit 0 on SIGTERM, so such an exit counts as a death too. A stray SIGTERM would explain the service that once vanished without a trace.
+
+## Tried and left: pool threads on demand
+
+An idle node then has 36 threads, not 70, and 40 to 53 after one version. But three of the six tests of thread limits fail: a node whose spare threads others have taken can neither commit nor fail over.
+Pools wait for each other, so [letting a job wait for a thread](bugs/thread-limit-kills-nodes.md) can deadlock. The idle threads are the reserve, and they stay.
+
+## Tests that a pause can still fail
+
+Four tests [assume that no node is silent for half a second](bugs/tests-take-one-look-at-status.md) during one step. They now wait for a healthy cluster just before it.
+No wait can rule out a pause within the step, and allowing for one would excuse the bugs that they look for. They rely on the lower load.
+
+## Failures and their causes
+
+| In a run of the release build's system tests | Cause | Cure |
+|---|---|---|
+| `test_the_coordinators_role_goes_to_a_node_that_has_had_its_restart` | [A race in the node's log](bugs/hand-over-is-logged-as-a-stop.md) | Fixed in the node |
+| `test_a_change_during_the_commit_is_named_and_saves_nothing` | Inferred from the logs, and not repeated in 40 runs: a node took its shard just after SIGSTOP. Under load the signal takes up to 4.5 ms | `paused` waits until every thread has stopped |
+
+## Whole runs
+
+| Commit | Command | Minutes | Core-seconds | Verdict | Cause of each failure |
+|---|---|---|---|---|---|
