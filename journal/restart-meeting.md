@@ -80,6 +80,12 @@ Rank 0 of 1 with no token claimed the run under its `Store`'s token, and the com
 
 Python had its own copy of the first token, and now shares the library's.
 
+## Any attempt, any rank count
+
+At first a meeting aborted only the versions of its own rank count and of no higher attempt, and a command got the ticket of the meeting with its own. A tester (a model)
+restored with two ranks between the saves of three, and with attempt 0 between those of attempt 1. Both times the version stayed open, and committed parts of two tries.
+Now a meeting aborts all its job's unfinished versions, and a command gets the job's latest ticket. The attempt and the rank count only say who meets.
+
 ## What is left
 
 - A pool's worker that restarted a rank earlier, and gets it back, aborts the save. It [looks like a replaced process](bugs/pool-keeps-an-old-restart.md).

@@ -52,8 +52,11 @@ Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::opti
 Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
   const auto& purpose = claim.purpose;
   if (claim.restarts) {
-    const auto checked = attempt([&] { Lookups{ledger}.newest(claim.run, true); });
-    return checked.ok() ? Status{} : checked.failure();
+    auto point = attempt([&] { return Lookups{ledger}.newest(claim.run, true); });
+    if (!point.ok()) return point.failure();
+    const VersionId version = point.value() == TxnId::none ? 0 : ledger.at(point.value()).version;
+    if (!purpose || purpose->checked.value_or(version) == version) return {};
+    return failure(Errc::aborted, "run {} has another restart point by now", quote(claim.run));
   }
   if (purpose) {
     if (Status refusal = check_can_open(ledger, versions, claim.run, purpose->base); !refusal.ok())

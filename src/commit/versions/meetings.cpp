@@ -128,6 +128,8 @@ std::string Meetings::conclude(const Key& key, const Meeting& meeting, const std
   if (query.agenda.claims) {
     Report claim{.run = query.run, .job = query.job, .caller = asks.front()->caller, .brief = query.brief};
     claim.take_over = std::ranges::any_of(asks, [](const Ask* ask) { return meet_of(*ask).take_over; });
+    claim.restarts = query.agenda.choice == query::Choice::restart_point;
+    claim.purpose = Purpose{.checked = query.agenda.checked};
     const std::optional<Status> claimed = admission_.claim_for_meeting(claim, meeting.drawn);
     if (!claimed) {
       return fmt::format("job {}, which has run {}, may still have a live writer",
@@ -156,7 +158,7 @@ std::string Meetings::end_earlier_try(const Key& key) {
   for (const auto open = state_.ledger.run(run).open; const auto& [id, txn] : open) {
     const OpenVersion& version = versions_.all().at(txn);
     const Record& record = version.record;
-    if (record.job != team.job || record.ranks != team.ranks || record.attempt > team.attempt) continue;
+    if (record.job != team.job) continue;
     if (version.finished() && version.trouble.ok()) {
       obstacle = fmt::format("{} has yet to commit", name_of(record));
     } else {

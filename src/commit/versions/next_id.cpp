@@ -52,7 +52,7 @@ std::string earlier_try(const OpenVersions& versions, const Record& other, const
 
 NextChoice next_id(const Ledger& ledger, const OpenVersions& versions, const query::NextId& query) {
   std::map<TxnId, std::string> passed;
-  const MeetingId ticket = ticket_of(ledger, query.run, query.job, query.attempt, query.ranks, query.ticket);
+  const MeetingId ticket = ticket_of(ledger, query.run, query.job, query.ticket);
   VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);

@@ -29,8 +29,7 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
 /// A rank with no ticket goes with any other, as one rank may restart for all.
 std::optional<Status> check_same_try(const Ledger& ledger, OpenVersion& version, const Report& report) {
   const Writing& writing = *report.writing;
-  const MeetingId ticket =
-      ticket_of(ledger, report.run, report.job, writing.attempt, writing.ranks, report.ticket);
+  const MeetingId ticket = ticket_of(ledger, report.run, report.job, report.ticket);
   if (ticket == 0) return std::nullopt;
   if (begun_before(ledger, version.record, ticket))
     return failure(Errc::aborted, "it was begun before the restart that rank {} goes on from", writing.rank);

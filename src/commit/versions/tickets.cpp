@@ -1,20 +1,33 @@
 #include "commit/versions/tickets.hpp"
 
+#include <ranges>
+
 namespace cairn::commit {
+namespace {
+
+auto meetings_of(const Ledger& ledger, const std::string& run, const std::string& job) {
+  const auto& meetings = ledger.run(run).meetings;
+  return std::ranges::subrange(meetings.lower_bound({job}),
+                               meetings.upper_bound({job, UINT32_MAX, UINT32_MAX, true})) |
+         std::views::values;
+}
+
+}  // namespace
 
 MeetingId ticket_of(const Ledger& ledger, const std::string& run, const std::string& job,
-                    std::uint32_t attempt, std::uint32_t ranks, MeetingId presented) {
+                    MeetingId presented) {
   if (presented != 0) return presented;
-  const auto& meetings = ledger.run(run).meetings;
-  const auto latest = meetings.find({job, attempt, ranks, true});
-  return latest == meetings.end() ? 0 : latest->second.id;
+  const auto age = [](const MeetingRecord& meeting) { return std::pair(meeting.order, meeting.date); };
+  const MeetingRecord* latest = nullptr;
+  for (const MeetingRecord& meeting : meetings_of(ledger, run, job)) {
+    if (meeting.key.goes_back && (latest == nullptr || age(meeting) >= age(*latest))) latest = &meeting;
+  }
+  return latest == nullptr ? 0 : latest->id;
 }
 
 bool begun_before(const Ledger& ledger, const Record& version, MeetingId ticket) {
-  const auto& meetings = ledger.run(version.run).meetings;
-  for (auto next = meetings.lower_bound({version.job});
-       next != meetings.end() && next->first.job == version.job; ++next) {
-    if (next->second.id == ticket) return version.order <= next->second.order;
+  for (const MeetingRecord& meeting : meetings_of(ledger, version.run, version.job)) {
+    if (meeting.id == ticket) return version.order <= meeting.order;
   }
   return false;
 }

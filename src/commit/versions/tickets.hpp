@@ -5,9 +5,10 @@
 
 namespace cairn::commit {
 
-/// The ticket that a rank's process presents, or else the latest of its job, or else 0.
+/// The ticket that a rank's process presents, or else the latest of its job, or else 0. A job may save with
+/// another attempt or rank count than it met with.
 MeetingId ticket_of(const Ledger& ledger, const std::string& run, const std::string& job,
-                    std::uint32_t attempt, std::uint32_t ranks, MeetingId presented);
+                    MeetingId presented);
 /// Whether the version was begun before its job got that ticket, so that it belongs to an earlier try.
 bool begun_before(const Ledger& ledger, const Record& version, MeetingId ticket);
 
