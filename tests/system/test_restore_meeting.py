@@ -147,6 +147,25 @@ def test_no_version_has_parts_from_before_and_after_a_restore(shared: Cluster, r
     save_step(shared, run)
 
 
+@pytest.mark.parametrize("ranks, attempt", [(3, 0), (2, 1)])
+def test_a_restore_ends_a_try_of_any_rank_count_and_attempt(shared: Cluster, run: str, tmp_path: Path,
+                                                            ranks: int, attempt: int) -> None:
+    def save(rank: int, state: bytes) -> Command:
+        return shared.spawn("put", run, "next", block(shared, f"part{rank}", state), "--step", 10,
+                            "--rank", rank, "--ranks", ranks, "--job", "j", "--attempt", attempt)
+
+    put(shared, run, 1, 100, "--job", "j")
+    early = save(0, b"first")
+    wait_state(shared, run, 2, "open")
+    for rank in own_folders(shared, run, "restart", tmp_path):
+        rank.finish()
+    again = [save(rank, b"second") for rank in range(1, ranks)]
+    early.finish(ABORTED)
+    for rank in save(0, b"second"), *again:
+        rank.finish()
+    assert {shared.run("get", run, "restart", f"part{rank}").out for rank in range(ranks)} == {b"second"}
+
+
 @pytest.mark.parametrize("word, flags", [("restart", ()), ("newest", ()), ("restart", ("--take-over",))])
 def test_a_commit_between_the_starts_of_the_ranks_leaves_them_one_version(
         shared: Cluster, run: str, tmp_path: Path, word: str, flags: tuple[str, ...]) -> None:
@@ -179,19 +198,24 @@ def test_ranks_without_a_cluster_take_the_version_of_the_first(shared: Cluster, 
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
-def test_a_take_over_restores_what_was_committed_during_its_checks(shared: Cluster, run: str, tmp_path: Path,
-                                                                   ranks: int) -> None:
+@pytest.mark.parametrize("fits", [True, False])
+def test_a_take_over_checks_what_was_committed_during_its_checks(shared: Cluster, run: str, tmp_path: Path,
+                                                                 ranks: int, fits: bool) -> None:
     cairn(shared, "save", run, 1, write(tmp_path / "1", {"a": b"1", "b": b"1"}), "--job", "owner")
     target = write(tmp_path / "target", {"a": b"0"})
     restore = "restore", run, "restart", target, "--take-over", "--ranks", ranks, "--job", "heir", "--rank"
     others = [spawn(shared, *restore, rank) for rank in range(1, ranks)]
     held = spawn(shared, *restore, 0, env=preloading("bad_renames") | {"STOP_AT_ACCESS": "."})
     wait_for("its check", lambda: is_stopped(held.process.pid))
-    newer = write(tmp_path / "2", {"a": b"2", "c": b"2"})
+    newer = write(tmp_path / "2", {"a" if fits else "b": b"2", "c": b"2"})
     cairn(shared, "save", run, 2, newer, "--job", "owner")
     held.process.send_signal(signal.SIGCONT)
-    assert "".join(rank.finish().text for rank in [held, *others]) == "2\n"
-    assert describe(target) == describe(newer)
+    said = "".join(rank.finish(0 if fits else REFUSED).text for rank in [held, *others])
+    if fits:
+        assert said == "2\n" and describe(target) == describe(newer)
+    else:
+        assert list(target.iterdir()) == [target / "a"] and (target / "a").read_bytes() == b"0"
+    cairn(shared, "save", run, 3, newer, "--job", "owner", code=REFUSED if fits else 0)
 
 
 def test_every_rank_of_a_host_waits_for_its_folder(shared: Cluster, run: str, tmp_path: Path,

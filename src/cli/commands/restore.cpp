@@ -1,5 +1,6 @@
 #include "files/restore.hpp"
 
+#include "base/text.hpp"
 #include "cli/common/json.hpp"
 #include "cli/common/output.hpp"
 #include "cli/write/writing.hpp"
@@ -65,8 +66,19 @@ Agreement agree_in_cluster(const Run& run, const std::string& word, const files:
   const std::string asked =
       choice == Choice::none ? std::to_string(existing_version(run, word, "VERSION")) : word;
   const std::string subject = fmt::format("{} per {}", asked, static_cast<int>(request.me.per));
-  client::Met met = client::meet(run, team, {.choice = choice, .subject = subject}, request.deadline);
+  std::optional<Instant> end;
   while (true) {
+    const Status overrun =
+        !end || until(*end) > 0ms
+            ? Status{}
+            : failure(
+                  Errc::refused,
+                  "run {} gets new restart points faster than they can be checked, so nothing was restored; "
+                  "stop its job, or name an ID",
+                  quote(run.name()));
+    const client::Met met =
+        client::meet(run, team, {.choice = choice, .subject = subject}, request.deadline, overrun);
+    if (!end) end = after(request.deadline);
     auto plan = attempt([&] { return plan_after(met, run, word, request); });
     const std::string planned =
         identity_of(plan.ok() && plan.value() ? std::optional(plan.value()->version) : std::nullopt);
@@ -77,12 +89,19 @@ Agreement agree_in_cluster(const Run& run, const std::string& word, const files:
     const commit::query::Agenda agenda{.choice = chooses ? choice : Choice::none,
                                        .goes_back = claims || team.ranks > 1,
                                        .claims = claims,
-                                       .subject = fmt::format("{} after {}", planned, met.id)};
-    met = client::meet(run, team, agenda, request.deadline, plan.ok() ? Status{} : plan.failure());
-    if (chooses && identity_of(met.version) != planned) continue;  // The former owner has committed since.
+                                       .subject = fmt::format("{} after {}", planned, met.id),
+                                       .checked = met.version ? met.version->id() : 0};
+    auto second = attempt([&] {
+      return client::meet(run, team, agenda, request.deadline, plan.ok() ? Status{} : plan.failure());
+    });
+    // The owner has committed since. Another job is not fenced until that version has been checked too.
+    if (chooses && plan.ok() &&
+        (second.ok() ? identity_of(second.value().version) != planned : second.code() == Errc::aborted))
+      continue;
+    const client::Met& agreed = second.value();
     if (!plan.value()) fail_no_version(run);
-    if (chooses) plan.value()->version = *met.version;  // It is read as a restart is, through the buffer.
-    return {std::move(*plan.value()), {std::to_string(met.id)}};
+    if (chooses) plan.value()->version = *agreed.version;  // It is read as a restart is, through the buffer.
+    return {std::move(*plan.value()), {std::to_string(agreed.id)}};
   }
 }
 

@@ -66,6 +66,7 @@ Met meet_in_cluster(RunHandle& run, const Participant& me, query::Meet& question
   const query::Agenda& agenda = question.agenda;
   commit::Report claim = run.report_of(me);
   claim.restarts = agenda.choice == query::Choice::restart_point;
+  claim.purpose = commit::Purpose{.checked = agenda.checked};
   if (agenda.claims && me.ranks == 1) run.take_run(claim);
   const commit::Answer answer = attend(*run.context, question, deadline);
   // The meeting has claimed the run, and each rank now holds it.
