@@ -43,8 +43,26 @@ At first a folder was simply removed when its meeting was called off. In one tes
 
 - A forgotten `--per host` used to give each host a whole copy, 2 s late. Now each waits out the deadline, exits 6 and names the flag.
 - A rank that dies after the second meeting fails the others at the deadline. Nobody does its share.
-- A rank with a folder of its own that is frozen between the second meeting and its first write is, when it wakes, like any lone restore that begins then.
-  Marking the folder before the meeting would close that, but a refused restore would then change files.
+
+## What a tester (a model) found
+
+**Ranks that were frozen after the second meeting** woke, replaced what a later launch had restored and written, and exited 0. One such rank of a shared folder
+marked it incomplete, so that the later launch could not save. The staging folder protects later work only once it exists.
+
+| Option | Verdict |
+|---|---|
+| Mark the folder before the meeting | A refused restore would change files |
+| Ask the coordinator whether the ticket is still the latest | A later launch has another token, and may not restore at all |
+| Compare the folder's own time | Misses writes in place and in subfolders, and the mark itself changes it |
+| **After marking, compare the files with what the check saw** | Chosen: inodes and change times, extra names and other restores' marks. Any difference calls the restore off, and takes its mark away |
+
+Ranks that share a folder divide its files, so this is two more looks at each file, not at each file by each rank. A lone restore has no such gap: it is like one that began later.
+
+**A take-over could fence the owner and then be refused.** If the owner committed during the checks, the second meeting took the run, and only then was the new version
+checked against the folder. The claim now names the version that was checked, and takes nothing if the restart point is another. The ranks then begin again, until the deadline.
+So a job that commits faster than a folder can be checked is taken over only by a version's ID. Taking the run all the same after some rounds would have kept the wrong answer.
+
+Left as they are: a refusal with `--archive` may leave an empty DIR, which another rank may be waiting in; and no host can see what another has open.
 
 ## A job's own output file
 

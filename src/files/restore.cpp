@@ -102,6 +102,8 @@ std::optional<std::uint32_t> ranks_in_folder(const Member& me) {
   return me.per == Per::host ? me.ranks_on_host : me.participant.ranks;
 }
 
+std::uint32_t shares_of(const Member& me) { return me.per == Per::job ? me.participant.ranks : 1; }
+
 Meeting meeting_of(const Folder& target, const RestoreRequest& request, const Ticket& ticket) {
   const Member& me = request.me;
   const auto ranks = ranks_in_folder(me);
@@ -117,6 +119,53 @@ std::vector<std::string> extras_of(Folder& target, const RestorePlan& plan, cons
   std::vector<std::string> found = find_extras(target, plan.wanted.entries, kept);
   if (request.extra == Extra::refuse && !found.empty()) refuse_extras(target, found, plan.version.id());
   return found;
+}
+
+/// Differs if the folder has been restored or worked in. The ranks that share it divide its files, but each
+/// has one at least, so that any can tell that another restore has been there.
+std::string survey(Folder& target, const RestorePlan& plan, const RestoreRequest& request,
+                   std::string_view own_staging = "") {
+  const std::uint32_t shares = shares_of(request.me);
+  const std::uint32_t share = request.me.participant.rank % shares;
+  std::vector<std::string> marks = fresh_names(target, "");
+  std::erase_if(marks, [&](const std::string& name) {
+    return !name.starts_with(staging_prefix) || name == own_staging;
+  });
+  std::ranges::sort(marks);
+  std::string found;
+  for (const std::string& name : marks) found += name + '\0';
+  if (share == 0) {
+    for (const std::string& path : extras_of(target, plan, request)) found += path + '\0';
+  }
+  const auto is_file = [](const Entry& entry) { return entry.kind != Kind::folder; };
+  const std::size_t stride =
+      std::min<std::size_t>(shares, std::ranges::count_if(plan.wanted.entries, is_file));
+  std::size_t number = 0;
+  for (const Entry& entry : plan.wanted.entries) {
+    if (!is_file(entry) || number++ % stride != share % stride) continue;
+    auto looked = attempt([&] {  // Its folder may be missing.
+      const Place place = target.locate(entry.path);
+      refresh_folder(place.folder, place.name);
+      return target.status(entry.path);
+    });
+    if (const auto there = looked.ok() ? looked.value() : std::nullopt)
+      found +=
+          fmt::format("{} {} {} {}\n", number, there->st_ino, there->st_ctim.tv_sec, there->st_ctim.tv_nsec);
+  }
+  return found.empty() ? "" : name_for(found);
+}
+
+/// A rank may be held up after its meeting, until its job has been launched anew. From the moment that the
+/// staging folder exists, a later restore would end this one, so only what came before must be looked for.
+void check_not_outdated(Folder& target, const RestorePlan& plan, const RestoreRequest& request,
+                        const std::string& staging) {
+  auto found = attempt([&] { return survey(target, plan, request, staging); });
+  if (found.ok() && found.value() == plan.found) return;
+  if (!found.ok() && found.code() != Errc::refused) raise(found.failure());
+  fail(Errc::refused,
+       "{} has changed since the ranks checked it, so nothing was restored; another restore or a program has "
+       "written there",
+       target.show(""));
 }
 
 Version await_first_rank(const Run& run, const Version& version, const RestoreRequest& request,
@@ -184,6 +233,7 @@ RestorePlan::RestorePlan(Version chosen, const RestoreRequest& request)
   check_folders(target, wanted.entries, [&](const std::string&) { return request.extra != Extra::keep; });
   if (request.extra == Extra::refuse) extras_of(target, *this, request);
   check_none_is_open(target, wanted.entries);
+  if (request.me.participant.ranks > 1) found = survey(target, *this, request);
 }
 
 Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request, const Ticket& ticket,
@@ -197,7 +247,7 @@ Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request,
   }
   if (me.idle()) return await_first_rank(run, plan.version, request, ticket);
 
-  const std::uint32_t shares = me.per == Per::job ? me.participant.ranks : 1;
+  const std::uint32_t shares = shares_of(me);
   std::optional<unsigned> mode_after = make_target(request.folder, plan.wanted.entries.front());
   Folder target(request.folder);
   const auto open_target = [&] {
@@ -208,6 +258,9 @@ Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request,
     Meeting meeting = meeting_of(target, request, ticket);
     const VersionId id =
         ticket.met || meeting.ranks == 1U ? plan.version.id() : meet_in_folder(meeting, plan.version.id());
+    const auto check = [&, name = meeting.staging_name()] {
+      if (ticket.met && me.participant.ranks > 1) check_not_outdated(target, plan, request, name);
+    };
     TempTree staging(std::move(meeting), shares);
     const auto fill = [&] {
       if (id != plan.version.id()) plan = RestorePlan(run.open(id), request);
@@ -222,7 +275,7 @@ Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request,
       set_times(target, plan.wanted.entries.front());
       target.check(fsync(target.open("", O_RDONLY | O_DIRECTORY).get()), "sync", "");
     };
-    staging.take_part({fill, place, finish});
+    staging.take_part({[&] { while_pulsing(staging, check); }, fill, place, finish});
   });
   if (mode_after && (*mode_after & S_IRWXU) != S_IRWXU) try_set_mode(target, "", *mode_after);
   outcome.value();

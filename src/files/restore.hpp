@@ -31,6 +31,8 @@ struct RestorePlan {
   Version version;
   SavedTree tree;
   Wanted wanted;  ///< Points into the tree.
+  /// With several ranks, a digest of what this one found in the folder.
+  std::string found;
 };
 
 /// How the ranks of one restore know each other.

@@ -85,6 +85,15 @@ TempTree::TempTree(Meeting meeting, std::uint32_t shares)
   for (const char* folder : {"tree", "came", "done", "left", "pulse"}) own_.make_folder(folder);
 }
 
+// Nothing is moved without this rank's share, so the target is as it was.
+void TempTree::check_or_call_off(const Duties& duties) {
+  const auto checked = attempt(duties.check);
+  if (checked.ok()) return;
+  leave_failure(own_, checked.failure());
+  (void)attempt([&] { discard(target_, name_); });  // Another rank may have.
+  raise(checked.failure());
+}
+
 // An earlier restore's files may fill the disk. Its folder stays until this one is complete.
 void TempTree::supersede_others() {
   for (const std::string& name : fresh_names(target_, "")) {
@@ -149,6 +158,7 @@ void TempTree::take_part(const Duties& duties) {
     if (!own_.make_folder(fmt::format("came/{}", meeting_.rank)))
       fail(Errc::refused, "two processes restore as rank {}", meeting_.rank);
     pulse();
+    check_or_call_off(duties);
     if (meeting_.rank == 0) supersede_others();
     duties.fill();
     own_.make_folder(fmt::format("done/{}", meeting_.rank));

@@ -26,6 +26,7 @@ class TempTree {
   void pulse();
 
   struct Duties {
+    std::function<void()> check;   ///< If it throws, the restore is called off, and leaves no mark.
     std::function<void()> fill;    ///< Does this rank's share.
     std::function<void()> place;   ///< Moves the tree into the target.
     std::function<void()> finish;  ///< Follows that, once the target no longer looks incomplete.
@@ -35,6 +36,7 @@ class TempTree {
   void take_part(const Duties& duties);
 
  private:
+  void check_or_call_off(const Duties& duties);
   void supersede_others();
   void finish_if_last(const Duties& duties);
   std::string unfinished_work();

@@ -9,15 +9,27 @@ import pytest
 from faults.cluster import Cluster, Command, is_stopped, wait_for
 from support import INVALID, REFUSED, UNAVAILABLE, MiB
 from test_changing_files import preloading
-from trees import cairn, describe, markers, on_hosts, restorer, restorers, spawn, write
+from trees import cairn, describe, markers, restorer, restorers, spawn, write
 
 # A rank is stopped before it creates such a folder.
 MET, FILLED, PLACING, ENDED = "/.cairn-incomplete-", "/done/", "/placing", "/left/"
-SOON = "--deadline", "5s"  # For ranks that meet, and are then left waiting.
 
 
 def stopping(at: str) -> dict[str, str]:
     return preloading("bad_renames") | {"STOP_AT_FOLDER": at}
+
+
+def hasty(top: Path) -> dict[str, str]:
+    """For a rank whose deadline is to pass when `hasten` is called. It can also be stopped."""
+    return preloading("bad_renames", "hasty_clock") | {"HASTE_FILE": str(top / "haste")}
+
+
+def hasten(top: Path) -> None:
+    (top / "haste").touch()
+
+
+def await_share(target: Path, rank: int) -> None:
+    wait_for(f"the share of rank {rank}", lambda: list(target.glob(f"*/done/{rank}")))
 
 
 def await_stop(command: Command) -> None:
@@ -59,10 +71,12 @@ def test_a_killed_rank_fails_the_other_and_all_begin_anew(shared: Cluster, run: 
     target = write(tmp_path / "target", {"a": b"old"})
     flags = target, *(("--archive", shared.dir / "cluster.toml") if archive else ())
     killed = restorer(shared, number, run, 2, *flags, env=stopping(at))
-    other = restorer(shared, 1 - number, run, 2, *flags, *SOON)
+    other = restorer(shared, 1 - number, run, 2, *flags, env=hasty(tmp_path))
     await_stop(killed)
     killed.kill()
     restorer(shared, number, run, 2, *flags, "--deadline", "300ms").finish(REFUSED)
+    await_share(target, 1 - number)
+    hasten(tmp_path)
     assert f"rank {number}" in other.finish(UNAVAILABLE).err
     assert sorted(target.iterdir()) == [*markers(target), target / "a"] and markers(target)
     assert (target / "a").read_bytes() == b"old"
@@ -92,11 +106,12 @@ def test_a_rank_killed_while_it_moves_files_leaves_the_target_marked(shared: Clu
                                                                      tmp_path: Path) -> None:
     tree, _ = save_versions(shared, run, tmp_path)
     target = write(tmp_path / "target", {"a": b"old", "b": b"old"})
-    ranks = [restorer(shared, number, run, 1, target, *SOON,
-                      env=preloading("bad_renames") | {"STOP_AT_NAME": "b"}) for number in (0, 1)]
+    ranks = [restorer(shared, number, run, 1, target, env=hasty(tmp_path) | {"STOP_AT_NAME": "b"})
+             for number in (0, 1)]
     wait_for("a rank to stop", lambda: any(is_stopped(rank.process.pid) for rank in ranks))
     other, mover = sorted(ranks, key=lambda rank: is_stopped(rank.process.pid))
     mover.kill()
+    hasten(tmp_path)
     assert "moving the tree" in other.finish(UNAVAILABLE).err
     assert markers(target) and (target / "a").read_bytes() != (target / "b").read_bytes() == b"old"
     for rank in restorers(shared, run, 1, target):
@@ -126,8 +141,7 @@ def test_an_overtaken_restore_fails_and_leaves_the_later_work(shared: Cluster, r
                                                               at: str, later: str) -> None:
     _, tree = save_versions(shared, run, tmp_path)
     target = tmp_path / "target"
-    ranks = [restorer(shared, number, run, 1, target, *SOON, env=stopping(at))
-             for number in (0, 1)]
+    ranks = [restorer(shared, number, run, 1, target, env=stopping(at)) for number in (0, 1)]
     # Only a rank that finds all shares done comes to the placing.
     wait_for("a rank to stop", lambda: any(is_stopped(rank.process.pid) for rank in ranks))
     other, held = sorted(ranks, key=lambda rank: is_stopped(rank.process.pid))
@@ -141,6 +155,35 @@ def test_an_overtaken_restore_fails_and_leaves_the_later_work(shared: Cluster, r
     write(target, {"b": b"work"})
     assert resume(held).code != 0
     assert [(target / name).read_bytes() for name in "ab"] == [(tree / "a").read_bytes(), b"work"]
+    assert not markers(target)
+
+
+@pytest.mark.parametrize("per", ["job", "rank"])
+@pytest.mark.parametrize("since", ["work", "new names", "a restore", "half a restore"])
+def test_ranks_that_wake_after_their_meeting_leave_what_came_since(shared: Cluster, run: str, tmp_path: Path,
+                                                                   per: str, since: str) -> None:
+    save_versions(shared, run, tmp_path)
+    folders = [write(tmp_path / f"folder-{rank * (per == 'rank')}", {"a": b"old", "b": b"old"})
+               for rank in (0, 1)]
+    ranks = [restorer(shared, rank, run, 1, folder, "--per", per, "--extra", "move", env=stopping(MET))
+             for rank, folder in enumerate(folders)]
+    for rank in ranks:
+        await_stop(rank)
+    target = folders[0]
+    if since.endswith("restore"):
+        later = spawn(shared, "restore", run, 2, target, env=stopping(FILLED))
+        await_stop(later)
+        assert since == "half a restore" or resume(later).code == 0
+    else:
+        write(target, {"a": b"new", "b": b"new"} if since == "work" else {"c": b"new"})
+    before = describe(target, exactly=False)
+    assert resume(ranks[0]).code == REFUSED and "has changed since" in ranks[0].err
+    assert describe(target, exactly=False) == before
+    assert since != "half a restore" or resume(later).code == 0
+    if per == "job" and since != "new names":
+        assert resume(ranks[1]).code == REFUSED and not markers(target)
+    else:
+        ranks[1].kill()
 
 
 def test_of_two_restores_at_once_the_earlier_fails_in_all_ranks(shared: Cluster, run: str,
@@ -161,7 +204,7 @@ def test_a_restore_whose_folder_has_gone_does_not_succeed(shared: Cluster, run: 
     _, tree = save_versions(shared, run, tmp_path)
     target = tmp_path / "target"
     held, waiting = one_stopped(shared, 1, FILLED, run, 1, target)
-    wait_for("the other's share", lambda: list(target.glob("*/done/0")))
+    await_share(target, 0)
     if event == "a deletion":
         shutil.rmtree(markers(target)[0])
     else:
@@ -175,9 +218,9 @@ def test_a_rank_that_sleeps_through_the_end_writes_nothing(shared: Cluster, run:
                                                            since: str) -> None:
     save_versions(shared, run, tmp_path)
     target = tmp_path / "target"
-    tasks = [spawn(shared, "restore", run, 1, target, "--per", "host", *SOON, env={
+    tasks = [spawn(shared, "restore", run, 1, target, "--per", "host", env=stopping(FILLED) | hasty(tmp_path) | {
         "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_GTIDS": "0,1",
-        "SLURM_PROCID": number, "SLURM_LOCALID": number} | stopping(FILLED)) for number in "01"]
+        "SLURM_PROCID": number, "SLURM_LOCALID": number}) for number in "01"]
     await_stop(tasks[0])
     wait_for("the other to wait", lambda: target in open_files(tasks[1]))
     tasks[1].process.send_signal(signal.SIGSTOP)
@@ -186,6 +229,7 @@ def test_a_rank_that_sleeps_through_the_end_writes_nothing(shared: Cluster, run:
     if since == "another restore":
         cairn(shared, "restore", run, 2, target)
     write(target, {"a": b"work"})
+    hasten(tmp_path)
     assert resume(tasks[1]).code in ({0} if since == "work" else {REFUSED, UNAVAILABLE})
     assert sorted(os.listdir(target)) == ["a", "b"] and (target / "a").read_bytes() == b"work"
 
@@ -199,7 +243,7 @@ def test_a_rank_that_waits_holds_no_file_open(shared: Cluster, run: str, tmp_pat
     save_versions(shared, run, tmp_path)
     target = tmp_path / "target"
     held, waiting = one_stopped(shared, 1, FILLED, run, 1, target)
-    wait_for("the other's share", lambda: list(target.glob("*/done/0")))
+    await_share(target, 0)
     waiting.process.send_signal(signal.SIGSTOP)
     await_stop(waiting)
     assert {file.is_dir() for file in open_files(waiting) if target in file.parents} == {True}
@@ -209,9 +253,12 @@ def test_a_rank_that_waits_holds_no_file_open(shared: Cluster, run: str, tmp_pat
 
 def test_ranks_that_see_different_folders_do_not_succeed(shared: Cluster, run: str, tmp_path: Path) -> None:
     save_versions(shared, run, tmp_path)
-    for rank in on_hosts(shared, [0, 1], lambda rank: [
-            "restore", run, 1, tmp_path / f"host-{rank}", *SOON], UNAVAILABLE):
-        assert "--per host" in rank.err
+    ranks = [restorer(shared, rank, run, 1, tmp_path / f"host-{rank}", env=hasty(tmp_path))
+             for rank in (0, 1)]
+    for rank in 0, 1:
+        await_share(tmp_path / f"host-{rank}", rank)
+    hasten(tmp_path)
+    assert all("--per host" in rank.finish(UNAVAILABLE).err for rank in ranks)
     assert all(list(folder.iterdir()) == markers(folder) != [] for folder in tmp_path.glob("host-*"))
 
 

@@ -21,7 +21,7 @@ class StaleNames : public testing::Test {
   ~StaleNames() override { fs::remove_all(target); }
 
   void take_part() {
-    TempTree(meeting, 2).take_part({[] {}, [] { FAIL() << "the other rank places the tree"; }, [] {}});
+    TempTree(meeting, 2).take_part({[] {}, [] {}, [] { FAIL() << "the other rank places the tree"; }, [] {}});
   }
 
   const fs::path target = fs::canonical(fs::temp_directory_path()) / ("cairn-staging-" + random_token(8));
