@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, REFUSED, UNAVAILABLE, Start, check, newest, put, start_put
+from support import KiB, REFUSED, UNAVAILABLE, Start, check, content, newest, put, start_put
+from trees import restorers
 
 NODES = range(4)
 
@@ -96,6 +97,16 @@ def test_a_job_waits_and_goes_on(cluster: Cluster, tmp_path: Path, way_on: str) 
         cluster.run("recover", "--without-archive")
     writer.finish()
     assert newest(cluster, "r") == 2
+
+
+def test_a_version_is_restored_by_its_id_meanwhile(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    cluster.run("restore", "r", "restart", tmp_path / "none", "--timeout", "2s", code=UNAVAILABLE)
+    cluster.run("restore", "r", 1, tmp_path / "one")
+    for rank in restorers(cluster, "r", 1, tmp_path / "two"):
+        rank.finish()
+    assert {(tmp_path / name / "data").read_bytes() for name in ("one", "two")} == {content("r", 1, KiB)}
 
 
 def test_restarts_in_turn_do_not_wait_for_the_archive(cluster: Cluster, tmp_path: Path) -> None:

@@ -17,9 +17,16 @@ bool may_hide(const Ledger& ledger, const query::Open& query) {
   return query.version < newest.version || newest.unfit;
 }
 
+/// As for a restore by ID.
+bool meets_for_no_version(const Query& query) {
+  const auto* meet = std::get_if<query::Meet>(&query);
+  return meet != nullptr && meet->agenda.choice == query::Choice::none;
+}
+
 }  // namespace
 
 bool awaits_archive(const Query& query) {
+  if (meets_for_no_version(query)) return false;
   return std::visit(
       []<class Question>(const Question&) {
         return asks_for_newest<Question> ||
@@ -30,7 +37,7 @@ bool awaits_archive(const Query& query) {
 }
 
 void check_gap(const Ledger& ledger, const Query& query) {
-  if (!ledger.cluster().gap_in_doubt) return;
+  if (!ledger.cluster().gap_in_doubt || meets_for_no_version(query)) return;
   const auto doubt = [&](std::string_view absent, const std::string& run) {
     fail(Errc::lost,
          "run {} has no {} that is known, but when the cluster was recovered, {}; `cairn recover "
@@ -44,9 +51,6 @@ void check_gap(const Ledger& ledger, const Query& query) {
     } else if constexpr (among<Question, query::Versions>) {
       if (ledger.run(question.run).attempts.empty()) doubt("version", question.run);
     } else if constexpr (asks_for_newest<Question>) {
-      if constexpr (among<Question, query::Meet>) {
-        if (question.agenda.choice == query::Choice::none) return;
-      }
       if (ledger.run(question.run).readable.empty()) doubt("version", question.run);
     }
   };
