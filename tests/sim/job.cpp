@@ -44,7 +44,7 @@ void Job::meet(Rank& rank, const commit::query::Meet& question) {
     const bool all_unfit =
         answer.status.code == Errc::refused && answer.status.message.starts_with("every version");
     if (!answer.status.ok() && !all_unfit) return kill(true);
-    if (question.agenda.choice != Choice::none) world_.oracle.restarted(incarnation, claim_, answer);
+    if (question.agenda.choice != Choice::none) world_.oracle.restarted(incarnation, claim_, began_, answer);
     // A job that finds every version unfit goes on from nothing.
     next.agenda.choice = Choice::none;
     next.named = 0;

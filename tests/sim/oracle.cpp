@@ -318,7 +318,9 @@ void Oracle::note_choice(Book& book, const std::string& run) {
   const auto is_version = [&](const auto& entry) {
     return entry.second.run == run && entry.second.readable();
   };
-  if (point == TxnId::none && std::ranges::any_of(book.records, is_version)) book.once_all_unfit.insert(run);
+  Millis& until = book.all_unfit_until.try_emplace(run, Millis::min()).first->second;
+  const bool all_unfit = point == TxnId::none && std::ranges::any_of(book.records, is_version);
+  until = all_unfit ? Millis::max() : std::min(until, world_.now());
 }
 
 void Oracle::recovering() const {
@@ -426,13 +428,14 @@ void Oracle::told(const commit::Report& report, Errc outcome, std::string_view r
   told_unsaved_.insert(report.party);
 }
 
-void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, const commit::Answer& answer) {
+void Oracle::restarted(Incarnation incarnation, const commit::Report& claim, Millis launched,
+                       const commit::Answer& answer) {
   Book& book = books_[incarnation];
   const TxnId got = answer.records.empty() ? TxnId::none : answer.records[0].txn;
   world_.trace("a rank of job {} restarts from {}", claim.job, label(got));
   ++world_.counts["restarts"];
   if (!answer.status.ok()) {
-    return demand(book.once_all_unfit.contains(claim.run),
+    return demand(book.all_unfit_until.contains(claim.run) && book.all_unfit_until.at(claim.run) >= launched,
                   "job {} is wrongly told that every version is unfit", claim.job);
   }
   demand(book.choices[claim.job].contains(got), "job {} restarts from {}, which was not the restart point",

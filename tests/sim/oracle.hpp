@@ -46,7 +46,8 @@ class Oracle {
 
   // What applications are told.
   void told(const commit::Report& report, Errc outcome, std::string_view reason);
-  void restarted(Incarnation incarnation, const commit::Report& claim, const commit::Answer& answer);
+  void restarted(Incarnation incarnation, const commit::Report& claim, Millis launched,
+                 const commit::Answer& answer);
 
   /// Every readable version is still there, unless it has taken more blows than P1 covers.
   void check_data();
@@ -81,7 +82,7 @@ class Oracle {
     std::set<TxnId> attested;  ///< At its founding.
     /// By job, as each took its run: the versions that its restart may get, and the one that it got.
     std::map<std::string, std::set<TxnId>> choices;
-    std::set<std::string> once_all_unfit;  ///< Runs.
+    std::map<std::string, Millis> all_unfit_until;  ///< By run.
     std::map<std::string, TxnId> picks;
   };
 

@@ -7,11 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from faults.client import Job
 from faults.cluster import BIN, Cluster, wait_for
 from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, block,
                      commit, content, info, job_of, put, put_cold, start_put, start_rank, succeed,
                      wait_state)
+from trees import restorer
 
 
 def test_a_job_keeps_its_run_through_a_restart_of_all_nodes(start: Start) -> None:
@@ -136,6 +138,23 @@ def test_a_restore_of_the_restart_point_is_spared_until_it_ends(cluster: Cluster
     restore.finish()
     assert (tmp_path / "out/data").read_bytes() == content("r", 1, 4 * MiB)
     wait_for("the rule", lambda: not info(cluster, "r", 1))
+
+
+@pytest.mark.parametrize("access", ["read", "write"])
+def test_what_several_ranks_restore_is_spared_too(cluster: Cluster, tmp_path: Path, access: str) -> None:
+    put_cold(cluster, "r", 1, 4 * MiB)
+    file = tmp_path / "own.toml"
+    cluster.run("credential", "issue", "own", "--access", access, "--prefix", "r", "--output", file)
+    cluster.set_archive("rate=30000")
+    ranks = [restorer(cluster, rank, "r", "restart", tmp_path / "out", env={"CAIRN_CONFIG": str(file)})
+             for rank in (0, 1)]
+    wait_for("the restore", lambda: any(tmp_path.glob("out/.cairn-incomplete-*")))
+    start_put(cluster, "r", 2, 100).finish()
+    cluster.run("persist", "r", 2)
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == []
+    cluster.set_archive("rate=0")
+    assert [rank.finish().text for rank in ranks] == ["1\n", ""]
+    assert (tmp_path / "out/data").read_bytes() == content("r", 1, 4 * MiB)
 
 
 def test_a_restore_is_spared_by_a_coordinator_that_has_yet_to_hear_of_it(cluster: Cluster,

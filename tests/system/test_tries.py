@@ -39,7 +39,10 @@ def test_ranks_wait_for_the_last_and_get_what_is_the_restart_point_then(shared: 
         shared.run("mark", run, 2, "unfit")
         assert not waiting[0].done()
         assert let_in_the_rest(job, waiting) == {1}
-        assert succeed(job.step("read")) == [digests(shared, run, 1)] * 3
+        # Each reads by itself, and keeps its version whatever is marked since.
+        early = job.step("read", [0])
+        shared.run("mark", run, 2, "fit")
+        assert succeed(early + job.step("read", [1, 2])) == [digests(shared, run, 1)] * 3
 
 
 def test_a_restart_that_lacks_ranks_names_them_and_changes_nothing(shared: Cluster, run: str) -> None:
