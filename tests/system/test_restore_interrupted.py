@@ -218,7 +218,8 @@ def test_a_rank_that_sleeps_through_the_end_writes_nothing(shared: Cluster, run:
                                                            since: str) -> None:
     save_versions(shared, run, tmp_path)
     target = tmp_path / "target"
-    tasks = [spawn(shared, "restore", run, 1, target, "--per", "host", env=stopping(FILLED) | hasty(tmp_path) | {
+    env = stopping(FILLED) | hasty(tmp_path)
+    tasks = [spawn(shared, "restore", run, 1, target, "--per", "host", env=env | {
         "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_GTIDS": "0,1",
         "SLURM_PROCID": number, "SLURM_LOCALID": number}) for number in "01"]
     await_stop(tasks[0])
