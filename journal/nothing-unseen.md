@@ -35,6 +35,19 @@ The writers of the last two columns asked not to wait. One that waited for 20 s 
 Room ahead also takes the look out of the stall. It has one cost that was not measured again: a checkpoint now writes fresh files instead
 of recycling evicted ones, which `disk-path.md` has at 1.33 against 1.49 GB/s, within each other's ranges. The deletions fall between checkpoints.
 
+On an idle machine of 32 EPYC cores, 0.4.0 and 7df6c2f then ran in turn, three times each: 16 nodes with disks in memory, 32 ranks, TLS, no wrong byte.
+That commit has all fixes of the last losses, so the first row is not this change's gain alone; but no other is on the stall's path.
+
+| `cairn bench` | 0.4.0 | 7df6c2f |
+|---|---|---|
+| 8 versions of 2 GB of mesh, a buffer of 4 GiB, an archive 100 ms away: median stall, s | 0.45, 0.41, 0.41 | 0.34, 0.31, 0.31 |
+| Its worst stall | 0.52, 0.52, 0.50 | 0.45, 0.37, 0.37 |
+| Its restart from the buffer | 0.30, 0.28, 0.26 | 0.39, 0.28, 0.29 |
+| 4 versions of 4 GB of random bytes, with room for all: median stall | 1.72, 0.55, 0.62 | 0.61, 0.56, 0.56 |
+| Its restart | 0.96, 0.70, 0.65 | 0.90, 0.64, 0.63 |
+
+The first run of each shared its host with other tenants.
+
 ## Choices
 
 **Who decides how much.** The coordinator knows the runs and their sizes, and a node knows what it holds. So the answer to the node's

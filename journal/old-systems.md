@@ -18,6 +18,9 @@ Five calls or constants were too new. `make bundle` and `make wheel` take that w
 does not start there is no default. The wheel's tag comes from the symbol versions that its files need.
 The bundle has 52 MB and the wheel 22 MB, much of it ICU's tables, which conda-forge's curl and SQLite bring.
 
+Its cipher is OpenSSL 3.6's, not libipsec-mb's. On an idle EPYC with AVX-512, 4 GB of random bytes with TLS from 32 ranks to 16 nodes stalled
+the bundle for 0.69, 0.57 and 0.59 s, and the usual build for 0.61, 0.56 and 0.56 s, in turn. So it costs 2 to 12%, and 6% in the median.
+
 Three traps:
 
 - **Paths inside the libraries.** OpenSSL reads `openssl.cnf` and loads providers from the prefix that it was installed to. For a build under
