@@ -96,11 +96,25 @@ class Nemesis:
         if outage:
             self.recorder.got(*outage, {})
 
+    def stop_in_turn(self, node: int) -> None:
+        """Only `cairn wait` says when. It needs the archive in the same case as wait_healthy."""
+        def stop() -> None:
+            self.cluster.administer("wait")
+            self.cluster.stop(node)
+
+        with ThreadPoolExecutor() as pool:
+            stopping = pool.submit(stop)
+            self.cluster.wait_status(
+                "repair", lambda status: stopping.done() or (repaired(status) and not status["healthy"]))
+            if not stopping.done():
+                self.cluster.set_archive("damage_upload=0")
+            stopping.result()
+        self.reject_uploads(self.rejecting)
+
     def change(self, kind: str, node: int) -> None:
         if kind == "restart-all":
             for member in self.cluster.members:
-                self.cluster.administer("wait")
-                self.cluster.stop(member)
+                self.stop_in_turn(member)
                 self.cluster.start_node(member)
         elif kind == "add" or (kind == "retire" and len(self.cluster.members) == 4):
             self.cluster.add()
