@@ -11,7 +11,23 @@ An empty disk that was mounted once over three folders left those nodes waiting 
 | **Count those that are blank or silent** | Chosen. A node goes on if at most one other fails to show a folder |
 | Also count a folder as blank for some time after its node has gone on | Three disks that are replaced in turn would need an operator, and no time is right |
 
-So three bare folders still pass if their nodes start in turn, each while all others run, on mounts that no node remembers. Each step is then exactly a replaced disk.
+## Bare folders in turn
+
+The count lets any number of bare folders pass if their nodes start in turn, on mounts that no node remembers. Each step is exactly a replaced disk.
+A tester (a model) staged that on six nodes, committed a version, and mounted the disks. With three, the version had "lost more shards than its parity covers". With six, the catalog was lost.
+Both times status advised `cairn recover`, which gives up the version, whose shards lay whole beneath the mounts.
+
+| Option | Verdict |
+|---|---|
+| A folder counts as blank for good, unless it is on a new file system | Unsafe at two: while the third waits, segments commit with one parity shard. At one, every second wiped folder needs an operator |
+| Every blank folder waits | Safe, at the price above |
+| **The old folder waits when it comes back** | Chosen. A replaced disk never comes back, so it costs that nothing |
+
+The start cannot tell the two cases apart, but the return can. The table of mounts already orders a node's folders by their moves, so a replacing folder counts 1,000 more.
+An old folder that is behind in moves, and lies on a mount over the later one's, hides it. An old copy that is put back on the same mount hides nothing, and catches up as before.
+
+If all nodes are moved and then restart together, only the archive knows. So a replacing folder counts as blank until it has read its own entry there.
+The cost is that a third disk in turn waits during an outage, and that even one late mount over a folder that has served needs an operator, who has just mounted it.
 
 ## Which nodes count
 

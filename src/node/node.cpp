@@ -67,7 +67,7 @@ class Node {
   }
 
   /// Returns the mount that it must wait for, if that is why it has ended.
-  std::optional<Mount> serve(const std::stop_token& stop) {
+  std::optional<AwaitedMount> serve(const std::stop_token& stop) {
     mounts_.ask_if_new();
     if (!mounts_.awaited()) {
       start();
@@ -223,7 +223,8 @@ class Node {
   OwnArchive own_archive_{node_, router_};
   ArchiveWatch archive_watch_{node_, own_archive_, router_};
   MapStore registry_{node_, router_};
-  MetNodes met_{node_, router_, [this] { return relay_.contact().in_touch; }};
+  MetNodes met_{node_, router_, [this] { return relay_.contact().in_touch; },
+                [this] { return mounts_.is_unrecorded(); }};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
   OutcomeHandler housekeeper_{node_, catalog_, router_};
@@ -267,8 +268,8 @@ void serve(const ClusterConfig& config, NodeId self, const std::stop_token& stop
     FolderCheck folders(*usable, self);
     if (!folders.pass(stop, std::bind_front(&OwnDisks::covered, &disks))) continue;
     disks.mark();
-    const std::optional<Mount> bare = Node(*usable, self, disks).serve(stop);
-    if (bare) await_mount(*usable, self, *bare, stop);
+    const std::optional<AwaitedMount> mount = Node(*usable, self, disks).serve(stop);
+    if (mount) await_mount(*usable, self, *mount, stop);
   }
 }
 

@@ -28,6 +28,7 @@ struct Acquaintances {
   bool in_touch = false;  ///< With a coordinator, so it has met every node that serves.
   Membership members;
   bool blank = false;  ///< It waits on a blank folder, and knows nothing.
+  bool unrecorded = false;
 };
 
 struct GetMetNodes {
@@ -62,21 +63,28 @@ class FolderCensus {
     std::set<NodeId> doubted(present.begin(), present.end());
     doubted.erase(self_);
     archive_trouble_.clear();
+    unrecorded_ = false;
     std::set<NodeId> met;
     bool served = false;
     blank_ = std::erase_if(answers, [](const auto& answer) { return answer.second.blank; });
     for (auto& [node, answer] : answers) {
-      doubted.erase(node);
+      if (!answer.unrecorded) doubted.erase(node);
+      unrecorded_ |= answer.unrecorded;
       met.merge(answer.met);
       served |= answer.in_touch;
     }
     // A node that is new to the cluster has no disk that could be missing.
-    if (served && !met.contains(self_)) return {};
+    replaces_ = served ? met.contains(self_) : !met.empty();
+    if (served && !replaces_) return {};
     if (served) std::erase_if(doubted, [&](NodeId node) { return !met.contains(node); });
     if (doubted.size() < most_blank || (met.empty() && archive_is_unused(stop))) return {};
     return doubted;
   }
 
+  /// Whether this node may have had a folder.
+  bool replaces() const { return replaces_; }
+  /// Whether some of those nodes count only until the archive knows of their folders.
+  bool awaits_record() const { return unrecorded_; }
   /// Why the archive has not said whether the cluster is new. Empty if it has, or the nodes have.
   const std::string& archive_trouble() const { return archive_trouble_; }
   /// Whether the return of silent nodes could not end the wait.
@@ -125,6 +133,8 @@ class FolderCensus {
   std::unique_ptr<archive::Archive> archive_;
   std::string archive_trouble_;
   std::size_t blank_ = 0;
+  bool replaces_ = false;
+  bool unrecorded_ = false;
 };
 
 }  // namespace
@@ -183,11 +193,19 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
   bool listens = false;
   do {
     const std::set<NodeId> doubted = census.take(members(), stop);
-    if (doubted.empty()) return;
+    if (doubted.empty()) {
+      // Its disk may have been mounted during the census.
+      if (!census.replaces() || !waits()) return;
+      create_private_folder(own.folder);
+      write_file_durably(unrecorded_file(own.folder), "");
+      return;
+    }
     std::string why = fmt::format(
         "node {} waits, since its folder {} is blank, and {} more nodes have a blank one or do not answer, "
         "such as {}. Mount the disks, or start those nodes. If the disks are new, run `cairn recover --yes`",
         self, own.folder.string(), doubted.size(), fmt::join(doubted | std::views::take(4), ", "));
+    if (census.awaits_record())
+      why += ". A folder that was blank counts until the archive has taken note of it";
     if (!census.archive_trouble().empty())
       why += ". A new cluster starts once its archive answers: " + census.archive_trouble();
     {
@@ -203,7 +221,8 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
   } while (sleep_for(census.rest(), stop) && waits());
 }
 
-MetNodes::MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch)
+MetNodes::MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch,
+                   std::function<bool()> is_unrecorded)
     : node_(node), file_(node.own().folder / "met") {
   if (auto kept = attempt([&] { return read_sealed<std::set<NodeId>>(file_); }); kept.ok()) {
     met_ = std::move(kept.value());
@@ -212,10 +231,11 @@ MetNodes::MetNodes(Resources& node, net::Router& router, std::function<bool()> i
     for (const NodeId member : present_nodes(*node.book.read())) met_.insert(member);
   }
   chores_.run(file_, [this] { write_file_durably(file_, seal(met())); });
-  net::serve_now<GetMetNodes>(router, [this, in_touch = std::move(in_touch)](GetMetNodes) {
-    note_map();
-    return Acquaintances{met(), in_touch(), *node_.book.read()};
-  });
+  net::serve_now<GetMetNodes>(
+      router, [this, in_touch = std::move(in_touch), is_unrecorded = std::move(is_unrecorded)](GetMetNodes) {
+        note_map();
+        return Acquaintances{met(), in_touch(), *node_.book.read(), false, is_unrecorded()};
+      });
 }
 
 std::set<NodeId> MetNodes::met() const {

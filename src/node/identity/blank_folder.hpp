@@ -1,6 +1,7 @@
 // A folder on a bare mount point looks like one on a new disk, and the mount would hide whatever it took.
 // Parity covers two such folders. So a node that has had a folder starts on a blank one by itself only if all
-// other such nodes but one answer and have theirs.
+// other such nodes but one answer and have theirs. One that has started so counts as blank until the archive
+// knows that, since all nodes that know it may be hidden too.
 #pragma once
 
 #include <set>
@@ -9,6 +10,11 @@
 #include "node/common/resources.hpp"
 
 namespace cairn::node {
+
+/// A folder that has replaced another with no operator has it, until the archive knows that.
+inline std::filesystem::path unrecorded_file(const std::filesystem::path& folder) {
+  return folder / "unrecorded";
+}
 
 /// Gives the operator's word in advance. It does nothing to a folder that a node has used.
 void allow_blank_folder(const std::filesystem::path& folder);
@@ -21,7 +27,8 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
 class MetNodes {
  public:
   /// Make it before the folder gets a map.
-  MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch);
+  MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch,
+           std::function<bool()> is_unrecorded);
 
   /// Call it often. It does not wait.
   void note_map();

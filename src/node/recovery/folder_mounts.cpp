@@ -5,6 +5,7 @@
 #include "archive/names.hpp"
 #include "base/node_name.hpp"
 #include "node/common/sealed.hpp"
+#include "node/identity/blank_folder.hpp"
 #include "node/identity/map_store.hpp"
 #include "node/identity/mount_points.hpp"
 
@@ -18,6 +19,8 @@ constexpr Millis node_patience = 1s;
 constexpr Millis archive_retry = 1s;
 /// A purge may remove the object.
 constexpr Millis archive_review = 10min;
+/// A folder that replaces another counts more moves than that one will make before it learns of it.
+constexpr std::uint64_t moves_of_replacement = 1000;
 
 /// Each side gives its entries for the two nodes.
 struct CompareMounts {
@@ -32,6 +35,10 @@ bool is_notable(const FolderMount& mount) { return mount.moves > 0 || mount.poin
 
 bool is_bare(const FolderMount& own, const FolderMount& known) {
   return known.moves >= own.moves && known.folder == own.folder && falls_through(known.mount(), own.mount());
+}
+
+bool hides(const FolderMount& own, const FolderMount& known) {
+  return known.moves > own.moves && known.folder == own.folder && falls_through(own.mount(), known.mount());
 }
 
 /// A bare folder counts no move, and so loses a tie.
@@ -58,6 +65,7 @@ FolderMounts::FolderMounts(Resources& node, OwnArchive& archive, const RelayHost
   const fs::path& folder = node.own().folder;
   std::error_code unreadable;
   is_new_ = !exists(map_file(folder), unreadable);
+  unrecorded_ = must_outrank_ = exists(unrecorded_file(folder), unreadable);
   if (exists(file_, unreadable)) {
     if (auto kept = attempt([&] { return read_sealed<Memory>(file_); }); kept.ok()) memory_ = kept.value();
   }
@@ -68,6 +76,7 @@ FolderMounts::FolderMounts(Resources& node, OwnArchive& archive, const RelayHost
     const bool was_bare = memory_.known.contains(address_) && is_bare(*last, memory_.known.at(address_));
     own.moves = last->moves + (last->folder != own.folder || (last->mount() != mount && !was_bare) ? 1 : 0);
   }
+  has_moved_ = is_notable(own) && memory_.own != own;
   memory_.own = own;
   learn({});
   serve_now<CompareMounts>(router, [this](const CompareMounts& request) {
@@ -82,12 +91,22 @@ void FolderMounts::learn(const MountTable& news) {
   merge(memory_.known, news);
   FolderMount& own = memory_.own.value();
   const auto known = memory_.known.find(address_);
-  if (known != memory_.known.end() && known->second.moves >= own.moves && !is_bare(own, known->second)) {
+  if (known != memory_.known.end() && known->second.moves >= own.moves && !awaited_locked()) {
     own.moves = known->second.moves;
     if (own != known->second) ++own.moves;
   }
   merge(memory_.known, {{address_, own}});
   if (memory_.known != before) chores_.run(file_, [this] { write_file_durably(file_, seal(memory())); });
+}
+
+// It must first have heard how many moves the old one has.
+void FolderMounts::outrank_old_folder() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (awaited_locked() || !std::exchange(must_outrank_, false)) return;
+    memory_.own.value().moves += moves_of_replacement;
+  }
+  learn({});
 }
 
 FolderMounts::Memory FolderMounts::memory() const {
@@ -104,11 +123,19 @@ MountTable FolderMounts::news_for(const std::string& address) const {
   return news;
 }
 
-std::optional<Mount> FolderMounts::awaited() const {
+std::optional<AwaitedMount> FolderMounts::awaited() const {
   const std::lock_guard lock(mutex_);
+  return awaited_locked();
+}
+
+std::optional<AwaitedMount> FolderMounts::awaited_locked() const {
   const auto known = memory_.known.find(address_);
-  if (known == memory_.known.end() || !is_bare(memory_.own.value(), known->second)) return std::nullopt;
-  return known->second.mount();
+  if (known == memory_.known.end()) return std::nullopt;
+  const FolderMount& own = memory_.own.value();
+  if (is_bare(own, known->second)) return AwaitedMount{known->second.mount()};
+  // A new disk has no past that could pass for the present.
+  if (!is_new_ && hides(own, known->second)) return AwaitedMount{known->second.mount(), true};
+  return std::nullopt;
 }
 
 void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
@@ -121,27 +148,33 @@ void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
     const CompareMounts request{address_, news_for(to_string(node_.links().address(node)))};
     calls[node] = net::start(*channels.emplace_back(node_.links().connect(node, {})), request, node_patience);
   }
+  bool heard = false;
   for (auto& [node, call] : calls) {
     auto news = call.get();
+    heard |= news.ok();
     if (news.ok()) learn(news.value());
     // Any other failure is that of a release which has no such call.
     const std::lock_guard lock(mutex_);
     if (news.code() != Errc::unavailable) told_[node] = own;
   }
+  if (heard) outrank_old_folder();
 }
 
 void FolderMounts::ask_if_new() {
-  if (is_new_ && !awaited()) compare_with(present_nodes(*node_.links().book().read()));
+  if ((is_new_ || has_moved_) && !awaited()) compare_with(present_nodes(*node_.links().book().read()));
 }
 
 void FolderMounts::start() {
   teller_ = start_thread(std::bind_front(&FolderMounts::keep_nodes_told, this));
   archiver_ = start_thread(std::bind_front(&FolderMounts::keep_archive_told, this));
+  if (unrecorded_) recorded_ = start_thread(std::bind_front(&FolderMounts::await_record, this));
 }
 
 void FolderMounts::stop() {
   archiver_.request_stop();
+  recorded_.request_stop();
   teller_ = {};
+  recorded_ = {};
   archiver_ = {};
   chores_.stop();
 }
@@ -208,12 +241,37 @@ void FolderMounts::keep_archive_told(const std::stop_token& stop) {
   }
 }
 
-void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop) {
+void FolderMounts::await_record(const std::stop_token& stop) {
+  const auto is_archived = [&] {
+    MountTable table = read_archive({.stop = stop});
+    const std::lock_guard lock(mutex_);
+    return !must_outrank_ && table[address_] == memory_.own;
+  };
+  while (sleep_for(archive_retry, stop)) {
+    if (auto archived = attempt(is_archived); !archived.ok() || !archived.value()) continue;
+    const fs::path file = unrecorded_file(node_.own().folder);
+    chores_.run(file, [file] { remove(file); });
+    unrecorded_ = false;
+    return;
+  }
+}
+
+void await_mount(const ClusterConfig& config, NodeId self, const AwaitedMount& awaited,
+                 const std::stop_token& stop) {
   const NodeConfig& own = config.nodes.at(self);
-  const std::string problem = fmt::format(
-      "node {} waits, since its folder {} has been on a disk at {} that is not there now; mount that disk or "
-      "a new one. To go on without one, rename the folder with its contents, and give the node that `folder`",
-      self, own.folder.string(), mount.point);
+  const std::string problem =
+      awaited.hidden
+          ? fmt::format(
+                "node {} waits, since the disk at {} hides a later folder {}, which may have versions; "
+                "unmount it. To move to that disk, stop the node, and replace the folder there with a copy "
+                "of the later one",
+                self, mount_of(own.folder).point, own.folder.string())
+          : fmt::format(
+                "node {} waits, since its folder {} has been on a disk at {} that is not there now; mount "
+                "that disk or "
+                "a new one. To go on without one, rename the folder with its contents, and give the node "
+                "that `folder`",
+                self, own.folder.string(), awaited.mount.point);
   spdlog::error("{}", problem);
   net::Network network(config.secret, 1, config.tls);
   const auto refuse = [&](const std::shared_ptr<net::Peer>&, const net::Incoming&, const net::Respond&) {
@@ -221,7 +279,11 @@ void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, c
   };
   network.listen(own.address,
                  {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
-  while (falls_through(mount, mount_of(own.folder)) && sleep_for(period, stop)) continue;
+  const auto waits = [&] {
+    const Mount now = mount_of(own.folder);
+    return awaited.hidden ? falls_through(now, awaited.mount) : falls_through(awaited.mount, now);
+  };
+  while (waits() && sleep_for(period, stop)) continue;
 }
 
 }  // namespace cairn::node

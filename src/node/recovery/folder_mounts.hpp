@@ -1,5 +1,6 @@
 // A folder on a bare mount point looks like a wiped one, and the mount would hide whatever it took. It cannot
 // remember anything itself, so the other nodes and the archive remember on which mount each folder lies.
+// If it has served all the same, as a replaced disk does, the folder that a mount lays over it must wait.
 #pragma once
 
 #include <set>
@@ -24,12 +25,18 @@ struct FolderMount {
 /// By the nodes' addresses. It lacks the folders that have always been on the root file system.
 using MountTable = std::map<std::string, FolderMount>;
 
+/// What a node's folder lacks.
+struct AwaitedMount {
+  Mount mount;
+  bool hidden = false;  ///< It lies beneath the mount that the folder is on now.
+};
+
 /// Safe on many threads.
 class FolderMounts {
  public:
   FolderMounts(Resources& node, OwnArchive& archive, const RelayHost& relay, net::Router& router);
 
-  /// For before the node listens. If its folder is new, this asks the other nodes, and waits for them.
+  /// For before the node listens. If its folder is new or has moved, this asks the others, and waits.
   void ask_if_new();
   /// For once it listens.
   void start();
@@ -38,8 +45,10 @@ class FolderMounts {
   /// Asks the archive, since old contents below a mount point do not remember that mount. If this node's
   /// folder is bare, it tells the others, waits for the stop that follows, and throws.
   void demand_mounted(const archive::Patience& patience);
-  /// The mount that this node's folder lacks. The node must then not serve.
-  std::optional<Mount> awaited() const;
+  /// While there is one, the node must not serve.
+  std::optional<AwaitedMount> awaited() const;
+  /// Whether the folder has replaced another with no operator, and the archive does not know that yet.
+  bool is_unrecorded() const { return unrecorded_; }
   void stop();
 
  private:
@@ -51,7 +60,10 @@ class FolderMounts {
     bool operator==(const Memory&) const = default;
   };
 
+  std::optional<AwaitedMount> awaited_locked() const;
   void learn(const MountTable& news);
+  void outrank_old_folder();
+  void await_record(const std::stop_token& stop);
   MountTable news_for(const std::string& address) const;
   void compare_with(const std::vector<NodeId>& nodes);
   void keep_nodes_told(const std::stop_token& stop);
@@ -65,17 +77,22 @@ class FolderMounts {
   const std::string address_;
   const std::filesystem::path file_;
   bool is_new_ = false;  ///< The folder has never seen a coordinator.
+  bool has_moved_ = false;
+  std::atomic<bool> unrecorded_ = false;
 
   mutable std::mutex mutex_;
+  bool must_outrank_ = false;
   Memory memory_;
   std::map<NodeId, FolderMount> told_;  ///< What each node has last heard of this one.
 
   FileChores chores_;
   std::jthread teller_;
-  std::jthread archiver_;  ///< The archive may hang, so it has a thread of its own.
+  std::jthread archiver_;  ///< The archive may hang, so it has threads of its own.
+  std::jthread recorded_;
 };
 
 /// Refuses every call with the reason, until the node's folder leads to another mount.
-void await_mount(const ClusterConfig& config, NodeId self, const Mount& mount, const std::stop_token& stop);
+void await_mount(const ClusterConfig& config, NodeId self, const AwaitedMount& awaited,
+                 const std::stop_token& stop);
 
 }  // namespace cairn::node
