@@ -40,9 +40,9 @@ void mark(CoordinatorState& state, TxnId txn, const Marks& marks) {
 
 /// Heirs go before their bases, so that a failover leaves none fit on an unfit one.
 void mark_heirs_unfit(CoordinatorState& state, const Record& base) {
-  const auto& heirs = state.ledger.run(base.run).heirs;
   std::vector<TxnId> line{base.txn};
   for (std::size_t i = 0; i < line.size(); ++i) {
+    const auto& heirs = state.ledger.run(state.ledger.at(line[i]).run).heirs;
     for (auto [heir, end] = heirs.equal_range(line[i]); heir != end; ++heir) line.push_back(heir->second);
   }
   for (std::size_t i = line.size() - 1; i > 0; --i) {

@@ -51,7 +51,8 @@ std::optional<TaskResult> EvictionLeases::Tries::take_result() {
 // The run's next version need not be an heir, as after a job has gone back.
 std::vector<const Record*> EvictionLeases::nearest_heirs(const Record& base) {
   const Ledger& ledger = state_.ledger;
-  const auto add_heirs = [&heirs = ledger.run(base.run).heirs](TxnId txn, std::vector<TxnId>& line) {
+  const auto add_heirs = [&](TxnId txn, std::vector<TxnId>& line) {
+    const auto& heirs = ledger.run(ledger.at(txn).run).heirs;
     for (auto [entry, end] = heirs.equal_range(txn); entry != end; ++entry) line.push_back(entry->second);
   };
   // A pruned or aborted version gets no new heir and never comes back, so each is walked through only once.

@@ -44,6 +44,13 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
     if (record.pinned) reasons.emplace(version, "it is pinned");
     if (run.record.pick && run.record.pick->txn == txn) reasons.emplace(version, "the job restarts from it");
     if (run.being_read.contains(txn)) reasons.emplace(version, "a job is restoring it");
+    // An upgrade may have moved an heir to another run.
+    for (auto [entry, end] = run.heirs.equal_range(txn); entry != end; ++entry) {
+      if (const Record& heir = ledger.at(entry->second);
+          heir.state == State::committed && heir.run != record.run)
+        reasons.emplace(version,
+                        fmt::format("it is the base of {}, which is not yet persisted", name_of(heir)));
+    }
     if (record.state == State::persisted) continue;
     reasons.emplace(version, "it is not yet persisted");
     spare_base_of(record);

@@ -29,7 +29,7 @@ std::vector<TxnId> with_heirs(const Ledger& ledger, const Record& base, const st
   std::vector<TxnId> line{base.txn};
   for (std::size_t next = 0; next < line.size(); ++next) {
     if (last.contains(line[next])) continue;
-    const auto [first, end] = ledger.run(base.run).heirs.equal_range(line[next]);
+    const auto [first, end] = ledger.run(ledger.at(line[next]).run).heirs.equal_range(line[next]);
     for (auto heir = first; heir != end; ++heir) line.push_back(heir->second);
   }
   return line;

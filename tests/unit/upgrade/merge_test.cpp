@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "commit/prune/retention.hpp"
 #include "commit/prune/sweep_plan.hpp"
+#include "commit/versions/loss.hpp"
 
 namespace cairn::upgrade {
 namespace {
@@ -212,6 +214,37 @@ TEST(Merge, GivesDisplacedCommitsARunOfTheirOwnAndKeepsWhatTheyBorrow) {
   EXPECT_EQ(kept_after_pruning(base.txn), 1);
   EXPECT_EQ(kept_after_pruning(second.txn), 1);
   EXPECT_EQ(kept_after_pruning(third.txn), 0);
+}
+
+/// Version 1 is the base of a displaced version 2, and that of a version 3.
+Ledger with_displaced_line() {
+  const Record base = version(1, State::persisted, 1);
+  Record second = version(2, State::committed, 2);
+  second.base = commit::Base{1, base.txn};
+  Record third = version(3, State::committed, 3);
+  third.base = commit::Base{2, second.txn};
+  return Ledger(
+      merge(with_versions({base, version(2, State::persisted, 7, 1)}), with_versions({base, second, third}))
+          .records);
+}
+
+// A recovery gives up an unpersisted version whose base is pruned.
+TEST(Merge, APruneSparesTheBaseOfADisplacedCommitUntilThatIsPersisted) {
+  Ledger ledger = with_displaced_line();
+  const auto pruned = [&] { return commit::plan_prune(ledger, {"sim", Retention{1}}).prune.pruned; };
+  EXPECT_THAT(pruned(), ElementsAre());
+  Record second = ledger.at(version(2, State::committed, 2).txn);
+  second.state = State::persisted;
+  ledger.save(second);
+  EXPECT_THAT(pruned(), ElementsAre(1));
+}
+
+TEST(Merge, TheLossOfABaseReachesTheWholeDisplacedLine) {
+  Ledger ledger = with_displaced_line();
+  Record base = version(1, State::persisted, 1);
+  base.state = State::lost;
+  ledger.save(base);
+  EXPECT_EQ(commit::outliving(ledger, base).size(), 2);
 }
 
 TEST(Merge, ADisplacedCommitsRunHasAValidName) {
