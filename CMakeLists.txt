@@ -35,6 +35,9 @@ include(cmake/parts.cmake)
 # Each part uses only those above it.
 cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal tomlplusplus::tomlplusplus Threads::Threads)
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
+# Stored frames decode only if each operation is rounded by itself, whatever flags a site adds.
+set(strict_arithmetic -fno-fast-math -ffp-contract=off -fno-math-errno)
+target_compile_options(cairn_format PRIVATE ${strict_arithmetic})
 cairn_part(net cairn_base OpenSSL::SSL ${ipsec_mb})
 target_compile_definitions(cairn_net PRIVATE $<$<BOOL:${ipsec_mb}>:CAIRN_IPSEC_MB>)
 cairn_part(archive cairn_base CURL::libcurl OpenSSL::SSL pugixml::pugixml)

@@ -14,12 +14,14 @@
 
 #include "base/file.hpp"
 #include "base/serial.hpp"
+#include "format/codec/model/modelled.hpp"
 #include "format/codec/predicted.hpp"
 #include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
 #include "format/frame.hpp"
 #include "format/index.hpp"
-#include "unit/format/samples.hpp"
+#include "format/wide_frames.hpp"
+#include "unit/format/solvers.hpp"
 
 namespace {
 
@@ -134,13 +136,50 @@ std::vector<Candidate> candidates(bool each_isa) {
                              with_zstd("planes + zstd", true, false),
                              with_zstd("xyz + planes + zstd", true, true),
                              frames("fast", Effort::fast),
-                             frames("best", Effort::best)};
+                             frames("careful", Effort::best)};
   for (const auto& [isa, name] : {std::pair{codec::Isa::avx2, "AVX2"}, {codec::Isa::baseline, "baseline"}}) {
     if (!each_isa || isa >= codec::best_isa()) continue;
     all.push_back(predicted(fmt::format("fast, {}", name), codec::Packing::groups, isa));
-    all.push_back(predicted(fmt::format("best, {}", name), codec::Packing::singly, isa));
+    all.push_back(predicted(fmt::format("careful, {}", name), codec::Packing::singly, isa));
   }
   return all;
+}
+
+void report(std::string_view name, std::string_view codec, double raw_bytes, double stored_bytes,
+            double encoding, double decoding) {
+  fmt::print("{:<30} {:<20} ratio {:8.3f}  encode {:6.0f} MB/s  decode {:6.0f} MB/s\n", name, codec,
+             raw_bytes / stored_bytes, raw_bytes / encoding / 1e6, raw_bytes / decoding / 1e6);
+}
+
+/// As a writer with the default memory goes about it, with the narrow codec's turn. Nothing is printed unless
+/// all the bytes are in wide frames. The decoder checks them.
+void measure_wide(std::string_view name, const std::vector<Block>& blocks, std::size_t frame_bytes) {
+  FrameEncoder encoder;
+  const Buffer decoded = Buffer::allocate(frame_bytes);
+  double raw_bytes = 0, stored_bytes = 0, encoding = 0, decoding = 0;
+  for (const auto& [bytes, layout] : blocks) {
+    for (std::size_t at = 0; at < bytes.size();) {
+      const auto cube = plan_group(layout, at, frame_bytes, 8 * MiB);
+      if (!cube) return;
+      const ByteView group = bytes_of(bytes).subspan(at, cube->bytes());
+      std::vector<std::pair<Buffer, std::size_t>> bodies;
+      encoding += best_seconds(5, [&, narrow = plan_frames(layout)] {
+        bodies.clear();
+        for (const WideFrame& frame : cut_group(group, *cube, frame_bytes))
+          bodies.emplace_back(compress_wide(group, frame, narrow, encoder), frame.cube.bytes());
+      });
+      for (const auto& body : bodies) {
+        if (body.first.empty()) return;
+        stored_bytes += static_cast<double>(frame_header_bytes + body.first.size());
+        decoding +=
+            best_seconds(5, [&] { codec::decode_modelled(body.first, decoded.span().first(body.second)); });
+      }
+      at += group.size();
+    }
+    raw_bytes += static_cast<double>(bytes.size());
+  }
+  report(name, fmt::format("modelled, {} KiB", frame_bytes / KiB), raw_bytes, stored_bytes, encoding,
+         decoding);
 }
 
 void measure(std::string_view name, const std::vector<Block>& blocks, bool each_isa = false) {
@@ -180,10 +219,10 @@ void measure(std::string_view name, const std::vector<Block>& blocks, bool each_
       }
     });
     if (text_of(decoded) != expected) fail(Errc::corrupt, "{} did not give {} back", candidate.name, name);
-    fmt::print("{:<30} {:<20} ratio {:8.3f}  encode {:6.0f} MB/s  decode {:6.0f} MB/s\n", name,
-               candidate.name, raw_bytes / static_cast<double>(stored_bytes), raw_bytes / encoding / 1e6,
-               raw_bytes / decoding / 1e6);
+    report(name, candidate.name, raw_bytes, static_cast<double>(stored_bytes), encoding, decoding);
   }
+  for (const std::size_t frame_bytes : {256 * KiB, 512 * KiB, 1 * MiB, 2 * MiB})
+    measure_wide(name, blocks, frame_bytes);
 }
 
 void measure_samples() {
@@ -193,6 +232,8 @@ void measure_samples() {
   measure("waves, f64 as bytes", {samples::untyped(samples::waves<double>(100, 10), 13)});
   measure("waves, f32", {samples::waves<float>(128, 10)});
   measure("waves, u16", {samples::waves<std::uint16_t>(128, 30000, 4000)});
+  measure("gas, f64", {samples::gas<double>(32)});
+  measure("gas, f32", {samples::gas<float>(32)});
   measure("quiet, f64", {samples::quiet(128)});
   measure("constant, f64", {samples::block_of(std::vector<double>(count, 1.4))});
   measure("gaussian noise, f64", {samples::gaussian<double>(count)});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/crc32c.hpp"
+#include "format/codec/model/modelled.hpp"
 #include "format/codec/predicted.hpp"
 #include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
@@ -84,7 +85,7 @@ FrameSizes stated_sizes(ByteView bytes) {
   if (bytes.size() < frame_header_bytes) fail(Errc::corrupt, "a frame's header is cut short");
   FrameSizes sizes;
   load_fields(&bytes[checksum_bytes], sizes.stored, sizes.raw);
-  if (sizes.raw == 0 || sizes.raw > limits::frame_bytes || sizes.stored <= frame_header_bytes ||
+  if (sizes.raw == 0 || sizes.raw > limits::wide_frame_bytes || sizes.stored <= frame_header_bytes ||
       sizes.stored > sizes.raw + frame_overhead_bytes) {
     fail(Errc::corrupt, "a frame's header has impossible sizes");
   }
@@ -189,7 +190,10 @@ void decode_frame(ByteView bytes, ByteSpan out) {
     case Codec::zstd:
       return codec::decode_zstd(body, out);
     case Codec::predicted:
+      if (out.size() > limits::frame_bytes) fail(Errc::corrupt, "a frame is too long for its codec");
       return codec::decode_predicted(body, out);
+    case Codec::modelled:
+      return codec::decode_modelled(body, out);
   }
   fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
 }

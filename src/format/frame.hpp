@@ -1,5 +1,5 @@
-// A frame: up to limits::frame_bytes of a block, or of several small ones, compressed and checksummed
-// alone. It describes itself, so a segment is just its frames end to end.
+// A frame: a part of a block, or several small ones, compressed and checksummed alone.
+// It describes itself, so a segment is just its frames end to end.
 #pragma once
 
 #include <cairn/types.hpp>
@@ -39,7 +39,7 @@ constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offse
   return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
 }
 
-enum class Codec : std::uint8_t { raw, zstd, predicted };
+enum class Codec : std::uint8_t { raw, zstd, predicted, modelled };
 
 /// What follows a frame's header. It does not depend on the frame's place.
 struct FrameBody {

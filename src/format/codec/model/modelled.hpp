@@ -1,0 +1,24 @@
+// The strongest codec, for floats on a grid. It finds the variables that follow from others, and fits a
+// predictor to each of the rest. docs/formats/frames.md gives the layout, and journal/modelled-codec.md why.
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.hpp"
+#include "format/codec/model/cube.hpp"
+#include "format/codec/simd.hpp"
+
+namespace cairn::format::codec {
+
+/// Returns the length, or nothing if it does not fit in `out`. The cube must fit `raw`.
+std::optional<std::size_t> encode_modelled(ByteView raw, const Cube& cube, ByteSpan out,
+                                           Isa isa = best_isa());
+
+/// Whether any variable follows from others, so that it pays to keep them in one frame.
+bool has_formulas(ByteView raw, const Cube& cube);
+
+/// Safe on any `packed`, in time and memory that are bounded by the size of `out`. That is 1 to
+/// limits::wide_frame_bytes. Throws Corrupt, or Refused for what a newer format added.
+void decode_modelled(ByteView packed, ByteSpan out, Isa isa = best_isa());
+
+}  // namespace cairn::format::codec
