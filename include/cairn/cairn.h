@@ -175,6 +175,9 @@ typedef struct cairn_array cairn_array;
 
 // ---- Connecting ----
 
+/// How hard to compress: as the links allow, or always with the fastest codec, or with the strongest.
+enum { CAIRN_EFFORT_AUTO = 0, CAIRN_EFFORT_FAST = 1, CAIRN_EFFORT_BEST = 2 };
+
 typedef struct cairn_store_options {
   size_t struct_size;
   const char* config;   ///< The path of client.toml. By default, $CAIRN_CONFIG.
@@ -183,6 +186,7 @@ typedef struct cairn_store_options {
   size_t memory_bytes;  ///< For data on its way in or out. By default, 64 MiB.
   uint32_t threads;     ///< That share the compression of a large block. By default, 1.
   uint32_t no_compression;
+  uint64_t effort;  ///< By default, CAIRN_EFFORT_AUTO.
 } cairn_store_options;
 
 CAIRN_API cairn_code cairn_connect(const cairn_store_options* options, cairn_store** store);

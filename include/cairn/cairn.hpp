@@ -50,6 +50,10 @@ struct StoreOptions {
   /// Reads straight from an archive, with no cluster: s3://BUCKET/PREFIX, a directory, or a configuration
   /// file that has an [archive]. It shows only persisted versions, and whatever would write throws Refused.
   std::string archive;
+  /// How hard to compress. `best` codes the variables of a box of floats together, at about 200 MB/s a core,
+  /// in frames that make a cell several times dearer to read. `automatic` does so only while the writer would
+  /// otherwise wait for the nodes. See docs/formats/frames.md.
+  enum class Effort : std::uint8_t { automatic, fast, best } effort = Effort::automatic;
 };
 
 /// One read of Version::get_blocks. A block that was put with no shape has one dimension.

@@ -228,3 +228,10 @@ def test_bad_files_are_named(shared: Cluster, tmp_path: Path) -> None:
     for bad in (b"", good[:40], good[:-8], good.replace(b"<f8", b">f8"), good.replace(b"(8, 8)", b"(8,-8)")):
         file.write_bytes(bad)
         assert "box.npy" in shared.run("bench", "--data", tmp_path, code=2).err
+
+
+def test_the_best_effort_stores_less_than_the_fast_one(shared: Cluster) -> None:
+    flags = ("--ranks", 2, "--versions", 1, "--data", "field", "--block-size", "512KiB", "--seed", 1, *SMALL)
+    fast, best = (shared.json("bench", *flags, "--no-archive", "--effort", one) for one in ("fast", "best"))
+    assert best["compression_ratio"] > 1.03 * fast["compression_ratio"]
+    assert best["wrong_bytes"] == 0 and best["checked_bytes"] > 0

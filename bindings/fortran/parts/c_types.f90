@@ -67,6 +67,7 @@ module cairn_c_types
     integer(c_int64_t) :: timeout_ms = 0
     integer(c_size_t) :: memory_bytes = 0
     integer(c_int32_t) :: threads = 0, no_compression = 0
+    integer(c_int64_t) :: effort = 0
   end type
 
   type, bind(c) :: c_participant

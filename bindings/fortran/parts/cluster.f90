@@ -39,9 +39,10 @@ module cairn_cluster
 
 contains
 
-  subroutine cairn_connect(store, config, archive, timeout_ms, memory_bytes, threads, compress, stat, errmsg)
+  subroutine cairn_connect(store, config, archive, timeout_ms, memory_bytes, threads, compress, stat, errmsg, &
+                           effort)
     type(cairn_store), intent(inout) :: store
-    character(*), intent(in), optional :: config, archive
+    character(*), intent(in), optional :: config, archive, effort
     class(*), intent(in), optional :: timeout_ms, memory_bytes, threads
     logical, intent(in), optional :: compress
     integer, intent(out), optional :: stat
@@ -59,6 +60,8 @@ contains
     options%memory_bytes = natural_from(memory_bytes, 'memory_bytes', code)
     options%threads = int(min(natural_from(threads, 'threads', code), int(huge(code), int64)))
     if (present(compress)) options%no_compression = merge(0, 1, compress)
+    ! The library refuses the -1 of an unknown name.
+    if (present(effort)) options%effort = findloc(['auto', 'fast', 'best'] == effort, .true., 1) - 1
     if (code == cairn_ok) code = c_connect(options, store%handle)
     call finish(code, stat, errmsg)
   end subroutine

@@ -1,7 +1,7 @@
 """Connecting."""
 
 import os
-from typing import Self
+from typing import Literal, Self
 
 from . import _native
 from ._errors import Invalid
@@ -50,13 +50,16 @@ class Store:
 
 
 def connect(config: str | os.PathLike[str] | None = None, *, timeout: float | None = 60,
-            memory_bytes: int = DEFAULT_MEMORY_BYTES, compress: bool = True, threads: int = 1) -> Store:
+            memory_bytes: int = DEFAULT_MEMORY_BYTES, compress: bool = True, threads: int = 1,
+            effort: Literal["auto", "fast", "best"] = "auto") -> Store:
     """Reads `config`, a client.toml, or else $CAIRN_CONFIG. Connections are made when first needed.
 
     `timeout` is how long a call keeps trying while the store does not answer. `memory_bytes` bounds the data
-    on its way in or out. `threads` share the compression and decompression of a large block.
+    on its way in or out. `threads` share the compression and decompression of a large block. `effort`
+    fixes how hard to compress; by default, that depends on how long the writer waits for the nodes.
     """
-    return Store(_native.connect(os.fsencode(config or ""), "", timeout, memory_bytes, compress, threads))
+    path = os.fsencode(config or "")
+    return Store(_native.connect(path, "", timeout, memory_bytes, compress, threads, effort))
 
 
 def open_archive(archive: str | os.PathLike[str], *, timeout: float | None = 60,
@@ -67,4 +70,4 @@ def open_archive(archive: str | os.PathLike[str], *, timeout: float | None = 60,
     """
     if not archive:
         raise Invalid("the archive's name is empty")
-    return Store(_native.connect("", os.fsencode(archive), timeout, memory_bytes, True, threads))
+    return Store(_native.connect("", os.fsencode(archive), timeout, memory_bytes, True, threads, "auto"))

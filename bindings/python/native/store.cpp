@@ -5,14 +5,22 @@ namespace {
 
 using StoreHandle = Handle<Store>;
 
+StoreOptions::Effort to_effort(py::handle given) {
+  const std::string name = to_text(given, "effort");
+  if (name == "auto") return StoreOptions::Effort::automatic;
+  if (name != "fast" && name != "best") fail(Errc::invalid, "effort must be 'auto', 'fast' or 'best'");
+  return name == "fast" ? StoreOptions::Effort::fast : StoreOptions::Effort::best;
+}
+
 StoreHandle connect(py::handle config, py::handle archive, py::handle timeout, py::handle memory,
-                    bool compress, py::handle threads) {
+                    bool compress, py::handle threads, py::handle effort) {
   StoreOptions options;
   options.config = to_text(config, "the configuration's path");
   options.archive = to_text(archive, "the archive");
   options.timeout = to_millis(timeout, "the timeout");
   options.memory_bytes = to_whole<std::size_t>(memory, "memory_bytes");
   options.compress = compress;
+  options.effort = to_effort(effort);
   options.threads = to_whole<unsigned>(threads, "threads");
   return StoreHandle(without_gil([&](Unlocked&) { return Store::connect(options); }));
 }

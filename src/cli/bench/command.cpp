@@ -23,6 +23,7 @@ std::vector<Parameter> parameters() {
       {"--heavy-rank N", "Rank 0 holds N times as much as another [1]"},
       {"--async", "Use commit_async, and report how long the application is blocked"},
       {"--borrow", "Use put_borrowed"},
+      {"--effort LEVEL", "How hard to compress: auto, fast or best [auto]"},
       {"--no-compress", "Turn compression off"},
       {"--client-memory SIZE", "Each client's memory budget [64MiB]"},
       {"--deadline TIME", "How long a rank may go without progress [60s]"},
@@ -89,6 +90,14 @@ void read_processes(const Arguments& args, Plan& plan) {
   }
 }
 
+StoreOptions::Effort read_effort(const Arguments& args) {
+  const std::string name = args.text("--effort").value_or("auto");
+  if (name == "auto") return StoreOptions::Effort::automatic;
+  if (name != "fast" && name != "best") fail(Errc::invalid, "--effort takes auto, fast or best");
+  if (args.has("--no-compress")) fail(Errc::invalid, "--effort and --no-compress exclude each other");
+  return name == "fast" ? StoreOptions::Effort::fast : StoreOptions::Effort::best;
+}
+
 Plan read_plan(const Arguments& args) {
   Plan plan;
   read_data(args, plan);
@@ -100,6 +109,7 @@ Plan read_plan(const Arguments& args) {
   plan.async = args.has("--async");
   plan.borrow = args.has("--borrow");
   plan.compress = !args.has("--no-compress");
+  plan.effort = read_effort(args);
   read_size(args, "--client-memory", plan.client_memory_bytes, limits::min_client_memory_bytes);
   plan.timeout = args.timeout().value_or(plan.timeout);
   plan.deadline = args.duration("--deadline", 1ms).value_or(plan.deadline);

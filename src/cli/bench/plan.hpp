@@ -1,7 +1,7 @@
 // What the processes of a benchmark tell each other. All of it passes through base/serial.hpp.
 #pragma once
 
-#include <cairn/types.hpp>
+#include <cairn/cairn.hpp>
 
 #include <limits>
 #include <string>
@@ -32,6 +32,7 @@ struct Plan {
   bool async = false;
   bool borrow = false;
   bool compress = true;
+  StoreOptions::Effort effort = StoreOptions::Effort::automatic;
   std::uint64_t client_memory_bytes = 64 * MiB;
   Millis timeout = 60s;
   Millis deadline = 60s;

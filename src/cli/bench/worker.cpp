@@ -19,7 +19,11 @@ void run_worker() {
 }
 
 Store connect(const Plan& plan, const std::string& config) {
-  return Store::connect({config, plan.timeout, plan.client_memory_bytes, plan.compress});
+  return Store::connect({.config = config,
+                         .timeout = plan.timeout,
+                         .memory_bytes = plan.client_memory_bytes,
+                         .compress = plan.compress,
+                         .effort = plan.effort});
 }
 
 }  // namespace cairn::cli::bench

@@ -14,6 +14,8 @@ cairn_code cairn_connect(const cairn_store_options* options, cairn_store** store
     if (theirs.memory_bytes != 0) ours.memory_bytes = theirs.memory_bytes;
     if (theirs.threads != 0) ours.threads = theirs.threads;
     ours.compress = theirs.no_compression == 0;
+    if (theirs.effort > CAIRN_EFFORT_BEST) fail(Errc::invalid, "effort must be auto, fast or best");
+    ours.effort = static_cast<StoreOptions::Effort>(theirs.effort);
     result = new cairn_store{Store::connect(ours)};
   });
 }

@@ -49,7 +49,7 @@ class Context : public std::enable_shared_from_this<Context> {
   MemoryPool intake_memory;       ///< For copies that wait to be packed.
   const std::size_t shard_bytes;
   PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
-  FrameCache frames{std::min(options.memory_bytes / 16, 2 * MiB)};
+  FrameCache frames{std::min(options.memory_bytes / 16, 2 * limits::wide_frame_bytes)};
   /// A row of a written file may lie in as many frames as there were ranks.
   const std::shared_ptr<files::ChunkCache> chunks =
       std::make_shared<files::ChunkCache>(options.memory_bytes / 2);

@@ -22,7 +22,7 @@ void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::ui
   const auto [known, added] = numbers_.try_emplace(extent.segment, segments_.size());
   if (added) segments_.push_back(extent.segment);
 
-  const std::uint32_t frame_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : limits::frame_bytes;
+  const std::uint32_t frame_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : limits::wide_frame_bytes;
   std::uint32_t skip = extent.skip + offset;
   std::uint32_t place = extent.offset;
   for (auto stored = extent.frames.begin(); size > 0; place += *stored++) {
@@ -65,11 +65,18 @@ format::FrameRef FrameReads::frame_of(const Want& want) const {
 
 bool FrameReads::is_small() const {
   std::size_t bytes = 0;
+  std::size_t wanted = 0;
+  std::size_t frames = 0;
   const Want* last = nullptr;
   return std::ranges::all_of(wants_, [&](const Want& want) {
-    if (last == nullptr || last->segment != want.segment || last->offset != want.offset) bytes += want.length;
+    if (last == nullptr || last->segment != want.segment || last->offset != want.offset) {
+      bytes += want.length;
+      ++frames;
+    }
+    wanted += want.size;
     last = &want;
-    return bytes <= small_read_bytes;
+    // So is a cell of wide frames.
+    return bytes <= small_read_bytes || (frames <= 2 && wanted <= limits::frame_bytes);
   });
 }
 
@@ -108,15 +115,18 @@ void FrameReads::run() {
     ahead_bytes += next.frames.segment.length;
     return ahead.emplace_back(next);
   };
+  const auto staged = [&](const Range& range) {
+    return small ? setup_.staging == Staging::always : stages(range.frames);
+  };
   const auto hint = [&](const Range& range) {
-    if (stages(range.frames)) setup_.reader.read_ahead(range.frames.segment);
+    if (staged(range)) setup_.reader.read_ahead(range.frames.segment);
   };
   while (!rest.empty() || !ahead.empty() || !pending.empty()) {
     while ((!rest.empty() || !ahead.empty()) && outstanding < setup_.window_bytes &&
            pending.size() < most_outstanding) {
       if (ahead.empty()) take();
       const Range& next = ahead.front();
-      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, stages(next.frames)};
+      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, staged(next)};
       pending.emplace_back(next, setup_.reader.start(next.frames, mode));
       outstanding += next.frames.length;
       ahead_bytes -= next.frames.segment.length;

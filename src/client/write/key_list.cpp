@@ -33,12 +33,18 @@ std::size_t KeyList::add_frame(std::uint32_t offset, std::uint32_t stored) {
 }
 
 void KeyList::extend(std::size_t number, std::size_t frame, std::uint32_t skip, std::uint32_t length) {
+  // An extent's frames lie end to end, and all but the last give it the same number of their first bytes.
+  const auto continues = [&](const Stretch& last) {
+    const std::uint32_t each = last.frames == 1 ? last.length : last.frame_bytes;
+    return frames_[last.first_frame].segment == frames_[frame].segment &&
+           last.first_frame + last.frames == frame && last.skip == 0 && skip == 0 &&
+           last.length == last.frames * each && length <= each && last.frames < format::extent_frames &&
+           last.length + length <= format::extent_frames * limits::frame_bytes;
+  };
   Block& block = blocks_[number];
   if (block.stretches == 0) {
     block.first_stretch = stretches_.size();
-  } else if (Stretch& last = stretches_.back(); frames_[last.first_frame].segment == frames_[frame].segment &&
-                                                last.first_frame + last.frames == frame &&
-                                                last.frames < format::extent_frames) {
+  } else if (Stretch& last = stretches_.back(); continues(last)) {
     if (last.frames++ == 1) last.frame_bytes = last.length;
     last.length += length;
     return;

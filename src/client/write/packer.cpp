@@ -11,6 +11,18 @@ constexpr std::size_t shared_frame_bytes = 64 * KiB;
 constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
 // In a block that will not shrink, the look for repeats costs as much as the checksum. So it skips frames.
 constexpr std::size_t frames_per_full_look = 8;
+// A quarter of the limit keeps a cell cheap to read, and most of the gain. See journal/modelled-codec.md.
+constexpr std::size_t automatic_wide_bytes = 512 * KiB;
+// The links must have work before the slow codec starts.
+constexpr std::size_t head_start_segments = 2;
+
+using Wanted = StoreOptions::Effort;
+
+Clock::duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -21,22 +33,115 @@ Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> 
       encoders_(context.crew.size()),
       scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)) {}
 
-void Packer::add(std::span<const Piece> pieces) {
+void Packer::add(std::span<const Piece> pieces, bool in_background) {
+  in_background_ = in_background;
   for (const Piece& piece : pieces) add_piece(piece);
   flush_waiting();
 }
 
+format::Effort Packer::effort() const {
+  if (!context_.options.compress) return format::Effort::none;
+  if (context_.options.effort == Wanted::best) return format::Effort::best;
+  return context_.options.effort == Wanted::fast || in_background_ ? format::Effort::fast
+                                                                   : context_.effort_budget.effort();
+}
+
+std::size_t Packer::wide_bytes() const {
+  const StoreOptions& options = context_.options;
+  if (!options.compress || options.effort == Wanted::fast) return 0;
+  const std::size_t affordable = options.memory_bytes / 32 / context_.crew.size();
+  if (options.effort == Wanted::best) return std::min(affordable, limits::wide_frame_bytes);
+  const bool spare_time =
+      !in_background_ && sealed_ >= head_start_segments && context_.effort_budget.models();
+  return spare_time ? std::min(affordable, automatic_wide_bytes) : 0;
+}
+
 void Packer::add_piece(const Piece& piece) {
   if (!piece.key.empty()) {
+    flush_group();
     block_ = keys_.add_block(piece.key, piece.layout, piece.box);
     if (piece.whole && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
-    plan_ = format::plan_frames(piece.layout);
-    block_frames_ = 0;
+    layout_ = piece.layout;
+    plan_ = format::plan_frames(layout_);
+    block_bytes_ = block_frames_ = 0;
   }
-  for (std::size_t at = 0; at < piece.bytes.size(); at += plan_.frame_bytes) {
-    plan_.hint.follows_noise = block_frames_++ % frames_per_full_look != 0 && !last_shrank_;
-    const std::size_t size = std::min<std::size_t>(piece.bytes.size() - at, plan_.frame_bytes);
-    add_frame({piece.bytes.slice(at, size), plan_.hint, block_});
+  for (std::size_t at = 0, taken = 0; at < piece.bytes.size(); at += taken, block_bytes_ += taken) {
+    if (const std::size_t wide = group_ ? 0 : wide_bytes(); wide > 0) {
+      if (const auto cube =
+              format::plan_group(layout_, block_bytes_, wide, context_.options.memory_bytes / 8))
+        group_ = Group{*cube, wide};
+    }
+    const Buffer rest = piece.bytes.slice(at, piece.bytes.size() - at);
+    taken = group_ ? add_to_group(rest) : add_narrow(rest);
+  }
+}
+
+std::size_t Packer::add_narrow(const Buffer& bytes, std::optional<std::size_t> in_group) {
+  plan_.hint.follows_noise = block_frames_++ % frames_per_full_look != 0 && !last_shrank_;
+  const std::size_t size = std::min<std::size_t>(bytes.size(), plan_.frame_bytes);
+  add_frame({.raw = bytes.slice(0, size), .hint = plan_.hint, .block = block_, .in_group = in_group});
+  return size;
+}
+
+std::size_t Packer::add_to_group(const Buffer& bytes) {
+  const std::size_t total = group_->cube.bytes();
+  const std::size_t size = std::min(bytes.size(), total - group_->filled);
+  if (size == total) {
+    group_->bytes = bytes.slice(0, size);
+  } else {
+    if (group_->filled == 0) group_->bytes = Buffer::allocate(total);
+    std::copy_n(bytes.data(), size, group_->bytes.data() + group_->filled);
+  }
+  group_->filled += size;
+  if (group_->filled == total) flush_group();
+  return size;
+}
+
+void Packer::flush_group() {
+  if (!group_) return;
+  flush_waiting();
+  if (group_->filled < group_->cube.bytes()) {
+    // A source ended before its shape did, which fails the version.
+    for (std::size_t at = 0; at < group_->filled;)
+      at += add_narrow(group_->bytes.slice(at, group_->filled - at), at);
+  } else {
+    const auto frames = format::cut_group(group_->bytes, group_->cube, group_->frame_bytes);
+    for (std::size_t at = 0; at < frames.size(); at += context_.crew.size())
+      add_wide(
+          std::span(frames).subspan(at, std::min<std::size_t>(context_.crew.size(), frames.size() - at)));
+  }
+  flush_waiting();
+  std::ranges::sort(group_->parts, {}, &Group::Part::offset);
+  for (const Group::Part& part : group_->parts) keys_.extend(block_, part.frame, part.skip, part.length);
+  group_.reset();
+}
+
+void Packer::add_wide(std::span<const format::WideFrame> frames) {
+  std::vector<Buffer> bodies(frames.size());
+  if (wide_bytes() > 0) {
+    const Instant began = Clock::now();
+    const auto worked = thread_cpu_time();
+    context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
+      bodies[i] = format::compress_wide(group_->bytes, frames[i], plan_, encoders_[member]);
+    });
+    context_.effort_budget.modelled(Clock::now() - began, thread_cpu_time() - worked);
+  }
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    const format::WideFrame& frame = frames[i];
+    const std::uint32_t length = frame.part_bytes();
+    if (bodies[i].empty()) {
+      for (std::size_t part = 0; part < frame.parts; ++part) {
+        for (std::size_t at = frame.offset_of(part), end = at + length; at < end;)
+          at += add_narrow(group_->bytes.slice(at, end - at), at);
+      }
+      continue;
+    }
+    const format::FrameBody body{format::Codec::modelled, static_cast<std::uint32_t>(frame.cube.bytes()),
+                                 bodies[i]};
+    const std::size_t number = admit(body);
+    segment_->add_copy(body);
+    for (std::uint32_t part = 0; part < frame.parts; ++part)
+      group_->parts.push_back({frame.offset_of(part), number, part * length, length});
   }
 }
 
@@ -69,11 +174,11 @@ void Packer::add_frame(Waiting frame) {
 
 void Packer::flush_waiting() {
   if (waiting_.empty()) return;
-  const auto effort = context_.options.compress ? context_.effort_budget.effort() : format::Effort::none;
+  const format::Effort level = effort();
   const Instant began = Clock::now();
   context_.crew.for_each(waiting_.size(), [&](std::size_t i, unsigned member) {
     Waiting& frame = waiting_[i];
-    frame.body = encoders_[member].compress(frame.raw, frame.hint, effort,
+    frame.body = encoders_[member].compress(frame.raw, frame.hint, level,
                                             scratch_.span().subspan(frame.place, frame.raw.size()));
   });
   context_.effort_budget.compressed(Clock::now() - began);
@@ -82,33 +187,45 @@ void Packer::flush_waiting() {
   waiting_bytes_ = 0;
 }
 
-void Packer::store(const Waiting& frame) {
-  const std::uint32_t stored = format::frame_header_bytes + frame.body.bytes.size();
+std::size_t Packer::admit(const format::FrameBody& body) {
+  const std::uint32_t stored = format::frame_header_bytes + body.bytes.size();
   if (segment_ != nullptr && segment_->size() + stored > capacity_) seal();
   if (segment_ == nullptr) {
     const std::size_t striped = segments_.data_shards() * (context_.shard_bytes - format::shard_header_bytes);
-    capacity_ = std::max(striped, 2 * largest_frame);
+    capacity_ = std::max<std::size_t>({striped, 2 * largest_frame, stored});
     const Instant began = Clock::now();
     segment_ = &segments_.open(capacity_);
-    context_.effort_budget.waited(Clock::now() - began);
+    context_.effort_budget.held_up(Clock::now() - began);
   }
-  const std::size_t number = keys_.add_frame(segment_->size(), stored);
+  return keys_.add_frame(segment_->size(), stored);
+}
+
+void Packer::store(const Waiting& frame) {
+  const std::size_t number = admit(frame.body);
   last_shrank_ = frame.body.codec != format::Codec::raw;
-  if (last_shrank_ || frame.raw.size() < least_uncopied_bytes || !frame.shared.sharers.empty()) {
+  if (last_shrank_ || frame.raw.size() < least_uncopied_bytes || !frame.shared.sharers.empty() ||
+      frame.in_group) {
     segment_->add_copy(frame.body);
   } else {
     segment_->add_raw(frame.raw.holding(reading_));
   }
-  if (frame.shared.sharers.empty()) keys_.extend(frame.block, number, 0, frame.raw.size());
+  if (frame.in_group) {
+    group_->parts.push_back({*frame.in_group, number, 0, frame.body.raw_bytes});
+  } else if (frame.shared.sharers.empty()) {
+    keys_.extend(frame.block, number, 0, frame.raw.size());
+  }
   for (const Sharer& sharer : frame.shared.sharers)
     keys_.extend(sharer.block, number, sharer.skip, sharer.length);
 }
 
 void Packer::seal() {
-  if (std::exchange(segment_, nullptr) != nullptr) keys_.add_segment(segments_.seal());
+  if (std::exchange(segment_, nullptr) == nullptr) return;
+  keys_.add_segment(segments_.seal());
+  ++sealed_;
 }
 
 KeyList& Packer::finish() {
+  flush_group();
   flush_shared();
   flush_waiting();
   seal();

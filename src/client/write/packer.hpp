@@ -4,7 +4,7 @@
 #include "client/context/context.hpp"
 #include "client/segments/segment_writer.hpp"
 #include "client/write/key_list.hpp"
-#include "format/frame.hpp"
+#include "format/wide_frames.hpp"
 
 namespace cairn::client {
 
@@ -26,7 +26,8 @@ class Packer {
   /// Whatever refers to a piece's bytes, here or on its way to a node, holds `reading`.
   Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading);
 
-  void add(std::span<const Piece> pieces);
+  /// While the application computes, `in_background` spares its cores, unless the user has fixed the effort.
+  void add(std::span<const Piece> pieces, bool in_background = false);
   /// Sends what is left.
   KeyList& finish();
 
@@ -49,11 +50,35 @@ class Packer {
     format::FrameHint hint;
     std::size_t block = 0;
     Shared shared;
-    std::size_t place = 0;  ///< In the scratch memory.
+    std::optional<std::size_t> in_group;  ///< Where it starts, if it is a part of the group.
+    std::size_t place = 0;                ///< In the scratch memory.
     format::FrameBody body;
   };
 
+  /// A stretch of the block whose variables are to be coded together, while its pieces arrive.
+  struct Group {
+    /// Where some of its bytes were stored.
+    struct Part {
+      std::size_t offset, frame;
+      std::uint32_t skip, length;
+    };
+
+    format::codec::Cube cube;
+    std::size_t frame_bytes = 0;
+    Buffer bytes;
+    std::size_t filled = 0;
+    std::vector<Part> parts;
+  };
+
+  format::Effort effort() const;
+  /// How large a wide frame may be now. 0 if there are to be none.
+  std::size_t wide_bytes() const;
   void add_piece(const Piece& piece);
+  /// Both return how many of the bytes they took.
+  std::size_t add_narrow(const Buffer& bytes, std::optional<std::size_t> in_group = {});
+  std::size_t add_to_group(const Buffer& bytes);
+  void flush_group();
+  void add_wide(std::span<const format::WideFrame> frames);
   void share_frame(const Piece& piece);
   void flush_shared();
   void add_frame(Waiting frame);
@@ -61,6 +86,8 @@ class Packer {
   void flush_waiting();
   /// Adds a compressed frame to the segment.
   void store(const Waiting& frame);
+  /// Makes room for a frame in a segment, and returns its number.
+  std::size_t admit(const format::FrameBody& body);
   void seal();
 
   Context& context_;
@@ -71,6 +98,8 @@ class Packer {
   KeyList keys_;
 
   std::size_t block_ = 0;
+  Layout layout_;
+  std::uint64_t block_bytes_ = 0;  ///< So far.
   format::FramePlan plan_;
   std::size_t block_frames_ = 0;
   bool last_shrank_ = false;
@@ -79,8 +108,11 @@ class Packer {
 
   format::SegmentBuilder* segment_ = nullptr;
   std::size_t capacity_ = 0;
+  std::size_t sealed_ = 0;
+  bool in_background_ = false;
 
   Shared shared_;
+  std::optional<Group> group_;
 };
 
 }  // namespace cairn::client

@@ -51,7 +51,8 @@ _Static_assert(AT(version, 0, 8) && AT(state, 8, 4) && AT(buffered, 12, 1) && AT
 #undef T
 #define T cairn_store_options
 _Static_assert(AT(struct_size, 0, 8) && AT(config, 8, 8) && AT(archive, 16, 8) && AT(timeout_ms, 24, 8) &&
-                   AT(memory_bytes, 32, 8) && AT(threads, 40, 4) && AT(no_compression, 44, 4),
+                   AT(memory_bytes, 32, 8) && AT(threads, 40, 4) && AT(no_compression, 44, 4) &&
+                   AT(effort, 48, 8),
                "");
 #undef T
 #define T cairn_participant

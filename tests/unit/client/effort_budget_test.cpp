@@ -38,5 +38,33 @@ TEST(EffortBudget, ItFollowsAChangeEitherWayHoweverLongThePastWas) {
   EXPECT_GT(best_segments(budget, 100, 100ms), 85);
 }
 
+/// The same with the modelled codec, which takes 30 ms of CPU, on a core that the thread gets `share` of.
+int modelled_segments(Millis link, int share_percent) {
+  EffortBudget budget;
+  int modelled = 0;
+  for (int segment = 0; segment < 1000; ++segment) {
+    const bool models = budget.models();
+    const Millis took = (models ? 30ms : 3ms) * 100 / share_percent;
+    models ? budget.modelled(took, 30ms) : budget.compressed(took);
+    budget.held_up(std::max(link - took, 0ms));
+    modelled += models ? 1 : 0;
+  }
+  return modelled;
+}
+
+TEST(EffortBudget, OnlyIdleTimeIsSpentOnModelling) {
+  EXPECT_EQ(modelled_segments(45ms, 100), 999);
+  EXPECT_EQ(modelled_segments(3ms, 100), 0);
+  EXPECT_LT(modelled_segments(45ms, 50), 200);
+}
+
+TEST(EffortBudget, RoundTripsEarnNoModelling) {
+  EffortBudget budget;
+  for (int version = 0; version < 100; ++version) budget.waited(80ms);
+  EXPECT_FALSE(budget.models());
+  budget.waited(1s);
+  EXPECT_TRUE(budget.models());
+}
+
 }  // namespace
 }  // namespace cairn::client

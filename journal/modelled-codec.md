@@ -1,0 +1,84 @@
+# A codec that relates a box's variables
+
+## The problem
+
+Once the links are full, only fewer bytes shorten the stall, the drain and the restart. The predicted codec (codec.md) is
+level with fpzip, but solvers store variables that follow from others, and no general codec knows that. A throwaway
+prototype showed what that is worth. This entry is about making it a stored format.
+
+The ratios are of four data sets: Athena++ turbulence, Dedalus convection, a Meep waveguide and AMReX Rayleigh-Taylor. Speeds are
+CPU time on one core of a machine whose load was 60 to 200, so each core was shared with its twin thread. No idle machine has timed it.
+
+## What each stage gains
+
+From the prototype, with whole boxes, leaving out one stage at a time:
+
+| | Athena | Dedalus | Meep | Rayleigh-Taylor | Kept |
+|---|---|---|---|---|---|
+| All stages | 1.334 | 1.471 | 2.947 | 2.211 | |
+| No fitted stencils | 1.317 | 1.365 | 2.753 | 2.177 | Yes |
+| No escapes or copied rows | 1.334 | 1.471 | 2.731 | 2.078 | Yes |
+| Formulas rounded in another order than the solver's | 1.334 | 1.471 | 2.947 | 2.156 | Several orders are tried |
+| No taps on other variables' residuals | 1.332 | 1.472 | 2.950 | 2.213 | No |
+| No division by the density | 1.331 | 1.471 | 2.953 | 2.209 | No |
+| Neither of those two | 1.326 | | | | |
+
+The codec as built gives 1.327, 1.474, 2.976 and 2.214. With no formulas, as when each variable is its own block, Meep falls to 1.48.
+The aim for Athena was 1.33. Either dropped stage would reach it, for 0.3% on one data set and a second copy of every variable in the
+decoder. I chose the simpler format.
+
+Tried on the built codec, each by itself:
+
+| Change | Effect on the ratios |
+|---|---|
+| The last variable's surprise at the same cell as a context | At most 0.05%. Dropped |
+| A running mean of the row's errors in place of the last one | 0 to 0.4% worse. Dropped |
+| Odds that adapt half as fast, or twice as fast | Within 0.1% |
+| Twice the samples for the fit | At most 0.02% |
+| The window of lengths one or two lower | None |
+
+## What it costs
+
+Shares of the encoder's time on Meep and Rayleigh-Taylor, by `perf`: the walk over the cells 55%, the backward pass of rANS and the copies 25%, the products
+for the fit 13%, solving it 3%, and the search for formulas under 2%.
+
+By count, the stencil takes 26 multiplications and additions for eight cells at once, which is 4 to 7 cycles a value. The bound is latency. A
+cell's error sets the next one's context, so the decoder's chain runs through the context (about 20 cycles), the symbol (20), the tail (8) and the
+correction (12): some 60 cycles, or 500 MB/s of doubles at 3.7 GHz. It measures 340 to 460, and the encoder 240 to 300. AVX2 was within 10% of AVX-512.
+Float32 costs the same for each value, so it has half the speed in bytes, and misses the aims of 200 and 300 MB/s. Two rows in flight would hide the latency, but need another version of the format.
+
+The writer also runs the careful level until that has lost, so no frame is larger than before. That takes about a quarter of its time.
+
+## Choices in the format
+
+- **A formula is a program for a stack**, whose operands are distances back. The prototype had five named formulas, and each new one would
+  have been a new format. Now only the writer's search knows physics. It tries each kind over all choices of variables on eight cells, and looks
+  for a constant quotient, which gives the factor.
+- **Floating point in the decoder.** Integers would be safe by themselves, but a formula is exact only in the solver's own arithmetic. So the build forbids
+  fused multiplications, the codec sets its own rounding, flushing and traps, and a checksum covers the decoded bytes. The samples in `tests/frames` pass with clang, with g++ 14,
+  with `-O3 -march=native -ffast-math` before the project's flags, and on emulated Arm. Built with `-ffp-contract=fast`, they fail their checksums, as they should.
+- **A value with the wrong sign is stored by itself**, since its miss would take all 64 bits.
+- A decoder in Python that followed docs/formats/modelled.md alone read all the samples, which use every operation, kind of row and escape.
+
+## The size of a frame
+
+| Raw bytes | Athena | Dedalus | Meep | Rayleigh-Taylor | A cell of Rayleigh-Taylor, at most, computed |
+|---|---|---|---|---|---|
+| Careful, 256 KiB | 1.273 | 1.315 | 1.301 | 1.591 | 165 kB and 0.2 ms |
+| 256 KiB | 1.325 | 1.463 | 2.461 | 2.186 | 120 kB and 0.6 ms |
+| 512 KiB | 1.327 | 1.470 | 2.619 | 2.188 | 240 kB and 1.2 ms |
+| 1 MiB | 1.327 | 1.474 | 2.918 | 2.216 | 470 kB and 2.5 ms |
+| 2 MiB | 1.327 | 1.474 | 2.976 | 2.214 | 950 kB and 5 ms |
+
+I had expected to need 1 MiB. But 512 KiB keeps the gain on three data sets, and an evicted cell stays one request of at most 512 KiB. So that is the
+default, and `best` takes 2 MiB. The p99 of cell reads under load has not been measured.
+
+Frames of consecutive bytes would have been simpler, but hold only three of Meep's twelve variables, and gave 2.03. Slabs needed no new kind of
+index entry: a variable's part of a frame is an extent with a skip, as for small blocks that share a frame. They are used only if a formula is found,
+since whole variables compress better otherwise (1.474 against 1.466 on Dedalus) and are cheaper to read.
+
+## When the writer uses it
+
+Time in which all of a writer's memory is on its way to the nodes earns three times as much for modelling. The wait at the end of a version earns only what exceeds
+100 ms, since a short one is round trips. A thread that lost its core while modelling pays for that 16 times over, since the core was not idle. The first two segments
+never wait for this codec. These constants were reasoned, and checked on a model of a link in the unit tests. They have not been measured on slow links.

@@ -1,0 +1,79 @@
+"""The strongest codec, through every way of writing and reading."""
+
+import subprocess
+from collections.abc import Iterator
+from typing import Any, Literal
+
+import numpy as np
+import pytest
+from numpy.typing import NDArray
+
+import cairn
+
+from .support import MiB, assert_same, bytes_received, noise, save
+
+
+def related(*cells: int, dtype: str = "f8") -> NDArray[Any]:
+    """Two noisy variables, and four that follow from them."""
+    a, b = np.random.default_rng(0).uniform(1, 2, (2, *cells)).astype(dtype)
+    return np.stack([a, b, a * b, b / a, a + b, 3 * a])
+
+
+@pytest.fixture
+def best(run: cairn.Run) -> Iterator[cairn.Run]:
+    with cairn.connect(effort="best") as store:
+        yield store.run(run.name)
+
+
+def stored_bytes(run: cairn.Run, values: NDArray[Any], effort: Literal["fast", "best"], version: int) -> int:
+    with cairn.connect(effort=effort) as store:
+        save(store.run(run.name), version, u=values)
+    before = bytes_received()
+    assert_same(run.open(version).get("u"), values)
+    return bytes_received() - before
+
+
+@pytest.mark.parametrize("values", [related(16, 20, 24), related(50, 48, 52), related(40, 40, 40, dtype="f4"),
+                                    related(300, 400), np.moveaxis(related(50, 48, 52), 0, -1).copy()],
+                         ids=["small", "slabs", "float32", "flat", "interleaved"])
+def test_derived_variables_are_not_stored(run: cairn.Run, values: NDArray[Any]) -> None:
+    assert stored_bytes(run, values, "best", 1) < 0.4 * stored_bytes(run, values, "fast", 2)
+
+
+def test_any_part_of_a_block_in_slabs_comes_back(best: cairn.Run) -> None:
+    u = related(50, 48, 52)
+    u[:, :16] = noise(6, 16, 48, 52) % 4  # This slab is left to the narrow codecs.
+    large = related(70, 64, 64)
+    version = save(best, small=u[0, 0, 0], u=u, after=u[1, 1, 1], large=large, noise=noise(3, 64, 64, 64))
+    for key, values in {"small": u[0, 0, 0], "u": u, "after": u[1, 1, 1], "large": large}.items():
+        assert_same(version.get(key), values)
+    assert_same(version.get("noise"), noise(3, 64, 64, 64))
+    slices: list[Any] = [np.s_[3], np.s_[2:5, 10:40, 7], np.s_[5, 49, 47, 51:], np.s_[:, 33, 1, 2]]
+    for where in slices:
+        assert_same(version["u"][where], u[where])
+    assert subprocess.check_output(["cairn", "get", best.name, "1", "u"]) == u.tobytes()
+
+
+def test_a_cell_costs_one_frame(best: cairn.Run) -> None:
+    u = related(50, 48, 52)
+    version = save(best, u=u)
+    before = bytes_received()
+    assert version["u"][4, 30, 2, 2] == u[4, 30, 2, 2]
+    assert version["u"][1, 30, 2, 3] == u[1, 30, 2, 3]
+    assert bytes_received() - before < 0.7 * MiB
+
+
+def test_an_unknown_effort_is_refused(store: cairn.Store) -> None:
+    with pytest.raises(cairn.Invalid, match="'auto', 'fast' or 'best'"):
+        cairn.connect(effort="most")  # type: ignore[arg-type]
+
+
+def test_regions_of_a_box_in_slabs_come_back(best: cairn.Run) -> None:
+    u = related(50, 48, 52)
+    with best.begin(1) as tx:
+        tx.put_box("u", [0, 0, 0, 0], u)
+        tx.put_box("u", [0, 50, 0, 0], u[:, ::-1])
+    both = np.concatenate([u, u[:, ::-1]], axis=1)
+    array = best.open(1).array("u")
+    for where in [np.s_[:, :, :, :], np.s_[4:5, :, :, :], np.s_[1:4, 10:90, 5:6, 7:30]]:
+        assert_same(np.asarray(array[where]), both[where])
