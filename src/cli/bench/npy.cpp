@@ -73,6 +73,26 @@ void copy_shifted(const std::byte* from, std::uint64_t salt, ByteSpan out) {
   }
 }
 
+/// That would spoil the exact relations between a box's variables. So large arrays of floats are scaled by a
+/// power of two, which keeps those, and only a few elements are shifted.
+template <class Word>
+void copy_scaled(const std::byte* from, std::uint64_t salt, std::uint64_t offset, ByteSpan out) {
+  constexpr int fraction_bits = sizeof(Word) == 8 ? 52 : 23;
+  constexpr Word exponents = ~Word{0} >> (fraction_bits + 1);
+  constexpr Word scales = sizeof(Word) == 8 ? 61 : 13;
+  constexpr std::size_t shifted_every = 4096 * sizeof(Word);
+  const Word scale = (1 + salt % scales) << fraction_bits;
+  for (std::size_t at = 0; at < out.size(); at += sizeof(Word)) {
+    Word word = 0;
+    std::memcpy(&word, from + at, sizeof word);
+    const Word exponent = word >> fraction_bits & exponents;
+    word += exponent > 0 && exponent < exponents - scales ? scale : 0;
+    std::memcpy(&out[at], &word, sizeof word);
+  }
+  for (std::size_t at = -offset % shifted_every; at < out.size(); at += shifted_every)
+    copy_shifted<Word>(&out[at], salt, out.subspan(at, sizeof(Word)));
+}
+
 class NpyFolder final : public Source {
  public:
   explicit NpyFolder(const Plan& plan) {
@@ -95,7 +115,12 @@ class NpyFolder final : public Source {
 
   void fill(std::size_t form, std::uint64_t salt, std::uint64_t offset, ByteSpan out) const override {
     const std::byte* from = starts_[form] + offset;
-    switch (size_of(forms_[form].layout.type)) {
+    const Type type = forms_[form].layout.type;
+    if (forms_[form].size >= 16 * KiB) {
+      if (type == Type::f64) return copy_scaled<std::uint64_t>(from, salt, offset, out);
+      if (type == Type::f32) return copy_scaled<std::uint32_t>(from, salt, offset, out);
+    }
+    switch (size_of(type)) {
       case 1:
         return copy_shifted<std::uint8_t>(from, salt, out);
       case 2:
