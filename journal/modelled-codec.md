@@ -82,3 +82,11 @@ since whole variables compress better otherwise (1.474 against 1.466 on Dedalus)
 Time in which all of a writer's memory is on its way to the nodes earns three times as much for modelling. The wait at the end of a version earns only what exceeds
 100 ms, since a short one is round trips. A thread that lost its core while modelling pays for that 16 times over, since the core was not idle. The first two segments
 never wait for this codec. These constants were reasoned, and checked on a model of a link in the unit tests. They have not been measured on slow links.
+
+## The benchmark hid the gain
+
+`cairn bench --effort best` first gave 1.98 on Rayleigh-Taylor and 2.44 on Meep. It made each copy of an array differ by adding up to 2^24 to every element's bits,
+so no formula was exact any more. It now scales floats by a power of two and shifts every 4,096th, and gives 2.20 and 2.82. I have not traced what Meep still loses.
+
+In single runs on a machine whose load was 250, a cell of Rayleigh-Taylor took 3.7 ms at the median from narrow frames, and 8.6 to 11.5 ms from those of `best`.
+With `best`, the benchmark reported a client memory of 31 to 38 MB, against 26 MB.
